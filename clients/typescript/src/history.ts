@@ -46,6 +46,8 @@ interface Listed<Kind, State = never> {
    */
   change?: number;
   cause?: "transfer" | "advance" | "mint" | "withdrawal" | "reclaim" | "fee" | "adjustment";
+  /** Of a crossing that still waits: `passed` once its owner can take it back, `near` once a deposit can't be swept. */
+  timeout?: "near" | "passed";
 }
 
 type Changing<Kind, State> = Listed<Kind, State> & { state: State };
@@ -114,7 +116,7 @@ export interface RequestItem extends Listed<"request"> {
 /** A change of a balance that is no transfer, crossing or fee of the account's own. */
 export interface AdjustmentItem extends Listed<"adjustment"> {
   account: string;
-  reason: "genesis" | "fees" | "membership";
+  reason: "genesis" | "fees" | "membership" | "fee_returned";
   direction: "in" | "out";
   amount: number;
 }
@@ -206,6 +208,7 @@ export type WebhookEvent = {
 } & (
   | { type: "transfer"; data: TransferItem }
   | { type: "request"; data: RequestItem }
+  | { type: "adjustment"; data: AdjustmentItem }
   | { type: `deposit.${DepositStep}`; data: DepositItem }
   | { type: `withdrawal.${WithdrawalStep}`; data: WithdrawalItem }
   | { type: "gap"; data: Gap }

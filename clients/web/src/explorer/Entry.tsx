@@ -1,13 +1,29 @@
 import type { Item } from "@ferrybridge/client";
-import { describe, type Fact, hashOf, standing, TITLES } from "../model/explorer.ts";
+import {
+  describe,
+  type Fact,
+  hashOf,
+  type Name,
+  type Sight,
+  standing,
+  TITLES,
+} from "../model/explorer.ts";
 import { date } from "../model/format.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Badge, Facts } from "../ui/parts.tsx";
 import { Link } from "./Link.tsx";
 
+interface Props {
+  item: Item;
+  isOpen: boolean;
+  sight?: Sight;
+  /** The page that lists it. */
+  page?: Name;
+}
+
 /** One thing in a list. It opens to show its facts, and how it got where it is. */
-export function Entry({ item, isOpen }: { item: Item; isOpen: boolean }) {
-  const { title, name, facts, standing: now } = describe(item);
+export function Entry({ item, isOpen, sight, page }: Props) {
+  const { title, name, facts, standing: now, moved } = describe(item, sight, page);
   const all: Fact[] = [[TITLES[name.type], name], ...facts];
   const steps = item.timeline.length > 0 ? item.timeline : [{ ...item, state: null }];
   return (
@@ -16,7 +32,11 @@ export function Entry({ item, isOpen }: { item: Item; isOpen: boolean }) {
         <summary>
           <span class="what">
             <strong>{title}</strong>
-            <span class="hint">{date(item.time_ms)}</span>
+            <span class="hint">
+              {item.kind === "deposit" && "Seen by Quay on "}
+              {date(item.time_ms)}
+            </span>
+            {moved && <span class="moved">{moved}</span>}
           </span>
           <Badge tone={now[1]}>{now[0]}</Badge>
           <Icon name="chevron" />

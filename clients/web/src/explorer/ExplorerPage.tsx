@@ -1,14 +1,17 @@
 import type { Coverage, HistoryPage } from "@ferrybridge/client";
 import { useEffect, useRef } from "preact/hooks";
+import { txidIn, unlisted, unmatched } from "../model/absence.ts";
 import { explain } from "../model/errors.ts";
 import {
   type Filter,
   FILTERS,
   hashOf,
+  isPage,
   listingOf,
   type Name,
   type Place,
   placeOf,
+  type Sight,
   TITLES,
 } from "../model/explorer.ts";
 import { useSite } from "../site.ts";
@@ -16,16 +19,36 @@ import { useLive } from "../ui/hooks.ts";
 import { Button, Card, Copyable, Loading, Notice } from "../ui/parts.tsx";
 import { Entry } from "./Entry.tsx";
 import { Link } from "./Link.tsx";
+import { useConfirmations, useSight } from "./sight.ts";
 
 /** A list of so few is shown open. */
 const OPEN_MAX = 2;
 
 export function ExplorerPage({ hash }: { hash: string }) {
-  const place = placeOf(hash);
+  const [place, sight] = [placeOf(hash), useSight()];
   return (
     <>
       <SearchBox text={place.search ?? ""} />
-      {place.search ? <Matches key={hash} text={place.search} /> : <List key={hash} {...place} />}
+      {sight?.isStale && (
+        <Notice tone="attention" title="Quay is down, or this indexer is cut off from it.">
+          These pages end at Keelchain block {sight.seen}, and Keelchain is at {sight.tip}.
+        </Notice>
+      )}
+      {sight?.tip === null && (
+        <Notice tone="attention" title="Keelchain doesn't answer.">
+          So nothing shows whether these pages are up to date.
+        </Notice>
+      )}
+      {!isPage(hash) ? (
+        <>
+          <h1>No such page</h1>
+          <p class="empty">The link is cut short or mistyped. Search for its id instead.</p>
+        </>
+      ) : place.search ? (
+        <Matches key={hash} text={place.search} sight={sight} />
+      ) : (
+        <List key={hash} place={place} sight={sight} />
+      )}
       <p class="hint">
         These pages take one indexer's word. Your wallet checks its own balance and crossings
         against the sequencers' signatures.
@@ -60,7 +83,7 @@ function SearchBox({ text }: { text: string }) {
 }
 
 /** It goes on asking, since a payment is listed only once it is mined. */
-function Matches({ text }: { text: string }) {
+function Matches({ text, sight }: { text: string; sight?: Sight }) {
   const { bridge, pollMs } = useSite();
   const { value, error } = useLive(() => bridge.history.search(text), 2 * pollMs);
   const only = value?.matches.length === 1 ? hashOf({ name: value.matches[0] }) : null;
@@ -69,12 +92,7 @@ function Matches({ text }: { text: string }) {
     <>
       <h1>Search</h1>
       <Troubles coverage={value} error={error} />
-      {value?.matches.length === 0 && (
-        <p class="empty">
-          <strong>Nothing of the bridge's has that name yet</strong>A deposit appears once it is
-          mined, and this page keeps looking.
-        </p>
-      )}
+      {value?.matches.length === 0 && <Absence text={text} sight={sight} isSearch />}
       {value && value.matches.length > 1 && (
         <Card title="It could be any of these">
           <ul class="stack">
@@ -90,7 +108,23 @@ function Matches({ text }: { text: string }) {
   );
 }
 
-function List(place: Place) {
+/** Why a search, or a transaction's page, has nothing. */
+function Absence({ text, sight, isSearch }: { text: string; sight?: Sight; isSearch?: boolean }) {
+  const known = {
+    isStale: sight?.isStale ?? false,
+    confirmations: useConfirmations(txidIn(text)),
+    burialBlocks: useSite().bridge.params.burial_blocks,
+  };
+  const [title, detail] = isSearch ? unmatched(text, known) : unlisted(known);
+  return (
+    <p class="empty">
+      <strong>{title}</strong>
+      {detail}
+    </p>
+  );
+}
+
+function List({ place, sight }: { place: Place; sight?: Sight }) {
   const [{ bridge, pollMs }, { name }] = [useSite(), place];
   const [{ history }, listing] = [bridge, listingOf(place)];
   const load = () => (name ? history.page(name.type, name.id, listing) : history.items(listing));
@@ -101,10 +135,12 @@ function List(place: Place) {
       <Troubles coverage={value} error={error} />
       {value?.subject && (
         <ul class="card entries">
-          <Entry item={value.subject} isOpen />
+          <Entry item={value.subject} isOpen sight={sight} />
         </ul>
       )}
-      {value && (value.items.length > 0 || !value.subject) && <Items place={place} page={value} />}
+      {value && (value.items.length > 0 || !value.subject) && (
+        <Items place={place} page={value} sight={sight} />
+      )}
     </>
   );
 }
@@ -119,7 +155,7 @@ function Heading({ name }: { name?: Name }) {
   );
 }
 
-function Items({ place, page }: { place: Place; page: HistoryPage }) {
+function Items({ place, page, sight }: { place: Place; page: HistoryPage; sight?: Sight }) {
   const { history } = useSite().bridge;
   const { name, cursor, filter = "All" } = place;
   const isAccount = name?.type === "account";
@@ -136,17 +172,25 @@ function Items({ place, page }: { place: Place; page: HistoryPage }) {
   const isOpen = name !== undefined && !page.subject && page.items.length <= OPEN_MAX;
   return (
     <Card title={name ? "Activity" : "Latest"} aside={aside}>
-      {page.items.length === 0 && <p class="empty">Nothing is recorded here.</p>}
+      {page.items.length === 0 &&
+        (name?.type === "transaction" ? (
+          <Absence text={String(name.id)} sight={sight} />
+        ) : (
+          <p class="empty">Nothing is recorded here.</p>
+        ))}
       <ul class="entries">
         {page.items.map((item) => (
-          <Entry key={item.cursor} item={item} isOpen={isOpen} />
+          <Entry key={item.cursor} item={item} isOpen={isOpen} sight={sight} page={name} />
         ))}
       </ul>
       <p class="row more">
         {cursor && <a href={hashOf({ ...place, cursor: undefined })}>Newest</a>}
         {page.next_cursor && <a href={hashOf({ ...place, cursor: page.next_cursor })}>Older</a>}
         {isAccount && (
-          <a href={history.csvUrl(String(name.id), { kind: listingOf(place).kind })} download>
+          <a
+            href={history.csvUrl(String(name.id), { kind: listingOf(place).kind })}
+            download={`${name.id}.csv`}
+          >
             Download as CSV
           </a>
         )}

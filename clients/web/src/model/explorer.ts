@@ -42,11 +42,21 @@ export function hashOf({ name, ...rest }: Place): string {
   return `#explorer${name ? `/${name.type}/${name.id}` : ""}${query && `?${query}`}`;
 }
 
+/** A chat or a mail program may have added a slash, or escaped the colon. */
+function partsOf(hash: string): string[] | null {
+  const parts = /^#explorer(?:\/(\w+)\/([\w:]+))?\/*(\?.*)?$/.exec(hash.replace(/%3A/gi, ":"));
+  return parts && (!parts[1] || Object.hasOwn(TITLES, parts[1])) ? parts : null;
+}
+
+export function isPage(hash: string): boolean {
+  return partsOf(hash) !== null;
+}
+
 export function placeOf(hash: string): Place {
-  const [, type = "", id = "", query] = /^#explorer(?:\/(\w+)\/([\w:]+))?(\?.*)?$/.exec(hash) ?? [];
+  const [, type, id = "", query] = partsOf(hash) ?? [];
   const { search, filter = "", cursor } = Object.fromEntries(new URLSearchParams(query));
   return {
-    name: Object.hasOwn(TITLES, type) ? { type: type as PageType, id } : undefined,
+    name: type ? { type: type as PageType, id } : undefined,
     filter: Object.hasOwn(FILTERS, filter) ? (filter as Filter) : undefined,
     search,
     cursor,
@@ -94,6 +104,7 @@ export function standing(kind: Item["kind"], state: string): Standing {
 const ADJUSTMENTS = {
   genesis: "Opening balance",
   fees: "A sequencer's fees",
+  fee_returned: "Sweep fee returned",
   membership: "Bond, bounty or credit",
 };
 
@@ -115,7 +126,44 @@ const some = (units: number | null) => (units === null ? null : coins(units));
 const blocks = (waited: number | null) => (waited === null ? null : count(waited, "block"));
 const claimant = (operator: number | null) => (operator === null ? "Quay" : `Operator ${operator}`);
 
-export function describe(item: Item): Description {
+/** The newest Keelchain block that the indexer's Quay has seen, and Keelchain's own, as far as known. */
+export interface Sight {
+  seen: number | null;
+  tip: number | null;
+  isStale: boolean;
+}
+
+/** What is said of an item on the page of `name`. */
+export function describe(item: Item, sight?: Sight, name?: Name): Description & { moved?: string } {
+  const description = describeAlone(item);
+  const late = TIMEOUTS[`${item.kind} ${item.timeout}`];
+  const [status, tone] = late ?? description.standing;
+  const isOld = sight?.isStale && (tone === "busy" || late);
+  const standing: Standing = isOld
+    ? [`${status}, as of block ${sight.seen}`, "neutral"]
+    : [status, tone];
+  return { ...description, standing, moved: name && movedFrom(name, item) };
+}
+
+const TIMEOUTS: Record<string, Standing> = {
+  "deposit near": ["Too late to sweep: it will be refundable", "attention"],
+  "deposit passed": ["Timed out: its owner can refund it", "attention"],
+  "withdrawal passed": ["Timed out: its owner can reclaim it", "attention"],
+};
+
+/** A crossing stays on the pages of the block and the transaction that a reorg took from it. */
+function movedFrom({ type, id }: Name, item: Item): string | undefined {
+  if (item.kind !== "deposit" && item.kind !== "withdrawal") return undefined;
+  const own = item.kind === "deposit" ? item : undefined;
+  if (type === "keelchain_block" && ![own?.mined_height, item.txid_height].includes(Number(id))) {
+    return "A reorg took it out of this block";
+  }
+  const txids = [own?.outpoint.replace(/:.*/, ""), item.txid];
+  const isGone = type === "transaction" && !txids.includes(String(id).toLowerCase());
+  return isGone ? "A reorg undid this transaction" : undefined;
+}
+
+function describeAlone(item: Item): Description {
   switch (item.kind) {
     case "deposit": {
       const [got, isRefund] = [item.advanced ?? item.minted, item.state.startsWith("refund")];
@@ -144,7 +192,7 @@ export function describe(item: Item): Description {
         facts: [
           ["From", account(item.account)],
           ["To", address(item.address)],
-          ["Fee", coins(item.fee)],
+          ["Fee", coins((item.state === "reclaimed" ? 0 : item.fee) + (item.request_fee ?? 0))],
           ["Request", named("request")(item.request)],
           ["Payout", transaction(item.txid)],
           ["Mined in", keelchainBlock(item.txid_height)],

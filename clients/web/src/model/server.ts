@@ -4,7 +4,13 @@ import { jsonOf } from "@ferrybridge/client";
 
 export interface Overview {
   time_ms: number;
-  quay: { height: number; time_ms: number; keelchain_height: number; alarms: string[] };
+  quay: {
+    height: number;
+    time_ms: number;
+    keelchain_height: number;
+    has_deep_reorg: boolean;
+    alarms: string[];
+  };
   keelchain: { blocks: Block[]; reorgs: Reorg[] };
   sees_keelchain: boolean;
   vault: Sample[];

@@ -39,6 +39,10 @@ export function Operators({ operators }: { operators: Overview["operators"] }) {
           </tbody>
         </table>
       </div>
+      <p class="hint">
+        Owed is what it has paid out and not yet taken back from the vault, in buried blocks. Its
+        own console counts the newest blocks too.
+      </p>
     </Card>
   );
 }

@@ -1,6 +1,7 @@
 import { DevnetControls } from "../DevnetControls.tsx";
 import { explain } from "../model/errors.ts";
 import { amount } from "../model/format.ts";
+import { standstill } from "../model/overview.ts";
 import { ask, type Overview } from "../model/server.ts";
 import { useSite } from "../site.ts";
 import { useLive } from "../ui/hooks.ts";
@@ -42,6 +43,7 @@ function Figures({ overview, hasControls }: { overview: Overview; hasControls: b
   const height = keelchain.blocks.at(-1)?.height ?? quay.keelchain_height;
   const latest = vault.at(-1);
   const active = operators.filter((operator) => operator.standing === "active");
+  const stopped = standstill(overview);
   const stats = [
     ["Minted on Quay", latest ? amount(latest.minted) : "…"],
     ["Buried in the vault", latest ? amount(latest.buried) : "…"],
@@ -65,6 +67,11 @@ function Figures({ overview, hasControls }: { overview: Overview; hasControls: b
           The vault and the claims are as of block {height}.
         </Notice>
       )}
+      {stopped && (
+        <Notice tone="attention" title="The bridge is standing still.">
+          {stopped}
+        </Notice>
+      )}
       <dl class="stats">
         {stats.map(([name, figure]) => (
           <div key={name}>
@@ -73,7 +80,7 @@ function Figures({ overview, hasControls }: { overview: Overview; hasControls: b
           </div>
         ))}
       </dl>
-      <VaultChart samples={vault} />
+      <VaultChart samples={vault} isStill={stopped !== null} />
       {hasControls && <DevnetControls />}
       <Trends />
       <div class="columns even">

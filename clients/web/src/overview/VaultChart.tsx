@@ -7,10 +7,10 @@ import { Badge, Card } from "../ui/parts.tsx";
 /** The drawing is this many units each way, and is stretched to fit. */
 const SIDE = 1000;
 
-export function VaultChart({ samples }: { samples: Sample[] }) {
+export function VaultChart({ samples, isStill }: { samples: Sample[]; isStill: boolean }) {
   const [first, last] = [samples[0], samples.at(-1)];
   const verdict = last && (
-    <Badge tone={last.buried >= last.minted ? "good" : "bad"}>
+    <Badge tone={last.buried < last.minted ? "bad" : isStill ? "neutral" : "good"}>
       {last.buried >= last.minted ? "Fully backed" : `Short by ${coins(last.minted - last.buried)}`}
     </Badge>
   );

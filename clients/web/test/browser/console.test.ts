@@ -70,6 +70,23 @@ test("a console shows its books to whoever has its token, and to nobody else", a
   assert(!page.url().includes(anothersToken), "the token stays in the address bar");
   await checkAccessible(page);
   await shoot(page, "lender");
+
+  // A paused node takes a call and never answers it.
+  await page.route("**/books", () => {});
+  await page
+    .getByRole("alert")
+    .getByText(/doesn't answer\. These figures are from/)
+    .waitFor();
+  await page.unrouteAll();
+  const outage = { method: "POST", body: JSON.stringify({ act: "outage", of: "bridge" }) };
+  const headers = { "content-type": "application/json" };
+  assert((await fetch(new URL("devnet", devnet.webUrl), { ...outage, headers })).ok);
+  await page.reload();
+  await page
+    .getByRole("alert")
+    .getByText(/quay_stalled|not caught up with Quay/)
+    .waitFor();
+  await shoot(page, "stalled");
   assert(!sent.some((it) => it.includes(token)), "the token was sent in an address");
   assert.deepEqual(faults, []);
 });

@@ -70,3 +70,47 @@ test("a fast deposit is found again by its txid, and its page leads to all the r
     await alice.press(alice.page.getByRole("link", { name: /payments too/ }));
     await alice.sees("Payment of 0.5 coins");
   }));
+
+test("the explorer and the overview say so when the operators, and then Quay, have stopped", (t) =>
+  inWorld(
+    t,
+    async ({ devnet, arrive }) => {
+      const stranger = await arrive(`${devnet.webUrl.replace(/\/$/, "")}/#bridge`);
+      const shoot = async (name: string) => {
+        await checkAccessible(stranger.page);
+        const folder = process.env.EXPLORER_SHOTS;
+        if (folder)
+          await stranger.page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
+      };
+      const { account } = await devnet.wallet("devnet/alice", ["balance"]);
+      await stranger.press("Stop the operators");
+      await stranger.sees("Stop Quay too");
+      await devnet.wallet("devnet/alice", ["deposit", "2", "--no-wait"]);
+      await stranger.sees(/no withdrawal is paid and no deposit is swept/);
+      await shoot("standstill");
+      await stranger.page.evaluate(
+        (hash) => (location.hash = hash),
+        `#explorer/account/${account}/`,
+      );
+      await stranger.sees("Timed out: its owner can refund it");
+      const saving = stranger.page.waitForEvent("download");
+      await stranger.press(stranger.page.getByRole("link", { name: /CSV/ }));
+      assert.equal((await saving).suggestedFilename(), `${account}.csv`);
+      await shoot("timed-out");
+
+      const { keelchain_address } = await devnet.wallet("bob", ["new"]);
+      await stranger.goTo("Bridge");
+      await stranger.press("Stop Quay too");
+      await stranger.sees(/Quay and every operator are down/);
+      const { txid } = await devnet.wallet("devnet/alice", ["pay", "1", keelchain_address]);
+      await stranger.goTo("Explorer");
+      await stranger.sees(/^Timed out.*, as of block \d+$/);
+      await shoot("stale");
+      await stranger.type("Search", txid);
+      await stranger.press("Search");
+      await stranger.sees("Quay is down, or this indexer is cut off from it.");
+      await stranger.sees(/This transaction is mined/);
+      await shoot("search");
+    },
+    500,
+  ));

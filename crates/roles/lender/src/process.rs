@@ -50,7 +50,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
 
     if let Some(console) = Console::of(config.console_listen, &config.data_dir) {
         let (lender, replica, monitor) = (lender.clone(), replica.clone(), monitor.clone());
-        console.start(shutdown.clone(), move || {
+        console.start(shutdown.clone(), monitor.clone(), move || {
             let (head, is_ready) = (replica.head(), monitor.is_ready());
             let statement = is_ready.then(|| lender.statement(head.state(), head.height()));
             std::future::ready(statement.context("the node has not caught up with Quay"))

@@ -53,6 +53,7 @@ impl Lender {
                     .to_owned(),
             ],
             entries: Vec::new(),
+            warnings: Vec::new(),
             notes: vec![
                 "The books cover this account's whole history. A fee counts once its deposit is \
                  minted, and a deposit that a reorg took counts as lost until it is mined again."

@@ -1,6 +1,10 @@
 // Shows the statement at `books`. It knows nothing of roles: the node sends each figure with its label.
 
 const REFRESH_MS = 10_000;
+/** A node that has not answered by then is said to be silent. Its first statement may take minutes. */
+const SILENT_MS = 5_000;
+/** Then the call is made again, in case its connection is dead. */
+const TIMEOUT_MS = 60_000;
 const COIN_UNITS = 100_000_000;
 const byId = (id) => document.getElementById(id);
 
@@ -93,6 +97,14 @@ function draw(it) {
   ];
 }
 
+/** When the figures that are shown came. */
+let shownAt = null;
+
+function warn(trouble) {
+  const time = shownAt?.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+  byId("problem").textContent = trouble + (time ? ` These figures are from ${time}.` : "");
+}
+
 function show(statement) {
   byId("title").textContent = statement?.title ?? "Locked";
   byId("subtitle").textContent = statement
@@ -101,7 +113,8 @@ function show(statement) {
   byId("books").replaceChildren(...(statement ? draw(statement) : []));
   byId("unlock").hidden = !!statement;
   byId("lock").hidden = !statement;
-  byId("problem").textContent = "";
+  byId("problem").textContent = statement?.warnings.join(" ") ?? "";
+  shownAt = statement && new Date();
 }
 
 function lock() {
@@ -112,16 +125,20 @@ function lock() {
 async function refresh() {
   const token = sessionStorage.getItem("token");
   if (!token) return;
+  const silence = setTimeout(() => warn("The node doesn't answer."), SILENT_MS);
   try {
-    const answer = await fetch("books", { headers: { authorization: `Bearer ${token}` } });
+    const headers = { authorization: `Bearer ${token}` };
+    const answer = await fetch("books", { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
     const text = await answer.text();
     if (token !== sessionStorage.getItem("token")) return;
     if (answer.ok) return show(JSON.parse(text));
-    if (answer.status !== 401) throw new Error(text);
+    if (answer.status !== 401) return warn(`The books can't be brought up to date: ${text}.`);
     lock();
     byId("problem").textContent = "That is not this node's token.";
-  } catch (error) {
-    byId("problem").textContent = `The books can't be brought up to date: ${error.message}.`;
+  } catch {
+    warn("The node doesn't answer.");
+  } finally {
+    clearTimeout(silence);
   }
 }
 

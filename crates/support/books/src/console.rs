@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
-use node_runtime::{Secret, Shutdown};
+use node_runtime::{Monitor, Secret, Shutdown};
 
 use crate::Statement;
 
@@ -50,14 +50,25 @@ impl Console {
         Some(Self { listen: listen?, token_file: data_dir.join(TOKEN_FILE) })
     }
 
-    /// Serves until `shutdown`. `statement` is called for each caller that has the token.
+    /// Serves until `shutdown`. `statement` is called for each caller that has the token, and gets
+    /// `monitor`'s problems as its warnings.
     pub fn start<F>(
         self,
         shutdown: Shutdown,
+        monitor: Monitor,
         statement: impl Fn() -> F + Clone + Send + Sync + 'static,
     ) where
         F: Future<Output = anyhow::Result<Statement>> + Send + 'static,
     {
+        let statement = move || {
+            let (statement, monitor) = (statement(), monitor.clone());
+            async move {
+                let statement = statement.await?;
+                let problems = monitor.health().problems().into_iter();
+                let warnings = problems.map(|it| format!("This node {it}.")).collect();
+                Ok(Statement { warnings, ..statement })
+            }
+        };
         let serve = move || {
             let router = router(&self.make_token()?, statement);
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -40,6 +40,9 @@ pub struct Statement {
     pub entries: Vec<Entry>,
     /// Where the books start, and what they leave out.
     pub notes: Vec<String>,
+    /// What is wrong with the node, for which the figures may be old.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 /// One figure.

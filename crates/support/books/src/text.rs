@@ -29,6 +29,7 @@ impl Display for Statement {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Self { title, standing, block, .. } = self;
         writeln!(out, "{title}, {standing}. Amounts are in coins, at Keelchain block {block}.")?;
+        self.warnings.iter().try_for_each(|warning| writeln!(out, "Warning: {warning}"))?;
         section(out, "Capital", &self.holdings)?;
         section(out, "Profit", &self.income)?;
         writeln!(out, "\nReturn on today's capital")?;

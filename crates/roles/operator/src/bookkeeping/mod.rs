@@ -23,7 +23,7 @@ pub(crate) use outlook::standing;
 use params::KeelHeight;
 use posting::{INCOME, Posting};
 use quay_state::State;
-use quay_state::bridge::{Hold, LotStatus, Operator, Tallied};
+use quay_state::bridge::{Hold, Operator, Tallied};
 use tx_graph::OperatorId;
 
 use crate::Policy;
@@ -80,6 +80,7 @@ impl Bookkeeper {
             turnover: self.lines(&[Item::Fronted, Item::Repaid]),
             entries: journal.postings().iter().rev().take(ENTRIES_SHOWN).map(entry).collect(),
             notes: self.notes(state),
+            warnings: Vec::new(),
             holdings,
             income,
             funding,
@@ -101,13 +102,9 @@ impl Bookkeeper {
 
     /// Its credit on Quay, brought forward over the blocks that Quay doesn't take as buried yet.
     fn owed(&self, state: &State) -> i64 {
-        let receipts = state.receipts_of(self.id).filter(|(_, it)| it.hold != Some(Hold::Frozen));
-        let is_paid_for = |it: &LotStatus| matches!(it, LotStatus::Released { operator, .. } if *operator == self.id);
-        let lots = state.lots.iter().map(|(_, lot)| lot);
-        let released = lots.filter(|lot| state.claims_on(lot).any(is_paid_for));
-        let credit = receipts.map(|(_, it)| it.credit).chain(released.map(|it| it.output.value));
         let unburied = self.journal.after(state.keelchain().buried.height.0);
-        units(credit.sum()) + unburied.map(|it| it.credit() - it.get(Item::Repaid)).sum::<i64>()
+        units(state.owed_to(self.id))
+            + unburied.map(|it| it.credit() - it.get(Item::Repaid)).sum::<i64>()
     }
 
     fn income(&self, state: &State, me: &Operator) -> Vec<Line> {

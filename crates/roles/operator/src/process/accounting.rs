@@ -24,7 +24,7 @@ impl Node {
         let bookkeeper =
             Bookkeeper::new(self.keys.id, config.policy.clone(), founded_at, keelchain);
         let parts = (Arc::new(Mutex::new(bookkeeper)), self.replica.clone(), self.monitor.clone());
-        console.start(self.shutdown.clone(), move || {
+        console.start(self.shutdown.clone(), self.monitor.clone(), move || {
             let (bookkeeper, replica, monitor) = parts.clone();
             async move {
                 let mut bookkeeper = bookkeeper.lock().await;

@@ -76,7 +76,7 @@ pub(super) fn operators(state: &State) -> Vec<OperatorHealth> {
         id,
         standing: standing(state, id, operator),
         bond: operator.bond,
-        credit: state.receipts_of(id).map(|(_, receipt)| receipt.credit).sum(),
+        credit: state.owed_to(id),
     };
     let present = state.operators.iter().filter(|(_, it)| it.ejected || it.is_serving());
     present.map(health).collect()
@@ -93,5 +93,24 @@ fn standing(state: &State, id: OperatorId, operator: &Operator) -> OperatorStand
         OperatorStanding::Suspended
     } else {
         OperatorStanding::Active
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::bridge::LotId;
+    use testkit::world::{World, coins};
+
+    #[test]
+    fn an_operator_is_still_owed_a_lot_that_is_released_and_not_yet_taken() {
+        let mut world = World::new();
+        let receipt = world.earn(0, coins(12));
+        let owed = |world: &World| super::operators(&world.state)[0].credit;
+        let (before, (_, claim)) = (owed(&world), world.claim(0, LotId(0)));
+        let release = world.release(0, LotId(0), &[receipt]).unwrap();
+        world.keelchain.submit_package(vec![claim, release]).unwrap();
+        world.mine(7);
+        assert!(world.state.receipts_of(tx_graph::OperatorId(0)).all(|it| it.1.credit < coins(3)));
+        assert!(before - owed(&world) < coins(1) / 100, "it lost more than its claim's upkeep");
     }
 }

@@ -121,6 +121,7 @@ impl OverviewCache {
                 "height": head.height(),
                 "time_ms": head.header().time_ms,
                 "keelchain_height": state.keelchain().tip.height,
+                "has_deep_reorg": state.has_deep_reorg(),
                 "alarms": Vec::from_iter(state.alarms.iter().map(|(_, it)| it.to_string())),
             },
             "keelchain": self.chain,

@@ -8,7 +8,8 @@ use utoipa::ToSchema;
 pub(super) struct Overview {
     /// When the relay made it, in milliseconds of Unix time.
     time_ms: u64,
-    /// Quay's `height` and `time_ms`, the `keelchain_height` that it has reached, and its `alarms`.
+    /// Quay's `height` and `time_ms`, the `keelchain_height` that it has reached, whether it
+    /// `has_deep_reorg`, and its `alarms`.
     #[schema(value_type = Object)]
     quay: Value,
     /// Keelchain's newest `blocks`, and its last `reorgs`.
