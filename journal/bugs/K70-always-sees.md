@@ -1,7 +1,7 @@
 # K70: Promise 5 lost the word "always"
 
-Status: open
-Tests: `a_node_with_no_index_shows_a_client_its_own_old_withdrawal` (expected to fail)
+Status: fixed
+Tests: `a_node_with_no_index_says_that_an_old_withdrawal_is_archived`, `a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_no_alarm`
 
 ## How it shows
 
@@ -12,6 +12,17 @@ Nodes keep a finished crossing for two hours, where they once kept it for two da
 
 Only indexers have it after that. Since [K20](K20-lists-may-be-partial.md) was fixed, a client notices when they leave one out, but it needs one that has it.
 
-## What to try
+## Fix
 
-Restore it with that fix.
+- Every relay keeps an index unless it is told not to, and `ferry ceremony accept --indexer` puts the indexers in the network file.
+- A node that no longer has a withdrawal answers 410 `archived`. It knows from Quay's counter that the number was given out.
+
+Keeping every crossing in Quay's state was not tried: it would grow without bound.
+
+A plain default of `index = true` would have left every relay that starts late with `index_incomplete` for good, since no node has the old blocks. So a relay whose
+configuration says nothing of an index declares its first gap in every answer, and raises no alarm for it. Any later gap does.
+
+## What is left
+
+A deposit has no number, so a node with no index can't tell an archived one from one that was never mined. Its 404 says that it may be either.
+A bridge whose founders run no relay has no index.

@@ -1,7 +1,7 @@
 # N132: A lender's CSV that is exported in parts lacks the mints
 
 Status: fixed
-Tests: `a_lenders_export_goes_on_from_the_advance_to_the_mint`
+Tests: `a_lenders_export_goes_on_from_the_advance_to_the_mint`, `a_lender_that_advances_its_own_deposit_is_told_of_the_mint`
 
 ## How it showed
 
@@ -22,3 +22,4 @@ None.
 ## Review
 
 An independent tester reran the first case on real processes, and the export from the advance's cursor had the mint, with its own time. By reading only, a lender that advances its own deposit gets the mint's row under the deposit's first cursor, so an export in parts still misses it.
+That went with [one row for each change of a balance](../balance-changes.md).

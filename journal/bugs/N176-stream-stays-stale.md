@@ -1,7 +1,7 @@
 # N176: An open stream of crossings stays on an old state for good
 
 Status: fixed
-Tests: `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`
+Tests: `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`, `a_stream_says_when_a_crossing_began_and_left_the_state_between_two_looks`
 
 ## How it showed
 
@@ -17,7 +17,8 @@ When a crossing leaves the state before the stream has sent its ending, the stre
 
 ## Cost
 
-Readers may get a third kind of event. A crossing that both began and left the state between two looks is still not sent, as the API's description says.
+Readers may get a third kind of event. A crossing that both began and left the state between two looks can't be sent. But Quay counts each account's endings, so the stream sends `gap` when that count rises by more than it has told of.
+It errs towards sending one too many.
 
 ## Review
 

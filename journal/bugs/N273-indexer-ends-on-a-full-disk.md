@@ -1,7 +1,7 @@
 # N273: An indexer that is started on a full disk ends, with an error that doesn't name the disk
 
-Status: open
-Tests: `an_indexer_starts_again_on_a_full_disk` (expected to fail)
+Status: fixed
+Tests: `an_indexer_starts_again_on_a_full_disk`
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The reference says that only a sequencer ends so, and that other nodes raise `di
 
 SQLite can't size `index.sqlite-shm` as the index is opened, the pool tries until it times out, and `indexing::start` takes that for fatal.
 
-## What to try
+## Fix
 
-No fix has been tried. Serve `/health` with `disk_failed` while `node_runtime::check_writable` fails, and open the index once it passes.
-Don't follow Quay meanwhile: the index must have each block before the replica does.
+While its folder takes no writes, a relay with a built-in index serves only `/health`, with `disk_failed`. It opens the index once there is room.
+It doesn't follow Quay meanwhile, since the index must have each block before the replica does.

@@ -48,7 +48,7 @@ struct Relay {
     /// The relay's TOML file. `config/relay.toml` is a commented example.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Keep every finished crossing on disk, and serve it with a proof.
+    /// As `index = true`: keep the history from the genesis on, and raise an alarm if any is lacking.
     #[arg(long)]
     index: bool,
 }

@@ -32,7 +32,6 @@ async fn a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the indexer has ended")] // Known issue N273.
 async fn an_indexer_starts_again_on_a_full_disk() {
     let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
     site.start().await;
@@ -45,4 +44,12 @@ async fn an_indexer_starts_again_on_a_full_disk() {
     let is_decided = async || !cluster.is_running(indexer) || cluster.health(indexer).await.is_ok();
     until(is_decided, |it| *it).await;
     assert!(cluster.is_running(indexer), "the indexer has ended");
+    assert!(cluster.health(indexer).await.unwrap().alarms.contains_key("disk_failed"));
+
+    cluster.set_writable(indexer, true).unwrap();
+    let health = async || cluster.health(indexer).await.ok();
+    let follows =
+        |it: &node_runtime::Health| it.problems().is_empty() && it.details.contains_key("height");
+    let health = until(health, |it| it.as_ref().is_some_and(follows)).await.unwrap();
+    assert_eq!(health.details["history_gaps"], serde_json::json!([]));
 }

@@ -61,7 +61,7 @@ export class Node {
     }
     if (status === 200) return answer;
     if (wire >= 0 && wire !== WIRE) throw new OtherWire(wire);
-    if (status === 404) return null;
+    if (status === 404 || answer?.code === "archived") return null;
     const message = wordsIn(answer?.message);
     const isClosed = status === 410 && answer?.code !== "pruned";
     if (isClosed || [400, 413, 422].includes(status)) throw new RejectedError(message);

@@ -29,7 +29,7 @@ impl IntoResponse for ApiError {
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
             Code::NotFound => StatusCode::NOT_FOUND,
-            Code::Pruned => StatusCode::GONE,
+            Code::Archived | Code::Pruned => StatusCode::GONE,
             Code::Behind => StatusCode::SERVICE_UNAVAILABLE,
             Code::Busy | Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,

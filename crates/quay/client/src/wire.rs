@@ -409,4 +409,6 @@ pub enum Code {
     Internal,
     /// The path begins with another version than the node's. Try another, or upgrade.
     WireVersion,
+    /// The crossing has ended, and has left the state. Ask an indexer.
+    Archived,
 }

@@ -38,6 +38,9 @@ pub struct Sources {
     pub history: Option<Client>,
     /// Indexers for the archive's leaves, which are checked.
     pub archive: Option<Client>,
+    /// Whether to raise no alarm for what happened before the index was started. Answers still say
+    /// that they lack it.
+    pub may_begin_late: bool,
 }
 
 /// Fills the index's gaps and mends its damaged entries from `sources`, and raises an alarm while it
@@ -111,7 +114,9 @@ impl Mender {
                     let earlier = before.iter().find(|(it, _)| *it == gap).copied();
                     unfilled.push(earlier.unwrap_or((gap, Instant::now())));
                 }
-                trouble = trouble.and(fetched);
+                if !(self.sources.may_begin_late && gap.first_height == 1) {
+                    trouble = trouble.and(fetched);
+                }
             }
         }
         for origin in [Origin::Quay, Origin::Keelchain] {
@@ -224,6 +229,9 @@ impl Mender {
     async fn mend_archive(&self) -> anyhow::Result<()> {
         self.index.absorb(self.replica.head().state()).await?;
         while let Some((prefix, whole)) = self.index.first_gap().await? {
+            if self.sources.may_begin_late && prefix.leaves == 0 {
+                break;
+            }
             let lack = || format!("it lacks crossings {} to {}", prefix.leaves, whole.leaves - 1);
             let others = self.sources.archive.as_ref();
             let others = others.context("`other_indexers` is empty").with_context(lack)?;

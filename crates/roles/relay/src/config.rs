@@ -35,13 +35,11 @@ pub struct Config {
     pub keelchain_url: Option<String>,
     /// Whether it keeps the history, and every finished crossing with its proof.
     ///
-    /// Users can then look up what Quay has forgotten: an old withdrawal took 2.4 ms, with its
-    /// proof. It is off by default because it takes about 2 KB of disk a crossing, and slows
-    /// catching up from 14.5 times the peak to 6.7. Turn it on for at least one relay of a bridge,
-    /// and wherever the history or webhooks are wanted. See `journal/history.md` and
-    /// `journal/archive.md`.
-    #[serde(default)]
-    pub index: bool,
+    /// Unless this is false it does, since Quay forgets a crossing two hours after it ends. That takes
+    /// about 2 KB of disk a crossing. If it is true, the relay must have the history from the genesis
+    /// on, and raises an alarm until it does. See `journal/history.md` and `journal/archive.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<bool>,
     /// A PostgreSQL database for that, in place of an SQLite file in `data_dir`.
     ///
     /// It brings PostgreSQL's tools for backups and replicas, a gain that wasn't measured, and no
@@ -65,8 +63,8 @@ pub struct Config {
     /// The webhooks that it calls when something happens to some accounts.
     ///
     /// A receiver then needn't poll, a gain that wasn't measured. It is empty by default because
-    /// only the owner may choose which URLs the relay calls. Add one, beside `index`, for a service
-    /// of your own, since an event has no proof. See `journal/history.md`.
+    /// only the owner may choose which URLs the relay calls. Add one for a service of your own,
+    /// since an event has no proof. See `journal/history.md`.
     #[serde(default)]
     pub webhooks: Vec<crate::webhooks::Config>,
     /// Threads that serve calls.
@@ -91,6 +89,18 @@ impl Config {
             config.webhooks.iter_mut().map(|it| &mut it.secret_file),
         );
         Ok(config)
+    }
+
+    /// Whether its index is the SQLite file in `data_dir`.
+    pub(crate) fn has_built_in_index(&self) -> bool {
+        self.index_url.is_none() && self.index != Some(false)
+    }
+
+    /// Whether nothing asks for the history from before its index was started.
+    pub(crate) fn may_begin_late(&self) -> bool {
+        let sources = [&self.other_indexers, &self.trusted_indexers];
+        let is_plain = self.index.is_none() && self.index_url.is_none() && self.webhooks.is_empty();
+        is_plain && sources.iter().all(|urls| urls.is_empty())
     }
 
     /// The default of [`Config::threads`].

@@ -1,11 +1,12 @@
 //! Opening a relay's index, and starting the tasks that complete it and read it.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use follower::{Sources, keep_whole, read_genesis};
 use indexer::Index;
-use node_runtime::{Monitor, Shutdown};
+use node_runtime::{Alarm, Certificate, Monitor, Shutdown, check_writable};
 use quay_client::Client;
 use replica::Replica;
 
@@ -13,6 +14,7 @@ use crate::{challenges, config::Config, webhooks};
 
 const INDEX_FILE: &str = "index.sqlite";
 const REPLAY_FOLDER: &str = "replay";
+const DISK_POLL: Duration = Duration::from_secs(1);
 
 /// Whether [`check_index`] has anything to check.
 pub fn has_index(config: &Config) -> bool {
@@ -37,6 +39,33 @@ pub async fn check_index(config: &Config, network: &quay_state::Network) -> anyh
     Ok(())
 }
 
+/// SQLite can't be opened on a full disk, and the relay may take no block before its index does. So
+/// until there is room it serves only `/health`, with the alarm.
+pub(crate) async fn wait_for_room(
+    config: &Config,
+    monitor: &Monitor,
+    shutdown: &Shutdown,
+) -> anyhow::Result<()> {
+    let is_built_in = config.has_built_in_index();
+    let Some(error) = check_writable(&config.data_dir).err().filter(|_| is_built_in) else {
+        return Ok(());
+    };
+    monitor.raise(Alarm::DiskFailed, format!("the index can't be opened: {error:#}"));
+    let (listener, has_room) = (node_runtime::listen(config.api_listen)?, shutdown.child_token());
+    let certificate = Certificate::load(config.tls.as_ref(), monitor)?;
+    let waiting = async {
+        while !shutdown.is_cancelled() && check_writable(&config.data_dir).is_err() {
+            tokio::time::sleep(DISK_POLL).await;
+        }
+        has_room.cancel();
+    };
+    let serving =
+        node_runtime::serve_with(listener, certificate, monitor.router(), has_room.clone());
+    tokio::join!(serving, waiting);
+    monitor.clear(Alarm::DiskFailed);
+    Ok(())
+}
+
 /// Opens the index and starts its tasks, if there is to be one. The routes are the webhooks'.
 pub(crate) async fn start(
     config: &Config,
@@ -47,18 +76,19 @@ pub(crate) async fn start(
     let (file, network) = (config.data_dir.join(INDEX_FILE), replica.network());
     let index = match &config.index_url {
         Some(url) => Index::connect(url, network.id).await.context("can't open `index_url`")?,
-        None if config.index => {
+        None if config.has_built_in_index() => {
             let index = Index::open(&file, network.id).await;
             index.with_context(|| format!("can't open {}", file.display()))?
         }
         None if config.webhooks.is_empty() => return Ok(None),
-        None => bail!("webhooks need an index: set `index = true`"),
+        None => bail!("webhooks need an index: remove `index = false`"),
     };
     index.skip_to(replica.head().height()).await?;
     let client = |urls: &[String]| (!urls.is_empty()).then(|| Client::new(network.clone(), urls));
     let (genesis, folder) =
         (read_genesis(&config.genesis_file)?, config.data_dir.join(REPLAY_FOLDER));
     let sources = Sources {
+        may_begin_late: config.may_begin_late(),
         blocks: Some((config.upstream.clone(), genesis, folder)),
         history: client(&config.trusted_indexers).transpose()?,
         archive: client(&[&config.other_indexers[..], &config.trusted_indexers].concat())

@@ -16,10 +16,10 @@ use network_file::Public;
 use node_runtime::{Monitor, Shutdown};
 use quay_client::Client;
 
-/// The relay as a process, until SIGINT or SIGTERM. `index` overrides a file that doesn't ask for one.
+/// The relay as a process, until SIGINT or SIGTERM. `index` stands for `index = true`.
 pub fn main(config_file: &Path, index: bool) -> anyhow::Result<()> {
     let mut config = Config::load(config_file)?;
-    config.index |= index;
+    config.index = index.then_some(true).or(config.index);
     node_runtime::logs::init(&config.log)?;
     let (data_dir, threads) = (config.data_dir.clone(), config.threads);
     node_runtime::noting_failure(&data_dir, || {
@@ -32,6 +32,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let replica = open_replica(&config.genesis_file, &config.data_dir, &config.replica)?;
     let upstream = Client::new(replica.network().clone(), &config.upstream)?;
     let monitor = Monitor::new("relay");
+    indexing::wait_for_room(&config, &monitor, &shutdown).await?;
+    if shutdown.is_cancelled() {
+        return Ok(());
+    }
     let (index, hooks) = indexing::start(&config, &replica, &monitor, &shutdown).await?.unzip();
     let following = follow_into(replica.clone(), index.clone(), upstream.clone(), &monitor);
     monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));

@@ -20,7 +20,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::future::join_all;
 use indexer::Index;
-use indexer::history::{Entry, Gap, Item, Kind, Next, Position, date_of};
+use indexer::history::{
+    Adjustment, AdjustmentReason, Entry, Gap, Item, Next, Position, Record, date_of,
+};
 use node_runtime::{Alarm, Monitor};
 use parking_lot::Mutex;
 use quay_state::{AccountAddress, AccountId, Network};
@@ -227,7 +229,10 @@ impl Hook {
     /// ignore the payment as seen, once that account is added and its events are replayed.
     fn event_of(&self, entry: &Entry) -> Option<(String, Value)> {
         let is_wanted = |account| self.accounts.as_ref().is_none_or(|it| it.contains(&account));
-        if entry.record.kind() == Kind::Adjustment || !entry.record.accounts().any(is_wanted) {
+        let is_members = |it: &Adjustment| it.reason != AdjustmentReason::FeeReturned;
+        if matches!(&entry.record, Record::Adjustment(it) if is_members(it))
+            || !entry.record.accounts().any(is_wanted)
+        {
             return None;
         }
         let (mut id, mut event) = (entry.position.to_string(), body_of(entry));

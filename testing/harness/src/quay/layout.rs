@@ -135,7 +135,7 @@ pub fn add_relay(
         data_dir: DATA_FOLDER.into(),
         api_listen: cluster.new_address()?,
         upstream,
-        index: keelchain_url.is_some(),
+        index: Some(keelchain_url.is_some()),
         keelchain_url,
         ..shipped::relay()?
     };

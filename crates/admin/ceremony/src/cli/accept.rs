@@ -25,6 +25,10 @@ pub struct Arguments {
     /// Only where veto_operators is 1: your copy of the key file that all operators share.
     #[arg(long, value_name = "FILE")]
     veto_key: Option<PathBuf>,
+    /// A relay that will keep the history, for network.json. Give it once for each. Wallets ask these
+    /// for old crossings and payments, and check what they say.
+    #[arg(long = "indexer", value_name = "URL")]
+    indexers: Vec<String>,
     /// The address that your node listens on. Its ports are those of your card.
     #[arg(long, default_value_t = Ipv4Addr::UNSPECIFIED.into())]
     bind: IpAddr,
@@ -34,7 +38,7 @@ pub struct Arguments {
 }
 
 pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { deed, key, keelchain, veto_key, bind, dir } = arguments;
+    let Arguments { deed, key, keelchain, veto_key, indexers, bind, dir } = arguments;
     let deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;
@@ -45,6 +49,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();
     let public = Public::new(genesis.network(), &genesis.state()?, quay_urls, keelchain.clone());
+    let public = Public { index_urls: indexers, ..public };
     let site = Site {
         key_file: std::path::absolute(key)?,
         veto_key_file: veto_key.map(std::path::absolute).transpose()?,

@@ -112,18 +112,21 @@ async fn an_indexer_lists_every_crossing_once_and_another_node_says_that_it_may_
     served.router =
         quay_api::router(served.replica.clone(), Arc::new(Closed), &Monitor::new("test"));
     assert_eq!(values(&mut served).await, [json!([units(5)]), json!([5, 2])]);
-    assert_eq!(served.call("withdrawals/0").await.status(), 404);
+    assert_eq!(served.call("withdrawals/0").await.status(), 410);
     assert_eq!(served.get(&path).await["has_archive"], false);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node has forgotten it")] // Known issue K70.
-async fn a_node_with_no_index_shows_a_client_its_own_old_withdrawal() {
+async fn a_node_with_no_index_says_that_an_old_withdrawal_is_archived() {
     let mut served = busy(Engine::Sqlite).await;
     assert_eq!(served.call("withdrawals/0").await.status(), 200);
     served.router =
         quay_api::router(served.replica.clone(), Arc::new(Closed), &Monitor::new("test"));
-    assert_eq!(served.call("withdrawals/0").await.status(), 200, "the node has forgotten it");
+    for (id, expected) in [(0, "archived"), (6, "not_found")] {
+        let body = served.call(&format!("withdrawals/{id}")).await.into_body();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], expected);
+    }
 }
 
 /// The follower takes these blocks dozens at a time, so most rows come and go between two heads.

@@ -79,6 +79,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
     };
     let target =
         path.replace("requests/{id}", &format!("requests/{id}")).replace("{outpoint}", &outpoint);
+    let target = target.replace("request/{id}", &format!("request/{id}"));
     let target = target.replace("withdrawals/{id}", "withdrawals/0").replace("{type}", "account");
     (target.replace("{id}", &user.to_string()) + &query, body)
 }

@@ -144,6 +144,33 @@ async fn a_lender_that_advances_its_own_deposit_is_told_of_the_mint() {
     assert!(poller.causes().ends_with(&["advance", "fee", "mint"]), "{:?}", poller.causes());
 }
 
+#[tokio::test]
+async fn what_a_lender_returns_at_the_mint_has_a_row_of_its_own() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let world = &mut served.world;
+    world.open_fast(coins(5));
+    let [deposit] = world.deposit([coins(2)]);
+    let cheap = world.sign_plan(world.plan_of(deposit));
+    for seat in Vec::from_iter(world.state.sequencers()) {
+        let report = BridgeAction::ReportFeeRate(bitcoin::FeeRate::from_sat_per_vb_u32(100));
+        world.ask(world.holder(seat), report).unwrap();
+    }
+    served.catch_up().await;
+    let world = &mut served.world;
+    world.time_ms += 60_000;
+    world.mine(1);
+    world.sign_plan(world.plan_of(deposit));
+    world.advance(&[deposit]).unwrap();
+    world.send(&cheap);
+    world.mine(6);
+    check_every_account(&mut served).await;
+    let mut poller = Poller::default();
+    poller.poll(&mut served, By::User.key().id(), "&direction=in").await;
+    let [.., advance, returned] = &poller.rows[..] else { panic!("{:?}", poller.rows) };
+    assert_eq!([&advance[3], &returned[3]], ["minted", "fee_returned"]);
+    assert_eq!([&advance[7], &returned[7]], [&advance[11], &returned[11]]);
+}
+
 async fn a_transfer_is_proven_from_the_index_alone(engine: Engine) {
     let mut served = Served::new().indexed(engine).await;
     let network = served.world.genesis.network();

@@ -448,3 +448,17 @@ async fn a_lenders_export_goes_on_from_the_advance_to_the_mint() {
     assert_ne!(advance[1], mint[1], "each row has its own time");
     assert_eq!(export("&direction=in").await, [mint]);
 }
+
+#[tokio::test]
+async fn a_crossing_that_has_waited_too_long_says_so() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    served.world.deposit([coins(2)]);
+    served.world.withdraw(coins(1));
+    let timeouts = async |served: &mut Served| {
+        let page = served.get("/v1/history/items?kind=deposit,withdrawal&order=oldest").await;
+        each(&page["items"], "timeout")
+    };
+    assert_eq!(timeouts(&mut served).await, json!([null, null]));
+    served.world.mine(50);
+    assert_eq!(timeouts(&mut served).await, json!(["passed", "passed"]));
+}

@@ -613,6 +613,44 @@ async fn it_says_what_it_lacks_until_an_indexer_that_it_trusts_has_filled_that(e
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_no_alarm() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let (pruned, whole) = rig.pruned_and_whole().await;
+    let (stop, folder) = (node_runtime::Shutdown::new(), rig.folder.path().to_owned());
+    let start = |name: &str, upstream: &[String], rest: &str| {
+        let listen =
+            node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap().local_addr().unwrap();
+        let config = format!(
+            "genesis_file = 'genesis'\ndata_dir = '{name}'\napi_listen = '{listen}'\nupstream = {upstream:?}\n{rest}"
+        );
+        let file = folder.join(format!("{name}.toml"));
+        std::fs::write(&file, config).unwrap();
+        tokio::spawn(relay::run(relay::Config::load(&file).unwrap(), stop.clone()));
+        format!("http://{listen}")
+    };
+    let urls =
+        [("early", &whole[..], ""), ("late", &pruned, ""), ("strict", &pruned, "index = true")];
+    let [early, late, strict] = urls.map(|(name, upstream, rest)| start(name, upstream, rest));
+    let has_alarm = |health: Value| health["alarms"]["index_incomplete"].is_string();
+
+    rig.url = late.clone();
+    until("the gap", async || rig.get("/health").await.1["history_gaps"][0]["first_height"] == 1)
+        .await;
+    rig.url = strict;
+    until("the alarm", async || has_alarm(rig.get("/health").await.1)).await;
+    rig.url = late;
+    assert!(!has_alarm(rig.get("/health").await.1));
+    rig.url = early;
+    let head = rig.served.replica.head();
+    until("the blocks", async || rig.get("/health").await.1["height"] == head.height().0).await;
+    let file = folder.join("early/index.sqlite");
+    let index = indexer::Index::open(&file, rig.served.replica.network().id).await.unwrap();
+    let first = quay_state::bridge::CrossingId::Withdrawal(quay_state::bridge::WithdrawalId(0));
+    assert!(index.find(head.state().archive(), first).await.unwrap().is_some());
+    stop.cancel();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_trickles_old_blocks_doesnt_keep_a_gap_open_and_webhooks_waiting() {
     let mut rig = Rig::new(Engine::Sqlite).await;
     let (source, genesis) = (rig.served.replica.clone(), &rig.served.world.genesis);

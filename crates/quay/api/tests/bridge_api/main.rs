@@ -14,5 +14,6 @@ mod invariants;
 mod pages;
 mod room;
 mod served;
+mod stored;
 mod stories;
 mod vectors;

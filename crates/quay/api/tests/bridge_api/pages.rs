@@ -120,6 +120,23 @@ async fn a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_
     assert!(event.contains("event: gone") && event.contains(r#"{"withdrawal":0}"#), "{event}");
 }
 
+#[tokio::test]
+async fn a_stream_says_when_a_crossing_began_and_left_the_state_between_two_looks() {
+    let mut served = Served::of(World::with(|it| it.finished_blocks = 12));
+    let [first] = served.world.deposit([bitcoin::Amount::from_sat(50_000)]);
+    let path = format!("accounts/{}/updates", address(By::User));
+    let mut stream = served.call(&path).await.into_body().into_data_stream();
+    while !next_event(&mut stream).await.contains(&first.outpoint.to_string()) {}
+    served.world.earn(0, coins(1));
+    served.world.mine(13);
+    assert!(served.world.state.withdrawals.is_empty());
+    // A stream that says nothing of it gives this one first.
+    served.world.withdraw(coins(1));
+    served.catch_up().await;
+    let event = next_event(&mut stream).await;
+    assert!(event.contains("event: gap"), "{event}");
+}
+
 pub fn address(by: By) -> quay_state::AccountAddress {
     quay_state::AccountAddress::new(by.key().id(), true)
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quay_state::{Account, AccountId};
+use quay_state::bridge::BridgeEvent;
+use quay_state::{Account, AccountId, Event};
 
 use super::{Adjustment, AdjustmentReason, Direction, Entry, Executed};
 
@@ -28,6 +29,16 @@ impl Executed<'_> {
             changed.map(|(id, old, new)| (*id, balance(new) - balance(old))).collect();
         for movement in entries.iter().flat_map(Entry::movements) {
             *rest.entry(movement.account).or_default() -= movement.units;
+        }
+        for event in self.events {
+            if let Event::Bridge(BridgeEvent::FeeReturned { account, lender, amount, .. }) = *event
+            {
+                let units = i128::from(amount.to_sat());
+                for (id, units) in [(lender, -units), (account, units)] {
+                    add(AdjustmentReason::FeeReturned, id, units);
+                    *rest.entry(id).or_default() -= units;
+                }
+            }
         }
         let rules = before.rules();
         if let Some(&proposer) = rules.sequencers.get(usize::from(block.header.proposer.0)) {

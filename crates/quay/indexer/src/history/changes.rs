@@ -144,7 +144,7 @@ impl Executed<'_> {
                     new.txid_height = new.txid_height.or(old.txid_height);
                 }
                 (new != *old).then_some(())?;
-                if new.advanced != old.advanced {
+                if new.lender != old.lender {
                     new.state = Advanced;
                 }
             }

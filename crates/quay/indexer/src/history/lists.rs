@@ -62,6 +62,20 @@ pub struct Item {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub exact_nonce: Option<String>,
+    /// Set on a deposit or a withdrawal that has waited too long. No entry marks that moment, so the
+    /// API takes it from Quay's state.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub timeout: Option<Timeout>,
+}
+
+/// `passed` means that its owner can refund or reclaim it, and `near` that a deposit can't be swept any more.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's comment describes each")]
+pub enum Timeout {
+    Near,
+    Passed,
 }
 
 /// A state, and the block of Quay in which it was reached.
@@ -252,7 +266,17 @@ impl Item {
             }
             _ => None,
         };
-        Self { record, cursor, height, time_ms, timeline, change: None, cause: None, exact_nonce }
+        Self {
+            record,
+            cursor,
+            height,
+            time_ms,
+            timeline,
+            change: None,
+            cause: None,
+            timeout: None,
+            exact_nonce,
+        }
     }
 }
 

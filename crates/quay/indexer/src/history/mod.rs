@@ -24,7 +24,7 @@ pub use changes::{Batch, Executed};
 pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};
 pub use feed::{Next, Portion};
-pub use lists::{Item, Order, Page, Paging, Step};
+pub use lists::{Item, Order, Page, Paging, Step, Timeout};
 pub use movements::Cause;
 pub use proofs::{CertifiedOutcomes, RunHeaders};
 pub use records::*;

@@ -201,12 +201,15 @@ pub struct Adjustment {
 
 /// `genesis` is a balance that the account began with, and `fees` is a sequencer's share of its block's.
 /// `membership` is the sum of one block's bonds, bounties, credit that was cashed in, and key rotations.
+/// `fee_returned` goes from a lender to a depositor at the mint, if the Sweep cost less than the advance
+/// deducted. The deposit's `advanced` then rises by as much.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AdjustmentReason {
     Genesis,
     Fees,
     Membership,
+    FeeReturned,
 }
 
 /// A claim on one of the vault's lots.

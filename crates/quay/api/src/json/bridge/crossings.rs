@@ -5,7 +5,7 @@ use bitcoin::OutPoint;
 use quay_client::wire::{Code, Problem, Search};
 use quay_proof::ProvenRead;
 use quay_state::bridge::{Archived, CrossingId, Finished, WithdrawalId};
-use quay_state::{AccountAddress, Blob, QuayHeight, keys};
+use quay_state::{AccountAddress, Blob, QuayHeight, State, keys};
 use replica::Head;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -144,8 +144,7 @@ pub(super) async fn deposit(
     Path(outpoint): Path<OutPoint>,
     Query(lookup): Query<Lookup>,
 ) -> Answer<Found<DepositView>> {
-    let unknown = || format!("deposit {outpoint}: it is not mined, its address is not open,");
-    find(&service, CrossingId::Deposit(outpoint), lookup, unknown).await
+    find(&service, CrossingId::Deposit(outpoint), lookup).await
 }
 
 /// A withdrawal.
@@ -155,7 +154,8 @@ pub(super) async fn deposit(
     params(("id" = u64, Path, description = "The `number` in its request's outcome"), Lookup),
     responses(
         (status = 200, body = Found<WithdrawalView>),
-        (status = 404, body = Problem, description = "There is none yet, or only an indexer has it now"),
+        (status = 404, body = Problem, description = "There is none yet"),
+        (status = 410, body = Problem, description = "It has ended, and only an indexer has it now"),
         (status = "default", body = Problem),
     ),
 )]
@@ -164,8 +164,7 @@ pub(super) async fn withdrawal(
     Path(id): Path<WithdrawalId>,
     Query(lookup): Query<Lookup>,
 ) -> Answer<Found<WithdrawalView>> {
-    let unknown = || format!("withdrawal {id}: there is none yet,");
-    find(&service, CrossingId::Withdrawal(id), lookup, unknown).await
+    find(&service, CrossingId::Withdrawal(id), lookup).await
 }
 
 /// An account's deposits, by the blocks that hold them.
@@ -204,12 +203,7 @@ pub(super) async fn withdrawals(
     list(&service, address, paging).await
 }
 
-async fn find<T: Crossing>(
-    service: &Service,
-    id: CrossingId,
-    lookup: Lookup,
-    unknown: impl Fn() -> String,
-) -> Answer<Found<T>> {
+async fn find<T: Crossing>(service: &Service, id: CrossingId, lookup: Lookup) -> Answer<Found<T>> {
     let head = head_from(service, lookup.min_height).await?;
     let (state, mut archived) = (head.state(), (Vec::new(), Vec::new()));
     let mut item = T::current(state, id);
@@ -218,11 +212,25 @@ async fn find<T: Crossing>(
         archived = service.archived(&head, &Search::One(id), 1, lookup.proof).await?;
         item = archived.0.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
     }
-    let item = item.ok_or_else(|| {
-        let why = format!("this node has no {} or only an indexer has it now", unknown());
-        ApiError::new(Code::NotFound, why)
-    })?;
+    let item = item.ok_or_else(|| absence(state, id))?;
     Ok(Json(Found { as_of: AsOf::new(&head, lookup.proof, item.rows(state), archived), item }))
+}
+
+/// Why a node has no such crossing. Withdrawals are numbered, so the state shows which there have been.
+fn absence(state: &State, id: CrossingId) -> ApiError {
+    match id {
+        CrossingId::Withdrawal(id) if id.0 < state.next_numbers().withdrawals => {
+            let why = format!("withdrawal {id} has ended and is archived: ask an indexer");
+            ApiError::new(Code::Archived, why)
+        }
+        CrossingId::Withdrawal(id) => {
+            ApiError::new(Code::NotFound, format!("there is no withdrawal {id} yet"))
+        }
+        CrossingId::Deposit(outpoint) => {
+            let why = "it is not mined, its address is not open, or only an indexer has it now";
+            ApiError::new(Code::NotFound, format!("this node has no deposit {outpoint}: {why}"))
+        }
+    }
 }
 
 async fn list<T: Crossing>(

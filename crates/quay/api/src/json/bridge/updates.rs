@@ -1,5 +1,6 @@
 //! An account's crossings, pushed as they change.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use async_stream::try_stream;
@@ -85,6 +86,22 @@ fn is_in(state: &State, id: CrossingId) -> bool {
     DepositView::current(state, id).is_some() || WithdrawalView::current(state, id).is_some()
 }
 
+/// How many of the endings since `shown` the stream is sure to tell of.
+fn endings_told(state: &State, shown: &[Crossing], now: &[Crossing], size: usize) -> u64 {
+    let before = |it: &Crossing| shown.iter().find(|old| old.id() == it.id());
+    // One that is new to a full window may be an old one, for which another has made room.
+    let is_full = |it: &Crossing| {
+        shown.iter().filter(|old| discriminant(*old) == discriminant(it)).count() >= size
+    };
+    let is_news = |it: &&Crossing| before(it).map_or(!is_full(it), |old| !old.has_ended());
+    let ended = now.iter().filter(|it| it.has_ended()).filter(is_news);
+    // A deposit can leave the state without having ended, but a withdrawal can't.
+    let left = shown.iter().filter(|it| {
+        matches!(it, Crossing::Withdrawal(_)) && !it.has_ended() && !is_in(state, it.id())
+    });
+    (ended.count() + left.count()) as u64
+}
+
 fn gone(id: CrossingId, height: QuayHeight) -> Result<Event, axum::Error> {
     Event::default().event("gone").id(height.to_string()).json_data(match id {
         CrossingId::Deposit(outpoint) => json!({ "deposit": outpoint }),
@@ -96,8 +113,8 @@ fn gone(id: CrossingId, height: QuayHeight) -> Result<Event, axum::Error> {
 ///
 /// These are server-sent events named `deposit` and `withdrawal`, with no proofs. An event's id is
 /// Quay's height. Each holds the whole crossing, so a reader that is slow or reconnects may skip a
-/// state, but always reaches the newest. Crossings that had left the state before the stream saw them
-/// are not sent. If one leaves it before its ending was sent, and this node has no record of that
+/// state, but always reaches the newest. If a crossing may have ended that the stream never sent, an event
+/// named `gap` says so: read the account's lists again. If one leaves the state before its ending was sent, and this node has no record of that
 /// ending, an event named `gone` holds `{"deposit": outpoint}` or `{"withdrawal": id}`: ask an indexer.
 #[utoipa::path(
     get,
@@ -124,6 +141,8 @@ pub(super) async fn updates(
         let (_place, mut shown) = (place, Vec::<Crossing>::new());
         // Those that left the state before their endings were sent, and the looks that each has left.
         let mut unended = Vec::new();
+        // How many of the account's crossings had ended at the last look.
+        let mut ended_before = None;
         let looks = if service.index.is_some() { INDEX_LOOKS } else { 0 };
         yield Event::default().comment("open");
         loop {
@@ -133,6 +152,12 @@ pub(super) async fn updates(
             let (head, now) = look.await.map_err(|error| axum::Error::new(error.0))?;
             let (height, mut events) = (head.height(), Vec::new());
             let lost = shown.iter().filter(|it| !it.has_ended() && !now.contains(it));
+            let counts = head.state().finished_counts.get(&account);
+            let ended = counts.map_or(0, |it| it.deposits + it.withdrawals);
+            let told = endings_told(head.state(), &shown, &now, size);
+            if ended_before.replace(ended).is_some_and(|before| ended > before + told) {
+                events.push(Event::default().event("gap").id(height.to_string()).data("{}"));
+            }
             unended.extend(lost.map(|it| (it.id(), looks)));
             unended.retain(|(id, _)| !is_in(head.state(), *id));
             for (id, looks) in std::mem::take(&mut unended) {

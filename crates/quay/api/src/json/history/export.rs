@@ -102,6 +102,8 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
         let (kind, state): (&str, _) = (item.record.kind().into(), item.record.state());
         let start = (item.cursor.to_string(), date_of(item.time_ms), kind);
         let none = None::<()>;
+        // A deposit's `advanced` can rise later, and that has a row of its own.
+        let moved = item.change.map(i64::unsigned_abs).filter(|units| *units > 0);
         // Each row's columns from `state` to `memo` have types of their own.
         macro_rules! row {
             ($($column:expr),*) => { out.serialize((start, $($column,)* item.change)) };
@@ -110,13 +112,22 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
             (Record::Deposit(it), Some(Cause::Advance))
                 if it.lender.is_some_and(|lender| lender.id() == account) =>
             {
-                row!("advanced", it.outpoint, it.lender, it.account, it.advanced, none, none, none)
+                row!(
+                    "advanced",
+                    it.outpoint,
+                    it.lender,
+                    it.account,
+                    moved.or(it.advanced),
+                    none,
+                    none,
+                    none
+                )
             }
             (Record::Deposit(it), Some(Cause::Mint)) if it.lender.is_some() => {
                 row!(state, it.outpoint, &it.address, it.lender, it.minted, none, it.txid, none)
             }
             (Record::Deposit(it), _) => {
-                let got = it.advanced.or(it.minted);
+                let got = moved.or(it.advanced).or(it.minted);
                 let fee = got.map(|got| it.value.saturating_sub(got));
                 row!(state, it.outpoint, &it.address, it.account, got, fee, it.txid, none)
             }

@@ -4,6 +4,7 @@ mod export;
 mod filters;
 mod proofs;
 mod search;
+mod timeouts;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use super::{
 use crate::error::ApiError;
 use crate::service::Service;
 use filters::{cursor_of, kinds, lists_of};
+use timeouts::with_timeouts;
 
 const BUCKETS_MAX: usize = 400;
 const BUCKETS_DEFAULT: usize = 48;
@@ -89,7 +91,7 @@ async fn items(service: Shared, Query(listing): Query<Listing>) -> Answer<Page> 
     if listing.direction.is_some() {
         return Err(rejected("only an account's page has a `direction`"));
     }
-    Ok(Json(service.index()?.page(&terms, listing.paging()?).await?))
+    Ok(with_timeouts(&service, service.index()?.page(&terms, listing.paging()?).await?))
 }
 
 /// All that concerns one account, address, transaction, request, block or crossing.
@@ -123,15 +125,20 @@ async fn page(
     let (terms, subject) = match name {
         Name::Account(it) => {
             let lists = |term| lists_of(it.id(), listing.kind.as_deref(), listing.direction, term);
-            return Ok(Json(match paging.order {
-                Order::Newest => index.page(&lists(Term::Account)?, paging).await?,
-                Order::Oldest => index.changes(&lists(Term::movements)?, paging).await?,
-            }));
+            return Ok(with_timeouts(
+                &service,
+                match paging.order {
+                    Order::Newest => index.page(&lists(Term::Account)?, paging).await?,
+                    Order::Oldest => index.changes(&lists(Term::movements)?, paging).await?,
+                },
+            ));
         }
         _ if listing.kind.is_some() || listing.direction.is_some() => {
             return Err(rejected("only an account's page has a `kind` or a `direction`"));
         }
-        Name::Block(height) => return Ok(Json(index.block_page(height, paging).await?)),
+        Name::Block(height) => {
+            return Ok(with_timeouts(&service, index.block_page(height, paging).await?));
+        }
         Name::Address(it) => (vec![Term::Address(it)], None),
         Name::Transaction(it) => (vec![Term::Transaction(it)], None),
         Name::Request(it) => (vec![Term::Request(it)], None),
@@ -143,7 +150,7 @@ async fn page(
     if let Some(term) = subject {
         page.subject = index.first(term).await?;
     }
-    Ok(Json(page))
+    Ok(with_timeouts(&service, page))
 }
 
 #[derive(Deserialize, IntoParams)]

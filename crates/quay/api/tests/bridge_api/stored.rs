@@ -1,0 +1,75 @@
+//! The index that release bb0feab3 wrote, opened by today's code.
+
+use std::process::Command;
+
+use indexer::Index;
+use indexer::history::{Kind, Order, Page, Paging, Term};
+use quay_state::{AccountAddress, AccountId, Network};
+use serde_json::{Value, json};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../stored/bb0feab3.tar.xz");
+const ALL: Paging = Paging { cursor: None, limit: 100, order: Order::Newest };
+
+struct Stored {
+    index: Index,
+    network: Network,
+    /// What that release answered, by path.
+    answers: Value,
+    _folder: tempfile::TempDir,
+}
+
+impl Stored {
+    async fn open() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let unpacked = Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&folder).status();
+        assert!(unpacked.unwrap().success());
+        let read = |name| {
+            serde_json::from_slice::<Value>(&std::fs::read(folder.path().join(name)).unwrap())
+                .unwrap()
+        };
+        let answers = read("answers.json")["answers"].take();
+        let network: Network =
+            serde_json::from_value(answers["/v1/bridge/parameters"]["network"].clone()).unwrap();
+        let index = Index::open(&folder.path().join("relay/data/index.sqlite"), network.id).await;
+        Self { index: index.unwrap(), network, answers, _folder: folder }
+    }
+
+    async fn changes(&self, account: AccountId) -> Page {
+        let terms = Term::ACCOUNT_LISTS.map(|(kind, way)| Term::movements(account, kind, way));
+        self.index.changes(&terms, ALL).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn an_index_of_the_last_release_keeps_every_item_and_adds_up_to_each_users_balance() {
+    let stored = Stored::open().await;
+    for kind in [Kind::Transfer, Kind::Deposit, Kind::Withdrawal, Kind::Claim] {
+        let path = format!("/v1/history/items?kind={}&limit=100", <&str>::from(kind));
+        let old = stored.answers[path]["items"].as_array().unwrap();
+        let new = stored.index.page(&[Term::Kind(kind)], ALL).await.unwrap().items;
+        assert!(!old.is_empty() && old.len() == new.len());
+        for (old, new) in old.iter().zip(new.iter().map(|it| json!(it))) {
+            old.as_object().unwrap().iter().for_each(|(name, it)| assert_eq!(*it, new[name]));
+        }
+    }
+    let mut users = 0;
+    for (path, answer) in stored.answers.as_object().unwrap() {
+        let Some(address) = path.strip_prefix("/v1/accounts/") else { continue };
+        let changes = stored.changes(address.parse::<AccountAddress>().unwrap().id()).await;
+        let sum: i64 = changes.items.iter().map(|it| it.change.unwrap()).sum();
+        assert_eq!(answer["balance"], sum, "{address}");
+        users += 1;
+    }
+    assert_eq!(users, 4);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no sequencer's fees are listed")] // Known issue N350.
+async fn an_index_of_the_last_release_lists_the_fees_that_sequencers_got() {
+    let (stored, mut rows) = (Stored::open().await, 0);
+    for sequencer in &stored.network.sequencers {
+        let items = stored.changes(*sequencer).await.items;
+        rows += items.iter().filter(|it| it.record.kind() == Kind::Adjustment).count();
+    }
+    assert!(rows > 0, "no sequencer's fees are listed");
+}
