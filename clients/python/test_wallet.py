@@ -63,6 +63,13 @@ def test_embit_signs_a_deposit_and_a_refund_with_a_key_that_the_wallet_never_has
             assert bool(output.taproot_bip32_derivations) == (output.script_pubkey.address(REGTEST) == own)
         return psbt
 
+    # No deposit address is shown until the signer has signed for a refund leaf.
+    assert "refund --trial" in wallet("deposit")["error"]
+    trial = wallet("refund", "--trial")
+    assert "no good signature" in wallet("broadcast", trial["psbt"])["error"]
+    assert "refund --trial" in wallet("deposit", "1", "--psbt")["error"]
+    assert wallet("broadcast", str(sign(trial)))["signs_refunds"]
+
     # This one is too small to be swept, so it times out while the other is minted.
     address = wallet("deposit")["address"]
     small = wallet("broadcast", "--yes", str(sign(wallet("pay", "0.0005", address, "--psbt"))))

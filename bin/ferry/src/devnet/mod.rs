@@ -245,6 +245,7 @@ impl Devnet {
             yes: true,
             no_wait: false,
             again: 0,
+            id: None,
             command,
         })
         .await

@@ -121,6 +121,17 @@ impl Waiting {
         until(async || look().await.is_some(), |is_sent| *is_sent).await;
     }
 
+    /// Has a reorg drop its transaction for good, and waits until another spends the same coin.
+    async fn bar(&self, site: &Site) {
+        let (keelchain, controls) = (&site.bridge.keelchain, &site.bridge.controls);
+        let sent = keelchain.transaction(self.txid).await.unwrap().unwrap().transaction;
+        controls.mine(1).await.unwrap();
+        let reorg = keel_client::Reorg { depth: 1, drop: vec![self.txid], ..<_>::default() };
+        controls.reorg(&reorg).await.unwrap();
+        let coin = [sent.input[0].previous_output];
+        until(async || keelchain.spenders(&coin).await.unwrap()[0].is_some(), |it| *it).await;
+    }
+
     /// Mines until the command may end, and returns its report.
     async fn bury(mut self, site: &Site) -> String {
         let (bridge, mut said) = (&site.bridge, String::new());
@@ -170,6 +181,20 @@ async fn what_drain_reports_as_sent_outlasts_a_restart_of_keelchain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn drain_ends_though_a_reorg_bars_its_txid() {
+    let site = with_one_ejected().await;
+    let safe = KeyOutput::wallet(Wallets::refund_key(1).x_only_public_key().0);
+    let address = Address::from_script(safe.script_pubkey(), keel_client::NETWORK).unwrap();
+    let drain = Waiting::start(&site, &format!("drain {address}")).await;
+    drain.bar(&site).await;
+    let said = drain.bury(&site).await;
+    let paid = site.bridge.keelchain.scan(&[address.script_pubkey()]).await.unwrap().unspents;
+    let paid = paid[0].output.value.display_in(bitcoin::Denomination::Bitcoin);
+    assert!(said.starts_with(&format!("Sent {paid} coins.")), "{said}");
+}
+
+/// A reorg then bars its txid too.
+#[tokio::test(flavor = "multi_thread")]
 async fn what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain() {
     let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
     let (bridge, public) = (&site.bridge, &site.bridge.public);
@@ -192,6 +217,7 @@ async fn what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain() {
     let cash = Waiting::start(&site, "cash").await;
     site.lose_the_mempool().await;
     cash.until_sent(&site).await;
+    cash.bar(&site).await;
     let said = cash.bury(&site).await;
     assert!(said.starts_with("Cashed 0.5") && unspent().await.is_empty(), "{said}");
 }

@@ -7,6 +7,7 @@ mod loose_ends;
 mod mistakes;
 mod overlaps;
 mod roster_announcements;
+mod truths;
 pub(crate) mod user;
 
 use std::time::Duration;

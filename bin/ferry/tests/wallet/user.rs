@@ -172,14 +172,6 @@ impl User {
         file["networks"].as_object().unwrap().values().next().cloned().unwrap_or_default()
     }
 
-    /// Runs a command that dies as soon as it prints.
-    pub async fn run_unheard(&self, command: &str) {
-        let full = || std::fs::File::create("/dev/full").unwrap();
-        assert!(
-            !self.command(command).stdout(full()).stderr(full()).status().await.unwrap().success()
-        );
-    }
-
     fn start(&self, command: &str) -> Child {
         self.command(command).spawn().unwrap()
     }

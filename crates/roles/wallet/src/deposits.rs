@@ -12,7 +12,7 @@ use quay_state::{
 use serde::Serialize;
 use tx_graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
 
-use crate::{Bridge, Error};
+use crate::{Bridge, Error, paying};
 
 /// A relay takes 256 KiB a call.
 pub(crate) const SCRIPTS_A_SCAN: usize = 1_000;
@@ -69,6 +69,7 @@ impl DepositAddress {
 #[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
 pub enum DepositProgress {
     Unconfirmed,
+    FeeTooLow,
     Dropped,
     Signing { refund_height: KeelHeight },
     Unswept { refund_height: KeelHeight },
@@ -86,6 +87,11 @@ impl fmt::Display for DepositProgress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unconfirmed => write!(out, "waiting for a Keelchain block"),
+            Self::FeeTooLow => write!(
+                out,
+                "its fee is too low for the next block; raise it with `ferry wallet bump`, or in the \
+                 wallet that paid it"
+            ),
             Self::Dropped => write!(out, "Keelchain has dropped or replaced its payment"),
             Self::Signing { refund_height } => {
                 write!(
@@ -179,7 +185,7 @@ impl Bridge {
         }
     }
 
-    async fn send_opening(&self, request: Request) -> Result<(), Error> {
+    pub(crate) async fn send_opening(&self, request: Request) -> Result<(), Error> {
         const ALREADY_OPEN: Rejection =
             Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
         match self.carry_out(request).await {
@@ -321,17 +327,23 @@ impl Bridge {
             Some(spender) => self.keelchain.transaction(spender.txid).await?,
             None => None,
         };
-        let Some(spend) = spend else { return Ok(DepositProgress::Unconfirmed) };
+        let Some(spend) = spend else {
+            if paying::is_stuck(&self.keelchain, outpoint.txid).await? {
+                return Ok(DepositProgress::FeeTooLow);
+            }
+            let found = self.keelchain.transaction(outpoint.txid).await?;
+            return Ok(found.map_or(DepositProgress::Dropped, |_| DepositProgress::Unconfirmed));
+        };
         // Of the ways to spend a deposit, only the Refund has a timelock.
         let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint);
         let is_refund = input.is_some_and(|input| input.sequence.is_relative_lock_time());
         let (txid, burial_blocks) =
             (spend.transaction.compute_txid(), self.settings().params.burial_blocks);
-        // Quay forgets a deposit some time after it has ended.
-        let is_forgotten = !is_on_quay && spend.confirmations >= burial_blocks.into();
-        Ok(match (is_refund, is_forgotten) {
-            (true, true) => DepositProgress::Refunded { refund: txid },
-            (true, false) => DepositProgress::Refunding { refund: txid },
+        let is_buried = spend.confirmations >= burial_blocks.into();
+        // Quay forgets a deposit some time after it has ended, and never hears of a later Refund.
+        Ok(match (is_refund, is_buried && !is_on_quay) {
+            (true, _) if is_buried => DepositProgress::Refunded { refund: txid },
+            (true, _) => DepositProgress::Refunding { refund: txid },
             (false, true) => DepositProgress::Settled { sweep: txid },
             (false, false) => DepositProgress::Swept {
                 depth: spend.confirmations.min(burial_blocks.into()),

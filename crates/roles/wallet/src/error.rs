@@ -25,14 +25,18 @@ pub enum Error {
         "the operators have changed, and Keelchain doesn't show that yet; deposit in a few blocks"
     )]
     Unposted,
-    #[error("the wallet has {} confirmed on Keelchain, too little for {} and the fee", coins(*held), coins(*needed))]
+    #[error("the wallet has {} confirmed and free on Keelchain, too little for {} and the fee", coins(*held), coins(*needed))]
     TooFewCoins { held: Amount, needed: Amount },
-    #[error("the wallet has {} confirmed on Keelchain, too little for the fee", coins(*.0))]
+    #[error("the wallet has {} confirmed and free on Keelchain, too little for the fee", coins(*.0))]
     NothingToSpend(Amount),
     #[error(
-        "an earlier payment to that address could be mined beside this one; pay after the next block"
+        "a replacement must pay {0} units a vbyte, which is over the wallet's cap; name it with --fee-rate"
     )]
-    CoinUnconfirmed,
+    RateTooHigh(u64),
+    #[error(
+        "the balance changed at each reading, since another program is paying from this wallet"
+    )]
+    BalanceChanging,
     #[error(
         "it would cost {}, and only {} is left of the {} that was agreed; run the command again to agree to more",
         coins(*fee), coins(*left), coins(*limit)

@@ -17,6 +17,7 @@ mod link;
 mod paying;
 mod psbt;
 mod roster_announcements;
+mod versions;
 mod warnings;
 mod withdrawals;
 mod words;

@@ -2,11 +2,9 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use bitcoin::{
-    Address, AddressType, Amount, Denomination, XOnlyPublicKey, address::NetworkUnchecked,
-};
+use bitcoin::{Address, AddressType, Amount, Denomination, address::NetworkUnchecked};
 use percent_encoding::percent_decode_str;
-use quay_state::AccountAddress;
+use quay_state::{AccountAddress, bridge::is_payable};
 
 /// The key under which a link's query may hold the address: Keelchain's bech32 prefix.
 const ADDRESS_KEY: &str = "bcrt";
@@ -98,12 +96,9 @@ fn address_in(text: &str) -> Result<Address, LinkError> {
     }
     let address: Address<NetworkUnchecked> = text.parse().map_err(|_| LinkError::Address)?;
     let address = address.require_network(keel_client::NETWORK).map_err(|_| LinkError::Network)?;
-    let is_key = |script: &[u8]| XOnlyPublicKey::from_slice(&script[2..]).is_ok();
     match address.address_type() {
         None | Some(AddressType::P2a) => Err(LinkError::Unguarded),
-        Some(AddressType::P2tr) if !is_key(address.script_pubkey().as_bytes()) => {
-            Err(LinkError::OffCurve)
-        }
+        Some(_) if !is_payable(&address.script_pubkey()) => Err(LinkError::OffCurve),
         Some(_) => Ok(address),
     }
 }

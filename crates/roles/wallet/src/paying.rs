@@ -1,9 +1,15 @@
 //! Ordinary payments on Keelchain, which need no bridge.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxIn, TxOut};
-use keel_client::Client;
+use bitcoin::{
+    Amount, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid, absolute::LockTime,
+};
+use keel_client::{Client, MempoolEntry, Spender};
+use params::fee_at;
 use tx_graph::{Coin, Draft, Payment};
 
 use crate::{Error, Keys};
@@ -12,19 +18,52 @@ use crate::{Error, Keys};
 const FEE_RATE_MAX: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
 /// A call about this many coins fits in what a relay takes.
 const COINS_A_CALL: usize = 1_000;
+/// What one of the wallet's coins adds to a transaction, rounded up.
+const COIN_VBYTES: u64 = 58;
+/// Only a wallet that another program pays from without a pause needs more than three.
+const BALANCE_READINGS_MAX: usize = 10;
 
 /// The rate that the node suggests, up to a cap.
 pub(crate) async fn fee_rate(keelchain: &Client) -> Result<FeeRate, Error> {
     Ok(keelchain.fee_rate().await?.min(FEE_RATE_MAX))
 }
 
-pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
-    let found = keelchain.scan(&[keys.script()]).await?.unspents;
-    let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
+/// The rate that the user has `named`, which has no cap, or else [`fee_rate`].
+pub(crate) async fn rate_or_going(
+    keelchain: &Client,
+    named: Option<FeeRate>,
+) -> Result<FeeRate, Error> {
+    match named {
+        Some(named) => Ok(named),
+        None => fee_rate(keelchain).await,
+    }
+}
+
+/// Whether a transaction waits in the mempool, and pays less than `rate`.
+pub(crate) async fn is_under(keelchain: &Client, txid: Txid, rate: FeeRate) -> Result<bool, Error> {
+    Ok(keelchain.mempool_entry(txid).await?.is_some_and(|it| it.fee < fee_at(rate, it.vbytes)))
+}
+
+/// Whether a transaction waits in the mempool, and pays too little for the next block.
+pub(crate) async fn is_stuck(keelchain: &Client, txid: Txid) -> Result<bool, Error> {
+    is_under(keelchain, txid, keelchain.fee_rate().await?).await
+}
+
+pub(crate) async fn spenders(
+    keelchain: &Client,
+    outpoints: &[OutPoint],
+) -> Result<Vec<Option<Spender>>, Error> {
     let mut spenders = Vec::new();
     for outpoints in outpoints.chunks(COINS_A_CALL) {
         spenders.extend(keelchain.spenders(outpoints).await?);
     }
+    Ok(spenders)
+}
+
+pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
+    let found = keelchain.scan(&[keys.script()]).await?.unspents;
+    let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
+    let spenders = spenders(keelchain, &outpoints).await?;
     let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
     let mut coins: Vec<_> =
         free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
@@ -42,15 +81,27 @@ pub(crate) async fn arriving(
     Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())
 }
 
-/// What is confirmed and not being spent, and what waits for a block. The mempool is read first, so
-/// that an output which is mined meanwhile is not missed by both reads.
+/// What is confirmed and not being spent, and what waits for a block. A payment that another program
+/// sends during a reading hides its change from that one, so it reads until two agree.
 pub async fn balance(keelchain: &Client, keys: &Keys) -> Result<(Amount, Amount), Error> {
-    let mut arriving = BTreeMap::from_iter(arriving(keelchain, &[keys.script()]).await?);
-    let confirmed = coins(keelchain, keys).await?;
-    for coin in &confirmed {
-        arriving.remove(&coin.outpoint);
+    let mut last_total = None;
+    for _ in 0..BALANCE_READINGS_MAX {
+        // The mempool is read first, so that an output which is mined meanwhile is not missed by both.
+        let mut arriving = BTreeMap::from_iter(arriving(keelchain, &[keys.script()]).await?);
+        let confirmed = coins(keelchain, keys).await?;
+        for coin in &confirmed {
+            arriving.remove(&coin.outpoint);
+        }
+        let (confirmed, arriving) = (worth(&confirmed), arriving.into_values().sum());
+        if last_total.replace(confirmed + arriving) == Some(confirmed + arriving) {
+            return Ok((confirmed, arriving));
+        }
     }
-    Ok((confirmed.iter().map(|it| it.value).sum(), arriving.into_values().sum()))
+    Err(Error::BalanceChanging)
+}
+
+fn worth(coins: &[Coin]) -> Amount {
+    coins.iter().map(|coin| coin.value).sum()
 }
 
 /// Signs a payment whose first outputs are `outputs`, at the going fee rate, and doesn't send it.
@@ -59,121 +110,106 @@ pub async fn payment(
     keys: &Keys,
     outputs: Vec<TxOut>,
 ) -> Result<Transaction, Error> {
-    Ok(draft(keelchain, keys, outputs, &[], &[]).await?.sign(keys.keypair()?)?.finish()?)
-}
-
-/// That payment, unsigned. It spends the largest coins first, but none that is `reserved`.
-/// Before them it spends a coin of the first `given_up` payment that could still be mined.
-pub(crate) async fn draft(
-    keelchain: &Client,
-    keys: &Keys,
-    outputs: Vec<TxOut>,
-    reserved: &[OutPoint],
-    given_up: &[Transaction],
-) -> Result<Draft, Error> {
-    let (mut coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
-    coins.retain(|coin| !reserved.contains(&coin.outpoint));
-    let is_free = |input: &TxIn| coins.iter().any(|coin| coin.outpoint == input.previous_output);
-    let open = given_up.iter().find(|it| it.input.iter().all(is_free));
-    let shared = open.and_then(|it| it.input.first()).map(|input| input.previous_output);
-    coins.sort_by_key(|coin| Some(coin.outpoint) != shared);
-    for count in 1..=coins.len() {
-        let draft_at = |fee_rate| {
-            let (funding, outputs) = (coins[..count].to_vec(), outputs.clone());
-            Payment { funding, outputs, fee_rate }.draft(&keys.output())
-        };
-        match unlike(given_up, fee_rate, draft_at) {
-            Err(tx_graph::Error::InsufficientFunds { .. }) => {}
-            draft => return Ok(draft?),
-        }
-    }
-    let held = coins.iter().map(|coin| coin.value).sum();
-    Err(Error::TooFewCoins { held, needed: outputs.iter().map(|output| output.value).sum() })
-}
-
-/// Fails if a `given_up` payment to `payee` spends a coin that is only in the mempool. A new payment
-/// spends confirmed coins, so both could be mined.
-pub(crate) async fn check_excludable(
-    keelchain: &Client,
-    given_up: &[Transaction],
-    payee: &Script,
-) -> Result<(), Error> {
-    for old in given_up.iter().filter(|it| it.output.iter().any(|it| it.script_pubkey == *payee)) {
-        let spent = Vec::from_iter(old.input.iter().map(|input| input.previous_output));
-        if keelchain.coins(&spent, true).await?.iter().all(Option::is_some)
-            && keelchain.coins(&spent, false).await?.iter().any(Option::is_none)
-        {
-            return Err(Error::CoinUnconfirmed);
-        }
-    }
-    Ok(())
-}
-
-/// An unsigned payment of all the user's confirmed coins, less the fee.
-pub(crate) async fn draft_of_all(
-    keelchain: &Client,
-    keys: &Keys,
-    to: &Script,
-    given_up: &[Transaction],
-) -> Result<Draft, Error> {
     let (coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
-    let draft_at = |rate| Draft::emptying(keys.output().spend_all(&coins).collect(), to, rate);
-    match unlike(given_up, fee_rate, draft_at) {
-        Err(tx_graph::Error::InsufficientFunds { .. } | tx_graph::Error::Dust { .. }) => {
-            Err(Error::NothingToSpend(coins.iter().map(|coin| coin.value).sum()))
+    let draft = Order::new(coins, Outputs::Exactly(&outputs), fee_rate).draft(keys)?;
+    Ok(draft.sign(keys.keypair()?)?.finish()?)
+}
+
+/// What a transaction pays.
+#[derive(Clone, Copy)]
+pub(crate) enum Outputs<'a> {
+    /// These, and then any change.
+    Exactly(&'a [TxOut]),
+    /// What its coins hold, less the fee.
+    Rest(&'a Script),
+    /// The same, from every spare coin.
+    All(&'a Script),
+}
+
+/// All that decides a transaction of the wallet's.
+pub(crate) struct Order<'a> {
+    /// The coins that it must spend.
+    pub(crate) required: Vec<Coin>,
+    /// Those that it may add, largest first. It adds none that costs as much as it holds.
+    pub(crate) spare: Vec<Coin>,
+    pub(crate) outputs: Outputs<'a>,
+    pub(crate) fee_rate: FeeRate,
+    /// The txids that it must not have, since Keelchain may refuse one for good.
+    pub(crate) earlier: BTreeSet<Txid>,
+}
+
+impl<'a> Order<'a> {
+    /// A payment's first version.
+    pub(crate) fn new(spare: Vec<Coin>, outputs: Outputs<'a>, fee_rate: FeeRate) -> Self {
+        Self { required: Vec::new(), spare, outputs, fee_rate, earlier: BTreeSet::new() }
+    }
+
+    pub(crate) fn draft(&self, keys: &Keys) -> Result<Draft, Error> {
+        use tx_graph::Error::{Dust, InsufficientFunds};
+        let fee_each = fee_at(self.fee_rate, COIN_VBYTES);
+        let spare = self.spare.iter().filter(|coin| coin.value > fee_each);
+        let coins = Vec::from_iter(self.required.iter().chain(spare).copied());
+        let fewest = match self.outputs {
+            Outputs::All(_) => coins.len(),
+            _ => self.required.len(),
+        };
+        for count in fewest.max(1)..=coins.len() {
+            match (self.draft_from(keys, &coins[..count]), self.outputs) {
+                (Err(InsufficientFunds { .. }), _) => {}
+                (Err(Dust { .. }), Outputs::Rest(_) | Outputs::All(_)) => {}
+                (draft, _) => return Ok(draft?),
+            }
         }
-        draft => Ok(draft?),
+        let held = worth(&self.required) + worth(&self.spare);
+        Err(match self.outputs {
+            Outputs::Exactly(outputs) => {
+                Error::TooFewCoins { held, needed: outputs.iter().map(|it| it.value).sum() }
+            }
+            _ => Error::NothingToSpend(held),
+        })
     }
-}
 
-/// Adds a unit for each vbyte while the draft is one of `given_up`, which Keelchain may refuse for good.
-fn unlike(
-    given_up: &[Transaction],
-    mut fee_rate: FeeRate,
-    draft_at: impl Fn(FeeRate) -> Result<Draft, tx_graph::Error>,
-) -> Result<Draft, tx_graph::Error> {
-    loop {
-        let draft = draft_at(fee_rate)?;
-        if given_up.iter().all(|it| it.compute_txid() != draft.txid()) {
-            return Ok(draft);
+    /// As [`Order::draft`], at a rate that also replaces `rival` and its descendants (BIP 125). Their
+    /// fees are the node's word, so they can't take the rate past the cap.
+    pub(crate) fn outbidding(
+        mut self,
+        keys: &Keys,
+        rival: Option<MempoolEntry>,
+    ) -> Result<Draft, Error> {
+        let Some(rival) = rival else { return self.draft(keys) };
+        let most = self.fee_rate.max(FEE_RATE_MAX);
+        let mut needed = rate_above(rival.fee, rival.vbytes.max(1));
+        loop {
+            if needed > most {
+                return Err(Error::RateTooHigh(needed.to_sat_per_vb_ceil()));
+            }
+            self.fee_rate = self.fee_rate.max(needed);
+            let draft = self.draft(keys)?;
+            needed = rate_above(rival.descendant_fee, draft.vbytes());
+            if needed <= self.fee_rate {
+                return Ok(draft);
+            }
         }
-        fee_rate = rate_above(Amount::from_sat(fee_rate.to_sat_per_vb_ceil()), 1);
     }
-}
 
-/// When a payment's fee is raised.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Raise {
-    /// If the going rate is higher than its own.
-    IfBehind,
-    /// Also if it isn't, by the unit for each vbyte that a replacement must add.
-    Anyway,
-}
-
-/// A payment from the same coins at a higher fee, if its change covers that. Only one of the two
-/// can be mined.
-pub(crate) async fn dearer(
-    keelchain: &Client,
-    keys: &Keys,
-    old: &Transaction,
-    raise: Raise,
-) -> Result<Option<Transaction>, Error> {
-    let outpoints = Vec::from_iter(old.input.iter().map(|input| input.previous_output));
-    let found = outpoints.iter().zip(keelchain.coins(&outpoints, false).await?);
-    let funding = found.map(|(&outpoint, it)| Some(Coin { outpoint, value: it?.output.value }));
-    let Some(funding) = funding.collect::<Option<Vec<_>>>() else { return Ok(None) };
-    let paid = |it: &Transaction| it.output.iter().map(|output| output.value).sum::<Amount>();
-    let (outputs, mut fee_rate) = (old.output[..1].to_vec(), fee_rate(keelchain).await?);
-    if raise == Raise::Anyway {
-        let held: Amount = funding.iter().map(|coin| coin.value).sum();
-        let fee = held.checked_sub(paid(old)).unwrap_or_default();
-        fee_rate = fee_rate.max(rate_above(fee, old.vsize() as u64).min(FEE_RATE_MAX));
+    fn draft_from(&self, keys: &Keys, coins: &[Coin]) -> Result<Draft, tx_graph::Error> {
+        let (wallet, fee_rate) = (keys.output(), self.fee_rate);
+        let inputs = || wallet.spend_all(coins).collect();
+        let mut draft = match self.outputs {
+            Outputs::Exactly(outputs) => {
+                Payment { funding: coins.to_vec(), outputs: outputs.to_vec(), fee_rate }
+                    .draft(&wallet)?
+            }
+            Outputs::Rest(to) | Outputs::All(to) => Draft::emptying(inputs(), to, fee_rate)?,
+        };
+        // A lock time that is long past changes nothing but the txid.
+        while self.earlier.contains(&draft.txid()) {
+            let Transaction { version, lock_time, output, .. } = draft.unsigned().clone();
+            let lock_time = LockTime::from_consensus(lock_time.to_consensus_u32() + 1);
+            draft = Draft::new(version, lock_time, inputs(), output)?;
+        }
+        Ok(draft)
     }
-    let new = match (Payment { funding, outputs, fee_rate }).draft(&keys.output()) {
-        Err(tx_graph::Error::InsufficientFunds { .. }) => return Ok(None),
-        draft => draft?.sign(keys.keypair()?)?.finish()?,
-    };
-    Ok((paid(&new) < paid(old)).then_some(new))
 }
 
 /// The rate at which `vbytes` pay `fee` and a unit each besides, as a replacement must.

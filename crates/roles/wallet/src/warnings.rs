@@ -1,6 +1,9 @@
 //! What a user should know before a crossing takes its money.
 
-use std::fmt;
+use std::{
+    fmt,
+    time::{Duration, Instant, SystemTime},
+};
 
 use quay_state::keys;
 use serde::Serialize;
@@ -9,12 +12,18 @@ use crate::{Bridge, Error};
 
 /// News of a block takes a moment to reach Quay, and two blocks can come together.
 const LAG_BLOCKS_MAX: u32 = 2;
+/// An idle Quay still makes a block about every second, and a few absent leaders add a second each.
+const HALTED_AFTER: Duration = Duration::from_secs(10);
+/// How long to watch for a new block before trusting this machine's clock that the last one is old.
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
 
 /// Why a crossing that is begun now will probably not end well.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "its `Display` describes each variant")]
 pub enum Warning {
+    QuayHalted,
+    DeepReorg,
     QuayBehind,
     NobodySweeps,
     NobodyPays,
@@ -23,11 +32,25 @@ pub enum Warning {
 impl fmt::Display for Warning {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
+            Self::QuayHalted => {
+                "Quay has halted, or the nodes that answer are cut off from it: they show no new block. \
+                 Nothing on Quay moves until they do."
+            }
+            Self::DeepReorg => {
+                "A reorg has undone a block that Quay took for final, and the bridge has stopped. Nothing \
+                 is minted, paid or reclaimed. Payments on Quay, and refunds, still work."
+            }
             Self::QuayBehind => {
                 "Quay is not following Keelchain. Nothing is minted, paid or reclaimed until it does."
             }
-            Self::NobodySweeps => "No deposit is being swept. You will probably have to refund this.",
-            Self::NobodyPays => "No operator is paying. You will probably have to reclaim this.",
+            Self::NobodySweeps => {
+                "The last deposits waited unswept or the operators are away, and none has been swept \
+                 since. You may have to refund this."
+            }
+            Self::NobodyPays => {
+                "The last withdrawals waited unpaid or the operators are away, and none has been paid \
+                 since. You may have to reclaim this."
+            }
         })
     }
 }
@@ -47,15 +70,42 @@ impl Bridge {
             .await
     }
 
-    /// Adds to `own` a warning if Quay is behind the user's Keelchain node. A Quay that has stopped
-    /// can't report that itself.
     async fn warnings(&self, own: Option<Warning>) -> Result<Vec<Warning>, Error> {
+        Ok(self.standstill().await?.into_iter().chain(own).collect())
+    }
+
+    /// Why no crossing can move just now, if none can.
+    pub async fn standstill(&self) -> Result<Option<Warning>, Error> {
+        if self.has_deep_reorg().await? {
+            return Ok(Some(Warning::DeepReorg));
+        }
+        // A Quay that has stopped can't report that itself.
         let tip = self.keelchain.tip().await.map_or(0, |tip| tip.height);
         let lag_blocks = tip.saturating_sub(self.seen_by_quay().await?.tip.height.0);
-        Ok((lag_blocks > LAG_BLOCKS_MAX)
-            .then_some(Warning::QuayBehind)
-            .into_iter()
-            .chain(own)
-            .collect())
+        if lag_blocks > LAG_BLOCKS_MAX {
+            return Ok(Some(Warning::QuayBehind));
+        }
+        Ok(self.has_halted().await?.then_some(Warning::QuayHalted))
+    }
+
+    pub(crate) async fn has_deep_reorg(&self) -> Result<bool, Error> {
+        Ok(self.quay.read(&keys::deep_reorg(&())).await?.value.is_some())
+    }
+
+    /// Whether the newest block that any node shows is old, and none follows it.
+    pub(crate) async fn has_halted(&self) -> Result<bool, Error> {
+        let head = self.quay.read(&keys::roster_id(&())).await?.evidence.head;
+        let made = SystemTime::UNIX_EPOCH + Duration::from_millis(head.header.time_ms);
+        if !made.elapsed().is_ok_and(|age| age > HALTED_AFTER) {
+            return Ok(false);
+        }
+        let began = Instant::now();
+        while self.quay.refresh_if_up().await? <= head.header.height {
+            if began.elapsed() > SECOND_LOOK_AFTER {
+                return Ok(true);
+            }
+            tokio::time::sleep(SECOND_LOOK_AFTER / 10).await;
+        }
+        Ok(false)
     }
 }

@@ -7,7 +7,8 @@ use params::KeelHeight;
 use quay_state::{
     AccountId, Request, Signer,
     bridge::{
-        BridgeAction, CrossingId, Finished, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus,
+        BridgeAction, BridgeRefusal, CrossingId, Finished, ReclaimForm, Withdrawal, WithdrawalId,
+        WithdrawalStatus,
     },
     keys,
 };
@@ -24,6 +25,7 @@ const QUOTE_ROUNDS: usize = 6;
 pub enum WithdrawalProgress {
     Waiting { reclaim_height: KeelHeight },
     Sent { payout: Txid },
+    Stalled,
     Reclaimable,
     Reclaiming { form: ReclaimForm },
     Mined { payout: Txid, depth: u32 },
@@ -39,6 +41,9 @@ impl fmt::Display for WithdrawalProgress {
                 write!(out, "waiting for an operator (else reclaimable at block {reclaim_height})")
             }
             Self::Sent { payout } => write!(out, "sent in {payout}; waiting for a Keelchain block"),
+            Self::Stalled => {
+                write!(out, "not paid, and can't be reclaimed: a deep reorg has stopped the bridge")
+            }
             Self::Reclaimable => {
                 write!(out, "nobody paid it; get it back with `ferry wallet reclaim`")
             }
@@ -60,6 +65,9 @@ impl Bridge {
     /// What a withdrawal would cost now, on top of its amount and Quay's fee for any request.
     /// It fails if the lanes couldn't pay it in time.
     pub async fn quote(&self, script: &Script, amount: Amount) -> Result<Amount, Error> {
+        if self.has_deep_reorg().await? {
+            return Err(BridgeRefusal::DeepReorg.into());
+        }
         self.row(&keys::backlog(&()), "backlog").await?.check_room(
             self.settings(),
             script,
@@ -186,6 +194,7 @@ impl Bridge {
         Ok(match (&withdrawal.status, withdrawal.reclaim) {
             (WithdrawalStatus::Paid(by), _) => WithdrawalProgress::Paid { payout: by.txid },
             (WithdrawalStatus::Reclaimed(_), _) => WithdrawalProgress::Reclaimed,
+            _ if self.has_deep_reorg().await? => WithdrawalProgress::Stalled,
             (_, Some(form)) => WithdrawalProgress::Reclaiming { form },
             _ if self.seen_by_quay().await?.tip.height >= reclaim_height => {
                 WithdrawalProgress::Reclaimable

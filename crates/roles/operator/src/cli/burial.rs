@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{FeeRate, Transaction, Txid};
 use keel_client::{Client, Refusal};
 use params::fee_at;
 
@@ -10,6 +10,9 @@ use super::operator_client::OperatorClient;
 
 /// How often a command looks at transactions that are not buried yet.
 pub(super) const LOOK_GAP: Duration = Duration::from_secs(1);
+
+/// How many fee rates [`unbarred`] tries. Each but the last takes a reorg of its own to bar.
+const RATES_TRIED_MAX: u32 = 8;
 
 /// Why a command that doesn't wait can't say that it has succeeded.
 pub(super) const NOT_FINAL: &str =
@@ -110,6 +113,29 @@ impl Signed {
         }
         Ok(())
     }
+}
+
+/// What `sign` makes at `fee_rate`, or at a unit a vbyte more for as long as Keelchain refuses that
+/// txid for good, as it may after a reorg. The same coins at the same rate give the same txid.
+pub(super) async fn unbarred(
+    keelchain: &Client,
+    fee_rate: FeeRate,
+    sign: impl AsyncFn(FeeRate) -> anyhow::Result<Transaction>,
+) -> anyhow::Result<Transaction> {
+    let mut signed = sign(fee_rate).await?;
+    for raise in (1..RATES_TRIED_MAX).map(FeeRate::from_sat_per_vb_u32) {
+        if !is_barred(keelchain, &signed).await {
+            break;
+        }
+        signed =
+            sign(FeeRate::from_sat_per_kwu(fee_rate.to_sat_per_kwu() + raise.to_sat_per_kwu()))
+                .await?;
+    }
+    Ok(signed)
+}
+
+pub(super) async fn is_barred(keelchain: &Client, transaction: &Transaction) -> bool {
+    keelchain.dry_run(transaction).await.is_err_and(|it| it.refusal() == Some(Refusal::Invalid))
 }
 
 /// Whether Keelchain has refused a transaction for what it is, and not for a rival or its fee.

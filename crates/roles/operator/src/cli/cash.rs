@@ -11,7 +11,7 @@ use quay_state::{
 };
 use tx_graph::{Cash, Coin, Context, OperatorId, RosterId, output::KeyOutput};
 
-use super::burial::NOT_FINAL;
+use super::burial::{NOT_FINAL, is_barred, unbarred};
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::{RECEIPTS_MAX, is_fee_reserve};
 
@@ -36,23 +36,45 @@ impl OperatorClient {
         wallet.retain(|coin| !operator.is_serving() || is_fee_reserve(&self.settings.params, coin));
         // The fee reserve goes first, so that `drain` needn't wait for a large coin's change.
         wallet.sort_by_key(|coin| (fee_reserve_suffices(coin), coin.value));
-        let mut signed = Vec::new();
+        let sign = async |cash: &Cash| {
+            let at = async |fee_rate| {
+                let cash = Cash { fee_rate, ..cash.clone() };
+                let draft = cash.draft(&context)?;
+                self.ask(Amount::ZERO, BridgeAction::Cash(cash)).await?;
+                Ok(draft.sign(&self.keypair)?.finish()?)
+            };
+            unbarred(&keelchain, cash.fee_rate, at).await
+        };
+        let (mut cashes, mut signed) = (Vec::new(), Vec::new());
         for receipts in free.chunks(RECEIPTS_MAX) {
             let funding = vec![wallet.pop().context(
                 "this key's wallet has no coin for the fee: pay it 0.05 coin, and run this again",
             )?];
             let receipts = receipts.iter().map(|(coin, _)| *coin).collect();
             let cash = Cash { operator: id, receipts, funding, fee_rate };
-            let draft = cash.draft(&context)?;
-            self.ask(Amount::ZERO, BridgeAction::Cash(cash)).await?;
-            let cash = draft.sign(&self.keypair)?.finish()?;
-            keelchain.send(&cash).await?;
-            signed.push(cash);
+            let transaction = sign(&cash).await?;
+            keelchain.send(&transaction).await?;
+            signed.push(transaction);
+            cashes.push(cash);
         }
         let worth = |all: &[(Coin, Receipt)]| coins(all.iter().map(|(_, it)| it.credit).sum());
         if waits {
-            let again = async || minable(&keelchain, &signed).await;
-            let buried = self.bury(signed.clone(), again).await?;
+            let first = signed.clone();
+            let again = async || {
+                let mut minable = Vec::new();
+                for (cash, transaction) in cashes.iter().zip(&mut signed) {
+                    if !has_its_inputs(&keelchain, transaction).await? {
+                        continue;
+                    }
+                    // Sending the same Cash again needs no Quay.
+                    if is_barred(&keelchain, transaction).await {
+                        *transaction = sign(cash).await?;
+                    }
+                    minable.push(transaction.clone());
+                }
+                Ok(minable)
+            };
+            let buried = self.bury(first, again).await?;
             let inputs = Vec::from_iter(buried.iter().flat_map(|it| &it.input));
             let is_spent =
                 |coin: &Coin| inputs.iter().any(|it| it.previous_output == coin.outpoint);
@@ -97,17 +119,11 @@ impl OperatorClient {
     }
 }
 
-/// Those of `signed` whose inputs are all there, and unspent even in the mempool.
-async fn minable(
+/// Whether its inputs are all there, and unspent even in the mempool.
+async fn has_its_inputs(
     keelchain: &keel_client::Client,
-    signed: &[Transaction],
-) -> anyhow::Result<Vec<Transaction>> {
-    let mut minable = Vec::new();
-    for transaction in signed {
-        let outpoints = Vec::from_iter(transaction.input.iter().map(|it| it.previous_output));
-        if keelchain.coins(&outpoints, true).await?.iter().all(Option::is_some) {
-            minable.push(transaction.clone());
-        }
-    }
-    Ok(minable)
+    transaction: &Transaction,
+) -> anyhow::Result<bool> {
+    let outpoints = Vec::from_iter(transaction.input.iter().map(|it| it.previous_output));
+    Ok(keelchain.coins(&outpoints, true).await?.iter().all(Option::is_some))
 }

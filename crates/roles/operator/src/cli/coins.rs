@@ -19,7 +19,7 @@ use tx_graph::{
     output::{DepositOutput, KeyOutput},
 };
 
-use super::burial::NOT_FINAL;
+use super::burial::{NOT_FINAL, unbarred};
 use super::operator_client::{OperatorClient, coins};
 use crate::decide::{COIN_VBYTES, is_fee_reserve};
 
@@ -246,9 +246,11 @@ impl OperatorClient {
                 break;
             }
             dust -= inputs.len();
-            let inputs = inputs.iter().map(|(_, input)| input.clone()).collect();
-            let draft = Draft::emptying(inputs, script, fee_rate)?;
-            transactions.push(draft.sign(&self.keypair)?.finish()?);
+            let sign = async |fee_rate| {
+                let inputs = inputs.iter().map(|(_, input)| input.clone()).collect();
+                Ok(Draft::emptying(inputs, script, fee_rate)?.sign(&self.keypair)?.finish()?)
+            };
+            transactions.push(unbarred(&keelchain, fee_rate, sign).await?);
         }
         Ok(Drain { transactions, dust, rivals, has_fees_to_pay, has_young_fees })
     }

@@ -1,9 +1,9 @@
 //! The commands of `ferry wallet`, and how their amounts and addresses are read.
 
-use std::path::PathBuf;
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{Address, Amount, Denomination};
+use bitcoin::{Address, Amount, Denomination, Txid};
 use clap::{Args, Subcommand};
 use quay_state::AccountAddress;
 
@@ -33,6 +33,10 @@ pub struct Arguments {
     /// run had --again too, give it once more than that run did.
     #[arg(long, global = true, action = clap::ArgAction::Count)]
     pub again: u8,
+    /// A name of your own for this payment, such as an invoice's number. However often the command
+    /// is run with it, it pays once and prints the same result.
+    #[arg(long, global = true, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub id: Option<String>,
     /// What to do.
     #[command(subcommand)]
     pub command: Command,
@@ -76,6 +80,17 @@ pub enum Command {
         #[arg(long)]
         psbt: bool,
     },
+    /// Send a dropped deposit or payment on Keelchain again, and raise its fee if that is too low.
+    Bump {
+        /// Which, and at what fee.
+        #[command(flatten)]
+        replace: Replace,
+        /// Take the higher fee out of the amount, if the payment has no change.
+        #[arg(long)]
+        from_amount: bool,
+    },
+    /// Stop a deposit or payment on Keelchain that is not mined, by spending its coins to this wallet.
+    Cancel(Replace),
     /// Show how far each deposit and withdrawal has come, newest first.
     Status {
         /// List every withdrawal that Quay still has, and not only the newest 20.
@@ -91,6 +106,10 @@ pub enum Command {
         /// Send nothing, and print a PSBT for each, for an outside wallet to sign.
         #[arg(long)]
         psbt: bool,
+        /// Print a PSBT that refunds no real coin. An outside wallet must sign it, for `broadcast`,
+        /// before a deposit address is shown.
+        #[arg(long, conflicts_with = "fee_rate")]
+        trial: bool,
     },
     /// Get back every withdrawal that nobody paid in time. It needs no operator.
     Reclaim {
@@ -111,6 +130,44 @@ pub enum Command {
         /// The PSBT in base64, or a file that holds it in base64 or binary.
         psbt: String,
     },
+}
+
+impl Command {
+    /// The payment that this asks for, in words that are the same at every run.
+    pub(super) fn order(&self) -> anyhow::Result<String> {
+        let crossing = |verb, payee: &Payee| {
+            let (size, to) = payee.clone().resolve()?;
+            Ok(format!("{verb} {size}{}", to.map_or_else(String::new, |to| format!(" {to}"))))
+        };
+        match self {
+            Self::Pay { payee, psbt: false } => crossing("pay", payee),
+            Self::Withdraw(Withdraw { payee, quote: false, .. }) => crossing("withdraw", payee),
+            Self::Send { amount, to, memo } if memo.is_empty() => Ok(format!("send {amount} {to}")),
+            Self::Send { amount, to, memo } => Ok(format!("send {amount} {to} --memo {memo}")),
+            Self::Deposit(Deposit {
+                amount: Some(size),
+                quote: false,
+                uri: false,
+                psbt: false,
+                ..
+            }) => Ok(format!("deposit {size}")),
+            _ => bail!("--id goes with a `pay`, `send`, `deposit` or `withdraw` that pays"),
+        }
+    }
+}
+
+/// The arguments of `ferry wallet bump` and `cancel`.
+#[derive(Debug, Args)]
+pub struct Replace {
+    /// The payment's txid, or a deposit's outpoint. It isn't needed if only one waits for a block.
+    #[arg(value_parser = parse_txid)]
+    pub txid: Option<Txid>,
+    /// Units to pay for each vbyte, in place of the going rate.
+    #[arg(long)]
+    pub fee_rate: Option<u32>,
+    /// If it needs a new signature, print a PSBT for an outside wallet to sign.
+    #[arg(long)]
+    pub psbt: bool,
 }
 
 /// The arguments of `ferry wallet new` and `restore`.
@@ -172,8 +229,17 @@ pub enum Size {
     All,
 }
 
+impl fmt::Display for Size {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Coins(amount) => amount.display_in(Denomination::Bitcoin).fmt(out),
+            Self::All => out.write_str("all"),
+        }
+    }
+}
+
 /// An amount and a Keelchain address. A bitcoin: URI may give both.
-#[derive(Debug, Args)]
+#[derive(Debug, Clone, Args)]
 pub struct Payee {
     /// Coins that the address gets, with the fee on top; `all`; or a bitcoin: URI with an amount.
     #[arg(value_name = "AMOUNT", value_parser = parse_size_or_uri)]
@@ -196,6 +262,10 @@ impl Payee {
         }
         Ok((size, Some(address)))
     }
+}
+
+fn parse_txid(text: &str) -> anyhow::Result<Txid> {
+    text.split_once(':').map_or(text, |(txid, _)| txid).parse().context("that is not a txid")
 }
 
 fn parse_coins(text: &str) -> Result<Amount, String> {

@@ -1,13 +1,20 @@
 //! `deposit` and `withdraw`.
 
+use std::cell::Cell;
+
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, OutPoint};
-use quay_state::bridge::{Withdrawal, WithdrawalId};
+use quay_state::{
+    Action,
+    bridge::{Withdrawal, WithdrawalId},
+    keys,
+};
 use serde_json::json;
 use tx_graph::Draft;
 
 use super::{
     Deposit, Report, Session, Size, Withdraw, coins,
+    estimates::Progress,
     record::{Made, Payment},
 };
 use crate::{Bridge, DepositAddress, DepositProgress, Link, Warning, WithdrawalProgress};
@@ -17,7 +24,12 @@ impl Session {
         if let Some(Size::Coins(amount)) = asked.amount {
             self.check_deposit(amount)?;
         }
+        self.check_signer_refunds()?;
         let address = self.open_address().await?;
+        // The wallet's file was free for another run of this command meanwhile.
+        if let Some(result) = self.earlier_result() {
+            return Ok(result);
+        }
         // The address may be under a roster newer than the last save.
         self.learn_rosters().await?;
         let was_fast = self.bridge.is_fast(&address).await?;
@@ -33,38 +45,36 @@ impl Session {
         let (output, draft) = self.draft(size, &address.script).await?;
         self.check_deposit(output.value)?;
         if asked.psbt {
+            self.check_settled(&[output.script_pubkey]).await?;
             let draft = draft?;
             eprintln!("{}", self.describe_deposit(&draft, fast));
             eprintln!("Check in the other wallet that it pays {}", address.address());
             self.change_speed(&address, was_fast, fast, false).await?;
             return Ok(self.export(&draft));
         }
-        let (mut versions, mut txid) = match self.resume(payment(output.value))? {
-            Some(Made::OnKeelchain(mut versions)) => {
-                self.change_speed(&address, was_fast, fast, false).await?;
-                let txid = self.send_again(&mut versions).await?;
-                (versions, txid)
-            }
-            _ => {
-                self.check_none_dropped(None).await?;
-                let signed = draft?.sign(self.keys.keypair()?)?;
-                self.confirm(&self.describe_deposit(&signed, fast))?;
-                self.change_speed(&address, was_fast, fast, true).await?;
-                self.send_first(signed).await?
-            }
+        let mut txid = if self.resume(payment(output.value))?.is_some() {
+            self.change_speed(&address, was_fast, fast, false).await?;
+            self.send_again().await?
+        } else {
+            self.check_settled(&[output.script_pubkey]).await?;
+            let draft = draft?;
+            self.keys.keypair()?;
+            self.confirm(&self.describe_deposit(&draft, fast))?;
+            self.change_speed(&address, was_fast, fast, true).await?;
+            self.send_first(draft).await?
         };
         eprintln!("Paid {} to the deposit address {}", coins(output.value), address.address());
         self.say_how_to_leave();
         loop {
             let outpoint = OutPoint::new(txid, 0);
-            match self.follow_deposit(outpoint).await? {
-                DepositProgress::Dropped => txid = self.send_again(&mut versions).await?,
+            match self.follow_deposit(outpoint, address.opening(fast)).await? {
+                DepositProgress::Dropped => txid = self.send_again().await?,
                 progress => return Ok(self.deposit_line(outpoint, progress)),
             }
         }
     }
 
-    fn check_deposit(&self, amount: Amount) -> anyhow::Result<()> {
+    pub(super) fn check_deposit(&self, amount: Amount) -> anyhow::Result<()> {
         let (least, most) =
             (self.bridge.settings().deposit_min, self.bridge.settings().deposit_max());
         ensure!(amount >= least, "the smallest deposit is {}", coins(least));
@@ -162,17 +172,28 @@ impl Session {
         Ok(())
     }
 
-    async fn follow_deposit(&mut self, outpoint: OutPoint) -> anyhow::Result<DepositProgress> {
-        use DepositProgress::*;
-        let look = async |bridge: &Bridge| match bridge.deposit_progress(outpoint).await? {
-            Unconfirmed if bridge.keelchain.transaction(outpoint.txid).await?.is_none() => {
-                Ok(Dropped)
+    /// `opening` is that of the deposit's address. Strangers' openings can push an unpaid address out
+    /// of Quay's list, so it is sent again at each block while Quay doesn't list a mined deposit.
+    async fn follow_deposit(
+        &mut self,
+        outpoint: OutPoint,
+        opening: Action,
+    ) -> anyhow::Result<DepositProgress> {
+        let signer = self.bridge.quay.signer(self.keys.account.clone());
+        let opened_at_depth = Cell::new(0);
+        let look = async |bridge: &Bridge| {
+            let progress = bridge.deposit_progress(outpoint).await?;
+            if let DepositProgress::Signing { .. } = progress
+                && let Some(coin) = bridge.keelchain.coin(outpoint, false).await?
+                && opened_at_depth.replace(coin.confirmations) != coin.confirmations
+                && bridge.quay.read(&keys::deposits(&outpoint)).await?.value.is_none()
+            {
+                let request = signer.sign(Amount::ZERO, opening.clone());
+                let _is_tried_at_the_next_block = bridge.send_opening(request).await;
             }
-            progress => Ok(progress),
+            Ok(progress)
         };
-        let is_done =
-            |progress: &_| !matches!(progress, Unconfirmed | Signing { .. } | Swept { .. });
-        self.follow("deposit", look, is_done).await
+        self.follow("deposit", look, |it| !it.is_under_way()).await
     }
 
     pub(super) async fn withdraw(&mut self, asked: Withdraw) -> anyhow::Result<Report> {
@@ -202,7 +223,7 @@ impl Session {
                         json: json!({ "amount": amount, "fee": fee }),
                     });
                 }
-                self.check_none_dropped(Some(&script)).await?;
+                self.check_settled_with(&script).await?;
                 // With `all`, nothing is left to pay a higher fee from.
                 let fee_max = asked.max_fee.or(fee_of_all).unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
@@ -229,7 +250,7 @@ impl Session {
         self.follow_withdrawals((first..first + parts).map(WithdrawalId), is_done).await
     }
 
-    fn warn(&mut self, warnings: Vec<Warning>) {
+    pub(super) fn warn(&mut self, warnings: Vec<Warning>) {
         warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
         self.warnings = warnings;
     }

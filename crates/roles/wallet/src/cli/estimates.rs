@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::Report;
-use crate::{DepositProgress, WithdrawalProgress};
+use crate::{DepositProgress, Warning, WithdrawalProgress};
 
 pub(super) const REAL_BLOCK: Duration = Duration::from_secs(600);
 
@@ -19,12 +19,17 @@ pub(super) struct BridgePace {
     pub(super) block: Option<Duration>,
     pub(super) are_deposits_moving: bool,
     pub(super) are_withdrawals_moving: bool,
+    /// Why nothing moves at all, if nothing does.
+    pub(super) standstill: Option<Warning>,
 }
 
 /// A stage of a crossing.
 pub(super) trait Progress: Display + Serialize {
     /// Blocks until the coins arrive. None if they have, or if nothing says when they will.
     fn blocks_left(&self, pace: &BridgePace) -> Option<u32>;
+
+    /// Whether it waits for blocks, and for Quay to see them.
+    fn is_under_way(&self) -> bool;
 }
 
 impl Progress for DepositProgress {
@@ -36,6 +41,13 @@ impl Progress for DepositProgress {
             _ => None,
         }
     }
+
+    fn is_under_way(&self) -> bool {
+        matches!(
+            self,
+            Self::Unconfirmed | Self::FeeTooLow | Self::Signing { .. } | Self::Swept { .. }
+        )
+    }
 }
 
 impl Progress for WithdrawalProgress {
@@ -45,6 +57,10 @@ impl Progress for WithdrawalProgress {
             Self::Sent { .. } => Some(1),
             _ => None,
         }
+    }
+
+    fn is_under_way(&self) -> bool {
+        matches!(self, Self::Waiting { .. } | Self::Sent { .. } | Self::Reclaiming { .. })
     }
 }
 
@@ -59,14 +75,21 @@ impl BridgePace {
         format!("about {count} {noun}{}", if count > 1.0 { "s" } else { "" })
     }
 
+    fn blocks_left(&self, progress: &impl Progress) -> Option<u32> {
+        progress.blocks_left(self).filter(|_| self.standstill.is_none())
+    }
+
     /// Such as " in about 70 minutes", or nothing if there is no telling.
     pub(super) fn within(&self, progress: &impl Progress) -> String {
-        progress.blocks_left(self).map_or_else(String::new, |it| format!(" in {}", self.about(it)))
+        self.blocks_left(progress).map_or_else(String::new, |it| format!(" in {}", self.about(it)))
     }
 
     pub(super) fn report(&self, progress: &impl Progress) -> Report {
         let mut report = Report { text: progress.to_string(), json: json!(progress) };
-        if let Some(blocks) = progress.blocks_left(self) {
+        if self.standstill.is_some() && progress.is_under_way() {
+            report.text += "; no telling when, since the bridge stands still";
+        }
+        if let Some(blocks) = self.blocks_left(progress) {
             report.text += &format!("; {} left", self.about(blocks));
             report.json["blocks_left"] = blocks.into();
             report.json["seconds_left"] = json!(self.block.map(|it| (it * blocks).as_secs()));
@@ -90,5 +113,8 @@ mod tests {
         assert_eq!(moving.report(&swept(4)).json["seconds_left"], 1_200);
         assert_eq!(moving.within(&swept(6)), "");
         assert_eq!(stalled.within(&DepositProgress::Unconfirmed), "");
+        assert_eq!(moving.within(&DepositProgress::FeeTooLow), "");
+        let stopped = BridgePace { standstill: Some(Warning::DeepReorg), ..moving };
+        assert!(stopped.report(&swept(4)).json["blocks_left"].is_null());
     }
 }

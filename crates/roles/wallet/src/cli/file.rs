@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
-use bitcoin::{Transaction, Txid};
+use bitcoin::{Txid, hashes::sha256};
 use node_runtime::Passphrase;
 use params::formats::{Stamp, WALLET_FILE};
 use quay_proof::CertifiedHeader;
@@ -17,8 +17,8 @@ use quay_state::{NetworkId, QuayHeight, Request, RequestId, bridge::Change};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::record::{Asked, Record};
-use crate::{Descriptor, Keys};
+use super::record::{Asked, Named, Record};
+use crate::{Descriptor, Keys, versions::Versions};
 
 /// The file's contents. Only its owner can read it.
 #[derive(Serialize, Deserialize)]
@@ -72,12 +72,18 @@ pub(super) struct Memory {
     /// could say so.
     #[serde(default)]
     pub(super) unreported: Vec<Record>,
-    /// The RBF versions of each payment on Keelchain that was reported, until it is buried.
+    /// Each payment on Keelchain that was reported, until a spend of its coins is buried.
     #[serde(default)]
-    pub(super) unburied: Vec<Vec<Transaction>>,
-    /// The first versions of those of them that were dropped, and that the wallet must not send.
+    pub(super) unburied: Vec<Versions>,
+    /// The replacements and cancellations that were exported as PSBTs, and are not yet sent.
     #[serde(default)]
-    pub(super) given_up: Vec<Txid>,
+    pub(super) exported: Vec<Txid>,
+    /// The payments that were given an `--id`, by its hash.
+    #[serde(default)]
+    pub(super) named: BTreeMap<sha256::Hash, Named>,
+    /// Whether the outside signer has shown that it signs this network's Refunds.
+    #[serde(default)]
+    pub(super) signs_refunds: bool,
     /// The changes of sequencers, so that retired keys can't pass for the committee.
     #[serde(default)]
     pub(super) handovers: Vec<CertifiedHeader>,

@@ -2,7 +2,6 @@
 
 mod arguments;
 mod crossings;
-mod dropped;
 mod estimates;
 mod file;
 mod on_keelchain;
@@ -10,10 +9,13 @@ mod outside;
 mod overview;
 mod payments;
 mod record;
+mod replacing;
 mod report;
 mod running;
 mod session;
 mod timeouts;
+mod trial;
+mod unburied;
 
 use std::{
     io::{IsTerminal, Read, read_to_string, stdin},
@@ -21,11 +23,12 @@ use std::{
 };
 
 use anyhow::Context;
-pub use arguments::{Arguments, Command, Deposit, Making, Payee, Size, Withdraw};
+pub use arguments::{Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw};
 use bip39::Mnemonic;
 pub use file::WalletFile;
 pub use network_file::NetworkOptions;
 use node_runtime::Passphrase;
+use replacing::Aim;
 use report::Report;
 use serde_json::json;
 use session::Session;
@@ -45,7 +48,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn perform(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { wallet, network, json, yes, no_wait, again, command } = arguments;
+    let Arguments { wallet, network, json, yes, no_wait, again, id, command } = arguments;
     let report = match command {
         Command::New(making) => {
             let (mnemonic, has_signer) = (Keys::new_mnemonic(), making.signer.is_some());
@@ -57,8 +60,21 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         command => {
             let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
             (session.asked.again, session.asks_first) = (again, !yes);
-            in_session(&mut session, command).await?.print(json);
-            return session.finish();
+            if let Some(id) = id {
+                session.name_payment(&id, command.order()?)?;
+            }
+            let mut report = match session.earlier_result() {
+                Some(report) => report,
+                None => in_session(&mut session, command).await?,
+            };
+            if session.is_resumed {
+                report.json["resumed"] = true.into();
+            }
+            if !session.warnings.is_empty() {
+                report.json["warnings"] = json!(session.warnings);
+            }
+            report.print(json);
+            return session.finish(report);
         }
     };
     report.print(json);
@@ -66,7 +82,7 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<Report> {
-    let mut report = match command {
+    match command {
         Command::New(_) | Command::Restore(_) | Command::Encrypt | Command::Decrypt => {
             unreachable!("they need no session")
         }
@@ -79,20 +95,17 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Withdraw(withdraw) => session.online().await?.withdraw(withdraw).await,
         Command::Pay { payee, psbt } => session.pay(payee, psbt).await,
         Command::Status { all } => session.status(all).await,
-        Command::Refund { fee_rate, psbt } => session.refund(fee_rate, psbt).await,
+        Command::Bump { replace, from_amount: false } => session.replace(Aim::Pay, replace).await,
+        Command::Bump { replace, .. } => session.replace(Aim::PayLess, replace).await,
+        Command::Cancel(replace) => session.replace(Aim::Cancel, replace).await,
+        Command::Refund { trial: true, .. } => session.export_trial(),
+        Command::Refund { fee_rate, psbt, .. } => session.refund(fee_rate, psbt).await,
         Command::Reclaim { from_vault, fee_rate } => {
             session.online().await?.reclaim(from_vault, fee_rate).await
         }
         Command::Descriptors => session.descriptors().await,
         Command::Broadcast { psbt } => session.broadcast(&psbt).await,
-    }?;
-    if session.is_resumed {
-        report.json["resumed"] = true.into();
     }
-    if !session.warnings.is_empty() {
-        report.json["warnings"] = json!(session.warnings);
-    }
-    Ok(report)
 }
 
 fn make(

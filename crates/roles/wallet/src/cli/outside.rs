@@ -2,18 +2,22 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::{Address, Transaction, TxOut};
 use keel_client::Spender;
 use serde_json::json;
 use tx_graph::Draft;
 
-use super::{Report, Session, coins};
-use crate::{Signed, descriptor};
+use super::{Report, Session, coins, on_keelchain::IS_RESERVED};
+use crate::{
+    Signed, descriptor, paying,
+    versions::{Versions, coins_of, payments_of},
+};
 
 impl Session {
     pub(super) async fn descriptors(&mut self) -> anyhow::Result<Report> {
+        self.check_signer_refunds()?;
         let (roster_announcements, posted) = self.roster_announcements().await;
         posted?;
         let watch = |script: &_| Address::from_script(script, keel_client::NETWORK);
@@ -39,23 +43,23 @@ impl Session {
     pub(super) async fn broadcast(&mut self, given: &str) -> anyhow::Result<Report> {
         let bytes = if Path::new(given).is_file() { std::fs::read(given)? } else { given.into() };
         let Signed { transaction, spent, fee } = Signed::in_psbt(&bytes)?;
-        // A Refund spends no coin of the wallet's own, and may be meant to replace another.
-        let is_payment = spent.iter().all(|it| it.script_pubkey == self.keys.script());
-        if is_payment {
-            self.check_none_dropped(None).await?;
-            self.check_unspent(&transaction).await?;
+        if self.pass_trial(&transaction, &spent)? {
+            let text = "The signer can refund your deposits. Nothing was sent.".into();
+            return Ok(Report { text, json: json!({ "signs_refunds": true }) });
         }
-        let outputs = Vec::from_iter(transaction.output.iter().map(|it| self.describe(it)));
-        let fee = coins(fee);
-        self.confirm(&format!("Pay {}, with a fee of {fee}.", outputs.join(", and ")))?;
-        let txid = self.bridge.keelchain.send(&transaction).await?;
-        if is_payment {
-            // It may have been dropped and given up before.
-            let memory = self.memory();
-            memory.given_up.retain(|it| *it != txid);
-            memory.unburied.retain(|it| it[0].compute_txid() != txid);
-            memory.unburied.push(vec![transaction]);
-            self.save().with_context(|| format!("{txid} was sent"))?;
+        let txid = transaction.compute_txid();
+        let is_exported = self.memory().exported.contains(&txid);
+        let rival = self.open_payments().map(|it| it.0).find(|it| it.conflicts_with(&transaction));
+        match rival.cloned().filter(|_| is_exported) {
+            Some(versions) => {
+                let own = self.keys.script();
+                let is_wanted = !(versions.is_cancelled(&own) && versions.pays(&transaction, &own));
+                ensure!(is_wanted, "nothing was sent: that payment has been cancelled since");
+                self.check_not_advanced(&versions).await?;
+                self.confirm(&self.describe_version(&versions, &transaction, fee))?;
+                self.add_version(&versions, transaction).await?;
+            }
+            None => self.broadcast_new(Signed { transaction, spent, fee }).await?,
         }
         Ok(Report {
             text: format!("Sent {txid}, which waits for a block."),
@@ -63,11 +67,32 @@ impl Session {
         })
     }
 
+    async fn broadcast_new(&mut self, signed: Signed) -> anyhow::Result<()> {
+        let (Signed { transaction, spent, fee }, own) = (signed, self.keys.script());
+        // A Refund spends no coin of the wallet's own, and may be meant to replace another.
+        let is_payment = spent.iter().any(|it| it.script_pubkey == own);
+        if is_payment {
+            self.check_unspent(&transaction).await?;
+            let payees = payments_of(&transaction, &own).into_iter().map(|it| it.script_pubkey);
+            self.check_settled(&Vec::from_iter(payees)).await?;
+            let reserved = self.reserved_coins();
+            ensure!(!coins_of(&transaction).any(|it| reserved.contains(&it)), IS_RESERVED);
+        }
+        let outputs = self.describe(&transaction.output);
+        self.confirm(&format!("Pay {outputs}, with a fee of {}.", coins(fee)))?;
+        if is_payment {
+            self.memory().unburied.push(Versions::new(transaction.clone()));
+            self.save()?;
+        }
+        let sent = self.bridge.keelchain.send(&transaction).await;
+        sent.map(drop).context("it may have been sent; see `ferry wallet status`")
+    }
+
     /// Two PSBTs that were exported before either was sent spend the same coins. The second would
     /// replace the first or, if equal, be the same transaction.
     async fn check_unspent(&self, payment: &Transaction) -> anyhow::Result<()> {
-        let coins = Vec::from_iter(payment.input.iter().map(|input| input.previous_output));
-        let spenders = self.bridge.keelchain.spenders(&coins).await?;
+        let coins = Vec::from_iter(coins_of(payment));
+        let spenders = paying::spenders(&self.bridge.keelchain, &coins).await?;
         let Some(Spender { txid, .. }) = spenders.into_iter().flatten().next() else {
             return Ok(());
         };
@@ -78,12 +103,15 @@ impl Session {
         bail!("no new payment was made: {txid} {how}; to make another, export a new PSBT")
     }
 
-    pub(super) fn describe(&self, TxOut { value, script_pubkey }: &TxOut) -> String {
-        let payee = match Address::from_script(script_pubkey, keel_client::NETWORK) {
-            _ if *script_pubkey == self.keys.script() => "this wallet".into(),
-            Ok(address) => address.to_string(),
-            Err(_) => script_pubkey.to_string(),
+    pub(super) fn describe(&self, outputs: &[TxOut]) -> String {
+        let describe = |TxOut { value, script_pubkey }: &TxOut| {
+            let payee = match Address::from_script(script_pubkey, keel_client::NETWORK) {
+                _ if *script_pubkey == self.keys.script() => "this wallet".into(),
+                Ok(address) => address.to_string(),
+                Err(_) => script_pubkey.to_string(),
+            };
+            format!("{} to {payee}", coins(*value))
         };
-        format!("{} to {payee}", coins(*value))
+        Vec::from_iter(outputs.iter().map(describe)).join(", and ")
     }
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::{Report, Session, coins};
 use crate::archive::CHECKED_MAX;
-use crate::{DepositProgress, Error};
+use crate::{DepositProgress, Error, Warning};
 
 /// How long Quay's nodes may all stay silent before the wallet does without them.
 const QUAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -21,6 +21,9 @@ impl Session {
         let (quay, keelchain) = (self.quay_balance().await, self.keelchain_balance().await);
         if let (Err(quay), Err(keelchain)) = (&quay, &keelchain) {
             anyhow::bail!("{quay:#}; and {keelchain:#}");
+        }
+        if quay.is_ok() && self.bridge.has_halted().await.is_ok_and(|has_halted| has_halted) {
+            self.warn(vec![Warning::QuayHalted]);
         }
         let account = self.bridge.quay.network().address_of(self.signer.id());
         let mut report = Report::identity(account, &self.keys);
@@ -50,26 +53,19 @@ impl Session {
     }
 
     pub(super) async fn status(&mut self, shows_all: bool) -> anyhow::Result<Report> {
-        // This comes first, so that a deposit which is sent again is listed.
-        let (mut dropped, mut failure) = (Vec::new(), None);
-        for line in self.dropped_lines().await {
-            match line {
-                Ok(line) => dropped.push(line),
-                Err(error) => failure = Some(error),
+        let mut report = self.crossings(shows_all).await?;
+        // This comes last, since a line may be the last word on its payment.
+        match self.payment_lines().await {
+            Ok(lines) if lines.is_empty() => {}
+            Ok(lines) => {
+                let mut payments = Report::list("payments", lines, "");
+                report.text += &format!("\n{}", payments.text);
+                report.json["payments"] = payments.json["payments"].take();
             }
-        }
-        // A line may be the last word on its payment, so it is shown even if the rest fails.
-        let crossings = self.crossings(shows_all).await;
-        let show = |_: &_| dropped.iter().for_each(|line| eprintln!("{}", line.text));
-        let mut report = crossings.inspect_err(show)?;
-        if !dropped.is_empty() {
-            let mut dropped = Report::list("dropped", dropped, "");
-            report.text += &format!("\n{}", dropped.text);
-            report.json["dropped"] = dropped.json["dropped"].take();
-        }
-        if let Some(error) = failure {
-            report.text += &format!("\nA payment on Keelchain may have been dropped: {error:#}");
-            report.json["dropped_error"] = json!(format!("{error:#}"));
+            Err(error) => {
+                report.text += &format!("\nPayments on Keelchain can't be shown: {error:#}");
+                report.json["payments_error"] = json!(format!("{error:#}"));
+            }
         }
         Ok(report)
     }
@@ -79,6 +75,7 @@ impl Session {
             return self.status_without_quay(error).await;
         }
         self.learn_pace().await;
+        self.warn(Vec::from_iter(self.pace.standstill));
         let most = if shows_all { usize::MAX } else { CROSSINGS_SHOWN };
         // The state is read first, so that a crossing which leaves it meanwhile is in the archive.
         let ((mut deposits, listed, is_cut), keelchain_error) = match self.deposit_lines().await {

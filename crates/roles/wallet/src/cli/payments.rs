@@ -9,13 +9,16 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::Amount;
+use bitcoin::{
+    Amount,
+    hashes::{Hash, sha256},
+};
 use quay_state::{AccountAddress, Action, Fate, Request, RequestId, transfer_fee};
 use serde_json::json;
 
 use super::{
     Report, Session, Size, coins,
-    record::{Made, Payment, Record},
+    record::{Made, Named, Payment, Record},
     running::Running,
 };
 use crate::Error;
@@ -108,15 +111,20 @@ impl Session {
         self.payment = Some(payment.clone());
         let (asked, path) = (self.asked, self.path.clone());
         let records = &mut self.memory().unreported;
-        records.retain(|it| {
-            !(it.is_given_up && it.is_for(Some(&payment), asked) && asked.passes_over(it.asked))
-        });
+        let is_passed_over = |it: &mut Record| {
+            it.is_given_up && it.is_for(Some(&payment), asked) && asked.again > it.asked.again
+        };
+        for record in Vec::from_iter(records.extract_if(.., is_passed_over)) {
+            self.keep_until_buried(record);
+        }
+        let records = &mut self.memory().unreported;
         let own =
             records.iter_mut().filter(|it| it.payment == payment && !asked.passes_over(it.asked));
         let Some(record) = own.min_by_key(|it| it.asked.again) else { return Ok(None) };
         let (made, began_ms) = (record.made.clone(), record.began_ms);
         ensure!(!Running::is_marked(&path, began_ms), IS_RUNNING);
-        if made.is_none() || now_ms().saturating_sub(began_ms) >= RESUMED_WITHIN_MS {
+        let is_named = asked.id.is_some() && asked.id == record.asked.id;
+        if made.is_none() || !is_named && now_ms().saturating_sub(began_ms) >= RESUMED_WITHIN_MS {
             record.is_given_up = true;
             self.save()?;
             bail!(if made.is_none() { IN_DOUBT } else { LONG_AGO });
@@ -127,12 +135,41 @@ impl Session {
     }
 
     /// Ends this command's payment. Call it once the user has been told the result.
-    pub(super) fn finish(&mut self) -> anyhow::Result<()> {
+    pub(super) fn finish(&mut self, result: Report) -> anyhow::Result<()> {
         let Some(record) = self.take_record() else { return Ok(()) };
+        for id in [self.asked.id, record.asked.id].into_iter().flatten() {
+            self.memory().named.entry(id).and_modify(|it| it.result = Some(result.clone()));
+        }
+        self.keep_until_buried(record);
+        self.save()
+    }
+
+    /// A payment on Keelchain can be mined or undone long after its command is over.
+    fn keep_until_buried(&mut self, record: Record) {
         if let Some(Made::OnKeelchain(versions)) = record.made {
             self.memory().unburied.push(versions);
         }
+    }
+
+    /// Ties this command's `--id` to its `order` for good.
+    pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
+        let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
+        let named = self.memory().named.entry(hash);
+        let first = &named.or_insert_with(|| Named { order: order.clone(), result: None }).order;
+        ensure!(
+            *first == order,
+            "nothing was sent: that --id belongs to another payment, `{first}`"
+        );
         self.save()
+    }
+
+    /// What an earlier run with this command's `--id` printed.
+    pub(super) fn earlier_result(&mut self) -> Option<Report> {
+        let id = self.asked.id?;
+        let result = self.memory().named.get(&id)?.result.clone()?;
+        eprintln!("That --id has paid already, so nothing is sent. This is what it printed then.");
+        self.is_resumed = true;
+        Some(result)
     }
 
     /// Removes this command's payment from those that a command can finish.

@@ -1,8 +1,11 @@
 //! What a wallet file remembers of a payment, so that it is made once.
 
-use bitcoin::{Amount, ScriptBuf, Transaction};
+use bitcoin::{Amount, ScriptBuf, hashes::sha256};
 use quay_state::{AccountId, Action, RequestId, bridge::BridgeAction};
 use serde::{Deserialize, Serialize};
+
+use super::Report;
+use crate::versions::Versions;
 
 /// A payment whose result nobody has been told.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,12 +42,25 @@ pub(super) struct Asked {
     pub(super) again: u8,
     /// Whether its amount was `all`, which is another number once the payment is made.
     pub(super) is_all: bool,
+    /// The hash of its `--id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) id: Option<sha256::Hash>,
+}
+
+/// A payment that was given an `--id`. It is kept for good.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Named {
+    /// The command, less whatever may differ between its runs.
+    pub(super) order: String,
+    /// What it printed once the payment was made.
+    pub(super) result: Option<Report>,
 }
 
 impl Asked {
     /// Whether this asks for one more payment than `earlier` did. No command passes over its own.
     pub(super) fn passes_over(self, earlier: Self) -> bool {
         self.again > earlier.again
+            || self.id.zip(earlier.id).is_some_and(|(one, other)| one != other)
     }
 }
 
@@ -64,9 +80,8 @@ pub(super) enum Payment {
 pub(super) enum Made {
     /// Quay accepted this request, and gave this number to what it made.
     OnQuay(RequestId, Option<u64>),
-    /// These transactions are signed, and may have been sent. They spend the same coins, and each
-    /// pays a higher fee than the one before.
-    OnKeelchain(Vec<Transaction>),
+    /// These transactions are signed, and may have been sent.
+    OnKeelchain(Versions),
 }
 
 impl Payment {

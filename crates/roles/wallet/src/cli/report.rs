@@ -2,10 +2,12 @@
 
 use bip39::Mnemonic;
 use quay_state::AccountAddress;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Keys;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Report {
     pub(super) text: String,
     pub(super) json: Value,
@@ -31,8 +33,8 @@ impl Report {
         self
     }
 
-    pub(super) fn print(self, as_json: bool) {
-        println!("{}", if as_json { self.json.to_string() } else { self.text });
+    pub(super) fn print(&self, as_json: bool) {
+        println!("{}", if as_json { self.json.to_string() } else { self.text.clone() });
     }
 
     /// A list under `name`, a line for each entry, or `if_empty`.

@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use bitcoin::Transaction;
 use quay_state::{Signer, bridge::Delays, keys};
 use tx_graph::RosterId;
 
@@ -19,7 +18,7 @@ use super::{
     record::{Asked, Payment, Record},
     running::Running,
 };
-use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning};
+use crate::{Bridge, DepositAddress, Error, Keys, Public, Warning, versions::Versions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The bell character, which terminals turn into a notification.
@@ -109,15 +108,9 @@ impl Session {
 
     /// Shows what is about to be paid, and fails unless the user agrees.
     pub(super) fn confirm(&self, payment: &str) -> anyhow::Result<()> {
-        ensure!(self.agrees(payment)?, "nothing was sent");
-        Ok(())
-    }
-
-    /// Shows what is about to be paid, and asks. It fails if it can't ask.
-    pub(super) fn agrees(&self, payment: &str) -> anyhow::Result<bool> {
         eprintln!("{payment}");
         if !self.asks_first {
-            return Ok(true);
+            return Ok(());
         }
         ensure!(
             stdin().is_terminal(),
@@ -125,7 +118,8 @@ impl Session {
         );
         eprint!("Go ahead? [y/N] ");
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
-        Ok(["y", "yes"].contains(&&*answer.trim().to_lowercase()))
+        ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was sent");
+        Ok(())
     }
 
     /// Gets the answer to the request that an earlier run left without one.
@@ -243,12 +237,8 @@ impl Session {
         self.remembered().map_or(&[], |it| &it.unreported)
     }
 
-    pub(super) fn unburied(&self) -> &[Vec<Transaction>] {
+    pub(super) fn unburied(&self) -> &[Versions] {
         self.remembered().map_or(&[], |it| &it.unburied)
-    }
-
-    pub(super) fn is_given_up(&self, first: &Transaction) -> bool {
-        self.remembered().is_some_and(|it| it.given_up.contains(&first.compute_txid()))
     }
 
     pub(super) fn save(&mut self) -> anyhow::Result<()> {
@@ -265,7 +255,8 @@ impl Session {
     pub(super) async fn learn_pace(&mut self) {
         let quay = &self.bridge.quay;
         let (delays, backlog) = (keys::delays(&()), keys::backlog(&()));
-        let (Ok(delays), Ok(backlog)) = tokio::join!(quay.read(&delays), quay.read(&backlog))
+        let (Ok(delays), Ok(backlog), Ok(standstill)) =
+            tokio::join!(quay.read(&delays), quay.read(&backlog), self.bridge.standstill())
         else {
             return self.pace = BridgePace::default();
         };
@@ -278,6 +269,7 @@ impl Session {
             } else {
                 Some(REAL_BLOCK)
             },
+            standstill,
             are_deposits_moving: delays.are_deposits_moving(),
             are_withdrawals_moving: backlog
                 .value

@@ -6,17 +6,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use bitcoin::{FeeRate, ScriptBuf};
 use keel_client::Client;
-use params::KeelHeight;
-use quay_state::bridge::ReclaimForm;
+use params::{KeelHeight, fee_at};
+use quay_state::bridge::{ReclaimForm, WithdrawalId};
 use serde_json::json;
 use tx_graph::{Coin, Refund, RosterAnnouncement, RosterId};
 
 use super::{Report, Session};
 use crate::{
-    DepositProgress, WithdrawalProgress,
+    DepositProgress, Warning, WithdrawalProgress,
     bumps::{Added, Bumper, Purse},
     coins,
     deposits::SCRIPTS_A_SCAN,
@@ -25,6 +25,8 @@ use crate::{
 
 /// A refund asks Quay only for rosters that it may not know, and does without if Quay is down.
 const QUAY_PATIENCE: Duration = Duration::from_secs(3);
+/// A Refund at up to this many times the normal fee needs no yes, since it only returns coins.
+const UNASKED_FEE_TIMES_MAX: u64 = 10;
 /// How often `reclaim --fee-rate` looks for a new block.
 const BUMP_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -54,10 +56,8 @@ impl Session {
                     continue;
                 }
                 let coin = Coin { outpoint: unspent.outpoint, value: unspent.output.value };
-                let fee_rate = match units_a_vbyte {
-                    Some(units) => FeeRate::from_sat_per_vb_u32(units),
-                    None => paying::fee_rate(keelchain).await?,
-                };
+                let named = units_a_vbyte.map(FeeRate::from_sat_per_vb_u32);
+                let fee_rate = paying::rate_or_going(keelchain, named).await?;
                 let draft = Refund { deposit: coin, terms, destination: keys.script(), fee_rate }
                     .draft_by(roster_announcement, params);
                 // One deposit too small to pay its fee must not hold up the others.
@@ -67,7 +67,13 @@ impl Session {
                         exported.json["deposit"] = json!(coin.outpoint);
                         return anyhow::Ok(exported);
                     };
-                    let refund = keelchain.send(&draft?.sign(keypair)?.finish()?).await?;
+                    let draft = draft?;
+                    let usual = fee_at(params.normal_fee_rate, draft.vbytes());
+                    if named.is_none() && draft.fee() > usual * UNASKED_FEE_TIMES_MAX {
+                        let (value, fee) = (coins(coin.value), coins(draft.fee()));
+                        self.confirm(&format!("Fees are high: refunding {value} costs {fee}."))?;
+                    }
+                    let refund = keelchain.send(&draft.sign(keypair)?.finish()?).await?;
                     Ok(self.deposit_line(coin.outpoint, DepositProgress::Refunding { refund }))
                 };
                 match take_back.await {
@@ -85,7 +91,7 @@ impl Session {
         if lines.is_empty() {
             posted?;
             let due = failed.len();
-            anyhow::ensure!(due == 0, "no deposit was refunded, of {due} that have timed out");
+            ensure!(due == 0, "no deposit was refunded, of {due} that have timed out");
         }
         let if_none = match next {
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),
@@ -142,11 +148,17 @@ impl Session {
                 Reclaimable | Reclaiming { .. } => {
                     self.carry_out(self.bridge.reclaim(&self.signer, id, form)).await?;
                 }
+                Stalled => bail!("withdrawal {id} can't be reclaimed. {}", Warning::DeepReorg),
+                Waiting { reclaim_height } => {
+                    self.check_not_overdue(id, reclaim_height).await?;
+                    continue;
+                }
                 _ => continue,
             }
             ids.push(id);
         }
-        let is_done = |it: &_| matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Ended);
+        let is_done =
+            |it: &_| matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Stalled | Ended);
         let Some(purse) = purse else { return self.follow_withdrawals(ids, is_done).await };
         let keelchain = self.bridge.keelchain.clone();
         let mut bumper = Bumper::new(self.bridge.clone(), ids.clone(), purse);
@@ -157,6 +169,14 @@ impl Session {
             report = self.follow_withdrawals(ids, is_done) => report,
             never = keep_bumping(bumper, &keelchain) => match never {},
         }
+    }
+
+    /// Fails if Keelchain has reached a withdrawal's timeout, and a Quay that stands still hasn't.
+    async fn check_not_overdue(&self, id: WithdrawalId, due: KeelHeight) -> anyhow::Result<()> {
+        let Some(standstill) = self.pace.standstill else { return Ok(()) };
+        let is_due = self.bridge.keelchain.tip().await?.height >= due.0;
+        ensure!(!is_due, "withdrawal {id} has timed out, but can't be reclaimed yet. {standstill}");
+        Ok(())
     }
 
     /// Shows the most that bumps at this rate can cost, and asks first.

@@ -1,0 +1,257 @@
+//! `bump` and `cancel`: the only ways in which a signed payment on Keelchain gets another version.
+
+use anyhow::{Context, bail, ensure};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use quay_state::keys;
+use serde_json::json;
+use tx_graph::Draft;
+
+use super::{Replace, Report, Session, coins, record::Made};
+use crate::{
+    Error,
+    paying::{self, Order, Outputs},
+    versions::{Depth, Standing, Versions, payments_of},
+};
+
+/// What the next version of a payment is to do.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Aim {
+    /// Pay the same amounts.
+    Pay,
+    /// Pay what is left after the fee.
+    PayLess,
+    /// Send the coins back to the wallet.
+    Cancel,
+}
+
+/// Where sending a payment again, as it is, has left it.
+pub(super) enum Resent {
+    /// This transaction does what is wanted, and is mined or pays the rate.
+    Done(Txid),
+    /// It needs another version, which must outbid this one if there is one in the mempool.
+    Wanting(Option<Txid>),
+}
+
+impl Session {
+    pub(super) async fn replace(&mut self, aim: Aim, asked: Replace) -> anyhow::Result<Report> {
+        let versions = self.payment_named(asked.txid).await?;
+        let aim = if versions.is_cancelled(&self.keys.script()) { Aim::Cancel } else { aim };
+        let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
+        match (self.standing(&versions).await?, aim) {
+            (Standing::Undone, Aim::Cancel) => return self.forget_undone(&versions).await,
+            (Standing::Dropped, Aim::Pay | Aim::PayLess) => {
+                self.confirm(&format!("Send {} again.", self.name_of(&versions)))?;
+            }
+            _ => {}
+        }
+        let txid = match self.resend(&versions, aim, fee_rate).await? {
+            Resent::Done(txid) => txid,
+            Resent::Wanting(rival) => {
+                let draft = self.next_version(&versions, aim, fee_rate, rival).await?;
+                if asked.psbt {
+                    self.memory().exported.push(draft.txid());
+                    self.save()?;
+                    return Ok(self.export(&draft));
+                }
+                self.send_version(&versions, draft).await?
+            }
+        };
+        let blocks = self.bridge.settings().params.burial_blocks;
+        let text = match aim {
+            Aim::Cancel => format!(
+                "{txid} cancels it. It can still be mined until that is {blocks} blocks deep, which \
+                 `ferry wallet status` will say."
+            ),
+            _ => format!("Keelchain has the payment as {txid}."),
+        };
+        Ok(Report { text, json: json!({ "txid": txid, "payment": versions.id() }) })
+    }
+
+    /// Sends a dropped payment as it was signed, if that serves `aim`.
+    pub(super) async fn resend(
+        &self,
+        versions: &Versions,
+        aim: Aim,
+        fee_rate: Option<FeeRate>,
+    ) -> anyhow::Result<Resent> {
+        let (keelchain, wants_paid) = (&self.bridge.keelchain, aim != Aim::Cancel);
+        let mut standing = self.standing(versions).await?;
+        if standing == Standing::Dropped {
+            let version = self.advanced(versions).await?.unwrap_or(versions.last());
+            if versions.pays(version, &self.keys.script()) == wants_paid {
+                match keelchain.send(version).await {
+                    Err(refusal @ keel_client::Error::Refused(..)) => eprintln!("{refusal}"),
+                    sent => _ = sent?,
+                }
+                standing = self.standing(versions).await?;
+            }
+        }
+        let (txid, pays, depth) = match standing {
+            Standing::Dropped => return Ok(Resent::Wanting(None)),
+            Standing::Undone => bail!("a reorg has undone its coins; see `ferry wallet status`"),
+            Standing::Spent { txid, pays, depth } => (txid, pays, depth),
+        };
+        if depth == Depth::Waiting {
+            let rate = paying::rate_or_going(keelchain, fee_rate).await?;
+            let is_done = pays == wants_paid && !paying::is_under(keelchain, txid, rate).await?;
+            return Ok(if is_done { Resent::Done(txid) } else { Resent::Wanting(Some(txid)) });
+        }
+        ensure!(wants_paid || !pays, "it is too late: the payment is mined, as {txid}");
+        ensure!(pays || !wants_paid, "{txid} is mined, and spends the same coins");
+        Ok(Resent::Done(txid))
+    }
+
+    /// A version that conflicts with all the others, has a txid of its own, and outbids `rival`.
+    pub(super) async fn next_version(
+        &self,
+        versions: &Versions,
+        aim: Aim,
+        fee_rate: Option<FeeRate>,
+        rival: Option<Txid>,
+    ) -> anyhow::Result<Draft> {
+        self.check_not_advanced(versions).await?;
+        let (keelchain, own) = (&self.bridge.keelchain, self.keys.script());
+        let (payments, required) =
+            (versions.payments(&own), versions.funding(keelchain, &own).await?);
+        ensure!(!required.is_empty(), "a reorg has undone its coins; see `ferry wallet status`");
+        let outputs = match (aim, &payments[..]) {
+            (Aim::Cancel, _) => Outputs::Rest(&own),
+            (Aim::PayLess, [only]) if versions.last().output.len() == 1 => {
+                Outputs::Rest(&only.script_pubkey)
+            }
+            (Aim::Pay | Aim::PayLess, _) => Outputs::Exactly(&payments),
+        };
+        let order = Order {
+            required,
+            spare: self.free_coins().await?,
+            outputs,
+            fee_rate: paying::rate_or_going(keelchain, fee_rate).await?,
+            earlier: versions.txids().collect(),
+        };
+        let rival = match rival {
+            Some(txid) => keelchain.mempool_entry(txid).await?,
+            None => None,
+        };
+        let draft = match order.outbidding(&self.keys, rival) {
+            Err(Error::TooFewCoins { .. }) if versions.last().output.len() == 1 => bail!(
+                "the wallet has no other coin for a higher fee; `ferry wallet bump --from-amount` \
+                 takes it out of the amount"
+            ),
+            draft => draft?,
+        };
+        if aim == Aim::PayLess && self.is_deposit(versions).await? {
+            self.check_deposit(draft.unsigned().output[0].value)?;
+        }
+        Ok(draft)
+    }
+
+    /// Asks, signs, saves and sends a [`Session::next_version`].
+    pub(super) async fn send_version(
+        &mut self,
+        versions: &Versions,
+        draft: Draft,
+    ) -> anyhow::Result<Txid> {
+        let keypair = self.keys.keypair()?;
+        self.confirm(&self.describe_version(versions, draft.unsigned(), draft.fee()))?;
+        let version = draft.sign(keypair)?.finish()?;
+        self.add_version(versions, version).await
+    }
+
+    pub(super) fn describe_version(
+        &self,
+        versions: &Versions,
+        new: &Transaction,
+        fee: Amount,
+    ) -> String {
+        let (name, own, fee) = (self.name_of(versions), self.keys.script(), coins(fee));
+        match versions.pays(new, &own) {
+            true => format!(
+                "Replace {name}, by a payment of {}, for a fee of {fee}.",
+                self.describe(&payments_of(new, &own))
+            ),
+            false => {
+                format!("Cancel {name}, by sending its coins to this wallet, for a fee of {fee}.")
+            }
+        }
+    }
+
+    /// Saves a version with the others, and only then sends it.
+    pub(super) async fn add_version(
+        &mut self,
+        versions: &Versions,
+        version: Transaction,
+    ) -> anyhow::Result<Txid> {
+        let memory = self.memory();
+        let unreported = memory.unreported.iter_mut().filter_map(|it| match &mut it.made {
+            Some(Made::OnKeelchain(versions)) => Some(versions),
+            _ => None,
+        });
+        for saved in unreported.chain(&mut memory.unburied).filter(|it| *it == versions) {
+            saved.push(version.clone());
+        }
+        memory.exported.retain(|it| *it != version.compute_txid());
+        self.save()?;
+        let sent = self.bridge.keelchain.send(&version).await;
+        sent.context("Keelchain doesn't take it now; run the same command again")
+    }
+
+    /// Nothing can conflict with a payment that has no coins, so the user must take the risk.
+    async fn forget_undone(&mut self, versions: &Versions) -> anyhow::Result<Report> {
+        self.check_not_advanced(versions).await?;
+        let is_parent = |it: &&Versions| versions.coins().any(|coin| it.get(coin.txid).is_some());
+        if let Some(parent) = self.open_payments().map(|it| it.0).find(is_parent) {
+            bail!("it spends the change of {}, and ends with that; see `status`", parent.id());
+        }
+        self.confirm(&format!(
+            "Forget {}. A reorg has undone its coins, so nothing can cancel it: if their payer's \
+             transaction is mined again, it can be too, beside any payment that you make instead.",
+            self.name_of(versions)
+        ))?;
+        let memory = self.memory();
+        memory.unburied.retain(|it| it != versions);
+        memory
+            .unreported
+            .retain(|it| !matches!(&it.made, Some(Made::OnKeelchain(it)) if it == versions));
+        self.save()?;
+        let text =
+            "It is forgotten, and not cancelled. It can be mined if its coins return.".into();
+        Ok(Report { text, json: json!({ "txid": null, "payment": versions.id() }) })
+    }
+
+    async fn is_deposit(&self, versions: &Versions) -> Result<bool, Error> {
+        let (addresses, paid) = (self.addresses().await?, versions.payments(&self.keys.script()));
+        let is_own = |it: &TxOut| addresses.iter().any(|own| own.script == it.script_pubkey);
+        Ok(paid.iter().any(is_own))
+    }
+
+    /// The version of a deposit that a lender has paid for. A reorg can undo it after that.
+    pub(super) async fn advanced<'a>(
+        &self,
+        versions: &'a Versions,
+    ) -> anyhow::Result<Option<&'a Transaction>> {
+        if !self.is_deposit(versions).await? {
+            return Ok(None);
+        }
+        let (quay, unknown) = (&self.bridge.quay, "only Quay knows if a lender has paid for it");
+        quay.refresh_if_up().await.context(unknown)?;
+        for (txid, version) in versions.txids().filter_map(|it| Some((it, versions.get(it)?))) {
+            for vout in 0..version.output.len() as u32 {
+                let row = quay.read(&keys::deposits(&OutPoint::new(txid, vout))).await;
+                if row.context(unknown)?.value.is_some_and(|it| it.advance.is_some()) {
+                    return Ok(Some(version));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Another version would be another deposit: its mint would pay the user twice, and the lender never.
+    pub(super) async fn check_not_advanced(&self, versions: &Versions) -> anyhow::Result<()> {
+        let Some(version) = self.advanced(versions).await? else { return Ok(()) };
+        bail!(
+            "a lender has paid you for {}, and only that very transaction repays it, so it is neither \
+             replaced nor cancelled",
+            version.compute_txid()
+        )
+    }
+}

@@ -1,0 +1,54 @@
+//! Having an outside wallet sign a Refund before any deposit depends on one.
+//!
+//! A Refund spends a taproot leaf, and a device that signs only for descriptors registered with it
+//! refuses that. Its owner would learn so only once a deposit had timed out.
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid, hashes::Hash};
+use tx_graph::{Coin, Draft, Refund, RosterId};
+
+use super::{Report, Session};
+
+const UNTRIED: &str = "no deposit address is shown until the outside wallet has signed a trial refund, \
+                       since it may be unable to sign a real one; have it sign the PSBT of \
+                       `ferry wallet refund --trial`, and give that to `ferry wallet broadcast`";
+
+impl Session {
+    pub(super) fn check_signer_refunds(&mut self) -> anyhow::Result<()> {
+        ensure!(self.keys.keypair().is_ok() || self.memory().signs_refunds, UNTRIED);
+        Ok(())
+    }
+
+    pub(super) fn export_trial(&self) -> anyhow::Result<Report> {
+        Ok(self.export(&self.trial()?))
+    }
+
+    /// Notes the signer's success, if a transaction whose signatures are good is the trial.
+    pub(super) fn pass_trial(
+        &mut self,
+        signed: &Transaction,
+        spent: &[TxOut],
+    ) -> anyhow::Result<bool> {
+        let trial = self.trial()?;
+        if signed.compute_txid() != trial.txid() {
+            return Ok(false);
+        }
+        ensure!(spent == trial.prevouts(), "the signer has changed what the trial spends");
+        self.memory().signs_refunds = true;
+        self.save().map(|()| true)
+    }
+
+    /// A Refund of a coin that can't exist, since no transaction has those bytes.
+    fn trial(&self) -> anyhow::Result<Draft> {
+        let roster_chain = self.bridge.roster_chain();
+        let context = roster_chain.get(RosterId(0)).context("a bridge has founders")?.context()?;
+        let outpoint = OutPoint::new(Txid::hash(b"ferrybridge/trial-refund"), 0);
+        let refund = Refund {
+            deposit: Coin { outpoint, value: Amount::ONE_BTC / 100 },
+            terms: self.keys.terms(),
+            destination: self.keys.script(),
+            fee_rate: self.bridge.settings().params.normal_fee_rate,
+        };
+        Ok(refund.draft(context)?)
+    }
+}

@@ -1,0 +1,248 @@
+//! The wallet's payments on Keelchain that a mempool or a reorg can still undo: what `status` says of
+//! them, and when they hold up a new one.
+//!
+//! Each stays in the wallet's file, with its coins set aside, until a spend of those is buried. Only
+//! then is a user told that it will never be made.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, bail};
+use bitcoin::{OutPoint, ScriptBuf, Txid};
+use serde_json::json;
+
+use super::{
+    Report, Session,
+    record::{Made, Record},
+    running::Running,
+};
+use crate::{
+    paying,
+    versions::{Depth, Standing, Versions},
+};
+
+/// What a user must know of a payment that is not simply on its way.
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    FeeTooLow,
+    Dropped,
+    /// A lender has paid for this dropped deposit.
+    Advanced,
+    Undone,
+    /// This cancellation, or another spend of its coins, is not buried yet.
+    Contested(Txid),
+    /// That is buried.
+    NeverMade(Txid),
+    /// This version got ahead of its cancellation.
+    MadeAnyway(Txid),
+}
+
+impl Session {
+    /// Every payment that could still be mined or undone, with its record if its command isn't over.
+    pub(super) fn open_payments(&self) -> impl Iterator<Item = (&Versions, Option<&Record>)> {
+        let unreported = self.unreported().iter().filter_map(|record| match &record.made {
+            Some(Made::OnKeelchain(versions)) => Some((versions, Some(record))),
+            _ => None,
+        });
+        self.unburied().iter().map(|it| (it, None)).chain(unreported)
+    }
+
+    pub(super) fn reserved_coins(&self) -> BTreeSet<OutPoint> {
+        self.open_payments().flat_map(|(versions, _)| versions.coins()).collect()
+    }
+
+    pub(super) async fn standing(&self, versions: &Versions) -> anyhow::Result<Standing> {
+        let burial_blocks = self.bridge.settings().params.burial_blocks.into();
+        Ok(versions.standing(&self.bridge.keelchain, &self.keys.script(), burial_blocks).await?)
+    }
+
+    /// The standing of each open payment. One that spends the change of a version which has lost for
+    /// good has lost with it, though nothing will ever spend its own coins.
+    async fn standings(&self) -> anyhow::Result<BTreeMap<Txid, Standing>> {
+        let (mut standings, mut winners) = (BTreeMap::new(), BTreeMap::new());
+        for (versions, _) in self.open_payments() {
+            let mut standing = self.standing(versions).await?;
+            if standing == Standing::Undone
+                && let Some(&txid) = versions.coins().find_map(|coin| winners.get(&coin.txid))
+            {
+                standing = Standing::Spent { txid, pays: false, depth: Depth::Buried };
+            }
+            if let Standing::Spent { txid, depth: Depth::Buried, .. } = standing {
+                winners.extend(versions.txids().filter(|it| *it != txid).map(|it| (it, txid)));
+            }
+            standings.insert(versions.id(), standing);
+        }
+        Ok(standings)
+    }
+
+    async fn news(&self, versions: &Versions, standing: Standing) -> anyhow::Result<Option<News>> {
+        let is_cancelled = versions.is_cancelled(&self.keys.script());
+        Ok(Some(match standing {
+            Standing::Dropped if matches!(self.advanced(versions).await, Ok(Some(_))) => {
+                News::Advanced
+            }
+            Standing::Dropped => News::Dropped,
+            Standing::Undone => News::Undone,
+            Standing::Spent { txid, pays: false, depth: Depth::Buried } => News::NeverMade(txid),
+            Standing::Spent { txid, pays: false, .. } => News::Contested(txid),
+            Standing::Spent { txid, .. } if is_cancelled => News::MadeAnyway(txid),
+            Standing::Spent { txid, depth: Depth::Waiting, .. }
+                if paying::is_stuck(&self.bridge.keelchain, txid).await? =>
+            {
+                News::FeeTooLow
+            }
+            Standing::Spent { .. } => return Ok(None),
+        }))
+    }
+
+    /// Fails if a new payment to `payees` might be meant to stand for an earlier one that can still be
+    /// mined. That is so of any to the same address, and of any at all while Keelchain has dropped one
+    /// and the user has yet to choose between `bump` and `cancel`.
+    pub(super) async fn check_settled(&mut self, payees: &[ScriptBuf]) -> anyhow::Result<()> {
+        let (standings, own) = (self.standings().await?, self.keys.script());
+        for (versions, record) in self.open_payments() {
+            if record.is_some_and(|it| self.asked.passes_over(it.asked)) {
+                continue;
+            }
+            let Some(news) = self.news(versions, standings[&versions.id()]).await? else {
+                continue;
+            };
+            let has_payee =
+                versions.payments(&own).iter().any(|it| payees.contains(&it.script_pubkey));
+            let holds_up = match news {
+                News::Dropped => true,
+                News::Undone | News::Contested(_) | News::MadeAnyway(_) => has_payee,
+                News::FeeTooLow | News::Advanced | News::NeverMade(_) => false,
+            };
+            let line = self.line_of(versions, news).text;
+            if holds_up {
+                bail!("no new payment was made, since it could be a second; see `status`. {line}");
+            }
+            eprintln!("Warning: {line}");
+        }
+        // `status` forgets the others, once it has said how they ended.
+        self.memory().unburied.retain(|it| {
+            let made = Standing::Spent { txid: it.id(), pays: true, depth: Depth::Buried };
+            standings[&it.id()] != made || it.txids().count() > 1
+        });
+        Ok(())
+    }
+
+    /// As [`Session::check_settled`], for a withdrawal. It needs Keelchain only if this wallet has
+    /// paid that address there.
+    pub(super) async fn check_settled_with(&mut self, payee: &ScriptBuf) -> anyhow::Result<()> {
+        let own = self.keys.script();
+        let mut paid = self.open_payments().flat_map(|(versions, _)| versions.payments(&own));
+        let has_paid = paid.any(|it| it.script_pubkey == *payee);
+        drop(paid);
+        if has_paid { self.check_settled(std::slice::from_ref(payee)).await } else { Ok(()) }
+    }
+
+    /// A line for each payment of which there is news. It forgets those that are settled.
+    pub(super) async fn payment_lines(&mut self) -> anyhow::Result<Vec<Report>> {
+        let (standings, mut lines) = (self.standings().await?, Vec::new());
+        for (versions, record) in self.open_payments() {
+            if !record.is_some_and(|it| Running::is_marked(&self.path, it.began_ms)) {
+                let news = self.news(versions, standings[&versions.id()]).await?;
+                lines.extend(news.map(|news| self.line_of(versions, news)));
+            }
+        }
+        let is_settled = |it: &Versions| {
+            matches!(standings[&it.id()], Standing::Spent { depth: Depth::Buried, .. })
+        };
+        self.memory().unburied.retain(|it| !is_settled(it));
+        self.save()?;
+        Ok(lines)
+    }
+
+    /// The payment that has a version `txid`, or else the only one that no block has settled.
+    pub(super) async fn payment_named(&self, txid: Option<Txid>) -> anyhow::Result<Versions> {
+        let mut all = self.open_payments().map(|(versions, _)| versions);
+        if let Some(txid) = txid {
+            let found = all.find(|it| it.get(txid).is_some()).cloned();
+            return found
+                .with_context(|| format!("{txid} is no unburied payment of this wallet's"));
+        }
+        let standings = self.standings().await?;
+        let is_mined = |it: &Versions| {
+            matches!(
+                standings[&it.id()],
+                Standing::Spent { depth: Depth::Mined | Depth::Buried, .. }
+            )
+        };
+        match &Vec::from_iter(all.filter(|it| !is_mined(it)))[..] {
+            [] => bail!("no payment of this wallet's waits for a block"),
+            [only] => Ok((*only).clone()),
+            several => {
+                let names = Vec::from_iter(several.iter().map(|it| self.name_of(it)));
+                bail!("name one by its txid: {}", names.join("; "))
+            }
+        }
+    }
+
+    /// Such as "4a5e…, of 1 coin to bcrt1…".
+    pub(super) fn name_of(&self, versions: &Versions) -> String {
+        let payments = versions.payments(&self.keys.script());
+        format!("{}, of {}", versions.id(), self.describe(&payments))
+    }
+
+    fn line_of(&self, versions: &Versions, news: News) -> Report {
+        let (id, blocks) = (versions.id(), self.bridge.settings().params.burial_blocks);
+        let [bump, cancel] = ["bump", "cancel"].map(|it| format!("`ferry wallet {it} {id}`"));
+        let (state, by, text) = match news {
+            News::FeeTooLow => (
+                "fee_too_low",
+                None,
+                format!("its fee is too low for the next block. Raise it with {bump}."),
+            ),
+            News::Dropped if versions.is_cancelled(&self.keys.script()) => (
+                "dropped",
+                None,
+                format!(
+                    "Keelchain has dropped its cancellation, so it can still be mined. Run {cancel} again."
+                ),
+            ),
+            News::Dropped => (
+                "dropped",
+                None,
+                format!(
+                    "Keelchain has dropped it, but any node that kept it can mine it. Send it again with {bump}, or stop it with {cancel}."
+                ),
+            ),
+            News::Advanced => (
+                "advanced",
+                None,
+                format!(
+                    "Keelchain has dropped it, and its coins are owed to the lender that paid you for it. Send it again with {bump}."
+                ),
+            ),
+            News::Undone => (
+                "undone",
+                None,
+                format!(
+                    "a reorg has undone the coins that it spends. It can be mined if they return. To go on without it, run {cancel}."
+                ),
+            ),
+            News::Contested(txid) => (
+                "contested",
+                Some(txid),
+                format!(
+                    "{txid} spends its coins, but it can still be mined until that is {blocks} blocks deep. {cancel} hurries a cancellation."
+                ),
+            ),
+            News::NeverMade(txid) => (
+                "never_made",
+                Some(txid),
+                format!("it will never be made, since {txid} is buried."),
+            ),
+            News::MadeAnyway(txid) => (
+                "made_anyway",
+                Some(txid),
+                format!("it got ahead of its cancellation, as {txid}, so don't pay anew."),
+            ),
+        };
+        Report {
+            text: format!("Payment {}: {text}", self.name_of(versions)),
+            json: json!({ "txid": id, "state": state, "by": by }),
+        }
+    }
+}
