@@ -1,7 +1,7 @@
 # K41: A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 
 Status: fixed
-Tests: `status_sends_a_dropped_deposit_again_that_nobody_waited_for`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`
+Tests: `bump_sends_a_dropped_deposit_again_that_nobody_waited_for`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`
 
 ## How it showed
 

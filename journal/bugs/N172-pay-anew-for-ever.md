@@ -1,7 +1,7 @@
 # N172: `status` tells its user for good to pay anew a payment that was made anew
 
 Status: fixed
-Tests: `a_payment_from_the_change_of_one_that_was_made_anew_is_forgotten_with_it`
+Tests: `a_payment_from_the_change_of_one_that_was_replaced_ends_with_that_version`
 
 ## How it showed
 

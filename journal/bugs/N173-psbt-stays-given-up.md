@@ -1,7 +1,7 @@
 # N173: A PSBT that is broadcast again after a drop stays given up, and can be cancelled in silence
 
 Status: fixed
-Tests: `a_psbt_that_is_broadcast_again_after_a_drop_is_no_longer_given_up`
+Tests: `a_psbt_that_is_dropped_is_kept_like_any_payment`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # N197: A dropped payment that its user declined, or made another way, is sent by a later `pay --yes`
 
 Status: fixed
-Tests: `a_payment_sends_no_dropped_one_and_spends_the_coin_of_one_that_is_given_up`, `a_payment_that_may_have_been_made_another_way_is_shown_and_never_sent`
+Tests: `no_cancelled_payment_can_be_mined_beside_whatever_is_paid_in_its_place`, `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`
 
 ## How it showed
 

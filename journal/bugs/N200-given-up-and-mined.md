@@ -1,7 +1,7 @@
 # N200: A payment that is given up and made anew can be mined beside its replacement, or can't be made anew
 
 Status: fixed
-Tests: `a_payment_sends_no_dropped_one_and_spends_the_coin_of_one_that_is_given_up`, `payments in place of two that were given up spend a coin of each`, `an equal payment never has the txid of one that was given up`
+Tests: `no_cancelled_payment_can_be_mined_beside_whatever_is_paid_in_its_place`, `payments in place of two that were given up spend a coin of each`, `an equal payment never has the txid of one that was given up`
 
 In TypeScript the fix below has given way to [one rule](../typescript-payments.md), which also ends the cases that it left.
 
@@ -26,3 +26,7 @@ The web wallet showed nothing of a payment that was given up, until [N224](N224-
 ## Review
 
 An independent tester made payments anew on the command line after a reorg that barred their txids, and each was paid once. The TypeScript part was only read. [N197's review](N197-declined-payment-sent.md#review) has two faults that came of keeping payments that are given up.
+
+## Since
+
+The command line no longer gives a payment up by a mark. It [cancels it, and pays that address nothing until the cancellation is buried](../replacing-payments.md), which closes the costs above.

@@ -1,7 +1,7 @@
 # N221: `ferry wallet balance` misses change that is mined while it reads
 
 Status: fixed
-Tests: `a_balance_has_its_change_once_whenever_a_block_comes`
+Tests: `a_balance_has_its_change_once_whenever_a_block_comes`, `a_balance_has_its_change_whenever_another_program_pays`
 
 ## How it showed
 
@@ -13,11 +13,11 @@ It read the confirmed coins and then the mempool, so an output that was mined be
 
 ## Fix
 
-It reads the mempool first, and counts an output that shows in both once.
+It reads the mempool first, and counts an output that shows in both once. A payment that another program sends between the two calls still hid its change, so it reads until two totals agree.
 
 ## Cost
 
-None. A payment that another program sends during the read can still hide its change, until the next read.
+A second scan.
 
 ## Review
 

@@ -1,7 +1,7 @@
 # N262: A payment that is made anew can still be mined beside the one that was given up
 
 Status: fixed
-Tests: `a_payment_is_not_made_anew_while_its_coin_is_only_in_the_mempool`, `a payment whose coin is only in the mempool is excluded by the next`, `payments in place of two that were given up spend a coin of each`
+Tests: `a_payment_whose_coin_is_only_in_the_mempool_can_be_cancelled`, `a payment whose coin is only in the mempool is excluded by the next`, `payments in place of two that were given up spend a coin of each`
 
 In TypeScript the fix below has given way to [one rule](../typescript-payments.md), which also ends the cases that it left.
 
@@ -24,3 +24,7 @@ A wait of one block. Of two payments to one address, a wallet can't know which i
 ## Review
 
 An independent tester reran both cases on real processes, and each payee was paid once. The command line checked only after it had chosen its coins, so a `pay` that straddled the awaited block still paid twice: in 2 runs of 2 with a proxy, and 2 of 12 by plain retrying. By reading, TypeScript has no such window.
+
+## Since
+
+The command line no longer gives a payment up by a mark. It [cancels it, and pays that address nothing until the cancellation is buried](../replacing-payments.md), which closes the costs above.

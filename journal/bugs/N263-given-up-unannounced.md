@@ -1,7 +1,7 @@
 # N263: A command that is killed after it gives a payment up never says so
 
 Status: fixed
-Tests: `a_payment_is_given_up_only_once_its_user_has_been_told`
+Tests: `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`
 
 ## How it showed
 

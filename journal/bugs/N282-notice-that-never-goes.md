@@ -27,3 +27,7 @@ An independent tester ran the TypeScript client against a real devnet; the web p
 One case is left, in 2 runs of 2: if two equal payments are given up together, the first from the wallet's own coin and the second from the undone one, and both are made anew, the second stays listed. By reading, the mark goes to the first, which was excluded already. No coin is lost.
 
 That case is now fixed too, and the tester's script passes it.
+
+## On the command line
+
+Such a payment is shown as `undone`, and holds up any amount to that address. `cancel` ends the notice, once its user has accepted that nothing can conflict with it: `a_payment_from_a_strangers_undone_coin_is_made_anew_only_on_its_users_word`.

@@ -176,10 +176,20 @@ impl User {
         self.command(command).spawn().unwrap()
     }
 
+    /// What a command prints on standard error when it has no `--yes`, and no terminal to ask on.
+    pub async fn run_unagreed(&self, command: &str) -> String {
+        let output = self.unagreed(command).output().await.unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    }
+
     fn command(&self, command: &str) -> Command {
+        self.unagreed(&format!("--yes {command}"))
+    }
+
+    fn unagreed(&self, command: &str) -> Command {
         let mut ferry = Command::new(FERRY);
         ferry
-            .args(["wallet", "--json", "--yes"].into_iter().chain(command.split(' ')))
+            .args(["wallet", "--json"].into_iter().chain(command.split(' ')))
             .env("FERRY_WALLET", &self.wallet)
             .env("FERRY_NETWORK", &self.network)
             .stdin(Stdio::piped())

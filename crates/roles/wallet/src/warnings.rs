@@ -12,6 +12,8 @@ use crate::{Bridge, Error};
 
 /// News of a block takes a moment to reach Quay, and two blocks can come together.
 const LAG_BLOCKS_MAX: u32 = 2;
+/// A payment on Quay needs no Keelchain, so a silent node must not hold one up.
+const KEELCHAIN_PATIENCE: Duration = Duration::from_secs(3);
 /// An idle Quay still makes a block about every second, and a few absent leaders add a second each.
 const HALTED_AFTER: Duration = Duration::from_secs(10);
 /// How long to watch for a new block before trusting this machine's clock that the last one is old.
@@ -80,7 +82,8 @@ impl Bridge {
             return Ok(Some(Warning::DeepReorg));
         }
         // A Quay that has stopped can't report that itself.
-        let tip = self.keelchain.tip().await.map_or(0, |tip| tip.height);
+        let tip = tokio::time::timeout(KEELCHAIN_PATIENCE, self.keelchain.tip()).await;
+        let tip = tip.ok().and_then(Result::ok).map_or(0, |tip| tip.height);
         let lag_blocks = tip.saturating_sub(self.seen_by_quay().await?.tip.height.0);
         if lag_blocks > LAG_BLOCKS_MAX {
             return Ok(Some(Warning::QuayBehind));

@@ -14,7 +14,7 @@ use quay_state::{
 };
 use serde::Serialize;
 
-use crate::{Bridge, Error};
+use crate::{Bridge, Error, paying};
 
 const QUOTE_ROUNDS: usize = 6;
 
@@ -24,7 +24,7 @@ const QUOTE_ROUNDS: usize = 6;
 #[allow(missing_docs, reason = "its `Display` describes each variant and its fields")]
 pub enum WithdrawalProgress {
     Waiting { reclaim_height: KeelHeight },
-    Sent { payout: Txid },
+    Sent { payout: Txid, fee_too_low: bool },
     Stalled,
     Reclaimable,
     Reclaiming { form: ReclaimForm },
@@ -40,7 +40,12 @@ impl fmt::Display for WithdrawalProgress {
             Self::Waiting { reclaim_height } => {
                 write!(out, "waiting for an operator (else reclaimable at block {reclaim_height})")
             }
-            Self::Sent { payout } => write!(out, "sent in {payout}; waiting for a Keelchain block"),
+            Self::Sent { payout, fee_too_low: true } => {
+                write!(out, "sent in {payout}, whose fee is under the going rate")
+            }
+            Self::Sent { payout, .. } => {
+                write!(out, "sent in {payout}; waiting for a Keelchain block")
+            }
             Self::Stalled => {
                 write!(out, "not paid, and can't be reclaimed: a deep reorg has stopped the bridge")
             }
@@ -172,7 +177,8 @@ impl Bridge {
         if let WithdrawalProgress::Waiting { .. } = progress
             && let Some(payout) = self.waiting_payout(withdrawal).await?
         {
-            return Ok(WithdrawalProgress::Sent { payout });
+            let fee_too_low = paying::is_stuck(&self.keelchain, payout).await?;
+            return Ok(WithdrawalProgress::Sent { payout, fee_too_low });
         }
         Ok(progress)
     }

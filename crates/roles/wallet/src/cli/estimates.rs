@@ -54,7 +54,7 @@ impl Progress for WithdrawalProgress {
     fn blocks_left(&self, pace: &BridgePace) -> Option<u32> {
         match self {
             Self::Waiting { .. } if pace.are_withdrawals_moving => Some(1),
-            Self::Sent { .. } => Some(1),
+            Self::Sent { fee_too_low: false, .. } => Some(1),
             _ => None,
         }
     }
