@@ -40,7 +40,7 @@ async fn spoiled(site: &Site, role: &'static str, key: &str, value: impl ToStrin
     failures(doctor(&site.config(first(role))).env(variable, value.to_string())).await
 }
 
-async fn healthy() -> Site {
+pub async fn healthy() -> Site {
     let site = Site::found(Blueprint::new(4, 2, 1, 500)).await;
     site.start().await;
     site.bridge.controls.mine(8).await.unwrap();

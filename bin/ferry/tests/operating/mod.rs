@@ -1,6 +1,7 @@
 //! What someone who runs a node is given: `ferry status`, `ferry doctor`, a watcher that needs
 //! nothing, and the files in `deploy/`.
 
+mod alarms;
 mod books;
 mod changes;
 mod doctor;

@@ -450,3 +450,17 @@ async fn watcher_control_it_reads_its_window_again_past_other_dust() {
 async fn watcher_reads_its_window_again_past_dust_on_a_cheats_stake_script() {
     watches_on_after_a_rotation(true).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_pays_through_a_node_that_has_no_estimate_and_aborts_scans() {
+    let mut yard = Yard::start().await;
+    let quirks = keel_client::Quirks {
+        no_estimate: true,
+        scan_ms: 20,
+        aborted_scans: 3,
+        ..Default::default()
+    };
+    yard.bridge.controls.set_quirks(&quirks).await.unwrap();
+    assert!(yard.start_operator().await);
+    assert!(yard.blocks_to_pay(Duration::from_secs(2)).await.is_some(), "it never paid");
+}

@@ -103,8 +103,7 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    /// A block or two of difference is only news on its way.
-    pub const LAG_BLOCKS_MAX: i64 = 2;
+    pub const LAG_BLOCKS_MAX: i64 = node_runtime::KEELCHAIN_LAG_BLOCKS_MAX as i64;
 
     pub async fn find(url: &str, known: &Keelchain) -> anyhow::Result<Self> {
         let node = keel_client::Client::new(url).with_timeout(crate::PATIENCE);

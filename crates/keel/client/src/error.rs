@@ -102,6 +102,11 @@ impl Error {
         }
     }
 
+    /// Whether this is a refusal that a sound transaction can meet.
+    pub fn is_usual(&self) -> bool {
+        self.refusal().is_some_and(|it| !matches!(it, Refusal::Script | Refusal::Invalid))
+    }
+
     pub(crate) fn refused(reason: String) -> Self {
         Self::Refused(Refusal::of(&reason), reason)
     }
@@ -131,4 +136,9 @@ pub(crate) fn found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
         Err(Error::Rpc { code: NOT_FOUND, message }) if !message.contains("index") => Ok(None),
         outcome => outcome.map(Some),
     }
+}
+
+/// The outcome of a send, without the refusals that are usual: a race lost, or a block too early.
+pub fn faults<T>(outcome: &Result<T, Error>) -> Result<(), &Error> {
+    outcome.as_ref().err().filter(|error| !error.is_usual()).map_or(Ok(()), Err)
 }

@@ -15,7 +15,7 @@ mod types;
 
 pub use client::Client;
 pub use controls::{BestChainTimes, Controls, MiningPace, Quirks, Reorg, Reorged};
-pub use error::{Error, Refusal};
+pub use error::{Error, Refusal, faults};
 pub use follower::{Connected, Event, Follower, Mode};
 pub use login::Cookie;
 pub use mempool::Glance;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use node_runtime::{Alarm, Monitor, OUTAGE_MAX};
+use node_runtime::{Alarm, KeelchainKnown, Monitor, OUTAGE_MAX};
 use quay_client::{Client, Error};
 use quay_proof::{CertifiedHeader, Succession};
 use quay_state::{bridge::Upgrades, keys};
@@ -25,7 +25,15 @@ pub async fn expect_blocks(replica: Replica, monitor: Monitor) {
     watchdog.keep_checking(check).await;
 }
 
-/// Warns of rules that `replica` doesn't know. Once they are in force it stops the replica, makes the
+/// What `replica` knows of Keelchain, for [`Monitor::watch_keelchain`].
+pub fn keelchain_known(replica: Replica) -> impl Fn() -> Option<KeelchainKnown> {
+    move || {
+        let row = replica.head().state().keelchain().clone();
+        Some(KeelchainKnown::new(row.tip.height, (row.buried.height, row.buried.hash)))
+    }
+}
+
+/// Warns of a deep reorg that Quay has recorded, and of rules that `replica` doesn't know. Once they are in force it stops the replica, makes the
 /// node unready, and ends with the reason.
 ///
 /// Blocks and snapshots under such rules may not even decode, so a node that gets none asks `peers`.
@@ -45,6 +53,7 @@ pub fn heed_rules(
             let head = replica.head();
             let (mut upgrades, last) = (head.state().upgrades(), height);
             height = head.height();
+            monitor.note_deep_reorg(head.state().deep_reorg.get(&()).copied());
             drop(head);
             idle_checks = if height == last { idle_checks + 1 } else { 0 };
             if let Some(peers) = peers.as_ref().filter(|_| idle_checks >= STALLED_CHECKS) {

@@ -1,10 +1,11 @@
 //! A node's own view of Keelchain, and the task that keeps it fed. It needs nothing on disk.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use bitcoin::Block;
 use keel_client::{Client, Event, Follower, Mode};
-use node_runtime::{Alarm, Monitor, OUTAGE_MAX};
+use node_runtime::{Alarm, KeelchainKnown, Monitor, OUTAGE_MAX};
 use params::KeelHeight;
 use parking_lot::RwLock;
 use quay_state::{
@@ -25,6 +26,7 @@ pub struct Feed {
     view: Arc<RwLock<View>>,
     changes: watch::Sender<()>,
     keeps_to_the_tip: bool,
+    height_elsewhere: Arc<AtomicU32>,
 }
 
 impl Feed {
@@ -32,7 +34,12 @@ impl Feed {
     pub fn new(state: &State) -> Self {
         let view = View::starting_at(state.first_needed_block());
         let view = Arc::new(RwLock::new(view));
-        Self { view, changes: watch::Sender::default(), keeps_to_the_tip: false }
+        Self {
+            view,
+            changes: watch::Sender::default(),
+            keeps_to_the_tip: false,
+            height_elsewhere: Arc::default(),
+        }
     }
 
     /// Has it follow Keelchain's tip even where Quay has halted, or has invented blocks. It then
@@ -74,30 +81,36 @@ impl Feed {
     pub async fn follow(self, keelchain: Client, replica: Replica, monitor: Monitor) {
         let following = async {
             loop {
-                if let Err(error) = self.follow_afresh(&keelchain, &replica, &monitor).await {
-                    tracing::warn!(%error, "can't follow Keelchain");
+                let ended = self.follow_afresh(&keelchain, &replica, &monitor).await;
+                if monitor.note_attempt("following Keelchain", (), ended).is_none() {
                     tokio::time::sleep(RETRY).await;
                 }
             }
         };
-        let check = || async {
+        let check = || {
             let buried = replica.head().state().keelchain().buried.height;
-            match keelchain.tip().await.map_err(|error| error.to_string())?.height {
-                tip if tip < buried.0 => {
-                    Err(format!("it is at block {tip}, and Quay has buried {buried}"))
+            std::future::ready(match self.view().tip().map(|tip| tip.height).unwrap_or_default() {
+                read if read < buried => {
+                    Err(format!("it is read up to block {read}, and Quay has buried {buried}"))
                 }
-                _ => match self.view().tip().map(|tip| tip.height).unwrap_or_default() {
-                    read if read < buried => {
-                        Err(format!("it is read up to block {read}, and Quay has buried {buried}"))
-                    }
-                    _ => Ok(()),
-                },
-            }
+                _ => Ok(()),
+            })
+        };
+        let known = || {
+            let row = replica.head().state().keelchain().clone();
+            let tip = row.tip.height.max(KeelHeight(self.height_elsewhere.load(Relaxed)));
+            Some(KeelchainKnown::new(tip, (row.buried.height, row.buried.hash)))
         };
         tokio::join!(
             following,
-            monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX).keep_checking(check)
+            monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX).keep_checking(check),
+            monitor.clone().watch_keelchain(keelchain.clone(), known),
         );
+    }
+
+    /// Takes a height that an honest sequencer's Keelchain node has reached, to judge this one's by.
+    pub fn hear_of(&self, height: KeelHeight) {
+        self.height_elsewhere.store(height.0, Relaxed);
     }
 
     /// Rebuilds the view, and then follows Keelchain. Returns when Quay has moved so far that none

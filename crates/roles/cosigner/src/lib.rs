@@ -32,6 +32,7 @@ mod session;
 mod signer_service;
 mod signing_store;
 pub mod takes;
+pub mod twins;
 mod work;
 mod workers;
 

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use params::formats;
+use params::{KeelHeight, formats};
 use parking_lot::RwLock;
 use quay_state::{QuayHeight, State, bridge::Member, codec};
-use reqwest::{RequestBuilder, StatusCode, Url};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 
 use crate::{
     Answer, Call, Identity, Refusal, Resolver,
@@ -20,6 +20,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 /// The most that one member can send ahead of what has been read.
 const WINDOW_BYTES: u32 = 512 << 10;
+const HEALTH_BYTES_MAX: usize = 64 << 10;
 
 /// Why a call got no answer.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -115,6 +116,20 @@ impl Peers {
         }
     }
 
+    /// Where it calls `member`.
+    pub(crate) fn url_of(&self, member: Member) -> Option<Url> {
+        self.links.read().get(&member).map(|link| link.url.clone())
+    }
+
+    /// The height of `member`'s view of Keelchain, by its own word in `/health`.
+    pub async fn keelchain_height_of(&self, member: Member) -> Option<KeelHeight> {
+        let Link { url, http, .. } = self.links.read().get(&member).cloned()?;
+        let response = http.get(url.join("/health").ok()?).send().await.ok()?;
+        let body = read_at_most(response, HEALTH_BYTES_MAX).await.ok()?;
+        let health: node_runtime::Health = serde_json::from_slice(&body).ok()?;
+        health.details.get("keelchain_height")?.as_u64()?.try_into().ok().map(KeelHeight)
+    }
+
     /// Makes one call, for an answer as of `height` on Quay or later, about a few signatures at most.
     pub async fn call(
         &self,
@@ -143,20 +158,31 @@ impl Peers {
 }
 
 async fn exchange(request: RequestBuilder, bytes_max: usize) -> Result<Answer, CallError> {
-    let unreachable = |error: reqwest::Error| CallError::Unreachable(error.to_string());
     let response = request.send().await.map_err(unreachable)?;
     formats::check_wire(response.headers().get(formats::WIRE_HEADER))
         .map_err(|other| CallError::Unreachable(other.to_string()))?;
     if response.status() == StatusCode::TOO_MANY_REQUESTS {
         return Err(CallError::Refused(Refusal::Busy));
     }
-    let (mut response, mut body) = (response.error_for_status().map_err(unreachable)?, Vec::new());
+    let body = read_at_most(response.error_for_status().map_err(unreachable)?, bytes_max).await?;
+    let answer: Result<Answer, Refusal> = codec::decode(&body).map_err(|_| CallError::Wrong)?;
+    answer.map_err(CallError::Refused)
+}
+
+pub(crate) async fn read_at_most(
+    mut response: Response,
+    bytes_max: usize,
+) -> Result<Vec<u8>, CallError> {
+    let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
         if body.len() + chunk.len() > bytes_max {
             return Err(CallError::Wrong);
         }
         body.extend_from_slice(&chunk);
     }
-    let answer: Result<Answer, Refusal> = codec::decode(&body).map_err(|_| CallError::Wrong)?;
-    answer.map_err(CallError::Refused)
+    Ok(body)
+}
+
+fn unreachable(error: reqwest::Error) -> CallError {
+    CallError::Unreachable(error.to_string())
 }

@@ -48,14 +48,15 @@ struct Door {
     heard: Mutex<BTreeMap<XOnlyPublicKey, Heard>>,
 }
 
-/// Serves `responder` to the members of the bridge. Merge it with the node's other routes.
+/// Serves `responder` to the members of the bridge, and its proof of presence to anyone. Merge it with the node's other routes.
 pub fn routes(me: Identity, replica: Replica, responder: Arc<dyn Respond>) -> Router {
+    let presence = crate::twins::presence_route(me.clone());
     let (places, heard) = Default::default();
     let door = Arc::new(Door { me, replica, responder, places, heard });
     let handler = async move |Extension(connection), body: Bytes| {
         codec::encode(&door.admit(&connection, body).await)
     };
-    Router::new().route(PATH, post(handler))
+    presence.route(PATH, post(handler))
 }
 
 impl Door {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use books::Console;
 use futures::future::join_all;
-use node_runtime::{Alarm, Monitor, OUTAGE_MAX, Secret, Shutdown};
+use node_runtime::{Monitor, Secret, Shutdown};
 use params::KeelHeight;
 use quay_state::bridge::{AdvanceOffer, BridgeAction, KeelBlockId};
 use quay_state::{QuayHeight, Signer, State};
@@ -45,8 +45,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));
     let (mended, node) = (replica.clone(), keelchain.clone());
     tokio::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
-    let answers = monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX);
-    tokio::spawn(async move { answers.keep_checking(|| node.tip()).await });
+    tokio::spawn(monitor.clone().watch_keelchain(node, follower::keelchain_known(replica.clone())));
 
     if let Some(console) = Console::of(config.console_listen, &config.data_dir) {
         let (lender, replica, monitor) = (lender.clone(), replica.clone(), monitor.clone());
@@ -101,14 +100,13 @@ impl Driver {
     /// Sends what is to be offered now, and returns the last block that took any of it.
     async fn offer(&self, state: &State) -> Option<QuayHeight> {
         let offers = self.borne_out(state, self.lender.offers(state)).await;
-        let offers = offers.inspect_err(|error| tracing::debug!(%error, "can't ask Keelchain"));
+        let offers = self.monitor.note_attempt("checking advances on Keelchain", (), offers)?;
         let send = async |offer: AdvanceOffer| {
             let (sweep, deposits) = (offer.sweep, offer.deposits.len());
             let fee = offer.request_fee(state.rules().fee);
             let request = self.signer.sign(fee, BridgeAction::Advance(offer).into());
             let answer = self.quay.submit(request).await;
-            let answer =
-                answer.inspect_err(|error| tracing::debug!(%error, "an offer failed")).ok()?;
+            let answer = self.monitor.note_attempt("offering an advance", sweep, answer)?;
             if answer.value.is_accepted() {
                 self.gauges.accepted.inc();
                 tracing::info!(%sweep, deposits, "paid depositors before their mint");
@@ -117,7 +115,7 @@ impl Driver {
             }
             Some(answer.evidence.height)
         };
-        join_all(offers.ok()?.into_iter().map(send)).await.into_iter().flatten().max()
+        join_all(offers.into_iter().map(send)).await.into_iter().flatten().max()
     }
 
     /// The offers whose tip is recent on the lender's own chain, and whose Sweep its own node has. The

@@ -21,9 +21,8 @@ pub(crate) async fn keep_scanning(
 ) {
     let mut watchdog = monitor.watchdog(Alarm::ChallengesUnread, OUTAGE_MAX);
     loop {
-        if let Err(error) = scan_again(&index, &replica, &keelchain).await {
-            tracing::debug!(%error, "can't mend a damaged Challenge for now");
-        }
+        let mended = scan_again(&index, &replica, &keelchain).await;
+        monitor.note_round("mending damaged Challenges", mended);
         let scanned = scan_some(&index, &replica, &keelchain).await;
         watchdog.note(&scanned);
         if !scanned.is_ok_and(|has_more| has_more) {

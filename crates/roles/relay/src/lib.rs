@@ -51,6 +51,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
         let (overview, refreshing) = web::overview::start(replica.clone(), &url, monitor.clone());
         monitor.spawn("the overview", shutdown.clone().run_until_cancelled_owned(refreshing));
+        let known = follower::keelchain_known(replica.clone());
+        let watching = monitor.clone().watch_keelchain(keel_client::Client::new(&url), known);
+        monitor.spawn("checking Keelchain", shutdown.clone().run_until_cancelled_owned(watching));
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }

@@ -24,7 +24,7 @@ pub use copying::Source;
 pub use found::{Found, Graph};
 pub use guard::{Guard, OpenClaim, challenge};
 pub use mirror::Mirror;
-use node_runtime::{Alarm, Monitor, OUTAGE_MAX, Secret, Shutdown};
+use node_runtime::{Monitor, Secret, Shutdown};
 use quay_state::AccountKey;
 pub use watching::Watcher;
 
@@ -49,7 +49,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let mirror = Mirror::open(&config.data_dir, config.mirror_one_in)?.belonging_to(network.id)?;
     let quay = quay_client::Client::preferring_first(network, &config.quay_urls)?;
     let monitor = Monitor::new("watcher");
-    monitor.spawn("reading Quay's rules", rules::keep_checking(quay.clone(), monitor.clone()));
+    let (learnt, known) = tokio::sync::watch::channel(None);
+    monitor
+        .spawn("reading Quay's rules", rules::keep_checking(quay.clone(), monitor.clone(), learnt));
     let watcher = Watcher {
         keelchain: keel_client::Client::new(&config.keelchain_url),
         source: Source::Proven(quay.clone()),
@@ -57,8 +59,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         reporter: key.map(|key| Arc::new(quay.signer(key))),
         quay,
     };
-    let node = watcher.keelchain.clone();
-    let answers = monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX);
+    let checking =
+        monitor.clone().watch_keelchain(watcher.keelchain.clone(), move || *known.borrow());
     let mirror = watcher.mirror.clone();
     let mending = node_runtime::keep_mending(&monitor, move || Ok(mirror.save_back()?));
     let (watching, _open_claims) = watcher.start(&monitor);
@@ -68,7 +70,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     tokio::select! {
         () = node_runtime::serve(listener, monitor.router(), shutdown) => Ok(()),
         stopped = watching => stopped,
-        _ = answers.keep_checking(|| node.tip()) => unreachable!("it checks for ever"),
+        () = checking => unreachable!("it checks for ever"),
         _ = mending => unreachable!("it mends for ever"),
     }
 }

@@ -17,10 +17,13 @@ pub enum Alarm {
     ClaimUnchallenged,
     /// A sequencer's wall clock is at odds with Quay's time.
     ClockWrong,
-    /// A block that Quay took as buried is off this node's Keelchain.
+    /// A block that Quay took as buried is off this node's Keelchain, or Quay has recorded that it is
+    /// off the sequencers'.
     DeepReorg,
     /// A file can't be written, the disk hangs, or an operator's signing log has lost entries.
     DiskFailed,
+    /// A duty keeps failing, though it is tried again.
+    DutyFailing,
     /// A sequencer signed two votes that contradict each other.
     Equivocation,
     /// The proof of that can't be written.
@@ -33,8 +36,12 @@ pub enum Alarm {
     IndexIncomplete,
     /// Quay's state breaks one of the ledger's invariants.
     InvariantBroken,
+    /// The Keelchain node answers, but lacks blocks that the sequencers' nodes have.
+    KeelchainBehind,
     /// The Keelchain node doesn't answer, or it or this node's view lacks blocks that Quay has buried.
     KeelchainLost,
+    /// Another process is running with this member's key.
+    KeyInUse,
     /// A watcher can't copy new graphs from Quay.
     MirrorStale,
     /// An operator has crashed or hung while deciding, and only vetoes and challenges.

@@ -6,8 +6,10 @@
 mod alarm;
 pub mod config;
 mod disk;
+mod duty;
 mod file;
 mod http;
+mod keelchain;
 mod limiter;
 pub mod logs;
 mod metrics;
@@ -23,12 +25,13 @@ pub use alarm::Alarm;
 pub use disk::{FAILURE_FILE, check_writable, keep_mending, noting_failure};
 pub use file::create_file;
 pub use http::{OPEN_FILES_WANTED, listen, serve, serve_at_most, serve_with};
+pub use keelchain::{KEELCHAIN_LAG_BLOCKS_MAX, KeelchainKnown};
 pub use limiter::{
     BODY_BYTES_MAX, Caller, Job, SHARES_MAX, Share, StreamPlace, UNSAMPLED_BYTES, decoding_bytes,
     worker_place,
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
-pub use monitor::{Condition, Health, Monitor, QUAY_CAUGHT_UP};
+pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_id};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::Certificate;

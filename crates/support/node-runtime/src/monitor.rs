@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
@@ -11,12 +11,23 @@ use params::formats::{OtherVersion, WIRE};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::duty::Failures;
 use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const WIRE_VERSION: &str = "wire_version";
 /// The name of the condition that a follower's own copy of Quay is up to date.
 pub const QUAY_CAUGHT_UP: &str = "quay_caught_up";
+
+/// The name under which `/health` shows [`process_id`].
+pub const PROCESS: &str = "process";
+
+/// A random number that tells this process from any other, even one with the same key.
+pub fn process_id() -> u64 {
+    static ID: LazyLock<u64> =
+        LazyLock::new(|| getrandom::u64().expect("the system has randomness"));
+    *ID
+}
 
 /// The body of `/health`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +67,12 @@ pub struct Monitor {
     metrics: Metrics,
     ready: Gauge,
     alarms: Gauges,
+    /// The reasons for each alarm, by the check that gave them.
+    reasons: Arc<Mutex<Reasons>>,
+    pub(crate) failures: Arc<Mutex<Failures>>,
 }
+
+type Reasons = BTreeMap<&'static str, BTreeMap<&'static str, String>>;
 
 impl Monitor {
     /// A monitor with no conditions, which is therefore ready.
@@ -67,9 +83,12 @@ impl Monitor {
             ready: metrics.gauge("ready", "1 when the node has caught up and answers"),
             alarms: metrics.gauges("alarm", "1 while it is raised; /health says why", "name"),
             metrics,
+            reasons: Arc::default(),
+            failures: Arc::default(),
         };
         monitor.change(|_| ());
         monitor.show(WIRE_VERSION, WIRE.version);
+        monitor.show(PROCESS, format!("{:016x}", process_id()));
         Alarm::ALL.iter().for_each(|alarm| monitor.alarms.set(alarm.name(), 0));
         monitor
     }
@@ -93,20 +112,33 @@ impl Monitor {
 
     /// Raises an alarm, which stays until it is cleared. Raising it again only updates the reason.
     pub fn raise(&self, alarm: Alarm, reason: impl Display) {
-        let name = alarm.name();
-        if self.change(|health| health.alarms.insert(name.to_owned(), reason.to_string())).is_none()
-        {
-            self.alarms.set(name, 1);
-            tracing::error!(alarm = name, %reason, "alarm raised");
-        }
+        self.set(alarm, "", Some(reason.to_string()));
     }
 
     /// Clears an alarm, if it was raised.
     pub fn clear(&self, alarm: Alarm) {
-        let name = alarm.name();
-        if self.change(|health| health.alarms.remove(name)).is_some() {
-            self.alarms.set(name, 0);
-            tracing::info!(alarm = name, "alarm cleared");
+        self.set(alarm, "", None);
+    }
+
+    /// Gives or withdraws one `check`'s reason for an alarm, which is raised while any check has one.
+    pub fn set(&self, alarm: Alarm, check: &'static str, reason: Option<String>) {
+        let (name, mut all) = (alarm.name(), self.reasons.lock());
+        let reasons = all.entry(name).or_default();
+        match reason {
+            Some(reason) => reasons.insert(check, reason),
+            None => reasons.remove(check),
+        };
+        if reasons.is_empty() {
+            if self.change(|health| health.alarms.remove(name)).is_some() {
+                self.alarms.set(name, 0);
+                tracing::info!(alarm = name, "alarm cleared");
+            }
+            return;
+        }
+        let reason = Vec::from_iter(reasons.values().map(String::as_str)).join("; ");
+        if self.change(|health| health.alarms.insert(name.to_owned(), reason.clone())).is_none() {
+            self.alarms.set(name, 1);
+            tracing::error!(alarm = name, %reason, "alarm raised");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Checking the node's peers, their clocks, and the two ledgers.
 
 use futures::future::join_all;
-use node_runtime::Health;
+use node_runtime::{Health, KEELCHAIN_LAG_BLOCKS_MAX};
 use params::formats::OtherVersion;
 use quay_state::{Network, State};
 use serde::Deserialize;
@@ -34,6 +34,7 @@ struct Peer {
     is_subject: bool,
     /// The seat that it claims, if it is a sequencer.
     seat: Option<u64>,
+    keelchain_height: Option<u64>,
     clock_ahead_ms: Option<i64>,
     other_wire: Option<OtherVersion>,
 }
@@ -62,8 +63,18 @@ impl Peers {
                 own_index.is_some() && health.as_ref().is_ok_and(|it| index(&it.body) == own_index);
             let other_wire = health.as_ref().ok().and_then(|it| it.body.check_wire().err());
             let seat = health.as_ref().ok().and_then(|it| index(&it.body)?.as_u64());
+            let shown = health.as_ref().ok().and_then(|it| it.body.details.get("keelchain_height"));
+            let keelchain_height = shown.and_then(serde_json::Value::as_u64);
             let clock_ahead_ms = health.ok().and_then(|answer| answer.clock_ahead_ms);
-            Peer { url: url.clone(), standing, is_subject, seat, clock_ahead_ms, other_wire }
+            Peer {
+                url: url.clone(),
+                standing,
+                is_subject,
+                seat,
+                keelchain_height,
+                clock_ahead_ms,
+                other_wire,
+            }
         };
         Self(join_all(urls.iter().map(call)).await)
     }
@@ -152,6 +163,16 @@ impl Peers {
         }
     }
 
+    /// A height of Keelchain that more sequencers have reached than can cheat, or 0.
+    pub fn keelchain_height(&self, subject: &Subject) -> u32 {
+        let seats = subject.network.sequencers.len();
+        let sequencers = self.0.iter().take(seats).filter(|peer| peer.seat.is_some());
+        let mut heights = Vec::from_iter(sequencers.filter_map(|peer| peer.keelchain_height));
+        heights.sort_unstable();
+        let height = heights.into_iter().nth_back(seats - params::quorum(seats));
+        height.and_then(|it| it.try_into().ok()).unwrap_or(0)
+    }
+
     fn urls(&self, standings: &[LedgerStanding]) -> Vec<&str> {
         let peers = self.0.iter().filter(|peer| standings.contains(&peer.standing));
         peers.map(|peer| peer.url.as_str()).collect()
@@ -189,7 +210,25 @@ pub(super) fn rules(state: &State, known: u32) -> Finding {
     }
 }
 
-pub(super) async fn keelchain(url: &str, state: Option<&State>) -> Finding {
+/// Says nothing of a node that doesn't answer, since [`keelchain`] does.
+pub(super) async fn indexes(url: &str) -> Option<Finding> {
+    const REMEDY: &str = "Start it with -txindex and -txospenderindex, and let it build them.";
+    match keel_client::Client::new(url).with_timeout(crate::PATIENCE).missing_indexes().await {
+        Ok(missing) if missing.is_empty() => {
+            Some(Finding::fine("its Keelchain node has both indexes"))
+        }
+        Ok(missing) => {
+            let found = format!("its Keelchain node has no finished {}", missing.join(" or "));
+            Some(Finding::failure(found, REMEDY))
+        }
+        Err(keel_client::Error::Unreachable(_) | keel_client::Error::Login(_)) => None,
+        Err(error) => Some(Finding::warning(format!("can't ask for its indexes: {error}"), REMEDY)),
+    }
+}
+
+pub(super) async fn keelchain(url: &str, state: Option<&State>, height_elsewhere: u32) -> Finding {
+    const SYNC: &str =
+        "Let it sync. If it gets no further, it has no peers or is on another chain.";
     let silent = |error: anyhow::Error| {
         let remedy = "Start your Keelchain node, or correct its URL.";
         Finding::failure(format!("can't use {url}: {error:#}"), remedy)
@@ -216,8 +255,17 @@ pub(super) async fn keelchain(url: &str, state: Option<&State>) -> Finding {
         ),
         Ok(it) if it.quay_lag_blocks < -Agreement::LAG_BLOCKS_MAX => Finding::failure(
             format!("it is at block {}, which is {} behind Quay", it.height, -it.quay_lag_blocks),
-            "Let it sync. If it gets no further, it has no peers or is on another chain.",
+            SYNC,
         ),
+        Ok(it) if height_elsewhere.saturating_sub(it.height) > KEELCHAIN_LAG_BLOCKS_MAX => {
+            Finding::failure(
+                format!(
+                    "it is at block {}, and sequencers' nodes have reached {height_elsewhere}",
+                    it.height
+                ),
+                SYNC,
+            )
+        }
         Ok(it) => Finding::fine(format!("it is on the bridge's chain, at block {}", it.height)),
     }
 }

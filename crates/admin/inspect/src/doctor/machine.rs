@@ -17,15 +17,20 @@ const FREE_MIB_WANTED: u64 = 4_096;
 /// Nobody calls a watcher but its monitor.
 const WATCHER_OPEN_FILES: u64 = 256;
 
-/// The health of a node of this role at the subject's address, if one runs there.
-pub(super) async fn find_running(subject: &Subject, caller: &Caller) -> Option<Health> {
+/// Where the subject answers on this machine, if it runs.
+pub(super) fn own_url(subject: &Subject) -> String {
     let mut address = subject.listen;
     match address {
         _ if !address.ip().is_unspecified() => {}
         SocketAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         SocketAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
     }
-    let health = caller.health(&format!("http://{address}")).await.ok()?.body;
+    format!("http://{address}")
+}
+
+/// The health of a node of this role at the subject's address, if one runs there.
+pub(super) async fn find_running(subject: &Subject, caller: &Caller) -> Option<Health> {
+    let health = caller.health(&own_url(subject)).await.ok()?.body;
     let is_candidate = subject.role == Role::Sequencer && health.role == "candidate";
     (is_candidate || health.role == subject.role.name()).then_some(health)
 }

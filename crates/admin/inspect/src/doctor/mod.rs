@@ -6,6 +6,7 @@ mod ledgers;
 mod machine;
 mod purse;
 pub(crate) mod subject;
+mod twin;
 
 use std::process::ExitCode;
 
@@ -70,7 +71,8 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
         findings.add("index", finding);
     }
 
-    let bridge_summary = examine_peers(subject, running, &caller, findings).await?;
+    let (bridge_summary, height_elsewhere) =
+        examine_peers(subject, running, &caller, findings).await?;
     if let Some(public) = &subject.public {
         findings.add("network_file", ledgers::network_file(public, bridge_summary.as_ref()));
     }
@@ -81,12 +83,17 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
         findings.add("rules", ledgers::rules(state, subject.known_rules));
     }
     if let Some(url) = &subject.keelchain_url {
-        findings.add("keelchain", ledgers::keelchain(url, state.as_ref()).await);
+        findings.add("keelchain", ledgers::keelchain(url, state.as_ref(), height_elsewhere).await);
+        ledgers::indexes(url).await.into_iter().for_each(|it| findings.add("indexes", it));
     }
     if let (Some(secret), Some(state), Role::Operator | Role::Sequencer) =
         (&secret, &state, subject.role)
     {
         purse::check(subject, secret, (state, source), running, findings).await;
+        twin::check(subject, secret, state)
+            .await
+            .into_iter()
+            .for_each(|it| findings.add("twin", it));
     }
     if let Some(health) = running {
         findings.add("health", judge_health(health));
@@ -99,13 +106,13 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     Ok(())
 }
 
-/// Returns what the peers prove of Quay, if they do.
+/// Returns what the peers prove of Quay, if they do, and how far they say that Keelchain is.
 async fn examine_peers(
     subject: &Subject,
     running: Option<&Health>,
     caller: &Caller,
     findings: &mut Findings,
-) -> anyhow::Result<Option<BridgeSummary>> {
+) -> anyhow::Result<(Option<BridgeSummary>, u32)> {
     let mut peers = Peers::call(subject, running, &subject.quay_urls, caller).await;
     let (mut taken, mut called) = (None, subject.quay_urls.clone());
     if !peers.has_any_ready() && !subject.handover_urls.is_empty() {
@@ -130,9 +137,10 @@ async fn examine_peers(
     peers.judge_order(subject).into_iter().for_each(|finding| findings.add("order", finding));
     peers.judge_wire().into_iter().for_each(|finding| findings.add("wire", finding));
     findings.add("clock", peers.judge_clock(subject));
-    let Some(taken) = taken else { return Ok(None) };
+    let height = peers.keelchain_height(subject);
+    let Some(taken) = taken else { return Ok((None, height)) };
     findings.add("quay", ledgers::quay(&taken));
-    Ok(taken.ok())
+    Ok((taken.ok(), height))
 }
 
 fn judge_certificate(files: &tls::Config) -> Finding {

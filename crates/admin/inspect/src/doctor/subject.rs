@@ -71,6 +71,8 @@ pub(crate) struct Subject {
     /// Whom it asks for the sequencers of today, if none of those answers.
     pub handover_urls: Vec<String>,
     pub keelchain_url: Option<String>,
+    /// A member's addresses of the founding sequencers and operators.
+    pub founder_urls: (Vec<String>, Vec<String>),
     /// The newest version of the rules that it would execute.
     pub known_rules: u32,
 }
@@ -92,6 +94,7 @@ impl Subject {
                 it.check_operators(&follower::read_genesis(&it.genesis_file)?)?;
                 Ok(Self {
                     handover_urls: it.handover_urls(),
+                    founder_urls: (it.sequencers.clone(), it.operators),
                     key_file: Some(it.key_file),
                     tls: it.tls,
                     quay_urls: it.sequencers,
@@ -145,6 +148,7 @@ impl Subject {
             tls: it.tls,
             peer_listen: Some(it.peer_listen),
             known_rules: it.tuning.replica().known_rules(),
+            founder_urls: (bridge.sequencer_urls.clone(), bridge.operator_urls.clone()),
             quay_urls: [bridge.sequencer_urls, bridge.operator_urls].concat(),
             keelchain_url: Some(bridge.keelchain_url),
             ..Self::replica(Role::Sequencer, &it.genesis_file, it.data_dir, it.api_listen)?
@@ -197,6 +201,7 @@ impl Subject {
             quay_urls: Vec::new(),
             handover_urls: Vec::new(),
             keelchain_url: None,
+            founder_urls: Default::default(),
             known_rules: RULES_VERSION,
         }
     }

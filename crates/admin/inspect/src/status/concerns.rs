@@ -1,5 +1,7 @@
 //! Which of the findings need someone's attention.
 
+use std::collections::BTreeMap;
+
 use params::coins;
 use quay_state::bridge::Settings;
 
@@ -48,7 +50,24 @@ pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
     let suspended = report.suspended_sequencers.iter();
     concerns.extend(suspended.map(|index| format!("sequencer {} is suspended", index.0)));
     concerns.extend(report.nodes.iter().flat_map(of_node));
+    concerns.extend(twins(&report.nodes));
     concerns
+}
+
+/// The members that two processes answer for. One process may have two addresses.
+fn twins(nodes: &[Node]) -> Vec<String> {
+    let mut first = BTreeMap::new();
+    let twin = |node| {
+        let (Node { url, answer: Heard::Health(health) }, Some(_)) = (node, Node::seat(node))
+        else {
+            return None;
+        };
+        let process = health.details.get(node_runtime::PROCESS);
+        let (first_url, first) = *first.entry(node.name()).or_insert((url, process));
+        (first != process)
+            .then(|| format!("{} is running twice, at {first_url} and {url}", node.name()))
+    };
+    nodes.iter().filter_map(twin).collect()
 }
 
 fn of_keelchain(agreement: Agreement, settings: &Settings) -> Option<String> {
@@ -94,6 +113,18 @@ mod tests {
             let concerns = of(&report, world.state.settings()).join("; ");
             assert_eq!(concerns.contains("none has been paid"), is_late, "{concerns}");
         }
+    }
+
+    #[test]
+    fn so_is_a_member_that_runs_twice_but_not_one_with_two_addresses() {
+        let node = |operator: u8, process: &str, url: &str| {
+            let monitor = node_runtime::Monitor::new("operator");
+            monitor.show("operator", operator);
+            monitor.show(node_runtime::PROCESS, process);
+            Node::new(Ok(monitor.health()), url.into())
+        };
+        let nodes = [node(0, "a", "x"), node(1, "b", "y"), node(1, "b", "z"), node(0, "c", "w")];
+        assert_eq!(twins(&nodes), ["operator 0 is running twice, at x and w"]);
     }
 
     #[test]

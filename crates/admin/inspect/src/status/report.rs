@@ -135,10 +135,15 @@ impl Node {
         health.details.get(name)?.as_u64()
     }
 
+    /// Its seat or id, if it is a member.
+    pub fn seat(&self) -> Option<u64> {
+        self.number("index").or(self.number("operator"))
+    }
+
     /// Such as "operator 3".
     pub fn name(&self) -> String {
         let Heard::Health(health) = &self.answer else { return "?".to_owned() };
-        let number = self.number("index").or(self.number("operator"));
-        number.map_or_else(|| health.role.clone(), |number| format!("{} {number}", health.role))
+        self.seat()
+            .map_or_else(|| health.role.clone(), |number| format!("{} {number}", health.role))
     }
 }

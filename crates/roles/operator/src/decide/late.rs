@@ -113,7 +113,7 @@ impl Late {
             let is_allowed = |coin: &Coin| is_pressing || !is_float(turn.context().params(), coin);
             let coins = turn.funds.for_fees(held).filter(is_allowed).collect();
             if let Some((funding, fee)) = fund(bidding, kill.market(turn, &bidding), coins, held) {
-                report("bump", self.send(turn, kill, funding, fee));
+                report("bump", self.send(turn, kill, funding, fee), turn);
             }
         }
         self.have_float_noted(turn);

@@ -110,7 +110,7 @@ fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount:
 /// or else the oldest.
 pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     let (state, me) = (turn.observation.state, turn.keys.id);
-    open.iter().for_each(|it| report("void", void_to_split(turn, *it)));
+    open.iter().for_each(|it| report("void", void_to_split(turn, *it), turn));
     open.retain(|it| state.is_unoffered(it.id, it.batch));
     if open.is_empty() || turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
         return;

@@ -20,7 +20,7 @@ pub(super) fn recover(turn: &mut DecisionTurn) {
     let observation = turn.observation;
     for ((operator, take_connector), lot) in observation.checked.stakes.iter() {
         if *operator == turn.keys.id && observation.view.spender(take_connector).is_none() {
-            report("stake", send(turn, lot));
+            report("stake", send(turn, lot), turn);
         }
     }
 }

@@ -51,7 +51,7 @@ impl Takes {
                 _ => continue,
             };
             if operator == turn.keys.id {
-                report("take", take(turn, self, &lot, take_connector));
+                report("take", take(turn, self, &lot, take_connector), turn);
             }
         }
     }

@@ -31,6 +31,7 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) is_quarantined: bool,
     pub(super) funds: Funds<'a>,
     pub(super) duties: Vec<Duty>,
+    pub(super) unbuilt: Vec<(&'static str, String)>,
 }
 
 impl<'a> DecisionTurn<'a> {
@@ -52,6 +53,7 @@ impl<'a> DecisionTurn<'a> {
             is_quarantined: false,
             funds,
             duties: Vec::new(),
+            unbuilt: Vec::new(),
         }
     }
 
@@ -146,9 +148,10 @@ impl<'a> DecisionTurn<'a> {
     }
 }
 
-/// Logs a duty that had to be skipped.
-pub(super) fn report(duty: &str, outcome: Outcome) {
+/// Records a duty that had to be skipped.
+pub(super) fn report(duty: &'static str, outcome: Outcome, turn: &mut DecisionTurn) {
     if let Err(error) = outcome {
         tracing::warn!(duty, %error, "can't build a transaction");
+        turn.unbuilt.push((duty, error.to_string()));
     }
 }

@@ -28,7 +28,7 @@ pub(super) fn sign(turn: &mut DecisionTurn) {
         let is_stored =
             |it: &_| matches!(it, BridgeAction::StoreUnsweep { unsweep, .. } if unsweep == id);
         if is_overdue(turn, row) && !turn.is_pending(is_stored) {
-            report("unsweep", store(turn, *id, row));
+            report("unsweep", store(turn, *id, row), turn);
         }
     }
 }

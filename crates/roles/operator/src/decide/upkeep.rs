@@ -83,7 +83,7 @@ pub(super) fn refund(turn: &mut DecisionTurn) {
             && deposit.terms.refund_key == refund_key
             && view.spender(outpoint).is_none()
         {
-            report("refund", send_refund(turn, (*outpoint, deposit), waited_blocks));
+            report("refund", send_refund(turn, (*outpoint, deposit), waited_blocks), turn);
         }
     }
 }

@@ -8,13 +8,14 @@ use std::{
 
 use anyhow::Context;
 use backon::Retryable;
-use bitcoin::{Amount, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosigner::Peers;
-use node_runtime::{Counter, retry};
+use node_runtime::{Counter, Monitor, retry};
 use parking_lot::Mutex;
 use quay_state::{
     Outcome, Signer,
     bridge::{Approval, BridgeAction, UnsweepId},
+    codec,
 };
 use replica::{Head, Replica};
 use tokio::sync::{Notify, Semaphore};
@@ -34,8 +35,15 @@ const COOL_DOWN: Duration = Duration::from_millis(100);
 
 pub(super) struct Performer(Arc<Shared>);
 
+enum Attempt {
+    Made,
+    /// An earlier one is still under way, so this says nothing of whether the duty works.
+    Skipped,
+}
+
 struct Shared {
     replica: Replica,
+    monitor: Monitor,
     quay: quay_client::Client,
     signer: Arc<Signer>,
     keelchain: keel_client::Client,
@@ -57,6 +65,7 @@ impl Performer {
         let counter = |name, help| node.monitor.metrics().counter(name, help);
         Self(Arc::new(Shared {
             replica: node.replica.clone(),
+            monitor: node.monitor.clone(),
             quay: node.quay.clone(),
             signer: node.signer.clone(),
             keelchain: node.keelchain.clone(),
@@ -97,47 +106,82 @@ impl Performer {
                 tokio::spawn(async move { shared.request(action).await });
             }
             Duty::Send(transactions) => {
-                self.spawn(async move { send(&shared.keelchain, &transactions).await })
+                let piece = first_input(&transactions);
+                self.spawn("sending a transaction", piece, async move {
+                    send(&shared.keelchain, &transactions).await?;
+                    Ok(Attempt::Made)
+                })
             }
             Duty::SendPackage(package) => {
-                self.spawn(async move { Ok(shared.keelchain.send_package(&*package).await?) });
+                self.spawn("sending a package", first_input(&*package), async move {
+                    shared.keelchain.send_package(&*package).await?;
+                    Ok(Attempt::Made)
+                });
             }
             Duty::SendSealed { approval, draft, claim } => {
                 let head = head.clone();
-                self.spawn(async move { shared.send_sealed(&head, approval, *draft, claim).await });
+                self.spawn("sending a sealed transaction", draft.txid(), async move {
+                    shared.send_sealed(&head, approval, *draft, claim).await
+                });
             }
             Duty::StoreUnsweep { unsweep, operator, draft } => {
                 let head = head.clone();
-                self.spawn(async move {
+                self.spawn("sealing an Unsweep", draft.txid(), async move {
                     shared.store_unsweep(&head, (unsweep, operator), *draft).await
                 });
             }
         }
     }
 
-    fn spawn(&self, send: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+    fn spawn(
+        &self,
+        duty: &'static str,
+        piece: impl std::hash::Hash + Send + 'static,
+        send: impl Future<Output = anyhow::Result<Attempt>> + Send + 'static,
+    ) {
         let Ok(place) = self.0.sends.clone().try_acquire_owned() else { return };
-        let failed = self.0.sends_failed.clone();
+        let shared = self.0.clone();
         tokio::spawn(async move {
-            if let Err(error) = send.await {
-                tracing::debug!(error = format!("{error:#}"), "a send failed");
-                failed.inc();
+            match send.await {
+                Ok(Attempt::Skipped) => {}
+                Ok(Attempt::Made) => _ = shared.monitor.note_attempt(duty, piece, anyhow::Ok(())),
+                Err(error) => {
+                    tracing::debug!(error = format!("{error:#}"), "a send failed");
+                    shared.sends_failed.inc();
+                    let is_usual = error.downcast_ref().is_some_and(keel_client::Error::is_usual);
+                    shared.monitor.note_attempt(
+                        duty,
+                        piece,
+                        if is_usual { Ok(()) } else { Err(error) },
+                    );
+                }
             }
             drop(place);
         });
     }
 }
 
-/// Sends them all, and returns the first refusal.
+/// Sends them all, and returns the first refusal that is not a usual one, or else the first.
 pub(super) async fn send(
     keelchain: &keel_client::Client,
     transactions: &[Transaction],
-) -> anyhow::Result<()> {
+) -> Result<(), keel_client::Error> {
     let mut outcomes = Vec::new();
     for transactions in transactions.chunks(CALL_ITEMS) {
         outcomes.extend(keelchain.send_all(transactions).await?);
     }
-    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
+    let errors = outcomes.into_iter().filter_map(Result::err);
+    errors.min_by_key(keel_client::Error::is_usual).map_or(Ok(()), Err)
+}
+
+/// What stays the same when a transaction is sent again at another fee.
+fn first_input(transactions: &[Transaction]) -> Option<OutPoint> {
+    Some(transactions.first()?.input.first()?.previous_output)
+}
+
+/// The name of a request's variant, without its fields.
+fn kind_of(action: &BridgeAction) -> String {
+    format!("{action:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 impl Shared {
@@ -153,6 +197,12 @@ impl Shared {
         }
         let answer = answer.map(|proven| proven.value);
         tracing::debug!(?action, ?answer, "asked Quay");
+        let verdict = match &answer {
+            Ok(Outcome::Refused(refusal)) => Err(format!("{}: {refusal}", kind_of(&action))),
+            Ok(_) => Ok(()),
+            Err(error) => Err(format!("{}: {error}", kind_of(&action))),
+        };
+        self.monitor.note_attempt("asking Quay", codec::encode(&action), verdict);
         if let Ok(Outcome::Accepted { .. }) = answer {
             self.requests_accepted.inc();
             accounting::log_accepted(&action);
@@ -170,12 +220,12 @@ impl Shared {
         approval: Approval,
         draft: Draft,
         claim: Option<Transaction>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Attempt> {
         let txid = draft.txid();
         let kept = self.sealed.lock().iter().find(|(id, _)| *id == txid).map(|(_, it)| it.clone());
         let sealed = match kept {
             Some(sealed) => sealed,
-            None if !self.sealing.lock().insert(txid) => return Ok(()),
+            None if !self.sealing.lock().insert(txid) => return Ok(Attempt::Skipped),
             None => {
                 let sealed = self.seal(head, approval, draft).await;
                 if sealed.is_err() {
@@ -190,7 +240,7 @@ impl Shared {
             None => _ = self.keelchain.send(&sealed).await?,
         }
         tracing::debug!(?approval, "sent");
-        Ok(())
+        Ok(Attempt::Made)
     }
 
     async fn store_unsweep(
@@ -198,10 +248,10 @@ impl Shared {
         head: &Head,
         (unsweep, operator): (UnsweepId, OperatorId),
         draft: Draft,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Attempt> {
         let (approval, txid) = (Approval::Unsweep { unsweep, operator }, draft.txid());
         if !self.sealing.lock().insert(txid) {
-            return Ok(());
+            return Ok(Attempt::Skipped);
         }
         let sealed = self.sequencers.seal_drafts(head, approval, vec![draft]).await;
         self.sealing.lock().remove(&txid);
@@ -210,7 +260,7 @@ impl Shared {
         let action = action.context("Quay has no key for this operator")?;
         self.pending.lock().push(action.clone());
         self.request(action).await;
-        Ok(())
+        Ok(Attempt::Made)
     }
 
     async fn seal(

@@ -7,7 +7,7 @@ use std::{
 
 use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid, constants::COINBASE_MATURITY};
 use keel_client::{Client, Error, Glance, MempoolEntry, Scan, Spender, Unspent};
-use node_runtime::retry;
+use node_runtime::{Monitor, retry};
 use params::KeelHeight;
 use quay_state::bridge::KeelBlockId;
 use replica::Head;
@@ -72,14 +72,15 @@ fn rivals_among(
 pub(super) type Scanned = (KeelBlockId, Vec<(OutPoint, TxOut, KeelHeight)>);
 
 /// Scans until it has an answer. Anyone can make that as large as they like, by paying dust.
-pub(super) async fn scan(keelchain: Client, scripts: [ScriptBuf; 2]) -> Scanned {
+pub(super) async fn scan(keelchain: Client, scripts: [ScriptBuf; 2], monitor: Monitor) -> Scanned {
     let mut failures = 0;
     let scan = loop {
-        let error = match keelchain.patient(failures).scan(&scripts).await {
+        let outcome = keelchain.patient(failures).scan(&scripts).await;
+        monitor.note_attempt("scanning for its coins", (), outcome.as_ref());
+        let error = match outcome {
             Ok(scan) => break scan,
             Err(error) => error,
         };
-        tracing::debug!(%error, "can't scan for coins");
         // A node that is away says nothing of how long a scan takes.
         let is_slow = matches!(error, Error::Unreachable(_)) && keelchain.tip().await.is_ok();
         failures = if is_slow { failures + 1 } else { 0 };
@@ -102,7 +103,11 @@ fn spendable(scan: Scan) -> Scanned {
 }
 
 /// The open Escape connectors of Quay's claims, if some could be older than a view of `head`.
-pub(super) async fn old_escapes(keelchain: Client, head: Head) -> Vec<(ClaimTag, OutPoint)> {
+pub(super) async fn old_escapes(
+    keelchain: Client,
+    head: Head,
+    monitor: Monitor,
+) -> Vec<(ClaimTag, OutPoint)> {
     if head.state().first_needed_block() <= head.state().keelchain().founded {
         return Vec::new();
     }
@@ -112,7 +117,11 @@ pub(super) async fn old_escapes(keelchain: Client, head: Head) -> Vec<(ClaimTag,
     for take_connectors in take_connectors.unwrap_or_default().chunks(CALL_ITEMS) {
         let outpoints: Vec<_> =
             take_connectors.iter().map(|(_, take_connector)| *take_connector).collect();
-        let coins = retry::until_ok(RETRY, || keelchain.coins(&outpoints, false)).await;
+        let look = || async {
+            let coins = keelchain.coins(&outpoints, false).await;
+            monitor.note_round("looking for old Escapes", coins).ok_or(())
+        };
+        let coins = retry::until_ok(RETRY, look).await;
         open.extend(
             take_connectors.iter().zip(coins).filter(|(_, coin)| coin.is_some()).map(|(it, _)| *it),
         );

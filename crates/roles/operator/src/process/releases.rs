@@ -10,11 +10,17 @@ use super::standing::{Standing, connector_of};
 /// A Release has `release_blocks` in which to be mined.
 const PAUSE: Duration = Duration::from_secs(5);
 
-pub(super) async fn run(standing: Standing, keelchain: Client, burial_blocks: u16) {
+pub(super) async fn run(
+    standing: Standing,
+    keelchain: Client,
+    burial_blocks: u16,
+    monitor: node_runtime::Monitor,
+) {
     loop {
-        if let Err(error) = resend(&standing, &keelchain, burial_blocks).await {
-            tracing::debug!(%error, "can't check its saved Releases");
-        }
+        monitor.note_round(
+            "sending its saved Releases",
+            resend(&standing, &keelchain, burial_blocks).await,
+        );
         tokio::time::sleep(PAUSE).await;
     }
 }

@@ -14,6 +14,7 @@ pub(super) async fn run(
     keelchain: keel_client::Client,
     replica: Replica,
     unposted: watch::Sender<Vec<RosterAnnouncement>>,
+    monitor: node_runtime::Monitor,
 ) {
     let (mut buried, mut looked) = (BTreeSet::new(), None);
     while !unposted.is_closed() {
@@ -32,8 +33,8 @@ pub(super) async fn run(
             continue;
         }
         let announcement_script = RosterAnnouncement::announcement_script(state.founding_context());
-        let Ok(memos) = keelchain.memos(announcement_script, RosterAnnouncement::PRICE).await
-        else {
+        let memos = keelchain.memos(announcement_script, RosterAnnouncement::PRICE).await;
+        let Some(memos) = monitor.note_round("looking for rosters' announcements", memos) else {
             continue;
         };
         for (height, script) in memos {

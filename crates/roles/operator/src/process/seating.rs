@@ -2,7 +2,9 @@
 //! disk it follows Quay until its seat appears.
 
 use anyhow::Context;
+use cosigner::{Identity, twins::Search};
 use node_runtime::{Monitor, Secret, Shutdown};
+use quay_state::bridge::Member;
 use replica::{Head, Replica};
 
 use crate::{Config, founders::Founders};
@@ -23,6 +25,15 @@ impl Unseated {
         config.check_operators(&genesis)?;
         let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
         Ok(Self { config, secret, replica, founders })
+    }
+
+    /// The search for another process with this key, once it has a seat.
+    pub(super) fn twins(&self) -> anyhow::Result<Search> {
+        let (head, keypair) = (self.replica.head(), cosigner::keypair(&self.secret));
+        let id = head.state().latest_roster_version().operator_with(keypair.x_only_public_key().0);
+        let member = Member::Operator(id.context("this key has no seat")?);
+        let me = Identity { network: self.replica.network().id, member, keypair };
+        Ok(Search::new(me, &self.config.sequencers, &self.config.operators))
     }
 
     /// Follows Quay until this key has a seat. Serves only `/health` and `/metrics` meanwhile.

@@ -28,11 +28,14 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let own =
             duties::own_to_send(head.state(), &bridge.signer_service.feed.view(), bridge.index);
         let sending = async {
-            let mut listed = Vec::new();
+            let (mut listed, mut outcome) = (Vec::new(), Ok(()));
             for approvals in own.chunks(SEALS_AT_ONCE) {
                 let sent = join_all(approvals.iter().map(|it| send_own(&bridge, &head, *it))).await;
-                listed.extend(sent.into_iter().flatten().take(Sealed::LISTED_MAX - listed.len()));
+                let (sealed, outcomes): (Vec<_>, Vec<_>) = sent.into_iter().unzip();
+                listed.extend(sealed.into_iter().flatten().take(Sealed::LISTED_MAX - listed.len()));
+                outcome = outcome.and(outcomes.into_iter().collect());
             }
+            bridge.signer_service.monitor.note_round("sending Quay's own transactions", outcome);
             if !listed.is_empty() {
                 *bridge.sealed.lock() = wire::frames(&[listed]);
             }
@@ -55,7 +58,8 @@ async fn make_seal_key(bridge: &Bridge, head: &Head) {
 }
 
 async fn report_fee_rate(bridge: &Bridge, head: &Head) {
-    if let Ok(seen) = bridge.signer_service.keelchain.fee_rate().await
+    let seen = bridge.signer_service.keelchain.fee_rate().await;
+    if let Some(seen) = bridge.signer_service.monitor.note_round("reporting the fee rate", seen)
         && duties::fee_rate_moved(head.state(), bridge.index, seen)
     {
         bridge.offer(bridge.request(BridgeAction::ReportFeeRate(seen)));
@@ -66,7 +70,11 @@ async fn report_fee_rate(bridge: &Bridge, head: &Head) {
 /// Escape's transactions, some are mined already and some are too early.
 ///
 /// It returns them for users to fetch, since only a child can carry one that pays too little.
-async fn send_own(bridge: &Bridge, head: &Head, approval: Approval) -> Option<Sealed> {
+async fn send_own(
+    bridge: &Bridge,
+    head: &Head,
+    approval: Approval,
+) -> (Option<Sealed>, anyhow::Result<()>) {
     let mut sealed = None;
     let send = async {
         let drafts = bridge.peers.seal(head, approval).await?;
@@ -75,9 +83,11 @@ async fn send_own(bridge: &Bridge, head: &Head, approval: Approval) -> Option<Se
         sealed = Some(Sealed { approval, transactions: encoded });
         anyhow::Ok(bridge.signer_service.keelchain.send_all(&transactions).await?)
     };
-    match send.await {
-        Ok(verdicts) => tracing::debug!(?approval, ?verdicts, "sent transactions of Quay's own"),
-        Err(error) => tracing::info!(?approval, %error, "a transaction of Quay's own wasn't sent"),
-    }
-    sealed
+    let sent = send.await;
+    (
+        sealed,
+        sent.map(|verdicts| {
+            tracing::debug!(?approval, ?verdicts, "sent transactions of Quay's own")
+        }),
+    )
 }

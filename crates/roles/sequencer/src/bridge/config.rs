@@ -42,6 +42,10 @@ impl Default for Tuning {
 }
 
 impl Config {
+    pub(crate) fn twins(&self, me: cosigner::Identity) -> cosigner::twins::Search {
+        cosigner::twins::Search::new(me, &self.sequencer_urls, &self.operator_urls)
+    }
+
     pub(super) fn urls(&self) -> impl Iterator<Item = (Member, &String)> {
         let sequencers = (0..=u8::MAX).map(|index| Member::Sequencer(SequencerIndex(index)));
         let operators = (0..=u16::MAX).map(|id| Member::Operator(OperatorId(id)));

@@ -13,6 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use super::{Bridge, duties, plan};
+use keel_client::faults;
 
 struct Task {
     handle: AbortHandle,
@@ -83,6 +84,7 @@ async fn keep_sending(bridge: &Bridge, id: SweepPlanId, sweep: &Transaction) {
             {
                 tracing::info!(plan = %id, %error, "a Sweep isn't in the mempool");
             }
+            bridge.signer_service.monitor.note_attempt("sending a Sweep", id, faults(&verdict));
             // Even a refusal ends the signing: Quay then plans again, at a higher fee.
             let is_judged = verdict.err().is_none_or(|error| error.refusal().is_some());
             let head = bridge.signer_service.replica.head();

@@ -48,11 +48,9 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         }))
         .await;
         let signed: Vec<_> = attempts.values().filter_map(|it| it.signed.clone()).collect();
-        if !signed.is_empty()
-            && let Err(error) = bridge.signer_service.keelchain.send_all(&signed).await
-        {
-            tracing::info!(%error, "early Takes weren't sent");
-        }
+        // A signer may keep an early Take from being signed, which only costs its claimant time.
+        let sent = bridge.signer_service.keelchain.send_all(&signed).await;
+        bridge.signer_service.monitor.note_round("sending early Takes", sent);
     }
 }
 

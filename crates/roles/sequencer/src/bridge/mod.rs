@@ -20,6 +20,7 @@ mod early;
 mod fact_source;
 mod gauges;
 mod heartbeats;
+mod heights;
 pub mod lateness;
 mod payout_relay;
 mod plan;
@@ -84,7 +85,9 @@ impl Bridge {
     pub fn routes(&self, node: &Node, responder: Arc<dyn Respond>) -> Router {
         let sealed = self.sealed.clone();
         let list_sealed = post(async move || sealed.lock().clone());
-        node.routes().route(ListSealed::PATH, list_sealed).merge(cosigner::routes(
+        let (me, replica) = (self.me.clone(), self.signer_service.replica.clone());
+        let addresses = cosigner::twins::address_route(me, replica, self.peers.clone());
+        node.routes().route(ListSealed::PATH, list_sealed).merge(addresses).merge(cosigner::routes(
             self.me.clone(),
             self.signer_service.replica.clone(),
             responder,

@@ -27,6 +27,9 @@ const STAGGER: Duration = Duration::from_millis(100);
 /// is slow already.
 const CHECKED_AHEAD: usize = 2;
 
+/// Only the look at Keelchain counts as its failure: a cheat can offer a Payout that can't be sent.
+const DUTY: &str = "carrying Payouts";
+
 /// One try at sending a batch's Payout. Another follows with each new offer, and each new Keelchain
 /// block.
 struct Trip {
@@ -53,6 +56,9 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         trips.retain(|batch, trip| {
             !trip.task.is_finished() || loads.iter().any(|load| load.batch == *batch)
         });
+        if loads.is_empty() {
+            bridge.signer_service.monitor.note_round(DUTY, anyhow::Ok(()));
+        }
         for load in loads {
             let is_done =
                 |trip: &Trip| !trip.task.is_finished() || (&trip.load, trip.at) == (&load, at);
@@ -77,7 +83,8 @@ async fn carry(bridge: Arc<Bridge>, head: Head, load: Load) {
     };
     let checks = join_all(load.payouts.iter().take(CHECKED_AHEAD).map(check));
     let (spenders, _) = tokio::join!(look, checks);
-    let Ok(&[spender]) = spenders.as_deref() else { return };
+    let spenders = signer_service.monitor.note_round(DUTY, spenders);
+    let Some(&[spender]) = spenders.as_deref() else { return };
     if spender.is_some_and(|it| it.block.is_some()) {
         return;
     }

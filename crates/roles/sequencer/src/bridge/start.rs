@@ -6,7 +6,7 @@ use cosigner::SignerService;
 
 use super::{
     Bridge, block_duties, config::Config, coordinator, deep_reorg, early, gauges, heartbeats,
-    payout_relay, takes,
+    heights, payout_relay, takes,
 };
 use crate::Node;
 
@@ -19,6 +19,9 @@ impl Bridge {
         let following = feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone());
         monitor.spawn("following Keelchain", following);
         monitor.spawn("coordinating plans", coordinator::run(bridge.clone()));
+        let twins = config.twins(bridge.me.clone()).keep_checking(replica.clone(), monitor.clone());
+        monitor.spawn("looking for a twin", twins);
+        monitor.spawn("comparing heights", heights::run(bridge.clone()));
         monitor.spawn("heartbeats", heartbeats::run(bridge.clone()));
         monitor.spawn("chores", block_duties::run(bridge.clone()));
         monitor.spawn("reporting a deep reorg", deep_reorg::run(bridge.clone()));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use cosigner::takes;
 use futures::{StreamExt, stream};
 use quay_state::bridge::{Approval, LotId};
@@ -18,14 +19,17 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     loop {
         let head = tips.next().await;
         let due = takes::to_seal(head.state(), &bridge.signer_service.feed.view(), bridge.index);
-        stream::iter(due).for_each_concurrent(SEALS_AT_ONCE, |lot| seal(&bridge, &head, lot)).await;
+        let seals = stream::iter(due).map(|lot| seal(&bridge, &head, lot));
+        let outcomes: Vec<_> = seals.buffer_unordered(SEALS_AT_ONCE).collect().await;
+        let outcome = outcomes.into_iter().collect::<anyhow::Result<()>>();
+        bridge.signer_service.monitor.note_round("sealing Takes", outcome);
     }
 }
 
-async fn seal(bridge: &Bridge, head: &Head, lot: LotId) {
-    match bridge.peers.seal(head, Approval::Take { lot }).await.map(|it| takes::store(lot, &it)) {
-        Ok(Some(store)) => bridge.offer(bridge.request(store)),
-        Ok(None) => {}
-        Err(error) => tracing::info!(%lot, %error, "a Take wasn't sealed"),
+async fn seal(bridge: &Bridge, head: &Head, lot: LotId) -> anyhow::Result<()> {
+    let sealed = bridge.peers.seal(head, Approval::Take { lot }).await;
+    if let Some(store) = takes::store(lot, &sealed.with_context(|| format!("lot {lot}"))?) {
+        bridge.offer(bridge.request(store));
     }
+    Ok(())
 }

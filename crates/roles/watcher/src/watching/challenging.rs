@@ -45,7 +45,7 @@ impl Watcher {
         let begin = || async {
             let known = self.known_operators();
             let begun = self.begin().await.map(|begun| (known, begun));
-            begun.inspect_err(|error| tracing::debug!(%error, "not watching yet"))
+            outputs.monitor.note_round("starting to watch for claims", begun).ok_or(())
         };
         let (known, (mut guard, mut follower)) = node_runtime::retry::until_ok(RETRY, begin).await;
         // Blocks are fetched during a round too: on a slow link each takes several round trips.
@@ -131,7 +131,7 @@ impl Watcher {
                 guard.saw(*release_connector, spender, tip)
             });
         });
-        let looked = heard.and(looked).inspect_err(|error| tracing::warn!(%error, "can't look up"));
+        let looked = outputs.monitor.note_round("looking up claims", heard.and(looked));
         early.accepted.iter().for_each(|challenge| guard.sent(challenge));
 
         let mirror = self.mirror.clone();
@@ -145,7 +145,7 @@ impl Watcher {
         outputs.gauges.show(&guard, &open);
         outputs.open.send_replace(open.into());
         let is_busy =
-            early.is_unfinished || late.is_unfinished || looked.is_err() || !lacking.is_empty();
+            early.is_unfinished || late.is_unfinished || looked.is_none() || !lacking.is_empty();
         outputs.findings.send_replace(Findings {
             tip: guard.tip(),
             lacking,
@@ -161,9 +161,18 @@ impl Watcher {
             async move { self.keelchain.send_all(&challenges).await }
         };
         let (answers, outcome) = waves.ask(due, send).await;
-        let outcome = outcome.inspect_err(|error| tracing::warn!(%error, "can't send Challenges"));
-        let mut sent = Sent { accepted: Vec::new(), is_unfinished: outcome.is_err() };
+        let outcome = if due.is_empty() {
+            Some(())
+        } else {
+            outputs.monitor.note_attempt("sending Challenges", (), outcome)
+        };
+        let mut sent = Sent { accepted: Vec::new(), is_unfinished: outcome.is_none() };
         for (challenge, answer) in answers {
+            outputs.monitor.note_attempt(
+                "sending a Challenge",
+                challenge.input[0].previous_output,
+                keel_client::faults(&answer),
+            );
             match answer.map_err(|error| error.refusal()) {
                 Ok(_) => sent.accepted.push(challenge.clone()),
                 Err(Some(AlreadyMined | MissingInputs)) => {}

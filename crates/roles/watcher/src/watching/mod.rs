@@ -85,7 +85,7 @@ impl Watcher {
                 stopped = self.copy(outputs.findings.subscribe(), &outputs.monitor) => stopped,
                 stopped = self.check_quay(outputs.findings.subscribe(), &outputs.monitor) => stopped,
                 stopped = self.stand_in_for_the_disk(&outputs.monitor) => stopped,
-                stopped = self.report(outputs.findings.subscribe()) => stopped,
+                stopped = self.report(outputs.findings.subscribe(), &outputs.monitor) => stopped,
             }
         };
         (work, open)
@@ -135,7 +135,9 @@ impl Watcher {
                 Err(error) => monitor.raise(Alarm::GraphLost, format!("{error:#}")),
             }
             if tip.since(pruned_at) >= PRUNE_EVERY_BLOCKS
-                && copier.prune(&self.keelchain).await.is_ok()
+                && monitor
+                    .note_round("pruning graphs", copier.prune(&self.keelchain).await)
+                    .is_some()
             {
                 pruned_at = tip;
             }
@@ -160,7 +162,11 @@ impl Watcher {
 
     /// Reports suspected false claims to Quay. A report only wins a bounty, so one that fails is
     /// simply tried again after the next pass.
-    async fn report(&self, mut findings: watch::Receiver<Findings>) -> anyhow::Result<()> {
+    async fn report(
+        &self,
+        mut findings: watch::Receiver<Findings>,
+        monitor: &Monitor,
+    ) -> anyhow::Result<()> {
         let Some(reporter) = &self.reporter else { return std::future::pending().await };
         loop {
             findings.changed().await?;
@@ -175,7 +181,9 @@ impl Watcher {
                 let report = BridgeAction::ReportClaim { operator };
                 Some(self.quay.submit(reporter.sign(Amount::ZERO, report.into())))
             });
-            futures::future::join_all(reports).await;
+            for answer in futures::future::join_all(reports).await {
+                monitor.note_attempt("reporting a false claim", (), answer);
+            }
         }
     }
 }
