@@ -137,11 +137,25 @@ impl Follower {
     ///
     /// Dropping the future loses no event, but does lose a download under way.
     pub async fn next(&mut self) -> Result<Event, Error> {
+        self.next_noting(|_| Some(())).await
+    }
+
+    /// The same, and `note` hears how each attempt ends.
+    pub async fn next_noting(
+        &mut self,
+        note: impl Fn(Result<(), &Error>) -> Option<()>,
+    ) -> Result<Event, Error> {
         loop {
-            let at = self.cursor;
+            let mut warn = warn_once(self.cursor);
             let poll = RetryableWithContext::retry(Self::poll_long, BACKOFF).context(&mut *self);
             let poll = poll.when(|error| !matches!(error, Error::UnknownCursor(_)));
-            if let Some(event) = poll.notify(warn_once(at)).await.1? {
+            let poll = poll.notify(|error, pause| {
+                note(Err(error));
+                warn(error, pause);
+            });
+            let event = poll.await.1?;
+            note(Ok(()));
+            if let Some(event) = event {
                 return Ok(event);
             }
         }

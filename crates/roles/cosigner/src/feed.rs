@@ -143,7 +143,9 @@ impl Feed {
             {
                 tokio::time::sleep(RETRY).await;
             }
-            let event = follower.next().await?;
+            let event = follower
+                .next_noting(|it| monitor.note_round("reading Keelchain's blocks", it))
+                .await?;
             let head = replica.head();
             if self.first_block(head.state(), height) > height + 1u32 {
                 return Ok(());

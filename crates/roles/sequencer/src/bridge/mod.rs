@@ -152,9 +152,10 @@ impl Bridge {
 
     /// Offers a request to Quay once. A duty that is still due is offered again.
     fn offer(&self, request: Request) {
-        if let Some(Err(reason)) = self.intake.take(vec![request]).pop() {
-            tracing::debug!(?reason, "the pool didn't take a duty");
-        }
+        let action = quay_state::codec::encode(&request.action);
+        let taken = self.intake.take(vec![request]).pop().unwrap_or(Ok(()));
+        let taken = taken.map_err(|reason| format!("{reason:?}"));
+        self.signer_service.monitor.note_attempt("offering a request to Quay", action, taken);
     }
 
     /// Offers a request that may have been offered before, signing it again if it has expired.

@@ -53,7 +53,9 @@ impl Watcher {
         let fetch = async {
             loop {
                 // A node that came back without the cursor's block is followed afresh.
-                let Ok(event) = follower.next().await else { return Ok(()) };
+                let next =
+                    follower.next_noting(|it| outputs.monitor.note_round("reading claims", it));
+                let Ok(event) = next.await else { return Ok(()) };
                 sender.send(event).await?;
             }
         };
