@@ -243,7 +243,8 @@ async fn a_large_scan_comes_whole_in_pages_with_only_its_first_dust() {
         reply
     });
     let relay = serve(web::keelchain(&serve(node).await)).await + "/keelchain";
-    let found = keel_client::Client::new(&relay).patient(4).scan(&[]).await.unwrap().unspents;
+    let asked = [bitcoin::ScriptBuf::from_hex(&script).unwrap()];
+    let found = keel_client::Client::new(&relay).patient(4).scan(&asked).await.unwrap().unspents;
     let mut found = Vec::from_iter(found.iter().map(|it| it.outpoint.vout));
     found.sort_unstable();
     let kept = (0..24_000u32).filter(|nth| *nth < 1_000 || nth.is_multiple_of(2));
