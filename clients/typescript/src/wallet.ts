@@ -29,14 +29,7 @@ import {
   type RosterAnnouncement,
 } from "./keelchain/scripts.ts";
 import { finalized } from "./keelchain/psbts.ts";
-import {
-  exported,
-  feeOf,
-  outpointOf,
-  refund,
-  total,
-  type Unsigned,
-} from "./keelchain/transactions.ts";
+import { exported, feeOf, refund, total, type Unsigned } from "./keelchain/transactions.ts";
 import type { SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import type { Confirmed } from "./quay/client.ts";
@@ -50,6 +43,7 @@ import {
   transferFee,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
+import { rostersToReopen } from "./reopening.ts";
 import { Kept } from "./storage.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { type Update, updates } from "./updates.ts";
@@ -177,27 +171,15 @@ export class Wallet {
    * deposit. {@link updates} does this by itself.
    */
   async reopenPaid(): Promise<void> {
-    const { keelchain, params, quay, rosters } = this.bridge;
+    const { quay, rosters } = this.bridge;
     await rosters.newest(quay);
-    // Rosters with the same members have one address, which the newest stands for.
-    const byScript = new Map(
-      rosters.numbered.map(([id, it]) => [hex.encode(this.#outputOf(it).script), id]),
-    );
-    const { height, unspents } = await keelchain.scan(
-      [...byScript.keys()].map((it) => hex.decode(it)),
-    );
-    const inTime = unspents.filter((it) => height - it.height! < params.refund_blocks);
-    for (const [script, roster] of byScript) {
-      const newest = inTime
-        .filter((it) => it.script === script)
-        .sort((a, b) => b.height! - a.height!)[0];
-      if (!newest || (await quay.get(rows.deposit(outpointOf(newest))))) continue;
-      const twins = rosters.numbered.filter(
-        ([, it]) => hex.encode(this.#outputOf(it).script) === script,
-      );
-      if ((await Promise.all(twins.map(([id]) => this.isOpen(id)))).includes(true)) continue;
+    const scripts = rosters.numbered.map(([id, it]): [number, Uint8Array] => [
+      id,
+      this.#outputOf(it).script,
+    ]);
+    for (const roster of await rostersToReopen(this.bridge, this.keys, scripts)) {
       const open_address = { roster, refund_key: this.keys.refundKey, fast: false };
-      await this.bridge.quay.submit(this.sign({ bridge: { open_address } }));
+      await quay.submit(this.sign({ bridge: { open_address } }));
     }
   }
 

@@ -158,7 +158,9 @@ function minting(sweep: Spend | null, { burialBlocks }: Clock): Step[] {
     PAID,
     {
       title: "Moved into the bridge's vault",
-      detail: "Waiting for the bridge's operators to sign for it.",
+      detail: sweep
+        ? "Signed, and waiting for a block."
+        : "Waiting for the bridge's operators to sign for it.",
     },
     { title: "Confirmed", depth: [sweep?.confirmations ?? 0, burialBlocks] },
     { title: "Arrived on Quay", detail: "Waiting for Quay to see the last block." },

@@ -29,6 +29,8 @@ export function Due({ crossings }: { crossings: Crossing[] }) {
 export function Crossings(props: { account: Account; crossings: Crossing[]; clock: Clock }) {
   const { account, crossings, clock } = props;
   const [quay, transfers] = [account.quay.value, account.transfers.value ?? []];
+  const { balance, arriving } = account.keelchain.value ?? {};
+  const isUnused = account.transfers.value && !quay?.balance && !balance && !arriving;
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
   return (
     <Card
@@ -55,7 +57,7 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
           <strong>
             {!quay
               ? "No deposit is waiting on Keelchain"
-              : account.transfers.value && quay.balance === 0
+              : isUnused
                 ? "Nothing has moved lately"
                 : "No deposit or withdrawal lately"}
           </strong>

@@ -59,10 +59,10 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       if (isFast) rows.push(["Fast fee", `at most ${coins(quote.advance_fee)}`]);
       if (changeFee > 0) rows.push(["Changing speed", coins(changeFee)]);
       rows.push(["You get on Quay", `about ${coins(gets)}`]);
-      if (isAdvanced) rows.push(["Wait, at best", wait(1, blockMs)]);
+      if (isAdvanced && !warning) rows.push(["Wait, at best", wait(1, blockMs)]);
       rows.push([
         isAdvanced ? "With no lender" : "Expected wait",
-        wait(quote.expected_blocks, blockMs),
+        warning ? "unknown" : wait(quote.expected_blocks, blockMs),
       ]);
       if (warning) rows.push(["Warning", warning]);
     } else {

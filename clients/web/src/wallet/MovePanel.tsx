@@ -40,6 +40,8 @@ export function MovePanel({ account }: { account: Account }) {
   const isCurrent = live.value?.asked === asked && live.error === undefined;
   const preview = { ...live, value: (isCurrent && live.value?.preview) || undefined };
 
+  const isStopped = account.isQuayDown || account.quay.value?.hasDeepReorg === true;
+
   const propose = async () => {
     const units = amount.take();
     return units === null ? null : way.propose(units);
@@ -68,7 +70,7 @@ export function MovePanel({ account }: { account: Account }) {
           <Icon name="swap" />
         </button>
         <Side end="To" ledger={way.to} account={account}>
-          <Arrival {...{ way, preview, least }} />
+          <Arrival {...{ way, preview, least, isStopped }} />
         </Side>
       </div>
       {way.options}
@@ -105,10 +107,12 @@ function Arrival({
   way,
   preview,
   least,
+  isStopped,
 }: {
   way: Direction;
   preview: Live<Preview>;
   least: number;
+  isStopped: boolean;
 }) {
   const { value, error } = preview;
   return (
@@ -118,7 +122,9 @@ function Arrival({
         <span class={`figure ${value ? "" : "unknown"}`}>
           <Figure units={value?.gets ?? 0} /> <small>coins</small>
         </span>{" "}
-        <strong class="when">in {value?.wait ?? way.usualWait}</strong>
+        {!isStopped && !value?.warning && (
+          <strong class="when">in {value?.wait ?? way.usualWait}</strong>
+        )}
       </p>
       <p class={error ? "problem" : "hint"}>
         {error ? explain(error) : (value?.fees ?? `The fees show from ${coins(least)} up.`)}

@@ -1,7 +1,7 @@
-import { FeeRoseError, type Unsigned, type Wallet } from "@ferrybridge/client";
+import { FeeRoseError, RejectedError, type Unsigned, type Wallet } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { isUnanswered, toBeShown } from "../model/errors.ts";
+import { explain, isUnanswered, NOT_FINAL, toBeShown } from "../model/errors.ts";
 import { Form } from "../ui/Form.tsx";
 import { useFocus, useTask } from "../ui/hooks.ts";
 import { Button, Facts, Outcome } from "../ui/parts.tsx";
@@ -87,6 +87,8 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
       return outcome;
     } catch (error) {
       if (error instanceof FeeRoseError) next = await propose().catch(toBeShown);
+      if (error instanceof RejectedError && noun !== "deposit")
+        throw new Error(`${explain(error)} ${NOT_FINAL}`);
       if (!isUnanswered(error) || account.wallet.unanswered.length === 0) throw error;
       onDone();
       throw new MayStillLand(

@@ -1,5 +1,5 @@
 import { accountOf, type Network, type SignedRequest } from "@ferrybridge/client";
-import { explain, isLie } from "../model/errors.ts";
+import { explain, isLie, NOT_FINAL } from "../model/errors.ts";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import { Button, Notice } from "../ui/parts.tsx";
@@ -8,7 +8,8 @@ import { Dropped } from "./Dropped.tsx";
 
 const ENDINGS = {
   made: "was made.",
-  "turned down": "was turned down.",
+  refused: "was turned down.",
+  rejected: `was turned down. ${NOT_FINAL}`,
   expired: "expired. It was not made, and cost nothing.",
   unknown: "may have been made. No node can say, so check your balance.",
 };

@@ -39,19 +39,19 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
       await account.wallet.withdraw({ address, amount: units, feeMax }).catch(toBeShown);
       return `Your withdrawal of ${coins(units)} was accepted.`;
     };
+    const warning = warningIn(quote);
     const rows: Proposal["rows"] = [
       ["To", <code>{address}</code>],
       ["It gets", coins(units) + (quote.parts > 1 ? `, in ${quote.parts} parts` : "")],
       ["Fee", coins(quote.fee + requestFee)],
       ["Fee at most, if rates rise", coins(feeMax + requestFee)],
-      ["Expected wait", wait(quote.expected_blocks, blockMs)],
+      ["Expected wait", warning ? "unknown" : wait(quote.expected_blocks, blockMs)],
       ["Promised within", wait(quote.promised_blocks, blockMs)],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];
     if (address === account.address.value) {
       rows.push(["Note", "This is your own deposit address, so the coins will come back to Quay."]);
     }
-    const warning = warningIn(quote);
     if (warning) rows.push(["Warning", warning]);
     return { rows, carryOut };
   };

@@ -15,7 +15,7 @@ import { useLive } from "../ui/hooks.ts";
 export interface Ending {
   request: SignedRequest;
   /** It is `unknown` if it can't land any more, and no node shows whether it did. */
-  outcome: "made" | "turned down" | "expired" | "unknown";
+  outcome: "made" | "refused" | "rejected" | "expired" | "unknown";
 }
 
 export interface Resending {
@@ -57,7 +57,8 @@ async function outcomeOf(
     await wallet.resend(request);
     return "made";
   } catch (error) {
-    if (error instanceof RefusedError || error instanceof RejectedError) return "turned down";
+    if (error instanceof RefusedError) return "refused";
+    if (error instanceof RejectedError) return "rejected";
     if (error instanceof ExpiredError) return "expired";
     return error instanceof MayHaveLandedError ? "unknown" : null;
   }

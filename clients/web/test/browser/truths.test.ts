@@ -168,7 +168,10 @@ test("after a deep reorg the wallet says so, and gives no wait", (t) =>
     await devnet.control("reorg", { depth: 8 });
     await user.sees("A deep reorg of Keelchain has stopped the bridge.");
     await user.sees("Stopped by a deep reorg", user.crossing("Withdrawal of 1 coin"));
-    assert.doesNotMatch(await user.page.innerText("main"), /seconds? left|you can reclaim/);
+    assert.doesNotMatch(
+      await user.page.innerText("main"),
+      /seconds? left|you can reclaim|in about \d/,
+    );
     await checkAccessible(user.page);
   }));
 

@@ -1,0 +1,33 @@
+// Quay's table of addresses is bounded, so a flood of openings can evict one before it is paid.
+
+import { hex } from "@scure/base";
+import { outpointOf } from "./keelchain/transactions.ts";
+import type { Keys } from "./keys.ts";
+import * as rows from "./quay/rows.ts";
+import type { Reader } from "./reader.ts";
+
+/**
+ * The rosters under which the user's address is closed, and has a payment that Quay lacks and could
+ * still sweep. `scripts` has each roster's id and the user's script under it, oldest first.
+ */
+export async function rostersToReopen(
+  { keelchain, params, quay }: Reader,
+  { accountKey, refundKey }: Keys,
+  scripts: [number, Uint8Array][],
+): Promise<number[]> {
+  const { height, unspents } = await keelchain.scan(scripts.map(([, script]) => script));
+  const inTime = unspents.filter((it) => height - it.height! < params.refund_blocks);
+  const newest = new Map(inTime.sort((a, b) => a.height! - b.height!).map((it) => [it.script, it]));
+  const closed = [];
+  for (const coin of newest.values()) {
+    // Rosters with the same members give one address.
+    const ids = scripts.filter(([, it]) => hex.encode(it) === coin.script).map(([id]) => id);
+    const signs: rows.Row<unknown>[] = [
+      rows.deposit(outpointOf(coin)),
+      ...ids.map((id) => rows.openAddress(id, accountKey, refundKey)),
+    ];
+    const found = await Promise.all(signs.map((row) => quay.get(row)));
+    if (found.every((it) => it === null)) closed.push(ids.at(-1)!);
+  }
+  return closed;
+}
