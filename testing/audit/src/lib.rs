@@ -20,6 +20,7 @@ mod findings;
 mod founding;
 mod notes;
 mod numbers;
+mod overdue;
 mod pauses;
 pub mod record;
 mod rows;
@@ -47,6 +48,7 @@ pub fn check(folder: &Path) -> anyhow::Result<Findings> {
     books.replay(folder, &mut found)?;
     let vault = Vault::check(&books, &mut found);
     checks::check_deposits(&books, &mut found);
+    checks::check_unsweeps(&books, &mut found);
     let excused = checks::check_withdrawals(&books, &vault, &mut found);
     let answers = Answers::check(folder, &books, &mut found)?;
     checks::check_liveness(&books, &answers.waiting_ms, &mut found);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::{Amount, OutPoint, ScriptBuf};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
 use quay_state::bridge::{
     BridgeAction, BridgeRefusal, Change, RosterChain, RosterVersion, WithdrawalId, WithdrawalStatus,
 };
@@ -15,6 +15,7 @@ use tx_graph::{Context, DepositTerms, RosterId, output::DepositOutput};
 
 use crate::faults::Faults;
 use crate::founding::Founding;
+use crate::overdue;
 use crate::pauses::Pauses;
 use crate::record::{self, Answer, Deposit, Entry, Start, Submission};
 use crate::rows::Row;
@@ -27,6 +28,8 @@ pub struct Notes {
     /// The sizes of the wall clock's steps, together.
     pub clock_stepped_ms: u64,
     pub deposits: Vec<Deposit>,
+    /// The transactions that are overdue, if they are Sweeps of deposits.
+    pub late_txids: HashSet<Txid>,
     /// When each deposit's first Refund was due.
     pub refunds_due_ms: HashMap<OutPoint, u64>,
     /// Every deposit address that a user paid or opened.
@@ -62,6 +65,7 @@ struct Draft {
     faults: Vec<record::Fault>,
     absences_ms: Vec<(u64, u64)>,
     mined_ms: Vec<u64>,
+    late_txids: HashSet<Txid>,
     clock_stepped_ms: u64,
     deposits: Vec<Deposit>,
     refunds_due_ms: HashMap<OutPoint, u64>,
@@ -142,7 +146,10 @@ impl Draft {
             Entry::Fork(_) => self.is_forked = true,
             Entry::Absence { from_ms, until_ms } => self.absences_ms.push((from_ms, until_ms)),
             Entry::ClockStep { by_ms, .. } => self.clock_stepped_ms += by_ms.unsigned_abs(),
-            Entry::KeelchainBlock(block) => self.mined_ms.push(block.connected_ms),
+            Entry::KeelchainBlock(block) => {
+                self.mined_ms.push(block.connected_ms);
+                self.late_txids.extend(overdue::late_txids(&block)?);
+            }
             Entry::Snapshot(_) => {}
         }
         Ok(())
@@ -238,7 +245,10 @@ impl Draft {
             ))
         };
         let start = self.start.context("the record has no start")?;
+        // Under any other settings a lot has no path for an Unsweep, so no Sweep has a deadline.
+        let has_deadlines = params.sealed_takes && params.veto_operators == 0;
         Ok(Notes {
+            late_txids: if has_deadlines { self.late_txids } else { HashSet::new() },
             pauses: Pauses::among(&self.absences_ms, &self.mined_ms, start.block_ms),
             clock_stepped_ms: self.clock_stepped_ms,
             start,

@@ -13,7 +13,7 @@ use tx_graph::{ClaimTag, DepositTerms, OperatorId, RosterId};
 pub struct BlockIndex(pub usize);
 
 /// A transaction's place in [`Chain`]. It is the same on every branch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransactionIndex(u32);
 
 /// A script's number, which is smaller and quicker to compare.
@@ -32,6 +32,8 @@ pub struct Block {
 pub enum Role {
     Deposit,
     Lot,
+    /// A lot of an overdue Sweep. It is its depositors', and no part of the vault.
+    OverdueLot,
     EscapeOutput,
     Baton,
     TakeConnector,
@@ -68,6 +70,8 @@ pub enum Kind {
         /// deposits, unless it spends coins of the vault.
         is_committed: bool,
     },
+    /// A Sweep of these deposits that the final chain has only after its deadline.
+    OverdueSweep(Vec<Swept>),
     Refund,
     Payout(OperatorId),
     EscapePayout,
@@ -101,6 +105,14 @@ pub struct Transaction {
     pub wallet_changes: Vec<(OperatorId, SignedAmount)>,
     /// One, unless it was mined again after a reorg.
     blocks: Vec<BlockIndex>,
+}
+
+impl Transaction {
+    /// Its outputs that an Unsweep must spend, with their values.
+    pub fn overdue_lots(&self) -> impl Iterator<Item = (OutPoint, Amount)> {
+        let lots = (0..).zip(&self.outputs).filter(|(_, output)| output.role == Role::OverdueLot);
+        lots.map(|(vout, output)| (OutPoint::new(self.txid, vout), output.value))
+    }
 }
 
 #[derive(Default)]
@@ -193,6 +205,12 @@ impl Chain {
     pub fn spend_of(&self, outpoint: &OutPoint) -> Option<(TransactionIndex, u32)> {
         let spender = *self.spenders.get(outpoint)?;
         Some((spender, self.height_of(spender)?))
+    }
+
+    /// The height by which the final chain has spent every lot of an overdue Sweep.
+    pub fn unswept_at(&self, sweep: TransactionIndex) -> Option<u32> {
+        let heights = self[sweep].overdue_lots().map(|(lot, _)| Some(self.spend_of(&lot)?.1));
+        heights.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// The final chain's block at a height.

@@ -105,7 +105,13 @@ impl<'a> Reader<'a> {
                 let role = self.chain.output(&outpoint).map(|output| output.role);
                 let matters = matches!(
                     role,
-                    Some(Role::Deposit | Role::TakeConnector | Role::Lot | Role::Receipt(_))
+                    Some(
+                        Role::Deposit
+                            | Role::TakeConnector
+                            | Role::Lot
+                            | Role::OverdueLot
+                            | Role::Receipt(_)
+                    )
                 );
                 if is_final && (matters || self.funding.contains(&outpoint)) {
                     self.chain.spenders.insert(outpoint, known);
@@ -133,7 +139,7 @@ impl<'a> Reader<'a> {
             return None;
         }
 
-        let mut kind = self.kind_of(transaction, &spent);
+        let mut kind = self.kind_of((transaction, txid), &spent);
         let mut outputs = Vec::with_capacity(transaction.output.len());
         for (vout, output) in (0..).zip(&transaction.output) {
             let (outpoint, script) = (OutPoint::new(txid, vout), &output.script_pubkey);
@@ -181,13 +187,16 @@ impl<'a> Reader<'a> {
         })
     }
 
-    fn kind_of(&self, transaction: &bitcoin::Transaction, spent: &[Spent]) -> Kind {
+    fn kind_of(&self, (transaction, txid): (&bitcoin::Transaction, Txid), spent: &[Spent]) -> Kind {
         let spending = |role| spent.iter().filter(move |(_, output)| output.role == role);
         let deposits: Vec<_> = spending(Role::Deposit).filter_map(|it| self.swept(it)).collect();
         if !deposits.is_empty() {
             let empty = transaction.output.iter().filter(|it| it.value == Amount::ZERO);
             let commitment = self.commitment(spent);
             let is_committed = empty.map(|it| &it.script_pubkey).eq(&commitment);
+            if is_committed && commitment.is_some() && self.notes.late_txids.contains(&txid) {
+                return Kind::OverdueSweep(deposits);
+            }
             return Kind::Sweep { deposits, lost: SignedAmount::ZERO, is_committed };
         }
         if spending(Role::Deposit).next().is_some() {
@@ -265,6 +274,7 @@ impl<'a> Reader<'a> {
             match maker {
                 // That it pays a real covenant is checked against Quay's row for the lot.
                 Kind::Sweep { .. } if script.is_p2tr() => Role::Lot,
+                Kind::OverdueSweep(_) if script.is_p2tr() => Role::OverdueLot,
                 Kind::Claim(_) if outpoint.vout == 0 => Role::TakeConnector,
                 Kind::Claim(_) => Role::Fitting,
                 _ if !spent.is_empty() && *script == *ScriptBuf::new_p2a() => Role::Fitting,

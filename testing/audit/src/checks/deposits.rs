@@ -33,7 +33,10 @@ pub fn check_deposits(books: &Books, found: &mut Violations) {
                 if spent - mined < founding.settings.params.refund_blocks.into() {
                     report(deposit, "was refunded before its timeout");
                 }
-            } else if spent <= overdue && !books.mints.contains_key(&deposit) {
+            } else if matches!(chain[spender].kind, Kind::Sweep { .. })
+                && spent <= overdue
+                && !books.mints.contains_key(&deposit)
+            {
                 report(deposit, "was swept, and never minted");
             }
         }

@@ -8,6 +8,7 @@ mod liveness;
 mod rows;
 mod snapshots;
 mod statements;
+mod unsweeps;
 mod vault;
 mod withdrawals;
 
@@ -16,5 +17,6 @@ pub use deposits::check_deposits;
 pub use liveness::{check_liveness, stalls_ms};
 pub use snapshots::Closing;
 pub use statements::Statements;
+pub use unsweeps::check_unsweeps;
 pub use vault::Vault;
 pub use withdrawals::check_withdrawals;

@@ -68,8 +68,9 @@ fn check_deposit(
         (DepositStatus::Minted { .. }, None) => Err("is minted with no buried Sweep"),
         (_, Some(_)) => Err("has a buried Sweep, and is not minted"),
         (DepositStatus::Refunded { .. }, None) => {
-            let is_right =
-                chain.spend_of(id).is_some_and(|(by, _)| matches!(chain[by].kind, Kind::Refund));
+            let is_right = chain.spend_of(id).is_some_and(|(by, _)| {
+                matches!(chain[by].kind, Kind::Refund | Kind::OverdueSweep(_))
+            });
             is_right.then_some(()).ok_or("is written off with no Refund")
         }
         _ => Ok(()),

@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 
 use super::{Numbers, wait_blocks};
 use crate::books::Books;
-use crate::chain::{Chain, Kind};
+use crate::chain::{Chain, Kind, TransactionIndex};
 use crate::record::Deposit;
 
 /// A deposit on the final chain, and the height of its block.
@@ -66,9 +66,7 @@ impl Numbers {
                 minted.push(tip);
                 waits.push(wait_blocks(height, Some(tip + 1)));
                 spendable_waits.push(wait_blocks(height, advanced.or(Some(tip + 1))));
-            } else if let Some((_, spent)) =
-                spend.filter(|it| matches!(chain[it.0].kind, Kind::Refund))
-            {
+            } else if let Some(spent) = spend.and_then(|it| returned_at(chain, it)) {
                 refunded += 1;
                 refund_waits.extend(refund_due.map(|due| wait_blocks(due, Some(spent))));
             } else {
@@ -88,6 +86,15 @@ impl Numbers {
         self.set_waits("deposit_spendable_wait_blocks", spendable_waits, &[50, 99]);
         self.set_waits("refund_wait_blocks", refund_waits, &[100]);
         minted
+    }
+}
+
+/// When a deposit that was spent so went back to its depositor.
+fn returned_at(chain: &Chain, (spender, height): (TransactionIndex, u32)) -> Option<u32> {
+    match chain[spender].kind {
+        Kind::Refund => Some(height),
+        Kind::OverdueSweep(_) => chain.unswept_at(spender),
+        _ => None,
     }
 }
 

@@ -138,25 +138,6 @@ fn promise_2_a_sweep_that_commits_to_other_deposits() {
     assert!(findings.to_string().contains("doesn't commit to just its deposits"), "{findings}");
 }
 
-/// The Sweep is held back for a week, so Quay rightly mints nothing for it.
-#[test]
-#[should_panic(expected = "the audit took it for a mint")] // Known issue K77.
-fn promise_2_an_overdue_sweep_is_not_minted_for() {
-    let mut world = begin();
-    let [deposit] = world.deposit([coins(2)]);
-    let sweep = world.sign_plan(world.plan_of(deposit));
-    world.mine(1_020);
-    world.send(&sweep);
-    world.mine(6);
-    assert!(!has_minted(&world.state));
-    let findings = Story::of(&world).audit();
-    assert_eq!(
-        findings.count(Backed) + findings.count(MintedOnce),
-        0,
-        "the audit took it for a mint"
-    );
-}
-
 #[test]
 fn promise_3_twelve_blocks_are_in_time_and_thirteen_are_not() {
     assert_clean(&paid_after(12).audit(), &[("withdrawal_wait_blocks_max", 12.0)]);

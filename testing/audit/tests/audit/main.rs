@@ -11,4 +11,5 @@ mod honest;
 mod plays;
 mod room;
 mod story;
+mod unsweeps;
 mod unusable;
