@@ -52,6 +52,6 @@ fn reorg(stage: &mut SimulationStage, users: &mut Users, (depth, remine): (u32, 
     if stage.dice.u8(0..4) == 0 {
         stage.keel.ledger.clear_mempool();
     }
-    stage.keel.note_reorg();
+    stage.keel.note_reorg(fork);
     stage.coverage.reach("reorg");
 }

@@ -15,6 +15,8 @@ use tx_graph::{ClaimTag, OperatorId};
 
 /// A block that no reorg of the simulation removes. It is not read from the bridge's settings.
 pub(crate) const BURIED_DEPTH: u32 = 6;
+/// What the deepest reorg costs. Every deadline leaves room for that.
+const LOST_BLOCKS_BORNE: u32 = BURIED_DEPTH;
 /// An operator believes a going rate of up to 20 times the normal one, however young its batch.
 const BELIEVED_AT_ONCE: FeeRate = FeeRate::from_sat_per_vb_u32(200);
 
@@ -34,11 +36,8 @@ pub(crate) struct Keel {
     pub(crate) forgetful_until: u32,
     /// The newest block that a reorg made, or that was mined from a lost mempool.
     pub(crate) calm_since: KeelHeight,
-    /// As `calm_since`, but for the latest reorg or spell of lost mempools: the 2 hours leave room
-    /// for one.
-    pub(crate) steady_since: KeelHeight,
-    /// Whether the newest block was mined from a lost mempool.
-    is_forgetting: bool,
+    /// The heights of all such blocks. They gave nobody's transaction a fair chance.
+    lost: BTreeSet<KeelHeight>,
     /// The highest going rate that an operator was told at each tip.
     pub(crate) quoted: BTreeMap<KeelHeight, FeeRate>,
     /// The tips at which each operator sent a spend of an output, or saw one in the mempool that paid
@@ -63,8 +62,7 @@ impl Keel {
             crowded_until: 0,
             forgetful_until: 0,
             calm_since,
-            steady_since: calm_since,
-            is_forgetting: false,
+            lost: BTreeSet::new(),
             quoted,
             tried,
             started: BTreeSet::new(),
@@ -218,9 +216,17 @@ impl Keel {
         losers.map(|(_, (_, transaction))| transaction.clone()).collect()
     }
 
-    pub(crate) fn note_reorg(&mut self) {
-        (self.steady_since, self.calm_since) = (self.calm_since, self.tip());
-        self.is_forgetting = false;
+    /// Notes that a new branch has grown from the block at `fork`.
+    pub(crate) fn note_reorg(&mut self, fork: u32) {
+        self.calm_since = self.tip();
+        self.lost.extend((fork + 1..=self.calm_since.0).map(KeelHeight));
+    }
+
+    /// How many of the blocks after `since`, up to `until`, count towards a deadline: those that were
+    /// mined in the usual way and stand, and as many others as every deadline leaves room for.
+    pub(crate) fn counted_blocks(&self, since: KeelHeight, until: KeelHeight) -> u32 {
+        let lost = self.lost.iter().filter(|height| since < **height && **height <= until).count();
+        until.since(since) - (lost as u32).saturating_sub(LOST_BLOCKS_BORNE)
     }
 
     pub(crate) fn mine(&mut self, tick: u32, now_ms: u64) {
@@ -229,12 +235,9 @@ impl Keel {
         }
         if tick < self.forgetful_until {
             self.ledger.clear_mempool();
-            if !self.is_forgetting {
-                self.steady_since = self.calm_since;
-            }
             self.calm_since = self.tip() + 1u32;
+            self.lost.insert(self.calm_since);
         }
-        self.is_forgetting = tick < self.forgetful_until;
         self.ledger.mine(now_ms);
         let tip = self.tip();
         self.heard.retain(|_, (sent, _)| tip.since(*sent) <= Params::PAYOUT_BLOCKS.into());

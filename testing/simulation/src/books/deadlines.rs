@@ -101,16 +101,15 @@ impl Deadlines {
         if tip.since(operator) >= VETO_BLOCKS {
             self.guarded = tip;
         }
-        let steady = quay.max(stage.keel.steady_since);
-        self.check_reclaims(stage, books.0, steady)?;
-        self.check_escapes(stage, steady)?;
+        self.check_reclaims(stage, books.0, quay)?;
+        self.check_escapes(stage, quay)?;
         for id in stage.quay.state().sitting_operators().filter(|id| !self.stayers.contains(id)) {
             self.seated.entry(id).or_insert(tip);
         }
         if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
             self.unserved = tip;
         }
-        self.check_payouts(stage, books, self.unserved.max(steady))
+        self.check_payouts(stage, books, self.unserved.max(quay))
     }
 
     /// Whether it is honest, has been live since the last block, and has a batch's worth. A founder
@@ -140,11 +139,13 @@ impl Deadlines {
         let may_freeze = state.params().veto_is_on() && !stage.nodes.values().all(Node::is_honest);
         let quay = calm_since(stage, |it| matches!(it, Member::Sequencer(_)), state.quorum());
         let stays = |it| matches!(it, Member::Operator(id) if self.stayers.contains(&id));
-        let calm = quay.max(calm_since(stage, stays, 1)).max(keel.steady_since);
+        let calm = quay.max(calm_since(stage, stays, 1));
         let jammed = users.deposits.iter().find(|it| {
-            let depth = keel.chain().coin(&it.coin.outpoint).map(|(_, mined)| keel.depth(mined));
-            depth == Some(JAMMED_BLOCKS)
-                && keel.tip().since(calm) >= JAMMED_BLOCKS
+            let Some((_, mined)) = keel.chain().coin(&it.coin.outpoint) else { return false };
+            let since = KeelHeight(mined.height - 1);
+            keel.depth(mined) == JAMMED_BLOCKS
+                && calm <= since
+                && keel.counted_blocks(since, keel.tip()) == JAMMED_BLOCKS
                 && !self.outlived_keys.contains(&it.coin.outpoint)
                 && it.coin.value >= state.settings().deposit_min * 10
         });
@@ -163,7 +164,7 @@ impl Deadlines {
         let overdue = users.deposits.iter().find(|it| {
             let Some((_, mined)) = keel.chain().coin(&it.coin.outpoint) else { return false };
             let due = KeelHeight(mined.height) + state.params().refund_blocks;
-            keel.tip().since(due.max(keel.steady_since)) > REFUND_BLOCKS
+            keel.counted_blocks(due, keel.tip()) > REFUND_BLOCKS
                 && it.coin.value >= state.settings().deposit_min * 10
         });
         let reason = "is not refunded, though its time is up";
@@ -183,7 +184,7 @@ impl Deadlines {
             let is_long_ago = |at: &KeelHeight| state.tip().since(*at) >= STAKE_OUTPUT_BLOCKS;
             stage.is_honest(*id)
                 && (self.stayers.contains(id) || self.seated.get(id).is_some_and(is_long_ago))
-                && is_long_ago(&calm.max(stage.keel.steady_since))
+                && stage.keel.counted_blocks(calm, state.tip()) >= STAKE_OUTPUT_BLOCKS
         };
         let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));
         let lacks =
@@ -236,7 +237,9 @@ impl Deadlines {
                 .withdrawals
                 .get(&withdrawal)
                 .is_some_and(|it| it.reclaim == Some(ReclaimForm::OnQuay))
-                && tip.since(calm.max(*self.reclaims.entry(withdrawal).or_insert(tip)))
+                && stage
+                    .keel
+                    .counted_blocks(calm.max(*self.reclaims.entry(withdrawal).or_insert(tip)), tip)
                     > VOID_BLOCKS
             {
                 return Err(Violation::Withdrawal {
@@ -263,7 +266,11 @@ impl Deadlines {
         });
         let since = |lot| self.escapes.get(&lot).map_or(keel.tip(), |since| calm.max(*since));
         self.escapes = due.map(|(&lot, _)| (lot, since(lot))).collect();
-        match self.escapes.iter().find(|(_, since)| keel.tip().since(**since) > CLAIM_BLOCKS) {
+        match self
+            .escapes
+            .iter()
+            .find(|(_, since)| keel.counted_blocks(**since, keel.tip()) > CLAIM_BLOCKS)
+        {
             Some((&lot, &since)) => Err(Violation::Unclaimed { lot, since }),
             None => Ok(()),
         }
@@ -286,7 +293,7 @@ impl Deadlines {
             let since = asked.at.max(calm).max(self.congested);
             if unpaid > Some(Amount::ZERO)
                 && !self.abandoned.contains(&withdrawal)
-                && tip.since(since) >= Params::PAYOUT_BLOCKS.into()
+                && stage.keel.counted_blocks(since, tip) >= Params::PAYOUT_BLOCKS.into()
             {
                 return Err(Violation::Late { withdrawal, since });
             }

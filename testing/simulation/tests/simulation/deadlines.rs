@@ -60,7 +60,6 @@ fn one_lost_mempool_excuses_no_late_payout() {
 
 /// The two cost a payout four of its blocks at most.
 #[test]
-#[should_panic(expected = "the 12 blocks were restarted")] // Known issue K75.
 fn nor_do_two_shallow_reorgs() {
     let reorg = Fault::Reorg { depth: 1, remine: true };
     assert_late(unpaid(24, |block| vec![(8 * block, reorg), (12 * block, reorg)]));
