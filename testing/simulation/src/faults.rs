@@ -22,6 +22,11 @@ impl Fault {
             }
             Self::Squeeze { times, ticks } => crowd(stage, (SQUEEZE_FILL, times), ticks),
             Self::Amnesia { ticks } => stage.keel.forgetful_until = tick + ticks,
+            Self::OverdueSweep => {
+                let state = stage.quay.state();
+                let written_off = state.unsweeps.iter().map(|(_, it)| it.txid);
+                stage.keel.mine_kept_sweep(written_off, stage.now_ms());
+            }
         }
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Keel {
     in_flight: Vec<(u32, Parcel)>,
     /// What a miner of another branch may have heard of, each with the tip at which it was last sent.
     heard: BTreeMap<Txid, (KeelHeight, Transaction)>,
+    /// All that it has ever heard of that could be Sweeps of deposits.
+    kept: BTreeMap<Txid, Transaction>,
 }
 
 impl Keel {
@@ -69,6 +71,7 @@ impl Keel {
             outbid,
             in_flight,
             heard,
+            kept: BTreeMap::new(),
         }
     }
 
@@ -199,7 +202,20 @@ impl Keel {
 
     /// Lets a later reorg mine it.
     pub(crate) fn leak(&mut self, transaction: &Transaction) {
-        self.heard.insert(transaction.compute_txid(), (self.tip(), transaction.clone()));
+        let txid = transaction.compute_txid();
+        self.heard.insert(txid, (self.tip(), transaction.clone()));
+        if has_commitment(transaction) {
+            self.kept.entry(txid).or_insert_with(|| transaction.clone());
+        }
+    }
+
+    /// Mines the first of these Sweeps that it has heard of, and nothing else.
+    pub(crate) fn mine_kept_sweep(&mut self, mut txids: impl Iterator<Item = Txid>, now_ms: u64) {
+        let Some(sweep) = txids.find_map(|txid| self.kept.get(&txid)) else { return };
+        self.ledger.clear_mempool();
+        let _may_be_ruled_out = self.ledger.submit(sweep.clone());
+        self.ledger.mine(now_ms);
+        self.note_reorg(self.tip().0 - 1);
     }
 
     /// Transactions that lost an input to one that is mined above `fork`, and Claims mined there.
@@ -242,4 +258,9 @@ impl Keel {
         let tip = self.tip();
         self.heard.retain(|_, (sent, _)| tip.since(*sent) <= Params::PAYOUT_BLOCKS.into());
     }
+}
+
+/// A Sweep that spends only deposits ends with an output that commits to them.
+pub(crate) fn has_commitment(transaction: &Transaction) -> bool {
+    transaction.output.last().is_some_and(|output| output.script_pubkey.is_op_return())
 }

@@ -14,6 +14,7 @@ impl Books {
     /// Some work that is not over yet. A cheat's own claims may stay unfinished for ever.
     pub(crate) fn unfinished(&self, stage: &SimulationStage, users: &Users) -> Option<String> {
         (self.open_deposit(stage, users))
+            .or_else(|| Some(format!("lot {} is not unswept", self.buried.overdue_lots.first()?)))
             .or_else(|| self.open_withdrawal())
             .or_else(|| busy_lot(stage))
             .or_else(|| self.unchallenged_claim(stage))

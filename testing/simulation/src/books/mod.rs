@@ -12,6 +12,7 @@ mod custody;
 mod deadlines;
 mod ending;
 mod paths;
+mod unsweeps;
 
 use bitcoin::{Amount, BlockHash};
 
@@ -62,8 +63,13 @@ impl Books {
             let shallow = self.newest.read_shallow(stage, users);
             for it in &moves {
                 paths::note_move(stage, it);
-                if let Move::Sweep { txid, .. } = *it {
-                    custody::check_lots(stage, txid)?;
+                match *it {
+                    Move::Sweep { txid, .. } => custody::check_lots(stage, txid)?,
+                    Move::Unsweep(Err(deposit)) => {
+                        let reason = "was swept too late, and not given back";
+                        return Err(Violation::Deposit { deposit, reason });
+                    }
+                    _ => {}
                 }
             }
             custody::check_spending(stage, &self.newest)?;

@@ -15,6 +15,8 @@ pub(super) fn note_move(stage: &mut SimulationStage, it: &Move) {
     let path = match *it {
         Move::Sweep { is_rescue: false, .. } => "buried: Sweep",
         Move::Sweep { is_rescue: true, .. } => "buried: Sweep by rescue",
+        Move::OverdueSweep => "buried: overdue Sweep",
+        Move::Unsweep(_) => "buried: Unsweep",
         Move::Refund => "buried: Refund",
         Move::Payout(Some(_)) => "buried: Payout",
         Move::Payout(None) => "buried: escape payout",

@@ -26,6 +26,7 @@ pub(crate) struct Users {
 }
 
 /// A deposit whose payment is signed.
+#[derive(Clone)]
 pub(crate) struct Paid {
     pub(crate) plan: Deposit,
     pub(crate) coin: Coin,
@@ -62,8 +63,28 @@ impl Users {
             stage.quay.post(tick, user_account(plan.user), action);
         }
         if tick % TICKS_PER_BLOCK == 1 {
+            if !state.unsweeps.is_empty() {
+                self.find_returned(stage);
+            }
             self.deposits.iter().for_each(|deposit| deposit.tend(stage, &state, self.fast));
             self.reclaim(stage, &state);
+        }
+    }
+
+    /// What an Unsweep pays to a user's address is a deposit like any other.
+    fn find_returned(&mut self, stage: &SimulationStage) {
+        let chain = stage.keel.chain();
+        for nth in 0..self.deposits.len() {
+            let old = self.deposits[nth].clone();
+            let script = &old.payment.output[old.coin.outpoint.vout as usize].script_pubkey;
+            for (outpoint, output, mined) in chain.coins_of(script) {
+                if self.deposits.iter().all(|it| it.coin.outpoint != outpoint) {
+                    let coin = Coin { outpoint, value: output.value };
+                    let payment = mined.transaction.body.clone();
+                    let purse = Coin { outpoint: payment.input[0].previous_output, ..coin };
+                    self.deposits.push(Paid { coin, purse, payment, ..old });
+                }
+            }
         }
     }
 

@@ -19,6 +19,9 @@ pub enum Fault {
     Squeeze { times: u8, ticks: u32 },
     /// Keelchain restarts just before each block, and so forgets its mempool.
     Amnesia { ticks: u32 },
+    /// A miner that has kept a Sweep which Quay has since written off mines it, in a block of its
+    /// own. No seed draws this, since it takes a week in which no block spends the deposits.
+    OverdueSweep,
 }
 
 impl Fault {
@@ -29,7 +32,7 @@ impl Fault {
             | Self::Fees { ticks, .. }
             | Self::Squeeze { ticks, .. }
             | Self::Amnesia { ticks } => Some(ticks),
-            Self::Reorg { .. } => None,
+            Self::Reorg { .. } | Self::OverdueSweep => None,
         }
     }
 }

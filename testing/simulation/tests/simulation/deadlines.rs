@@ -82,3 +82,10 @@ fn a_batch_that_waited_for_its_operators_does_not_multiply_a_spike() {
         [Scenario { payout_fee_max: Amount::ONE_BTC, ..scenario }].into_iter(),
     );
 }
+
+/// Only lost blocks beyond the six that a deadline leaves room for put it off, each by one.
+#[test]
+fn nor_do_two_deep_reorgs_restart_the_12_blocks() {
+    let reorg = Fault::Reorg { depth: 5, remine: true };
+    assert_late(unpaid(24, |block| vec![(11 * block, reorg), (16 * block, reorg)]));
+}

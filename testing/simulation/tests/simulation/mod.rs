@@ -4,6 +4,7 @@ mod attacks;
 mod deadlines;
 mod seeds;
 mod thefts;
+mod unsweeps;
 
 use bitcoin::Amount;
 use rayon::prelude::*;
