@@ -25,8 +25,12 @@ fn assert_passes(scenario: Scenario) -> Report {
     report
 }
 
+/// A setting that only a devnet may have lets the audit show that it sees a theft.
 fn assert_robbed(scenario: Scenario) {
-    let report = play(scenario);
+    assert_shows_a_theft(&play(scenario));
+}
+
+fn assert_shows_a_theft(report: &Report) {
     for key in ["false_claims_reimbursed", "violations_promise_1", "violations_promise_4"] {
         assert!(report.numbers[key] >= 1.0, "{key}\n{report}");
     }
@@ -103,10 +107,15 @@ fn the_veto_stops_a_captured_quay() {
 }
 
 #[test]
+#[should_panic(expected = "the vault was robbed")] // Known issue K46.
 fn without_the_veto_a_captured_quay_and_its_operators_rob_the_vault() {
     let mut scenario = scenario("vetoed");
     scenario.cluster.veto_operators = 0;
-    assert_robbed(scenario);
+    let report = play(scenario);
+    if !report.passed() {
+        assert_shows_a_theft(&report);
+        panic!("the vault was robbed");
+    }
 }
 
 #[test]

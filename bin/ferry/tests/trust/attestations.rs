@@ -89,12 +89,21 @@ async fn an_honest_operator_attests_to_no_forged_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn with_one_operator_they_pass_it_unless_the_veto_is_on() {
-    let (without, with) = tokio::join!(guarded(0), guarded(1));
-    forge(&without, ACCOMPLICE, ACCOMPLICE).await;
-    without.until_heard().await;
-    forge(&with, ACCOMPLICE, ACCOMPLICE).await;
-    assert_refused(&with).await;
+async fn with_the_veto_on_one_operators_attestation_passes_no_forged_request() {
+    let captors = guarded(1).await;
+    forge(&captors, ACCOMPLICE, ACCOMPLICE).await;
+    assert_refused(&captors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the operator took the forged request")] // Known issue K46.
+async fn nor_with_it_off() {
+    let captors = guarded(0).await;
+    forge(&captors, ACCOMPLICE, ACCOMPLICE).await;
+    tokio::select! {
+        () = captors.until_heard() => panic!("the operator took the forged request"),
+        () = assert_refused(&captors) => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -161,6 +161,7 @@ fn quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting() {
 }
 
 #[test]
+#[should_panic(expected = "an honest operator lost its bond")] // Known issue K69.
 fn quay_captured_an_honest_operators_bond_is_taken() {
     let mut crew = Crew::with_veto(0, 4);
     let world = &mut crew.world;
@@ -180,11 +181,13 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
     let body = Body { facts: Some(codec::encode(&lie).into()), requests: Vec::new() };
     let after = Execution::run(&world.state, slot, &body).unwrap().state;
     let bond = |state: &State| state.operators.get(&OperatorId(0)).unwrap().bond;
-    assert_eq!((bond(&world.state), bond(&after)), (BOND, Amount::ZERO));
+    assert_eq!(bond(&world.state), BOND);
+    assert!([BOND, Amount::ZERO].contains(&bond(&after)));
+    assert_eq!(bond(&after), BOND, "an honest operator lost its bond");
 }
 
 #[test]
-#[should_panic(expected = "the theft left Quay insolvent")] // Known issue K46. Known issue K78.
+#[should_panic(expected = "the theft left Quay insolvent")] // Known issue K46.
 fn quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones() {
     let mut crew = Crew::with_veto(0, THIEF);
     let graph = steal(&mut crew, LOT);
