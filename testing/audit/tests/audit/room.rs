@@ -1,11 +1,13 @@
 //! A withdrawal that is refused in a block for want of room.
 
+use audit::Findings;
 use audit::record::{Answer, Entry};
 use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
 use quay_state::{Action, Body, Nonce, Outcome, codec};
-use testkit::world::{By, coins};
+use testkit::world::{By, World, coins};
+use tx_graph::{Coin, OperatorId};
 
-use crate::plays::{begin, both_ways, recorded};
+use crate::plays::{SMALL_LOT, begin, both_ways, recorded};
 use crate::story::{Story, assert_numbers};
 
 fn no_room() -> Outcome {
@@ -90,8 +92,8 @@ fn a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds() {
 }
 
 /// Under overload many requests land unheard. Their rows are in no read, and soon in no snapshot.
-#[test]
-fn one_that_was_taken_and_archived_unheard_is_not_thought_refused() {
+/// Operator 0 pays them, and goes on `then` with its receipts.
+fn taken_and_archived_unheard(then: impl FnOnce(&mut World, &[Coin])) -> Findings {
     let mut world = recorded(|it| (it.batch_max, it.finished_blocks) = (coins(5), 12));
     let first = world.withdraw(coins(25));
     for id in (first.0..first.0 + 5).map(WithdrawalId) {
@@ -102,6 +104,8 @@ fn one_that_was_taken_and_archived_unheard_is_not_thought_refused() {
     }
     world.mine(20);
     assert!(world.state.withdrawals.is_empty());
+    let receipts = Vec::from_iter(world.state.receipts_of(OperatorId(0)).map(|(coin, _)| coin));
+    then(&mut world, &receipts);
     let mut story = Story::of(&world);
     story.has_reads = false;
     let findings = story.audit_doctored(|entries| {
@@ -113,5 +117,24 @@ fn one_that_was_taken_and_archived_unheard_is_not_thought_refused() {
             }
         }
     });
-    assert_numbers(&findings.unwrap(), &[("violations", 0.0)]);
+    findings.unwrap()
+}
+
+#[test]
+fn one_that_was_taken_and_archived_unheard_is_not_thought_refused() {
+    assert_numbers(&taken_and_archived_unheard(|_, _| {}), &[("violations", 0.0)]);
+}
+
+/// An audit that thinks so reports promises 1, 4 and 5 broken.
+#[test]
+fn nor_is_the_take_that_repays_it_thought_a_theft() {
+    let findings = taken_and_archived_unheard(|world, receipts| {
+        let (graph, claim) = world.claim(0, SMALL_LOT);
+        let release = world.release(0, SMALL_LOT, &receipts[..2]).unwrap();
+        world.keelchain.submit_package(vec![claim, release]).unwrap();
+        world.mine(37);
+        world.take(SMALL_LOT, &graph);
+        world.mine(6);
+    });
+    assert_numbers(&findings, &[("violations", 0.0), ("claims_reimbursed", 1.0)]);
 }
