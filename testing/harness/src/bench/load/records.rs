@@ -134,10 +134,11 @@ impl<T: Clone> Recent<T> {
     }
 }
 
-/// Three times what a 99th percentile allows, since users count more roughly than the audit does.
-const HOPELESS_SHARE: f64 = 0.03;
+/// A quarter more than a 99th percentile allows, since the number of arrivals is known only on average.
+/// Users count a wait only once it is sure to be too long.
+const HOPELESS_SHARE: f64 = 0.0125;
 /// So that a handful can't end a small run.
-const HOPELESS_COUNT_MIN: f64 = 50.0;
+const HOPELESS_COUNT_MIN: f64 = 25.0;
 
 /// Counts the waits that are over one of the scenario's limits on a 99th percentile.
 pub(super) struct Overruns {

@@ -1,0 +1,31 @@
+# N370: With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
+
+Status: open
+Tests: `bad_week_on_slow_disks` (expected to fail)
+
+## How it shows
+
+[N170](N170-one-disk-for-every-node.md) found it and took it for a fault of the rig. The scenario is unchanged but for `bin/ferry/tests/slow-disks.toml`, which adds 30 ms to every sync of all 64 nodes.
+No promise breaks. The limit on the deposits' p99 is 12 blocks.
+
+| build | the machine's load average | Quay blocks to a Keelchain block | result |
+| --- | ---: | ---: | --- |
+| 239e57e1, with a library of its own | not noted | | p99 of 14 |
+| c93088d8, dev profile | 60 to 90 | 2.7 | p99 of 16, median 9; nothing else missed; 176,971 syncs slowed |
+| the same, with `--fail-fast` | 50 to 90 | 2.8 | ended at block 28, after 80 s |
+
+One run of bb0feab3 beside eight cold builds made under one Quay block to each of Keelchain's, and broke promise 3. That measures the starved machine, and is no evidence of this bug.
+
+## Cause
+
+Each Quay block waits for many syncs in a row: about 700 ms a block is over 20 of them (derived). A deposit needs several blocks, for its plan, its graphs and its mint, and each fault of the scenario costs a few more.
+These Keelchain blocks are 300 times as fast as real ones, so on a real chain the same disk would cost seconds, and no block.
+
+## What to try
+
+Fewer syncs in a row for each block, and fewer blocks for each deposit. Long round trips need the same.
+
+## The test
+
+It ends once 25 deposits, a quarter more than a 99th percentile allows, are sure to be late: they are unswept at a depth from which even the quickest mint would miss the limit. A crash, a broken promise in a finished run or
+any other missed limit fails it with other words. `bad_week` is its control: the same seed and victims with sound disks. A run that ends early is not audited.
