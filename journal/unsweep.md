@@ -42,4 +42,4 @@ One thing is open to 9 sequencers alone (reasoned): an operator with an empty di
 - Every Sweep of deposits is 43 vbytes larger.
 - Quay shows such a deposit as refunded, by the Sweep, and the Unsweep's output as a new deposit.
 - Each Sweep that is never mined leaves its Unsweeps, about a kilobyte a lot, and its deposits' rows in the state for good.
-- The audit and the simulation's books don't know an Unsweep. No scenario or seed runs for a week of blocks, so it has been played only in memory, by the operator's `unsweeps::` tests.
+- No scenario or seed runs for a week of blocks, so it has been played only in memory: by the `unsweeps::` tests of the operator, the audit and the simulation.

@@ -26,4 +26,4 @@ An operator that copies the example hashes every block's changes. An owner who c
 ## Review
 
 An independent review read the fix, and found no fault. The changed test asserts the opposite on opening, which is the fix, and still demands that the false root proves nothing and stops the replica.
-The harness still runs operators with `rarely`, so most tests of whole processes don't use the example's setting.
+The harness went on running operators with `rarely`, until it was [built from the shipped files](../test-rig.md#shipped-settings).

@@ -1,12 +1,12 @@
 # K69: The promise against nine sequencers with no operator was weakened
 
 Status: open
-Tests: `nor_one_whose_sweep_is_mined_but_not_buried`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail; shared with K50 and K45)
+Tests: `nor_one_whose_sweep_is_mined_but_not_buried`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail; shared with K50 and K45); `quay_captured_an_honest_operators_bond_is_taken`, `twelve_sequencers_take_a_lot_when_no_operator_is_live` (expected to fail)
 
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
-They can have an operator front a false mint, and deceive one with an empty disk.
+They can have an operator front a false mint, and deceive one with an empty disk. They can also take an honest operator's bond, and a lot when no operator is live.
 
 ## Cause
 

@@ -1,7 +1,7 @@
 # K75: The simulation still excuses a late payout after a lost mempool, and a stuck deposit or leaver after any fault or cheat
 
-Status: open
-Tests: `nor_do_two_shallow_reorgs` (expected to fail), `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
+Status: fixed
+Tests: `nor_do_two_shallow_reorgs`, `nor_do_two_deep_reorgs_restart_the_12_blocks`, `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
 
 ## How it showed
 
@@ -27,9 +27,11 @@ Later, these went too. Only the first has a test of its own.
 - A deposit counts as stuck after 42 blocks with a quorum of sound sequencers and one sound operator, whatever befell the others.
 - A sequencer that cheats no longer lets a leaver wait for ever.
 
+Last, nothing that befalls Keelchain restarts a deadline. A block that a reorg made, or that was mined from a lost mempool, is *lost*. A deadline counts every block that stands, and up to 6 lost ones, which is what the deepest reorg costs.
+The old rule forgave all up to the last disturbance but one. No disturbance costs over 6 blocks, so the new count is never lower. With no block standing a deadline never comes, which is [K17](K17-no-block-survives.md).
+
 These remain. Each stands for an open bug or a stated limit of the system, and would fail on that.
 
-- A second reorg, or a reorg and a lost mempool, restart the deadlines from the first ([K17](K17-no-block-survives.md)). That is too kind to shallow ones.
 - A leaver may wait for ever if an operator cheats ([K3](K3-newcomer-and-older-lots.md)), or if wallets are thin.
 - An Escape has no deadline above 30 times the normal fees, since its fees are fixed.
 

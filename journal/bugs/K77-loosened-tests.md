@@ -1,7 +1,7 @@
 # K77: Some tests were loosened and never restored
 
-Status: open
-Tests: `promise_2_an_overdue_sweep_is_not_minted_for` (expected to fail), `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
+Status: fixed
+Tests: the audit's and the simulation's `unsweeps::`, `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
 
 ## How it showed
 
@@ -13,19 +13,24 @@ Each followed a failure or a fix.
 
 ## Fix
 
-In part. These are strict again.
+These are strict again.
 
 - **No room.** Both checkers work the rule's 4 seconds out from the times and facts of certified blocks, so no machine's speed comes into it. Keelchain must really have been that far ahead.
 - **A Sweep's outputs.** The only one that may hold nothing is its commitment, and the audit checks the hash.
 - **A lender's fees.** The second checker allows one for each deposit of an offer, and not whatever was paid.
 - **The simulation's fee check.** A block counts as missed only if that operator, since it last started, sent a spend of the baton or saw one that paid the going rate. An empty batch climbs only while a withdrawal is queued. This has no test of its own.
 - **An overdue Sweep** in `in_any_order_the_books_balance_and_every_crossing_ends_once` must pay only its depositors, and all but the fees. None of its usual 4 seeds has one, and the old check would have failed on the commitment. Seeds 4 to 27 reached it 13 times, and passed.
+- **The [Unsweep](../unsweep.md).** The audit and the simulation's books each work out a Sweep's deadline from its lock time, keep an overdue Sweep's lots out of the vault, and demand that they go back to the deposits' addresses.
+  The audit bounds each address's loss by itself. A Sweep is played in its last good block and one later. The simulation plays a week of empty blocks in 3 s, with the real operators, so no shorter day was needed.
+- **The disks.** Slow and stalling syncs are [a fault](../test-rig.md#slow-syncs), and one scenario runs on the real disk.
 
 ## What is left
 
-- Neither the audit nor the simulation's books know an [Unsweep](../unsweep.md). The audit takes an overdue Sweep for a mint, so it would raise a false alarm. No scenario or seed runs for the week that this takes.
-- The second checker checks a commitment's form, and not its hash.
-- The tests' [steady syncs](N170-one-disk-for-every-node.md) are faster at the median than a disk that builds also use, and PostgreSQL's get no delay. A real disk would make the tests depend on the machine.
+None of these excuses a failure that the audit would miss.
+
+- The second checker checks a commitment's form, and not its hash. It knows no Unsweep, and would raise a false alarm at one.
+- No Unsweep has been played on real processes.
+- PostgreSQL's syncs get no delay in the tests.
 
 ## Cost
 

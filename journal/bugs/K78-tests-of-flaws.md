@@ -1,7 +1,7 @@
 # K78: Some tests pass only while a flaw stands
 
-Status: open
-Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones` (expected to fail; shared with K46, whose theft the remaining such tests assert)
+Status: fixed
+Tests: `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault`, `attestations::nor_with_it_off` (K46); `quay_captured_an_honest_operators_bond_is_taken`, `twelve_sequencers_take_a_lot_when_no_operator_is_live` (K69)
 
 ## How it shows
 
@@ -13,9 +13,16 @@ the same steps, ends by asserting what should hold, and is expected to fail ther
 
 They were written to show the trust table's rows.
 
-## What to try
+## Fix
 
-Turn each round with its fix.
+The last four, found by the bold rows of the trust table, now assert what should hold and are expected to fail, each with words of its own. Each still demands the same theft before it fails so.
+They keep names that say what happens today, since the trust table cites them.
+
+Three kinds still assert a loss, and stay. They are controls, which show that a check can fail, and no fix would change them:
+
+- the two with `sealed_takes` off, which only a devnet allows;
+- the end of `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, which lifts the quarantine by hand;
+- the simulation's and the audit's own tests of thefts.
 
 ## Review
 

@@ -1,17 +1,23 @@
-# K79: Some scenarios fail now and then, and `five-times-peak` fails every time
+# K79: `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, and `five-times-peak` needs several machines
 
 Status: open
-Tests: none yet
+Tests: none for what is left, which takes a slow machine or a full-size run; `machines::whole::` and the audit's `doctored_waits::` for what is fixed
 
 ## How it shows
 
-The first reviews listed it, from the project's own documents and journal.
-`advance-reorgs` depends on the machine's speed, and three others have passed with no block to spare.
+The first reviews listed it, from the project's own documents and journal: some scenarios fail now and then.
 
-## Cause
+## Causes
 
-Not all are known.
+| cause | now |
+| --- | --- |
+| The machine pauses, and its wall clock is stepped. The record's times were the wall clock's, so the audit saw a stall of Quay. The load's schedule was the monotonic clock's, so every later request also looked late by the step. | [Fixed](../test-rig.md#time). |
+| The machine stands still while its monotonic clock runs. | Fixed, and named in the report. |
+| All nodes share one disk, which builds also use. | [N170](N170-one-disk-for-every-node.md). What slow disks do to the bridge is [N370](N370-slow-syncs-make-deposits-late.md). |
+| `advance-reorgs` demands that lenders lose 400 coins, so that the attack counts. A deposit is advanced only as deep as its Sweep allows, and a slow Quay signs Sweeps later. [Six runs](../runs/independent-checks.md) lost 56 to 238 coins at 7 to 14 Quay blocks to each of Keelchain's, and 478 or more from 22. | The lenders are right to risk less. The scenario's page [states the machine](../../docs/reference/scenarios.md#the-machine-that-each-needs). Its limit is unchanged. |
+| `very-slow-third`, `peak-turned-away` and `operators-wiped` have each had a withdrawal that took all 12 blocks. The first spends them on round trips ([K66](K66-hours-need-short-trips.md)). | Open. The other two were not traced. |
+| `five-times-peak` asks for more CPU than one machine of 32 cores has. | It is a benchmark for several machines, and the page says so. |
 
 ## What to try
 
-Find each cause.
+Fewer Quay blocks for each payout and each Sweep would give all of the last three rows slack.

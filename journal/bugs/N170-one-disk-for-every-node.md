@@ -40,6 +40,8 @@ What the other three failures showed in the nodes is [N151](N151-flood-piles-up-
 
 The Rust tests no longer meet a real disk's stalls. The guide and the clients' tests still do, as does `ferry bench`, and `TESTS_ON_DISK=1 scripts/test` runs them all so. A full-size scenario takes about 6 GiB more memory.
 
+That hid two things, and [both are back](../test-rig.md#slow-syncs): `lights-out` runs on the real disk, and slow syncs are a fault that any scenario can ask for. `bad-week` with 30 ms syncs is [N370](N370-slow-syncs-make-deposits-late.md).
+
 ## Review
 
 An independent tester read the second form, and timed 400 syncs of each kind. No scenario was run. The library does delay `fsync`, `fdatasync` and a syncing `pwritev2`, by 1.6 ms each.

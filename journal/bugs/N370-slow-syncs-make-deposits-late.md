@@ -10,7 +10,7 @@ No promise breaks. The limit on the deposits' p99 is 12 blocks.
 
 | build | the machine's load average | Quay blocks to a Keelchain block | result |
 | --- | ---: | ---: | --- |
-| 239e57e1, with a library of its own | not noted | | p99 of 14 |
+| N170's, with a library of its own | not noted | | p99 of 14 |
 | c93088d8, dev profile | 60 to 90 | 2.7 | p99 of 16, median 9; nothing else missed; 176,971 syncs slowed |
 | the same, with `--fail-fast` | 50 to 90 | 2.8 | ended at block 28, after 80 s |
 
