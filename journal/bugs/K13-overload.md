@@ -1,7 +1,7 @@
 # K13: Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 
 Status: open
-Tests: `a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up`, `one_that_catches_up_after_a_stall_refuses_none`, `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail)
+Tests: `a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up`, `one_that_catches_up_after_a_stall_refuses_none`, `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail), `such_a_request_has_its_verdict_at_its_expiry`
 
 ## How it showed
 
@@ -32,7 +32,7 @@ The audit and the independent check took "no room" with a short queue for a brok
 
 ## What is left
 
-- Requests still go unanswered. A sound "no" needs requests that expire, at a height that their sender signs. That changes every client, and was not tried. Giving up sooner would only hide the wait.
+- A held request now has a proven verdict [at its expiry](../expiry.md), which is 2 minutes unless its sender signs less. Until then a starved Quay can still leave it unanswered, which is what the test that is expected to fail shows.
 - Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late.
 - New deposit addresses are never shed, so their wait is bounded only by their queue's memory (reasoned).
 - The full-size scenario **still breaks promise 3** with this rule: see [K72](K72-lost-record.md#what-was-tried).

@@ -1,7 +1,7 @@
 # N92: After 2,048 other runs on its account, a running operator or a kept wallet can make no request
 
 Status: fixed
-Tests: `a_kept_signer_goes_on_after_other_programs_have_closed_its_gap`, `so_does_one_that_reads_its_own_replica`, "a kept wallet pays again after other programs have closed its gap", "only a nonce in the lowest of very many runs may have lapsed"
+Tests: `a_kept_signer_loses_no_nonce_to_other_programs_gaps`
 
 ## How it showed
 
@@ -27,3 +27,7 @@ One request is still rejected first. A node sends another by itself. A wallet ca
 ## Review
 
 An independent tester reran both cases on real processes. The operator paid a withdrawal after 2,100 commands, the kept wallet paid from its third call on, and `pay-csv` said that its row may have lapsed. It only read the sequencer's part.
+
+## Since then
+
+No gap is ever closed now that [requests expire](../expiry.md), so the cause is gone, and the code that moved signers on went with it.

@@ -1,7 +1,7 @@
 # N93: Two programs that share a key are both told that a payment landed, and one is made
 
 Status: fixed
-Tests: `equal_payments_under_one_nonce_from_two_signers_are_not_both_confirmed`, "two wallets that start together are told of no payment that wasn't made"
+Tests: `programs_that_share_a_key_each_get_every_payment_made`, "two wallets that start together never sign with the same nonce"
 
 ## How it showed
 
@@ -26,3 +26,7 @@ It changes the format of requests and blocks: 1 byte more for each request, or 5
 ## Review
 
 An independent tester reran the case, and the shop had exactly the 1,569 payments that were confirmed. So it was with 1,090 from three wallets whose requests and answers were often lost. It found new harm: `history.prove` leaves the salt out, and so throws `ProofError` for every honest transfer that a wallet has salted.
+
+## Since then
+
+No gap is ever closed now that [requests expire](../expiry.md), so nonces needn't grow with time. Signers start at random, and the salt is gone. Wallets that start together no longer lose calls to collisions.

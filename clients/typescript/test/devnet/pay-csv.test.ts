@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
@@ -107,6 +107,20 @@ test("a cap can be raised, but a row can't be changed", async () => {
   assert.deepEqual(await file.counts(), [1]);
 });
 
+test("a row whose request has expired unexecuted is signed anew, and paid once", async () => {
+  const file = new Payouts(1);
+  assert.match((await file.run({ maxFee: "0.00000001" })).errors, /over its cap/);
+  const journal = `${folder}/wallet.json.payouts`;
+  const names = readdirSync(journal, { recursive: true, encoding: "utf8" });
+  const path = `${journal}/${names.find((it) => it.includes(file.payees[0]!.accountKey))}`;
+  // As if it had been signed under today's cap, before requests had an expiry.
+  const attempt = JSON.parse(readFileSync(path, "utf8"));
+  delete attempt.request.expiry_s;
+  writeFileSync(path, JSON.stringify({ ...attempt, feeMax: parseCoins("0.001") }));
+  for (const _ of [1, 2]) await file.succeeds();
+  assert.deepEqual(await file.counts(), [1]);
+});
+
 test("a bad address is reported with its row", async () => {
   const file = new Payouts(1);
   writeFileSync(file.path, "id,address,coins\nrent,bcrt1typo,1\n");
@@ -122,7 +136,10 @@ test("a node that passes a request on and then denies it can't get a row paid tw
   });
   const file = new Payouts(1);
   for (const maxFee of ["0.001", "0.002"]) {
-    assert.match((await file.run({ urls: [denier], maxFee })).errors, /most likely paid/);
+    assert.match(
+      (await file.run({ urls: [denier], maxFee })).errors,
+      /may or may not have been paid/,
+    );
   }
   await file.succeeds({ maxFee: "0.003" });
   assert.deepEqual(await file.counts(), [1]);

@@ -112,6 +112,17 @@ fn a_request_that_is_replayed_or_forged() {
 }
 
 #[test]
+fn a_request_that_landed_but_was_called_expired() {
+    let findings = both_ways().audit_doctored(|entries| {
+        let mut again = withdrawal(entries).clone();
+        let expiry_s = again.request.expiry_s;
+        again.answer = Answer::Rejected(quay_state::Rejection::Expired { expiry_s });
+        entries.push(Entry::Submission(again));
+    });
+    assert_broke(&findings.unwrap(), &[Final], "proven never to have");
+}
+
+#[test]
 fn a_request_that_is_never_answered_waits_for_ever() {
     let findings = both_ways().audit_doctored(|entries| {
         let mut lost = withdrawal(entries).clone();
