@@ -3,6 +3,7 @@
 mod advances;
 mod devnet;
 mod dropped;
+mod expiry;
 mod loose_ends;
 mod mistakes;
 mod overlaps;

@@ -61,7 +61,15 @@ pub fn block(bytes: &[u8]) -> Result<(Block, Vec<RequestId>), DecodeError> {
 }
 
 fn request_id((account, nonce, fee, action, salt, _): &Request) -> RequestId {
-    let terms = (account, nonce, fee, action);
+    id_of((account, *nonce, *fee, action), *salt)
+}
+
+/// The id that an old request had, given how it reads today and the salt that it was saved with.
+pub fn id_with_salt(request: &crate::Request, salt: u32) -> RequestId {
+    id_of((&request.account, request.nonce.0, request.fee, &request.action), salt)
+}
+
+fn id_of(terms: (&AccountId, u64, Amount, &Action), salt: u32) -> RequestId {
     RequestId(match salt {
         0 => Digest::of("quay/request", &terms).0,
         _ => Digest::of("quay/request", &(terms, salt)).0,

@@ -202,8 +202,12 @@ async fn such_a_request_has_its_verdict_at_its_expiry() {
     let expire = async {
         held.recv().await;
         chain.grow_dated(-122_000, Vec::new());
+        client.settle(&request).await
     };
-    let (answer, ()) = tokio::join!(client.submit(request), expire);
+    let answer = tokio::select! {
+        answer = expire => answer,
+        Ok(landed) = client.submit(request.clone()) => Ok(landed),
+    };
     assert!(matches!(answer, Err(Error::Expired(_))), "{answer:?}");
 }
 

@@ -146,7 +146,9 @@ impl WalletFile {
         })?;
         let Stamp { version } = serde_json::from_slice(&text).with_context(|| damaged(path))?;
         WALLET_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
-        serde_json::from_slice(&text).with_context(|| damaged(path))
+        let mut file: Self = serde_json::from_slice(&text).with_context(|| damaged(path))?;
+        super::old_requests::rename(&mut file.networks, &text).with_context(|| damaged(path))?;
+        Ok(file)
     }
 
     pub(super) fn mnemonic(&self, path: &Path) -> anyhow::Result<Mnemonic> {

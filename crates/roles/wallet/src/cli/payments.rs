@@ -28,6 +28,9 @@ const RESUMED: &str = "An earlier run of this command made this payment and was 
 const LANDED: &str = "An earlier run of this command was told that this payment was rejected. It has \
                       landed after all, so no other is made.";
 
+const NOT_FINAL: &str = "A dishonest node could still land this payment in the two minutes until it \
+                         expires. This wallet's next payment takes its place, so only one can land.";
+
 const IN_DOUBT: &str = "nothing was sent, because an earlier request for this payment may have landed \
                         after all; look at `ferry wallet balance` and `status`, and add one more --again to pay";
 const HAS_LANDED: &str = "nothing was sent, because the last request, which had no proven outcome, may have \
@@ -218,6 +221,12 @@ impl Session {
             memory.asked.retain(|(id, _)| memory.rejections.iter().any(|it| it.id() == *id));
         }
         self.save()?;
+        if let Err(Error::Quay(quay_client::Error::Rejected(why))) = &outcome
+            && why.can_pass()
+            && Payment::of(&request.action).is_some()
+        {
+            eprintln!("{NOT_FINAL}");
+        }
         Ok(outcome?)
     }
 
