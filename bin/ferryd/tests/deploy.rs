@@ -19,10 +19,10 @@ fn assert_is_taken(arguments: &str) {
 }
 
 #[test]
-fn it_has_the_roles_doctor_and_keys_and_no_hidden_command() {
+fn it_has_the_roles_doctor_upgrade_and_keys_and_no_hidden_command() {
     let command = Command::command();
     let names = Vec::from_iter(command.get_subcommands().map(clap::Command::get_name));
-    assert_eq!(names, [&ROLES[..], &["doctor", "keys"]].concat());
+    assert_eq!(names, [&ROLES[..], &["doctor", "upgrade", "keys"]].concat());
 }
 
 #[test]

@@ -64,8 +64,12 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     town.until("relay", "/v1/head", |it| it["header"]["height"].as_u64() > Some(last)).await;
     check_what_was_there(&town).await;
 
+    let refusal = town.upgrade("s0", "--undo").await.unwrap_err();
+    assert!(refusal.contains("its node is running"), "{refusal}");
+
     for name in AWAY {
-        town.upgrade(name, "").await.unwrap();
+        assert!(town.upgrade(name, "").await.unwrap_err().contains("give --from"));
+        town.upgrade(name, "--from ../s0/data/replica/final-state").await.unwrap();
         nodes.push(town.start(name));
     }
     Controls::new(town.url("control"))
@@ -103,12 +107,12 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
         );
     }
 
+    for name in ["lender", "o1"] {
+        nodes[1 + AT_THE_HALT.iter().position(|it| *it == name).unwrap()].kill().await.unwrap();
+    }
+    let refusal = town.upgrade("o1", "--undo").await.unwrap_err();
+    assert!(refusal.contains("no going back"), "{refusal}");
     // A node that has only the old genesis and configuration.
-    nodes
-        .remove(1 + AT_THE_HALT.iter().position(|it| *it == "lender").unwrap())
-        .kill()
-        .await
-        .unwrap();
     std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
     nodes.push(town.start("lender"));
     town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;

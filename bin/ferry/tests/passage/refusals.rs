@@ -40,11 +40,12 @@ async fn a_false_state_and_a_running_node_are_refused() {
         let refusal = town.upgrade("o0", &format!("--from {}", forged.display())).await;
         assert!(refusal.as_ref().is_err_and(|it| it.contains(reason)), "{refusal:?}");
     }
-    let log = fs::File::open(data.join("blocks.v1.redb")).unwrap();
-    log.lock().unwrap();
+    assert!(files_in(&data) == before);
+
+    let _open = store::Store::open(&data.join("blocks.v1.redb")).unwrap();
     let refusal = town.upgrade("o0", &format!("--from {}", file.display())).await.unwrap_err();
     assert!(refusal.contains("its node is running"), "{refusal}");
-    assert!(files_in(&data) == before);
+    assert!(files_in(&data).keys().eq(before.keys()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -69,4 +70,30 @@ async fn a_conversion_that_was_cut_short_is_run_again_and_can_be_undone() {
     assert!(town.upgrade("o0", &from).await.unwrap().contains("needs no converting"));
     town.upgrade("o0", "--undo").await.unwrap();
     assert!(files_in(&data) == before);
+}
+
+/// The genesis stands for any state before the last: the sequencers' engines hold later blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn sequencers_that_all_start_from_too_early_a_state_drop_no_block() {
+    let (town, file) = with_a_final_state().await;
+    let (names, mut nodes) = (["s0", "s2", "s1"], vec![town.start("keelchain")]);
+    let replica = |name| town.party(name).folder.join("data/replica");
+    for name in names {
+        town.upgrade(name, &format!("--from {}", file.display())).await.unwrap();
+        fs::rename(replica(name), replica(name).with_extension("whole")).unwrap();
+        nodes.push(town.start(name));
+    }
+    for name in names {
+        let waits = || town.party(name).read("log").contains("under the earlier release's rules");
+        let health = town.until(name, "/health", |it| waits() && it["height"].is_u64()).await;
+        assert!(health["height"] == 0 && health["ready"] == false, "{health}");
+    }
+    for (name, mut node) in names.into_iter().zip(nodes.split_off(1)) {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(replica(name)).unwrap();
+        fs::rename(replica(name).with_extension("whole"), replica(name)).unwrap();
+        nodes.push(town.start(name));
+    }
+    let last = town.stored["answers"]["/v1/head"]["header"]["height"].as_u64();
+    town.until("s0", "/health", |it| it["height"].as_u64() > last).await;
 }

@@ -14,8 +14,9 @@ use tokio::time::timeout;
 
 use crate::doctor::subject::{Role, Subject};
 
-/// Quay counts as halted once it has made no block for this long. Even an idle one is far quicker.
-const QUIET: Duration = Duration::from_secs(5);
+/// Quay counts as halted once it has made no block for this long. By then every follower has also
+/// written its last blocks, which a relay of the earlier release doesn't do as it stops.
+const QUIET: Duration = Duration::from_secs(12);
 /// Holds a final state that was fetched for a node which is still running, or has yet to be converted.
 const FETCHED_FILE: &str = "final-state.fetched";
 
@@ -52,32 +53,29 @@ pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> any
         return Ok(());
     };
     let last = match from {
-        Some(file) => Some(
-            FinalState::read(&file)?.with_context(|| format!("there is no {}", file.display()))?,
-        ),
-        None if has_gone_on(&node).await? => None,
-        None => Some(fetch_and_keep(&node, &folder.join(FETCHED_FILE)).await?),
+        Some(file) => {
+            FinalState::read(&file)?.with_context(|| format!("there is no {}", file.display()))?
+        }
+        None => fetch_and_keep(&node, &folder.join(FETCHED_FILE)).await?,
     };
     let genesis = follower::read_genesis(genesis_file)?;
-    let Converted { head, held } = conversion::convert(&folder, &genesis, last.as_ref())
+    let Converted { head, held } = conversion::convert(&folder, &genesis, &last)
         .with_context(|| format!("can't convert {shown}"))?;
     let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
 
-    if last.is_some() {
-        println!("Last block: {} {}", head.height(), head.executed.digest());
-        println!("New root: {}", head.own_root());
-        println!("Final state, for others' --from: {}", folder.join(FINAL_STATE_FILE).display());
-    }
+    println!("Last block: {} {}", head.height(), head.executed.digest());
+    println!("New root: {}", head.own_root());
+    println!("Final state, for others' --from: {}", folder.join(FINAL_STATE_FILE).display());
     println!("Old files, to delete once Quay has gone on: {}", old_files.display());
-    if last.is_none() || held < head.height() {
-        let sequel = match node.role {
-            Role::Operator => "It pays nothing until another operator has vouched for them.",
-            _ if node.indexer.is_some() => {
-                "Its history has a gap until a trusted indexer fills it."
-            }
-            _ => "It doesn't need them.",
-        };
-        println!("This node can't execute the blocks that it missed. {sequel}");
+    let has_missed_blocks = held < head.height();
+    if has_missed_blocks && node.role == Role::Operator {
+        println!(
+            "It missed blocks, and claims no lot until another operator has vouched for them."
+        );
+    } else if has_missed_blocks && node.indexer.is_some() {
+        println!(
+            "It missed blocks. If its index lacks them too, only `trusted_indexers` can fill that gap."
+        );
     }
     Ok(())
 }
@@ -97,15 +95,14 @@ pub async fn fetch_only(config: PathBuf) -> anyhow::Result<PathBuf> {
     fetch_and_keep(&node, &file).await.map(|_| file)
 }
 
-/// Whether the node's peers prove a block under the new rules.
-async fn has_gone_on(node: &Subject) -> anyhow::Result<bool> {
-    let client = Client::new(node.network.clone(), &node.quay_urls)?;
+/// Whether `client`'s nodes prove a block under the new rules.
+async fn has_gone_on(client: &Client) -> bool {
     let read = async {
         client.refresh_if_up().await.ok()?;
         client.read(&keys::upgrades(&())).await.ok()?.value
     };
     let upgrades = timeout(crate::PATIENCE, read).await.ok().flatten();
-    Ok(upgrades.is_some_and(|it| it.version >= RULES_VERSION))
+    upgrades.is_some_and(|it| it.version >= RULES_VERSION)
 }
 
 fn replica_folder(node: &Subject) -> PathBuf {
@@ -118,6 +115,11 @@ fn replica_folder(node: &Subject) -> PathBuf {
 /// The final state from the node's peers. It is kept in `file`, since they may be gone by the next run.
 async fn fetch_and_keep(node: &Subject, file: &Path) -> anyhow::Result<FinalState> {
     let client = Client::new(node.network.clone(), &node.quay_urls)?;
+    if has_gone_on(&client).await {
+        return FinalState::read(file)?.context(
+            "Quay has gone on under the new rules: give --from, with any converted node's `final-state`",
+        );
+    }
     let height = halted_at(&client, &node.quay_urls).await?;
     if let Some(kept) = FinalState::read(file)?.filter(|it| Some(it.head.header.height) >= height) {
         return Ok(kept);

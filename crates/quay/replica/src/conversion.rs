@@ -6,6 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    ops::Bound::Unbounded,
     path::Path,
     sync::Arc,
 };
@@ -13,6 +14,7 @@ use std::{
 use params::formats::REPLICA;
 use quay_proof::{Certificate, SnapshotChunk};
 use quay_state::{Genesis, Header, Outcome, QuayHeight, codec, version_1};
+use redb::{StorageBackend, backends::FileBackend};
 use store::{Store, Table};
 
 use crate::{
@@ -72,11 +74,10 @@ pub fn is_unconverted(folder: &Path) -> bool {
 }
 
 /// Has the replica in `folder` start from `last`, with what its log held of the blocks up to that.
-/// Once Quay has gone on that isn't needed: it starts from its old checkpoint, and fetches a snapshot.
 pub fn convert(
     folder: &Path,
     genesis: &Genesis,
-    last: Option<&FinalState>,
+    last: &FinalState,
 ) -> Result<Converted, ConversionError> {
     undo(folder)?;
     let _locks = [lock(&folder.join(OLD_LOG))?, lock(&folder.join(OLD_CHECKPOINT))?];
@@ -124,7 +125,7 @@ fn draft(
     folder: &Path,
     drafts: &Path,
     genesis: &Genesis,
-    last: Option<&FinalState>,
+    last: &FinalState,
 ) -> Result<Converted, ConversionError> {
     let open_copy = |name| -> Result<Store, ConversionError> {
         if folder.join(name).exists() {
@@ -141,31 +142,25 @@ fn draft(
     };
     let log = Store::open(&drafts.join(new_name("blocks"))).map_err(StoreError::from)?;
     let log = Log(Arc::new(log));
-    let mut converted = Converted { head: own.clone(), held: own.height() };
+    let head = last.convert(&mut succession)?;
+    let logged = carry_blocks(&old_log.0, &log)?.filter(|it| it.height > own.height());
+    let held = logged.unwrap_or_else(|| own.header().clone());
 
-    if let Some(last) = last {
-        let head = last.convert(&mut succession)?;
-        let logged = carry_blocks(&old_log.0, &log)?.filter(|it| it.height > own.height());
-        let held = logged.unwrap_or_else(|| own.header().clone());
-        let handed_over = succession.since(0).last().map(|it| it.header.height);
-        if let Some(held) = handed_over.max(Some(held.height)).filter(|it| *it > head.height()) {
-            return Err(ConversionError::Ahead { held, last: head.height() });
-        }
-        if held.height == head.height() && held != *head.header()
-            || !head.state().could_descend_from(own.state())
-        {
-            return Err(ConversionError::Unrelated);
-        }
-        converted = Converted { head, held: held.height };
+    let handed_over = succession.since(0).last().map(|it| it.header.height);
+    if let Some(held) = handed_over.max(Some(held.height)).filter(|it| *it > head.height()) {
+        return Err(ConversionError::Ahead { held, last: head.height() });
+    }
+    if held.height == head.height() && held != *head.header()
+        || !head.state().could_descend_from(own.state())
+    {
+        return Err(ConversionError::Unrelated);
     }
     log.write_handovers(succession.since(0))?;
     log.0.check_saved().map_err(StoreError::from)?;
-    if let Some(start) = last.or(saved.as_ref()) {
-        let mut file = File::create(drafts.join(FINAL_STATE_FILE))?;
-        file.write_all(&start.to_file())?;
-        file.sync_all()?;
-    }
-    Ok(converted)
+    let mut file = File::create(drafts.join(FINAL_STATE_FILE))?;
+    file.write_all(&last.to_file())?;
+    file.sync_all()?;
+    Ok(Converted { head, held: held.height })
 }
 
 /// Copies the old log's blocks, so that their outcomes can still be proven and an operator can
@@ -209,14 +204,14 @@ fn new_name(stem: &str) -> String {
     format!("{stem}.v{}.redb", REPLICA.version)
 }
 
-/// Takes the lock that a running node holds on `file`, if that exists.
-fn lock(file: &Path) -> Result<Option<File>, ConversionError> {
-    let file = match File::open(file) {
+/// Takes the lock that a running node holds on the store `file`, if that exists. It reads nothing.
+fn lock(file: &Path) -> Result<Option<FileBackend>, ConversionError> {
+    let file = match File::options().read(true).write(true).open(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        opened => opened?,
+        opened => FileBackend::new(opened?),
     };
-    file.try_lock().map_err(|_| ConversionError::Running)?;
-    Ok(Some(file))
+    let is_free = file.try_lock_range(Unbounded, Unbounded).map_err(io::Error::other)?;
+    if is_free { Ok(Some(file)) } else { Err(ConversionError::Running) }
 }
 
 /// Moves those of `names` that exist. Each move is on the disk before the next.

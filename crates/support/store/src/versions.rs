@@ -9,9 +9,8 @@ use crate::Error;
 
 /// Where in `folder` this release keeps the file or folder `stem`, unless another version of it is there.
 pub fn locate(folder: &Path, stem: &str, ending: &str, format: Format) -> Result<PathBuf, Error> {
-    let version_of = |name: &str| match name.strip_prefix(stem)?.strip_suffix(ending)? {
-        "" => Some(0),
-        mark => mark.strip_prefix(".v")?.parse().ok(),
+    let version_of = |name: &str| {
+        name.strip_prefix(stem)?.strip_suffix(ending)?.strip_prefix(".v")?.parse().ok()
     };
     // Opening the store reports a folder that can't be read.
     for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {

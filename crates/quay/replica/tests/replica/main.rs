@@ -4,6 +4,7 @@
 
 mod blocks;
 mod chain;
+mod conversion;
 mod crashes;
 mod damage;
 mod proofs;

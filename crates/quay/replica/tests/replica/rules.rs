@@ -46,3 +46,15 @@ fn an_older_release_refuses_a_disk_that_has_passed_them_and_leaves_it_whole() {
         assert_same_head(&open(forgetful()).unwrap(), &chain.leader);
     }
 }
+
+#[test]
+fn it_leaves_its_last_state_in_the_checkpoint_as_it_stops_for_them() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open = || Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+    let replica = open();
+    replica.confirm(vec![chain.grow(2, 3)]).unwrap();
+    assert!(replica.heed(Upgrades::at(replica.known_rules() + 1)).is_err());
+    drop(replica);
+    std::fs::remove_file(folder.path().join("blocks.v2.redb")).unwrap();
+    assert_same_head(&open(), &chain.leader);
+}

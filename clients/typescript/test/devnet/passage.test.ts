@@ -1,0 +1,102 @@
+// Wallets that release bb0feab3 stored open on its bridge, once that is converted. It uses no devnet.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http2";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { Bridge, ExpiredError, Keys } from "../../src/index.ts";
+import { until } from "../devnet.ts";
+
+const ARCHIVE = fileURLToPath(new URL("../../../../../stored/bb0feab3.tar.xz", import.meta.url));
+const ROLES = { s0: "sequencer", s1: "sequencer", s2: "sequencer", o0: "operator", relay: "relay" };
+const run = promisify(execFile);
+const town = mkdtempSync(join(tmpdir(), "passage-"));
+const json = (path: string) => JSON.parse(readFileSync(join(town, path), "utf8"));
+const nodes: ChildProcess[] = [];
+
+after(async () => {
+  await Promise.all(nodes.map((it) => it.kill("SIGKILL") && once(it, "exit")));
+  rmSync(town, { recursive: true });
+});
+
+function as(party: string) {
+  return { cwd: join(town, party), env: { ...process.env, FERRY_PASSPHRASE_FILE: "passphrase" } };
+}
+
+/** Moves the bridge to a loopback address that is this process's alone, and to ports that no client takes. */
+function move(): void {
+  const host = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
+  const addresses: string[] = Object.values(json("answers.json").addresses);
+  for (const file of readdirSync(town, { recursive: true, encoding: "utf8" })) {
+    if (!/(\.toml|network\.json|answers\.json)$/.test(file)) continue;
+    const text = addresses.reduce(
+      (text, old, nth) => text.replaceAll(old, `${host}:${11_000 + nth}`),
+      readFileSync(join(town, file), "utf8"),
+    );
+    writeFileSync(join(town, file), text);
+  }
+}
+
+async function convertAndStart(): Promise<void> {
+  const [host, port] = json("answers.json").addresses.s0.split(":");
+  const halted = createServer(({ url }, response) => {
+    const call = /^\/v1\/binary\/(newest|handovers|snapshot)$/.exec(url)?.[1];
+    response.writeHead(call ? 200 : 404).end(call ? readFileSync(join(town, "halted", call)) : "");
+  }).listen(Number(port), host);
+  for (const [party, role] of Object.entries(ROLES)) {
+    await run("ferry", ["upgrade", "--config", `${role}.toml`], as(party));
+  }
+  await once(halted.close(), "close");
+  for (const [party, role] of Object.entries({ keelchain: "keelchain", ...ROLES })) {
+    const flags = role === "keelchain" ? ["--spacing", "on_demand"] : [];
+    const options = { ...as(party), stdio: "ignore" as const };
+    nodes.push(spawn("ferry", [role, "--config", `${role}.toml`, ...flags], options));
+  }
+}
+
+test("stored wallets keep their coins and history, and settle their unfinished payments", async () => {
+  await run("tar", ["-xf", ARCHIVE, "-C", town]);
+  move();
+  await convertAndStart();
+  const { accounts, addresses, answers } = json("answers.json");
+  for (const party of Object.keys(ROLES)) {
+    const head = () => fetch(`http://${addresses[party]}/v1/accounts/${accounts.bob}`);
+    await until(party, async () => (await head().catch(() => undefined))?.ok);
+  }
+
+  const items = new Map<string, string>(Object.entries(json("carol/storage.json")));
+  const storage = {
+    getItem: (key: string) => items.get(key) ?? null,
+    setItem: (key: string, value: string) => void items.set(key, value),
+  };
+  const bridge = new Bridge(json("carol/network.json"), { storage });
+  const { mnemonics, deposit_address } = json("carol/keys.json");
+  const open = (words: string) => bridge.wallet(Keys.fromMnemonic(words));
+  const [carol, dave] = [open(mnemonics[0]), open(mnemonics[1])];
+
+  const [[neverLanded], [landed]] = [await carol.resume(), await dave.resume()];
+  assert.ok(neverLanded instanceof ExpiredError, String(neverLanded));
+  assert.ok(landed && !(landed instanceof Error), String(landed));
+  for (const wallet of [carol, dave]) {
+    assert.equal(await wallet.balance(), answers[`/v1/accounts/${wallet.account}`].balance);
+    assert.deepEqual(wallet.pending, []);
+  }
+  assert.equal(await carol.depositAddress(), deposit_address);
+  // Both are in the archive, and are checked against its peaks.
+  const crossings = [...(await carol.deposits()).items, ...(await carol.withdrawals()).items];
+  assert.deepEqual(
+    crossings.map((it) => it.state),
+    ["minted", "paid"],
+  );
+
+  const memos = [];
+  for await (const payment of bridge.history.payments(accounts.bob)) memos.push(payment.memo);
+  assert.deepEqual(memos, ["invoice-0017", "order 42", "landed, unheard", "the-last"]);
+  await carol.send(accounts.bob, 2_000_000, "made again");
+});
