@@ -95,7 +95,10 @@ impl Founders {
     }
 
     fn accept(&self) -> String {
-        format!("ceremony accept deed.json --key key --keelchain {}", self.keelchain.rpc_url())
+        format!(
+            "ceremony accept deed.json --key key --first-start --keelchain {}",
+            self.keelchain.rpc_url()
+        )
     }
 
     async fn pay(&self, address: &str, coins: u64) {

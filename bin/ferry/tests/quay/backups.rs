@@ -11,6 +11,7 @@ use quay_client::Client;
 use quay_state::QuayHeight;
 use tokio::time::{sleep, timeout};
 
+use crate::quay::old_disks::{ASKS_FOR_CONSENT, LACKS_A_BLOCK, consent, hold_back};
 use crate::quay::setup::{Quay, plan};
 
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -109,8 +110,6 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     };
     let first = block_1().await;
     cluster.kill(&sequencers);
-    // Long enough for the operators to have flushed their last blocks.
-    sleep(Duration::from_secs(12)).await;
     cluster.kill(&operators);
 
     let data = |id| cluster.folder_of(id).join(DATA_FOLDER);
@@ -124,6 +123,8 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     }
     let all = [&operators[..], &sequencers[..]].concat();
     cluster.start(&all, Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, ASKS_FOR_CONSENT).await;
+    consent(cluster, &sequencers[..2]);
     cluster.wait_ready(&all, PATIENCE).await.unwrap();
     assert_eq!(timeout(PATIENCE, block_1()).await.unwrap(), first);
 }
@@ -162,15 +163,5 @@ async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresse
         std::fs::write(file, config).unwrap();
     }
     cluster.start(&sequencers, Disk::Old).unwrap();
-    let all_hold_back = async {
-        for &id in &sequencers {
-            while !cluster.health(id).await.is_ok_and(|health| {
-                assert!(!health.ready, "it has begun a second chain");
-                health.alarms.contains_key("history_lost")
-            }) {
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
-    };
-    timeout(PATIENCE, all_hold_back).await.unwrap();
+    hold_back(cluster, &sequencers, LACKS_A_BLOCK).await;
 }

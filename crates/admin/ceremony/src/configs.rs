@@ -9,7 +9,7 @@ use crate::member_keys::Party;
 use crate::{GenesisSpec, Seat};
 
 pub(crate) const GENESIS_FILE: &str = "genesis";
-const DATA_FOLDER: &str = "data";
+pub(crate) const DATA_FOLDER: &str = "data";
 
 /// What only the node's own party knows.
 pub(crate) struct Site {

@@ -29,8 +29,8 @@ pub struct Status {
     /// The view that peers and witnesses proved the network had reached when this node entered the
     /// epoch, once they have answered.
     pub frontier: Option<u64>,
-    /// Whether a witness has proved a block that no peer has supplied for a long time.
-    pub lacks_history: bool,
+    /// What keeps it from voting, though a quorum has answered.
+    pub lack: Option<Lack>,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.
     pub tip_height: u64,
     /// The epoch and view of that block.
@@ -41,6 +41,15 @@ pub struct Status {
     pub round_trip: std::time::Duration,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
+}
+
+/// What a sequencer that has started waits for, with no time limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// A block that is proved to be confirmed, and that no peer has supplied.
+    Block,
+    /// Answers from enough peers with intact disks, since its own may be old or empty.
+    IntactPeers,
 }
 
 impl Status {

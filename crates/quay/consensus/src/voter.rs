@@ -17,14 +17,16 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{EnginePace, Paced, measure_round_trips};
-use crate::rejoin::{Doubt, Exchange, Guard, Inquiry, Primed, RejoinStanding, Witnesses};
+use crate::rejoin::{
+    Answers, Doubt, Exchange, Guard, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
+};
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
@@ -43,10 +45,19 @@ pub(crate) struct Voter {
     pub closing: Closing,
     pub application: Arc<dyn Application>,
     pub witnesses: Option<Witnesses>,
+    pub memory: Memory,
     pub pace: EnginePace,
     pub stores: Stores,
     pub marshal: Marshal,
     pub status: watch::Sender<Status>,
+}
+
+/// What the first quorum to answer has proved.
+struct Rejoined {
+    proven: RejoinStanding,
+    /// What later answers prove, if these don't make up for this node's disk.
+    from_intact_peers: Option<oneshot::Receiver<RejoinStanding>>,
+    serving: Handle<()>,
 }
 
 impl Voter {
@@ -66,14 +77,23 @@ impl Voter {
             standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
         }
         let standing = Arc::new(Mutex::new(standing));
-        let Some((proven, serving)) = self.rejoin(&mut context, &standing, rejoin).await else {
+        let Some(Rejoined { proven, from_intact_peers, serving }) =
+            self.rejoin(&mut context, &standing, rejoin).await
+        else {
             return Ok(());
         };
         let (to_engine, first) = mpsc::unbounded_channel();
         for certificate in proven.certificates().into_iter().rev() {
             to_engine.send(certificate).expect("its receiver is right here");
         }
-        let guard = self.guard(&context, logged, proven.clone(), to_engine);
+        let inquiry = Inquiry {
+            committee: self.member.committee.clone(),
+            witnesses: self.witnesses.clone(),
+            from_intact_peers,
+            engine: to_engine,
+            status: self.status.clone(),
+        };
+        let guard = self.guard(&context, logged, proven.clone(), inquiry);
         let Self { member, timing, closing, pace, .. } = self;
         let epoch_context = EpochContext { member, timing, closing, guard, pace };
         let EpochContext { member, closing, guard, pace, .. } = epoch_context.clone();
@@ -132,21 +152,37 @@ impl Voter {
         Ok(())
     }
 
-    /// Waits for the peers' answers, and returns what they proved.
+    /// Waits for a quorum's answers, and leaves a task to ask for more if need be.
     async fn rejoin(
         &self,
         context: &mut impl Runtime,
         own: &Arc<Mutex<RejoinStanding>>,
         (sender, receiver): Subchannel<impl Sender<PublicKey = PublicKey>>,
-    ) -> Option<(RejoinStanding, Handle<()>)> {
-        let committee = self.member.committee.clone();
-        let mut exchange = Exchange { committee, own: own.clone(), sender, receiver };
-        let proven = exchange.ask(context).await?;
-        let serving = context.child("rejoin").spawn(|_| exchange.serve());
+    ) -> Option<Rejoined> {
+        let (committee, memory) = (self.member.committee.clone(), self.memory.clone());
+        let mut answers = Answers::new(context, own.lock().clone());
+        let own = own.clone();
+        let mut exchange = Exchange {
+            committee: committee.clone(),
+            own,
+            memory: memory.clone(),
+            sender,
+            receiver,
+        };
+        exchange.ask(context, &mut answers, |it| it.has_quorum(&committee)).await?;
+        let proven = answers.best.clone();
+        tracing::info!(epoch = committee.epoch(), frontier = %proven.view(), "peers have answered");
 
-        let frontier = proven.view();
-        tracing::info!(epoch = self.member.committee.epoch(), %frontier, "peers have answered");
-        Some((proven, serving))
+        let is_enough = move |it: &Answers| it.makes_up_for(&memory, &committee);
+        let (tell, told) = oneshot::channel();
+        let from_intact_peers = (!is_enough(&answers)).then_some(told);
+        let serving = context.child("rejoin").spawn(async move |mut context| {
+            if exchange.ask(&mut context, &mut answers, is_enough).await.is_some() {
+                let _may_be_unneeded = tell.send(answers.best);
+                exchange.serve().await;
+            }
+        });
+        Some(Rejoined { proven, from_intact_peers, serving })
     }
 
     /// The guard on the key, which a task loosens step by step. `logged` is what the disk showed.
@@ -155,22 +191,14 @@ impl Voter {
         context: &impl Runtime,
         logged: RejoinStanding,
         mut proven: RejoinStanding,
-        engine: mpsc::UnboundedSender<Certificate>,
+        inquiry: Inquiry,
     ) -> Guard {
-        let (committee, status) = (self.member.committee.clone(), self.status.clone());
+        let (committee, status) = (&self.member.committee, self.status.clone());
         let (timing, fetch_round) = (self.timing, Timing::fetch_round(committee.seats().len()));
-        let inquiry = (self.witnesses.clone()).map(|witnesses| Inquiry {
-            committee,
-            witnesses,
-            engine,
-            status: status.clone(),
-        });
         let guard = Guard::default();
         let loosened = guard.clone();
         context.child("patience").spawn(async move |mut context| {
-            if let Some(inquiry) = inquiry {
-                inquiry.run(&mut context, &mut proven).await;
-            }
+            inquiry.run(&mut context, &mut proven).await;
             // Only now can a block beyond the frontier show that this node has caught up.
             status.send_modify(|status| status.frontier = Some(proven.view().get()));
             loosened.set(Doubt::new(proven.view(), timing.views_a_turn()));

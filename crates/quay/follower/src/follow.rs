@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::feeder::Feeder;
 use crate::freshness::{Freshness, Lag, POLL_GAP, has_come_late};
 use crate::holders::{self, OtherNodes, SEARCH_MAX};
+use crate::showing::show_while_stalled;
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -151,12 +152,14 @@ fn start(
         client,
     };
     let expecting = expect_blocks(follower.replica.clone(), monitor.clone());
+    let showing = show_while_stalled(follower.replica.clone(), follower.client.clone());
     let heeding = heed_rules(follower.replica.clone(), Some(follower.client.clone()), monitor);
     async move {
         tokio::select! {
             stopped = follower.run() => stopped,
             unknown = heeding => follower.stop(Stopped::Replica(unknown)),
             () = expecting => unreachable!("it checks for ever"),
+            () = showing => unreachable!("it shows for ever"),
         }
     }
 }

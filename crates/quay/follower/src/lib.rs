@@ -12,6 +12,7 @@ mod freshness;
 mod holders;
 mod mending;
 mod opening;
+mod showing;
 mod upkeep;
 
 pub use follow::{

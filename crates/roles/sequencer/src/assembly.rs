@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use consensus::rejoin::Memory;
 use consensus::{Application, Chain, Committee, Epochs, Member, Runtime, Started, Timing};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -50,7 +51,7 @@ impl Setup {
     }
 
     /// How to start the engine, with stores whose names begin with `disk`.
-    pub fn engine(&self, disk: &str) -> anyhow::Result<consensus::Config> {
+    pub fn engine(&self, disk: &str, memory: Memory) -> anyhow::Result<consensus::Config> {
         let mut timing = Timing::new(Duration::from_millis(self.replica.network().turn_ms));
         if let Some(timeout_ms) = self.tuning.leader_timeout_ms {
             timing.leader_timeout = Duration::from_millis(timeout_ms.get());
@@ -66,6 +67,7 @@ impl Setup {
             disk: disk.to_owned(),
             evidence: EvidenceFile::in_folder(&self.data_dir).load()?,
             witnesses: None,
+            memory,
         })
     }
 }
@@ -148,6 +150,12 @@ impl<E: Runtime> Sequencer<E> {
         let readiness =
             reporting::readiness(caught_up, chain.status(), replica.clone(), gap_blocks);
         let heights = reporting::show_height(monitor.clone(), chain.status(), replica.clone());
+        let lacking = reporting::show_lack(
+            context.child("lack"),
+            monitor.clone(),
+            chain.status(),
+            data_dir.clone(),
+        );
         let showing = reporting::show(monitor, chain.status(), EvidenceFile::in_folder(&data_dir));
         // These wait on the same watches. Tokio wakes a watch's tasks in a random order, so as
         // separate tasks they would keep a simulator's seed from replaying.
@@ -158,6 +166,7 @@ impl<E: Runtime> Sequencer<E> {
                 _ = readiness => Ok(()),
                 () = heights => Ok(()),
                 () = showing => Ok(()),
+                _ = lacking => Ok(()),
             }
         });
 

@@ -3,15 +3,22 @@
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Json;
 use axum::extract::State;
-use consensus::{Chain, Evidence, Status};
+use commonware_runtime::Clock;
+use consensus::{Chain, Evidence, Lack, Status};
 use node_runtime::{Alarm, Condition, Monitor};
 use replica::Replica;
 use tokio::sync::watch;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::original::CONSENT_FILE;
+
+/// How long something is lacking before the owner is told. Asking each of a dozen peers takes less.
+const ALARM_AFTER: Duration = Duration::from_secs(10);
 
 /// Says that the node has caught up, once it has executed a block that was confirmed after it
 /// started, and takes that back whenever it falls `gap_blocks` behind or is replaced.
@@ -69,20 +76,13 @@ pub(crate) async fn show(
     let handoffs = monitor.metrics().counter("handoffs", "Times that the lead has passed");
     let backoff = monitor.metrics().gauge("backoff", "Times that the timeouts stand doubled");
     let epoch = monitor.metrics().gauge("epoch", "How many sequencers have been replaced");
-    let (mut leader, mut evidence_shown, mut lacks_history) = (None, 0, false);
+    let (mut leader, mut evidence_shown) = (None, 0);
     loop {
         let now = status.borrow_and_update().clone();
         view.set(now.view.cast_signed());
         epoch.set(now.epoch.cast_signed());
         if now.is_replaced {
             monitor.raise(Alarm::Replaced, "this sequencer's seat has gone to another: stop it");
-        }
-        if std::mem::replace(&mut lacks_history, now.lacks_history) != now.lacks_history {
-            let reason = "another node has proved a block that no sequencer within reach holds";
-            match lacks_history {
-                true => monitor.raise(Alarm::HistoryLost, reason),
-                false => monitor.clear(Alarm::HistoryLost),
-            }
         }
         backoff.set(now.backoff.into());
         if std::mem::replace(&mut leader, now.leader) != now.leader {
@@ -99,6 +99,41 @@ pub(crate) async fn show(
         }
         if status.changed().await.is_err() {
             return;
+        }
+    }
+}
+
+/// Tells the owner what the node has long been waiting for, and what to do about it.
+pub(crate) async fn show_lack(
+    clock: impl Clock,
+    monitor: Monitor,
+    mut status: watch::Receiver<Status>,
+    data_dir: PathBuf,
+) -> Option<()> {
+    let advice = |lack| match lack {
+        Lack::Block => "another node has proved a block that no sequencer within reach holds. \
+             Start a sequencer that has it, or rebuild one from that node's copy"
+            .to_owned(),
+        Lack::IntactPeers => format!(
+            "its folder is new or a copy, and too few sequencers have kept theirs to rule out a \
+             later block. Start every sequencer, operator, relay and lender that is down. If none \
+             shows a greater `height` in /health than this node, go on by creating {}",
+            data_dir.join(CONSENT_FILE).display()
+        ),
+    };
+    let mut due = None;
+    loop {
+        let lack = status.borrow_and_update().lack;
+        due = lack.map(|_| due.unwrap_or_else(|| clock.current() + ALARM_AFTER));
+        let ahead = due.filter(|due| clock.current() < *due);
+        match lack.filter(|_| ahead.is_none()) {
+            Some(lack) => monitor.raise(Alarm::HistoryLost, advice(lack)),
+            None => monitor.clear(Alarm::HistoryLost),
+        }
+        tokio::select! {
+            biased;
+            changed = status.wait_for(|it| it.lack != lack) => changed.map(drop).ok()?,
+            () = clock.sleep_until(ahead.unwrap_or(clock.current())), if ahead.is_some() => {}
         }
     }
 }

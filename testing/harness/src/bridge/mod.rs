@@ -14,7 +14,6 @@ mod wallets;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use axum::{Router, routing::post};
 use bitcoin::TxOut;
 pub use blueprint::Blueprint;
 pub use ceremony::Override;
@@ -24,12 +23,9 @@ use keel_client::{Controls, MiningPace};
 use keelchain::Spacing;
 use layout::Layout;
 use members::Members;
-use node_runtime::Shutdown;
 use params::KeelHeight;
-use quay_client::wire::{self, Call, Newest};
 use quay_state::bridge::KeelBlockId;
 pub use saved::SavedBridge;
-use tokio::task::JoinSet;
 use tx_graph::{Coin, Context};
 use wallet::Public;
 pub use wallets::Wallets;
@@ -119,23 +115,11 @@ impl Bridge {
         Ok(())
     }
 
-    /// Starts a new bridge's sequencers alone. Block 1 waits for the operators to say that they hold
-    /// no block, so this says it in their place until the sequencers are ready.
+    /// Starts the sequencers alone, and waits until they are ready.
     pub async fn start_sequencers(&self, within: Duration) -> anyhow::Result<()> {
-        let nothing: <Newest as Call>::Frame = None;
-        let answer = wire::frames(&[nothing]);
-        let router = Router::new().route(Newest::PATH, post(async || answer));
-        let (stop, mut stand_ins) = (Shutdown::new(), JoinSet::new());
-        for operator in self.cluster.nodes_of(OPERATOR) {
-            let listener = node_runtime::listen(self.cluster.address(operator))?;
-            stand_ins.spawn(node_runtime::serve(listener, router.clone(), stop.clone()));
-        }
         let sequencers = self.cluster.nodes_of(SEQUENCER);
         self.cluster.start(&sequencers, Disk::Kept)?;
-        self.cluster.wait_ready(&sequencers, within).await?;
-        stop.cancel();
-        stand_ins.join_all().await;
-        Ok(())
+        self.cluster.wait_ready(&sequencers, within).await
     }
 
     /// Sets the blueprint's pace and strangers going. A Keelchain that restarts needs this again.

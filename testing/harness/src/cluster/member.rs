@@ -44,6 +44,7 @@ pub(super) struct Member {
     pub(super) is_nice: bool,
     /// The variables that it gets besides this process's.
     pub(super) environment: Vec<(&'static str, OsString)>,
+    is_sequencer: bool,
     folder: PathBuf,
     process: Option<Process>,
     paused: bool,
@@ -59,6 +60,7 @@ impl Member {
             command,
             is_nice: false,
             environment: Vec::new(),
+            is_sequencer: id.role == "sequencer",
             folder,
             process: None,
             paused: false,
@@ -70,7 +72,10 @@ impl Member {
     pub(super) fn start(&mut self, program: &Path, disk: Disk) -> anyhow::Result<()> {
         self.kill();
         let data = self.folder.join(DATA_FOLDER);
+        let is_new = disk::size_bytes(&data) == 0 && !self.folder.join(LOG_FILE).exists();
         match disk {
+            // As the ceremony does for a founder.
+            Disk::Kept if is_new && self.is_sequencer => sequencer::mark_as_original(&data)?,
             Disk::Kept => std::fs::create_dir_all(&data)?,
             Disk::Empty => disk::empty(&data)?,
             Disk::Old => disk::copy(&self.folder.join(OLD_DATA_FOLDER), &data)

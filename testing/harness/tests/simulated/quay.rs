@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Storage, Supervisor};
-use consensus::rejoin::Witnesses;
+use consensus::rejoin::{Memory, Witnesses};
 use consensus::{Application, Chain, Taps, Timing};
 use node_runtime::{Monitor, Secret};
 use parking_lot::Mutex;
@@ -160,7 +160,8 @@ impl SimulatedQuay {
         }
         let links = self.network.join(machine, &setup.member().unwrap()).await;
         let (started, handles) = tokio::sync::oneshot::channel();
-        let (own, mut config) = (setup.clone(), setup.engine(&disk.name).unwrap());
+        let (own, mut config) =
+            (setup.clone(), setup.engine(&disk.name, Memory::new(true)).unwrap());
         config.witnesses = self.witnesses.clone();
         let (conduct, record) = (self.conduct.get(&machine).cloned(), self.record.clone());
         let context = self.context.child("machine").with_attribute("run", self.runs);

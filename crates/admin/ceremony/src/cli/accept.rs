@@ -3,14 +3,14 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use node_runtime::Secret;
 use wallet::Public;
 
 use super::burial::bury;
 use super::files;
-use crate::configs::{GENESIS_FILE, Site};
-use crate::{FundedGenesis, GenesisSpec};
+use crate::configs::{DATA_FOLDER, GENESIS_FILE, Site};
+use crate::{FundedGenesis, GenesisSpec, Seat};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,10 +35,14 @@ pub struct Arguments {
     /// Where to write the genesis, network.json and your node's configuration.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
+    /// Your node has never run, so as a sequencer it may vote for block 1. Leave this out when you
+    /// restore a node: sequencers that all said it again could begin a second chain.
+    #[arg(long)]
+    first_start: bool,
 }
 
 pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { deed, key, keelchain, veto_key, indexers, bind, dir } = arguments;
+    let Arguments { deed, key, keelchain, veto_key, indexers, bind, dir, first_start } = arguments;
     let deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;
@@ -61,6 +65,14 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     files::write(&dir.join(GENESIS_FILE), &genesis.to_file())?;
     files::write_json(&dir.join("network.json"), &public)?;
     files::write(&config_file, config.as_bytes())?;
+    if first_start && matches!(party.seat, Seat::Sequencer { .. }) {
+        let data_dir = dir.join(DATA_FOLDER);
+        ensure!(
+            !data_dir.join("replica").exists(),
+            "this node has run before, so leave out --first-start"
+        );
+        sequencer::mark_as_original(&data_dir)?;
+    }
 
     show(&deed.genesis_spec)?;
     println!(

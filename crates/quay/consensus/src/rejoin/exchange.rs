@@ -1,6 +1,6 @@
 //! Asking peers how far the network has come, and answering them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
-use super::RejoinStanding;
+use super::{Memory, RejoinStanding};
 use crate::{Certificate, Committee, Scheme, Timing};
 
 /// A finalization, and the certificate that led into the current view.
@@ -28,18 +28,21 @@ pub struct Message {
     pub nonce: [u8; 16],
     /// The newest that the answering peer holds.
     pub certificates: Option<Vec<Certificate>>,
+    /// Whether the sender's [`Memory`] is intact.
+    pub is_intact: bool,
 }
 
 impl Write for Message {
     fn write(&self, buffer: &mut impl BufMut) {
         self.nonce.write(buffer);
         self.certificates.write(buffer);
+        self.is_intact.write(buffer);
     }
 }
 
 impl EncodeSize for Message {
     fn encode_size(&self) -> usize {
-        self.nonce.encode_size() + self.certificates.encode_size()
+        self.nonce.encode_size() + self.certificates.encode_size() + self.is_intact.encode_size()
     }
 }
 
@@ -50,7 +53,36 @@ impl Read for Message {
     fn read_cfg(buffer: &mut impl Buf, sequencers: &usize) -> Result<Self, Error> {
         let nonce = <[u8; 16]>::read(buffer)?;
         let certificates = Option::read_cfg(buffer, &((..=CERTIFICATES_MAX).into(), *sequencers))?;
-        Ok(Self { nonce, certificates })
+        Ok(Self { nonce, certificates, is_intact: bool::read(buffer)? })
+    }
+}
+
+/// What peers have answered since this node entered the epoch.
+#[derive(Clone)]
+pub(crate) struct Answers {
+    nonce: [u8; 16],
+    /// The furthest standing among theirs and this node's.
+    pub best: RejoinStanding,
+    /// Who has answered, and whether from an intact disk.
+    peers: BTreeMap<PublicKey, bool>,
+}
+
+impl Answers {
+    pub fn new(random: &mut impl CryptoRng, own: RejoinStanding) -> Self {
+        let mut nonce = [0; 16];
+        random.fill_bytes(&mut nonce);
+        Self { nonce, best: own, peers: BTreeMap::new() }
+    }
+
+    /// Whether they make a quorum with this node.
+    pub fn has_quorum(&self, committee: &Committee) -> bool {
+        self.peers.len() + 1 >= committee.quorum()
+    }
+
+    /// Whether no confirmed block can lie beyond `best` just because disks were lost.
+    pub fn makes_up_for(&self, memory: &Memory, committee: &Committee) -> bool {
+        let intact = self.peers.values().filter(|is_intact| **is_intact).count();
+        memory.is_intact() || intact >= committee.intact_peers_needed()
     }
 }
 
@@ -58,23 +90,25 @@ impl Read for Message {
 pub(crate) struct Exchange<S, R> {
     pub committee: Committee,
     pub own: Arc<Mutex<RejoinStanding>>,
+    pub memory: Memory,
     pub sender: S,
     pub receiver: R,
 }
 
 impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Exchange<S, R> {
-    /// Asks peers for their newest certificates until a quorum less one have answered, and returns
-    /// the furthest standing among theirs and this node's. It answers others meanwhile, as they may
-    /// all have started together. `None` if the links close.
-    pub async fn ask(&mut self, context: &mut (impl Clock + CryptoRng)) -> Option<RejoinStanding> {
-        let mut nonce = [0; 16];
-        context.fill_bytes(&mut nonce);
-        let question = Message { nonce, certificates: None }.encode();
+    /// Asks peers for their newest certificates until `answers` are enough. It answers others
+    /// meanwhile, as they may all have started together. `None` if the links close.
+    pub async fn ask(
+        &mut self,
+        context: &mut (impl Clock + CryptoRng),
+        answers: &mut Answers,
+        is_enough: impl Fn(&Answers) -> bool,
+    ) -> Option<()> {
+        let (nonce, is_intact) = (answers.nonce, self.memory.is_intact());
+        let question = Message { nonce, certificates: None, is_intact }.encode();
         let scheme = Scheme::verifier(&self.committee);
-        let mut best = self.own.lock().clone();
-        let mut answered = BTreeSet::new();
         let mut ask_at = context.current();
-        while answered.len() + 1 < self.committee.quorum() {
+        while !is_enough(answers) {
             let (peer, answer) = tokio::select! {
                 biased;
                 () = context.sleep_until(ask_at) => {
@@ -85,7 +119,10 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
                 answer = self.next_answer() => answer?,
             };
             let is_seated = self.committee.seat(&peer).is_some();
-            if !is_seated || answer.nonce != nonce || answered.contains(&peer) {
+            if !is_seated
+                || answer.nonce != nonce
+                || answers.peers.get(&peer) >= Some(&answer.is_intact)
+            {
                 continue;
             }
             let certificates = answer.certificates.unwrap_or_default();
@@ -94,11 +131,11 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
                     && certificate.verify(context, &scheme, &Sequential)
             };
             if certificates.iter().all(is_valid) {
-                certificates.into_iter().for_each(|certificate| best.learn(certificate));
-                answered.insert(peer);
+                certificates.into_iter().for_each(|certificate| answers.best.learn(certificate));
+                answers.peers.insert(peer, answer.is_intact);
             }
         }
-        Some(best)
+        Some(())
     }
 
     /// Answers questions until the links close.
@@ -110,9 +147,11 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
         loop {
             let (peer, bytes) = self.receiver.recv().await.ok()?;
             match Message::decode_cfg(bytes, &self.committee.seats().len()) {
-                Ok(Message { nonce, certificates: None }) => {
+                Ok(Message { nonce, certificates: None, .. }) => {
+                    // Read first, so that it never vouches for certificates from before it was true.
+                    let is_intact = self.memory.is_intact();
                     let certificates = Some(self.own.lock().certificates());
-                    let answer = Message { nonce, certificates }.encode();
+                    let answer = Message { nonce, certificates, is_intact }.encode();
                     self.sender.send(Recipients::One(peer), answer, true);
                 }
                 Ok(answer) => return Some((peer, answer)),

@@ -8,42 +8,70 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Clock;
 use futures::future::BoxFuture;
 use rand_core::CryptoRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::RejoinStanding;
-use crate::{Certificate, Committee, Finality, Scheme, Status};
+use crate::{Certificate, Committee, Finality, Lack, Scheme, Status};
 
-/// The time between rounds of questions, while a block is lacking.
+/// The time between rounds of questions, while something is lacking.
 const ASK_GAP: Duration = Duration::from_secs(1);
 /// How often the tip is looked at meanwhile.
 const LOOK_GAP: Duration = Duration::from_millis(20);
-/// A block that no peer has supplied for this long counts as lost. It is longer than asking each
-/// of a dozen peers takes.
-const LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// Asks every node that follows the chain for the votes that confirmed its newest block. The
 /// answers are checked here, so a liar can only keep silent or show a block that really is
 /// confirmed, which honest sequencers hold.
 pub type Witnesses = Arc<dyn Fn() -> BoxFuture<'static, Vec<Finality>> + Send + Sync>;
 
-/// One start's questions to the witnesses.
+/// One start's search for blocks that this node must hold before it votes.
 pub(crate) struct Inquiry {
     pub committee: Committee,
-    pub witnesses: Witnesses,
+    pub witnesses: Option<Witnesses>,
+    /// If this node's disk may be old: what its peers prove, once enough intact ones have answered.
+    pub from_intact_peers: Option<oneshot::Receiver<RejoinStanding>>,
     /// Takes certificates to the engine, which then fetches their blocks.
     pub engine: mpsc::UnboundedSender<Certificate>,
     pub status: watch::Sender<Status>,
 }
 
 impl Inquiry {
-    /// Adds what the witnesses prove to `proven`, and returns once this node holds that block.
-    pub async fn run(self, context: &mut (impl Clock + CryptoRng), proven: &mut RejoinStanding) {
-        let mut lacking_since = None;
+    /// Adds to `proven` all that peers and witnesses prove, and returns once nothing is lacking.
+    pub async fn run(
+        mut self,
+        context: &mut (impl Clock + CryptoRng),
+        proven: &mut RejoinStanding,
+    ) {
+        if let Some(mut answered) = self.from_intact_peers.take() {
+            let standing = loop {
+                // A witness that proves a block tells the owner not to consent.
+                self.fetch_what_is_shown(context, proven).await;
+                self.report(Some(Lack::IntactPeers));
+                tokio::select! {
+                    biased;
+                    standing = &mut answered => break standing,
+                    () = context.sleep(ASK_GAP) => {}
+                }
+            };
+            // Links that have closed must not pass for an answer.
+            let Ok(standing) = standing else { return std::future::pending().await };
+            standing.certificates().into_iter().for_each(|it| self.learn(it, proven));
+        }
+        self.fetch_what_is_shown(context, proven).await;
+        self.report(None);
+    }
+
+    /// Returns once this node holds the newest block that any witness proves.
+    async fn fetch_what_is_shown(
+        &self,
+        context: &mut (impl Clock + CryptoRng),
+        proven: &mut RejoinStanding,
+    ) {
+        let Some(witnesses) = &self.witnesses else { return };
         // Whoever supplies a block may have started since the last round, and hold later ones. So
         // it ends with a round that began after all earlier rounds' blocks were held.
-        let mut was_fetched = false;
+        let (mut is_first, mut was_fetched) = (true, false);
         loop {
-            for finality in (self.witnesses)().await {
+            for finality in witnesses().await {
                 self.hear(context, &finality, proven);
             }
             let view = proven.finalization().map_or(0, |newest| newest.view().get());
@@ -54,15 +82,21 @@ impl Inquiry {
                 context.sleep(LOOK_GAP).await;
             }
             let is_fetched = is_held();
-            let is_done = is_fetched && (was_fetched || was_held && lacking_since.is_none());
-            was_fetched = is_fetched;
-            let since = *lacking_since.get_or_insert(asked_at);
-            let is_lost = !is_fetched && context.current() > since + LOST_AFTER;
-            self.status.send_modify(|status| status.lacks_history = is_lost);
-            if is_done {
+            if is_fetched && (was_fetched || was_held && is_first) {
                 return;
             }
+            (is_first, was_fetched) = (false, is_fetched);
+            self.report((!is_fetched).then_some(Lack::Block));
         }
+    }
+
+    fn report(&self, lack: Option<Lack>) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.lack, lack) != lack);
+    }
+
+    fn learn(&self, certificate: Certificate, proven: &mut RejoinStanding) {
+        proven.learn(certificate.clone());
+        let _engine_may_have_stopped = self.engine.send(certificate);
     }
 
     fn hear(&self, random: &mut impl CryptoRng, finality: &Finality, proven: &mut RejoinStanding) {
@@ -72,8 +106,7 @@ impl Inquiry {
         if let Some(certificate) = shown.map(Certificate::Finalization)
             && certificate.verify(random, &Scheme::verifier(&self.committee), &Sequential)
         {
-            proven.learn(certificate.clone());
-            let _engine_may_have_stopped = self.engine.send(certificate);
+            self.learn(certificate, proven);
         }
     }
 }

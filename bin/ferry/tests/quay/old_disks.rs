@@ -1,0 +1,131 @@
+//! Too many sequencers come back on old or empty disks for the rest to know every block.
+
+use std::time::Duration;
+
+use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
+use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
+use harness::quay::TestbedPlan;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::quay::setup::{Quay, plan};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+/// The owner's file, which the alarm names.
+pub const ASKS_FOR_CONSENT: &str = "accept-history";
+pub const LACKS_A_BLOCK: &str = "has proved a block";
+
+/// Waits until each sequencer raises `history_lost` for `reason`. None may be ready meanwhile.
+pub async fn hold_back(cluster: &Cluster, sequencers: &[NodeId], reason: &str) {
+    let all_say_so = async {
+        for &id in sequencers {
+            while !cluster.health(id).await.is_ok_and(|health| {
+                assert!(!health.ready, "it has begun a second chain");
+                health.alarms.get("history_lost").is_some_and(|it| it.contains(reason))
+            }) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    timeout(PATIENCE, all_say_so).await.expect(reason);
+}
+
+pub fn consent(cluster: &Cluster, sequencers: &[NodeId]) {
+    for &id in sequencers {
+        std::fs::write(cluster.folder_of(id).join(DATA_FOLDER).join(ASKS_FOR_CONSENT), []).unwrap();
+    }
+}
+
+async fn height(cluster: &Cluster, id: NodeId) -> u64 {
+    cluster.health(id).await.unwrap().details["height"].as_u64().unwrap()
+}
+
+/// Backs the sequencers up, and waits until `follower` has blocks that no backup has.
+async fn back_up(cluster: &Cluster, follower: NodeId) {
+    let sequencers = cluster.nodes_of(SEQUENCER);
+    sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    let goal = height(cluster, sequencers[0]).await + 5;
+    while height(cluster, follower).await < goal {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn running_bridge() -> (Bridge, [Vec<NodeId>; 2], TempDir) {
+    crate::quay::failures::repeat_reasons_last();
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
+    bridge.start_nodes().await.unwrap();
+    let members = [SEQUENCER, OPERATOR].map(|role| bridge.cluster.nodes_of(role));
+    (bridge, members, folder)
+}
+
+/// The operator that comes back was killed, so it holds only what it had flushed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_on_backups_drop_no_block_however_late_its_holder_comes() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    back_up(cluster, operators[0]).await;
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+
+    cluster.start(&sequencers, Disk::Old).unwrap();
+    hold_back(cluster, &sequencers, ASKS_FOR_CONSENT).await;
+    // A restart doesn't make a copy the original.
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, ASKS_FOR_CONSENT).await;
+    cluster.start(&operators[..1], Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, LACKS_A_BLOCK).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_second_chain_begins_though_every_member_says_that_it_has_no_block() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let all = [&sequencers[..], &operators[..]].concat();
+    bridge.cluster.kill(&all);
+    bridge.cluster.start(&all, Disk::Empty).unwrap();
+    hold_back(&bridge.cluster, &sequencers, ASKS_FOR_CONSENT).await;
+}
+
+/// One of the three has replaced its disk before, and counts as any other since it caught up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bare_quorum_resumes_unaided_after_a_power_cut_with_every_operator_away() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    cluster.start(&sequencers[..1], Disk::Empty).unwrap();
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    back_up(cluster, sequencers[0]).await;
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+
+    cluster.start(&sequencers[..2], Disk::Kept).unwrap();
+    cluster.start(&sequencers[2..3], Disk::Empty).unwrap();
+    cluster.wait_ready(&sequencers[..3], PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() {
+    let (quay, traffic) = Quay::under_load(plan()).await;
+    let lost = &quay.all()[..6];
+    quay.cluster.kill(lost);
+    quay.cluster.start(lost, Disk::Empty).unwrap();
+    hold_back(&quay.cluster, lost, ASKS_FOR_CONSENT).await;
+    consent(&quay.cluster, &lost[..1]);
+    quay.cluster.wait_ready(lost, PATIENCE).await.unwrap();
+    quay.works().await;
+    quay.passes_audit(traffic).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_consent_drops_a_block_that_a_relay_has_shown() {
+    let quay = Quay::start(TestbedPlan { sequencers: 4, wallets: 10, ..plan() }).await;
+    let cluster = &quay.cluster;
+    let relay = quay.quay.add_relay(cluster, quay.all()).unwrap();
+    quay.restart(&[relay], Disk::Kept).await.unwrap();
+    back_up(cluster, relay).await;
+    cluster.kill(quay.all());
+
+    cluster.start(quay.all(), Disk::Old).unwrap();
+    hold_back(cluster, quay.all(), LACKS_A_BLOCK).await;
+    consent(cluster, quay.all());
+    let resumed = cluster.wait_ready(quay.all(), Duration::from_secs(5)).await;
+    assert!(resumed.is_err(), "it has begun a second chain");
+}

@@ -1,0 +1,52 @@
+//! Whether a sequencer's disk holds all that it has signed, and how many such disks are enough.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::Committee;
+
+/// Whether this node's disk is known to be the one that it last voted from. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Memory(Arc<AtomicBool>);
+
+impl Memory {
+    /// A disk that is not `is_intact` may be empty or old.
+    pub fn new(is_intact: bool) -> Self {
+        Self(Arc::new(is_intact.into()))
+    }
+
+    /// Whether the node may vote without hearing from intact peers, and counts as one for them.
+    pub fn is_intact(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+
+    /// The node has caught up, or its owner answers for what it lacks.
+    pub fn restore(&self) {
+        self.0.store(true, Ordering::Release);
+    }
+}
+
+impl Committee {
+    /// How many peers with intact disks must answer a sequencer whose own is not.
+    pub(crate) fn intact_peers_needed(&self) -> usize {
+        needed(self.seats().len(), self.quorum())
+    }
+}
+
+/// A quorum signed each confirmed block, so any set that outnumbers the rest has a signer. One that
+/// outnumbers them twice over has an honest signer. A small committee settles for less than that,
+/// since one lost disk must not halt a quorum.
+fn needed(sequencers: usize, quorum: usize) -> usize {
+    let rest = sequencers - quorum;
+    (2 * rest + 1).min(quorum - 1).max(rest + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn seven_of_twelve_are_needed_and_two_of_four() {
+        let needed =
+            [(1, 1), (4, 3), (7, 5), (12, 9)].map(|(all, quorum)| super::needed(all, quorum));
+        assert_eq!(needed, [1, 2, 4, 7]);
+    }
+}
