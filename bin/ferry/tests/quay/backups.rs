@@ -56,18 +56,46 @@ async fn a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_m
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it can't start without that folder")] // Known issue Q9.
 async fn a_sequencer_starts_from_a_backup_that_lacks_a_folder() {
     let (quay, _traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
     let restored = quay.all()[0];
     quay.cluster.kill(&[restored]);
     quay.restart(&[restored], Disk::Kept).await.unwrap();
     quay.works().await;
-    quay.cluster.kill(&[restored]);
     let engine = quay.cluster.folder_of(restored).join(DATA_FOLDER).join("engine.v1");
-    std::fs::remove_dir_all(engine.join("quay-blocks-keys")).unwrap();
-    let started = quay.restart(&[restored], Disk::Kept).await;
-    assert!(started.is_ok(), "it can't start without that folder");
+    for store in ["blocks", "certificates"] {
+        for part in ["keys", "values", "marks"] {
+            quay.cluster.kill(&[restored]);
+            std::fs::remove_dir_all(engine.join(format!("quay-{store}-{part}"))).unwrap();
+            let started = quay.restart(&[restored], Disk::Kept).await;
+            assert!(started.is_ok(), "it can't start without its {store}' {part}: {started:?}");
+            // As above, this brings the marks up to date.
+            quay.restart(&[restored], Disk::Kept).await.unwrap();
+        }
+    }
+}
+
+/// Its blocks were copied long before the rest. Quay can't make a block without it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_whose_blocks_are_older_than_its_votes_ends_a_halt() {
+    let (quay, traffic) = Quay::under_load(TestbedPlan { sequencers: 4, ..plan() }).await;
+    let [restored, other] = [0, 1].map(|index| quay.all()[index]);
+    quay.cluster.copy_disk(restored).unwrap();
+    quay.cluster.kill(&[other]);
+    quay.works().await;
+    quay.cluster.kill(&[restored]);
+    let [data, old] = [DATA_FOLDER, "data.old"].map(|it| quay.cluster.folder_of(restored).join(it));
+    let stores = ["blocks", "certificates"].into_iter().flat_map(|store| {
+        ["keys", "values", "marks"].map(|part| format!("engine.v1/quay-{store}-{part}"))
+    });
+    for folder in stores.chain(["replica".to_owned()]) {
+        std::fs::remove_dir_all(data.join(&folder)).unwrap();
+        std::fs::rename(old.join(&folder), data.join(&folder)).unwrap();
+    }
+    quay.restart(&[restored], Disk::Kept).await.unwrap();
+    assert!(!quay.cluster.log(restored).contains("history_lost"), "it raised a false alarm");
+    quay.restart(&[other], Disk::Kept).await.unwrap();
+    quay.passes_audit(traffic).await;
 }
 
 /// While a file stands in for a folder of blocks, reading that folder is an I/O error.
@@ -86,6 +114,7 @@ async fn a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place() {
     let started = quay.restart(&[node], Disk::Kept).await;
     assert!(started.is_err(), "it went on without its blocks");
     assert!(before.iter().all(|it| it.exists()), "it moved some of its files");
+    assert!(!quay.cluster.log(node).contains("move that folder"), "it advises moving them");
 
     std::fs::remove_file(&blocks).unwrap();
     std::fs::rename(&away, &blocks).unwrap();

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::committee::signature_bytes;
 use crate::{Activity, Committee, Scheme, Seat};
 
-/// Two votes of one sequencer in one view, which no honest one signs together.
+/// Two votes of one sequencer in one view, which none signs together that is honest and has its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     /// Who signed them.
@@ -27,6 +27,10 @@ pub struct Evidence {
     pub view: u64,
     /// The votes.
     pub votes: [SignedVote; 2],
+    /// Whether they are a vote to finalize and one to skip, from before the sequencer last said that
+    /// its disk was empty or a copy. An honest one can sign that pair, if Quay needs its vote to skip.
+    #[serde(default)]
+    pub follows_lost_disk: bool,
 }
 
 /// One side of a piece of [`Evidence`].
@@ -107,6 +111,7 @@ impl Evidence {
             epoch: committee.epoch(),
             view: conflict.view().get(),
             votes: [signed(&first)?, signed(&second)?],
+            follows_lost_disk: false,
         })
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
 use crate::pace::{EnginePace, Pacer};
-use crate::rejoin::{Guard, RejoinStanding};
+use crate::rejoin::{Guard, LostDisks, RejoinStanding};
 use crate::{Activity, Certificate, Committee, Evidence, Scheme, Seat, Status};
 
 /// The most pieces of evidence that are kept against one sequencer. One is enough to convict, and a
@@ -34,6 +34,7 @@ pub(crate) struct Observer<R> {
     pace: EnginePace,
     guard: Guard,
     standing: Arc<Mutex<RejoinStanding>>,
+    lost_disks: LostDisks,
     status: watch::Sender<Status>,
 }
 
@@ -42,6 +43,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
         context: R,
         epoch_context: EpochContext,
         standing: Arc<Mutex<RejoinStanding>>,
+        lost_disks: LostDisks,
         status: watch::Sender<Status>,
     ) -> Self {
         let EpochContext { member, timing, guard, pace, .. } = epoch_context;
@@ -59,6 +61,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
             pace,
             guard,
             standing,
+            lost_disks,
             status,
         }
     }
@@ -132,11 +135,14 @@ impl<R: Clock + CryptoRng> Observer<R> {
     /// Keeps a conflict as evidence, if it is new and its signatures are valid. The engine checks
     /// signatures only when it needs them, so a conflict may be a forgery.
     fn keep(&mut self, conflict: &Activity) {
-        let Some(new) = Evidence::from_conflict(&self.committee, conflict) else { return };
+        let Some(mut new) = Evidence::from_conflict(&self.committee, conflict) else { return };
+        new.follows_lost_disk = matches!(conflict, Activity::NullifyFinalize(_))
+            && self.lost_disks.may_have_forgotten(new.sequencer, conflict.view());
         let wanted = {
             let status = self.status.borrow();
-            let is_same =
-                |kept: &&Evidence| (kept.epoch, kept.sequencer) == (new.epoch, new.sequencer);
+            // Pairs that a lost disk explains must leave room for those that nothing does.
+            let kind = |it: &Evidence| (it.epoch, it.sequencer, it.follows_lost_disk);
+            let is_same = |kept: &&Evidence| kind(kept) == kind(&new);
             let mut same = status.evidence.iter().filter(is_same);
             same.clone().count() < EVIDENCE_A_SEQUENCER_MAX
                 && same.all(|kept| kept.view != new.view)

@@ -19,7 +19,8 @@ const CACHE_PARTS: [&str; 3] = ["metadata", "key", "value"];
 const COPY: &str = "torn-blocks";
 
 /// Drops the marks of each archive in `folder` that is proved to fall short of them, having copied
-/// that archive. Returns the copy, if it made one. Any other failure to open is left to the start.
+/// that archive. Returns the copy, if it made one. Any other failure to open changes nothing, and is
+/// returned, since marshal would leave its cause out.
 pub async fn mend(
     context: impl Runtime,
     folder: &Path,
@@ -31,7 +32,10 @@ pub async fn mend(
         // Opening checks the checksums of values and decodes none, so any type will do.
         let context = context.child("archive").with_attribute("nth", nth);
         let opened = stores.open_archive::<_, u8>(context, parts.clone(), ()).await;
-        if let Some(error) = opened.err().filter(is_proof) {
+        if let Err(error) = opened {
+            if !is_proof(&error) {
+                return Err(io::Error::other(format!("can't open {}: {error}", parts[1])));
+            }
             tracing::warn!(archive = parts[1], %error, "an archive falls short of its marks");
             torn.push(parts);
         }
@@ -66,7 +70,8 @@ fn archives_in(folder: &Path) -> io::Result<Vec<[String; 3]>> {
         let Some((stem, ending)) = name.rsplit_once('-') else { continue };
         for parts in [ARCHIVE_PARTS, CACHE_PARTS].into_iter().filter(|parts| parts[0] == ending) {
             let parts = parts.map(|part| format!("{stem}-{part}"));
-            if parts.iter().all(|it| folder.join(it).is_dir()) {
+            // A backup may lack a folder. Marshal also keeps metadata that is no archive's.
+            if parts[1..].iter().any(|it| folder.join(it).exists()) {
                 archives.push(parts);
             }
         }
@@ -80,7 +85,7 @@ fn copy<'a>(folder: &Path, names: impl Iterator<Item = &'a String>) -> io::Resul
     let copy = paths.into_iter().find(|it| !it.exists()).ok_or(io::ErrorKind::StorageFull)?;
     fs::create_dir(&copy)?;
     let fill = || {
-        for name in names {
+        for name in names.filter(|it| folder.join(it).exists()) {
             fs::create_dir(copy.join(name))?;
             for file in fs::read_dir(folder.join(name))? {
                 let (from, to) =

@@ -25,7 +25,7 @@ use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{EnginePace, Paced, measure_round_trips};
 use crate::rejoin::{
-    Answers, Doubt, Exchange, Guard, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
+    Answers, Doubt, Exchange, Guard, Inquiry, LostDisks, Memory, Primed, RejoinStanding, Witnesses,
 };
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
@@ -57,6 +57,7 @@ struct Rejoined {
     proven: RejoinStanding,
     /// What later answers prove, if these don't make up for this node's disk.
     from_intact_peers: Option<oneshot::Receiver<RejoinStanding>>,
+    lost_disks: LostDisks,
     serving: Handle<()>,
 }
 
@@ -77,7 +78,7 @@ impl Voter {
             standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
         }
         let standing = Arc::new(Mutex::new(standing));
-        let Some(Rejoined { proven, from_intact_peers, serving }) =
+        let Some(Rejoined { proven, from_intact_peers, lost_disks, serving }) =
             self.rejoin(&mut context, &standing, rejoin).await
         else {
             return Ok(());
@@ -104,8 +105,13 @@ impl Voter {
         let runtime = Arc::new(context.child("closing"));
         let automaton =
             ParentFirst { runtime, marshal: self.marshal, closing, inner: inline.clone() };
-        let observer =
-            Observer::new(context.child("observer"), epoch_context, standing, self.status);
+        let observer = Observer::new(
+            context.child("observer"),
+            epoch_context,
+            standing,
+            lost_disks,
+            self.status,
+        );
         let observer = Arc::new(Mutex::new(observer));
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
         let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
@@ -161,11 +167,12 @@ impl Voter {
     ) -> Option<Rejoined> {
         let (committee, memory) = (self.member.committee.clone(), self.memory.clone());
         let mut answers = Answers::new(context, own.lock().clone());
-        let own = own.clone();
+        let (own, lost_disks) = (own.clone(), LostDisks::default());
         let mut exchange = Exchange {
             committee: committee.clone(),
             own,
             memory: memory.clone(),
+            lost_disks: lost_disks.clone(),
             sender,
             receiver,
         };
@@ -182,7 +189,7 @@ impl Voter {
                 exchange.serve().await;
             }
         });
-        Some(Rejoined { proven, from_intact_peers, serving })
+        Some(Rejoined { proven, from_intact_peers, lost_disks, serving })
     }
 
     /// The guard on the key, which a task loosens step by step. `logged` is what the disk showed.

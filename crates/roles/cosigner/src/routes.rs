@@ -86,7 +86,10 @@ impl Door {
     /// send it again.
     fn is_first_hand(&self, envelope: &Envelope) -> Result<bool, Refusal> {
         let head = self.replica.head();
-        self.me.authenticate(head.state(), envelope)?;
+        // A node that is behind the caller may not have heard of its key yet.
+        let is_behind = head.height() < envelope.height;
+        let verdict = self.me.authenticate(head.state(), envelope);
+        verdict.map_err(|refusal| if is_behind { Refusal::Behind } else { refusal })?;
         let key = head.state().key_of(envelope.caller).ok_or(Refusal::Unauthenticated)?;
         let call = (envelope.height, envelope.signature);
         Ok(head.height().0.saturating_sub(envelope.height.0) <= RECENT_BLOCKS

@@ -90,9 +90,7 @@ pub(crate) async fn show(
             monitor.show("leader", leader.map(|seat| seat.0));
         }
         if std::mem::replace(&mut evidence_shown, now.evidence.len()) != now.evidence.len() {
-            let cheats: BTreeSet<_> = now.evidence.iter().map(|kept| kept.sequencer.0).collect();
-            let reason = format!("sequencers {cheats:?} signed conflicting votes: see {ROUTE}");
-            monitor.raise(Alarm::Equivocation, reason);
+            monitor.raise(Alarm::Equivocation, describe(&now.evidence));
             if let Err(error) = file.save(&now.evidence) {
                 monitor.raise(Alarm::EvidenceNotSaved, format!("{error:#}"));
             }
@@ -101,6 +99,20 @@ pub(crate) async fn show(
             return;
         }
     }
+}
+
+/// Says who has signed conflicting votes, and accuses none whose lost disk can explain them.
+fn describe(evidence: &[Evidence]) -> String {
+    let findings = [
+        (false, "signed conflicting votes"),
+        (true, "came back without their disks and repeated a view, as honest ones may"),
+    ];
+    let named = findings.into_iter().filter_map(|(follows_lost_disk, finding)| {
+        let pairs = evidence.iter().filter(|it| it.follows_lost_disk == follows_lost_disk);
+        let seats = BTreeSet::from_iter(pairs.map(|it| it.sequencer.0));
+        (!seats.is_empty()).then(|| format!("sequencers {seats:?} {finding}"))
+    });
+    format!("{}: see {ROUTE}", Vec::from_iter(named).join("; "))
 }
 
 /// Tells the owner what the node has long been waiting for, and what to do about it.

@@ -44,6 +44,8 @@ pub struct Wires {
     pub hides_history: bool,
     /// Lets blocks be notarized, and none be confirmed.
     pub drops_finalize_votes: bool,
+    /// Lets votes to finalize through every cut.
+    pub leaks_finalize_votes: bool,
     /// Cheats that keep their own votes to finalize, and the certificates that those complete.
     pub withholding: BTreeSet<Machine>,
     /// Whom each machine links to. A message passes only if both ends admit the other.
@@ -68,6 +70,7 @@ impl Network {
             cut,
             hides_history: false,
             drops_finalize_votes: false,
+            leaks_finalize_votes: false,
             withholding: BTreeSet::new(),
             admitted,
         };
@@ -143,6 +146,7 @@ impl CheckedSender for Addressed<'_> {
         let Self(Sender { network, machine, seat, key: from, channel }, recipients) = self;
         let mut message = Bytes::from(message.into().coalesce());
         let wires = &mut *network.wires.lock();
+        let mut leaks = false;
         if Channel::BY_EPOCH.contains(channel) {
             let (epoch, inner) = mux::parse(message.clone().into()).unwrap();
             let inner = Bytes::from(inner);
@@ -150,6 +154,9 @@ impl CheckedSender for Addressed<'_> {
                 return Unreliable::new(Feedback::Ok);
             }
             network.record.overhear(*seat, *channel, &inner);
+            leaks = wires.leaks_finalize_votes
+                && *channel == Channel::Votes
+                && finalizes(*channel, &inner);
             if wires.hides_history && *channel == Channel::Rejoin {
                 let mut hidden = rejoin::Message::decode_cfg(inner, &255).unwrap();
                 hidden.certificates.iter_mut().for_each(Vec::clear);
@@ -164,7 +171,7 @@ impl CheckedSender for Addressed<'_> {
         let Wires { context, inboxes, delay, cut, admitted, .. } = wires;
         for (&(to, on), (key, inbox)) in inboxes.iter() {
             let is_linked = admitted.get(&to).is_some_and(|peers| peers.contains(from))
-                && !cut.contains(&(*machine, to));
+                && (leaks || !cut.contains(&(*machine, to)));
             if on == *channel as u8 && recipients.contains(key) && is_linked {
                 let due = context.current() + delay.mul_f64(context.random_range(1.0..3.0));
                 let _lost_if_full = inbox.try_send((due, from.clone(), message.clone()));

@@ -70,6 +70,9 @@ pub struct SimulatedQuay {
     pub conduct: BTreeMap<Machine, Conduct>,
     /// Stands for the operators, to machines that start later.
     pub witnesses: Option<Witnesses>,
+    /// Whether a machine that starts on an empty disk knows it. If not, every disk passes for the
+    /// original, as an image of a whole disk does.
+    pub knows_empty_disks: bool,
     pub tuning: Tuning,
     sequencers: usize,
     timing: Timing,
@@ -124,6 +127,7 @@ impl SimulatedQuay {
             running: BTreeMap::new(),
             conduct: BTreeMap::new(),
             witnesses: None,
+            knows_empty_disks: false,
             tuning: Tuning::default(),
             sequencers,
             timing: Timing::new(Duration::from_millis(turn_ms)),
@@ -144,6 +148,7 @@ impl SimulatedQuay {
     pub async fn start(&mut self, machine: Machine, disk: Option<Disk>) {
         self.runs += 1;
         let empty = || Disk { name: format!("disk{}", self.runs), folder: TempDir::new().unwrap() };
+        let memory = Memory::new(disk.is_some() || !self.knows_empty_disks);
         let disk = disk.unwrap_or_else(empty);
         let options =
             Options { flush: Flush::Lazily, background_checkpoints: false, ..Options::default() };
@@ -160,8 +165,7 @@ impl SimulatedQuay {
         }
         let links = self.network.join(machine, &setup.member().unwrap()).await;
         let (started, handles) = tokio::sync::oneshot::channel();
-        let (own, mut config) =
-            (setup.clone(), setup.engine(&disk.name, Memory::new(true)).unwrap());
+        let (own, mut config) = (setup.clone(), setup.engine(&disk.name, memory).unwrap());
         config.witnesses = self.witnesses.clone();
         let (conduct, record) = (self.conduct.get(&machine).cloned(), self.record.clone());
         let context = self.context.child("machine").with_attribute("run", self.runs);

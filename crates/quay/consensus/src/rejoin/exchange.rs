@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
-use super::{Memory, RejoinStanding};
+use super::{LostDisks, Memory, RejoinStanding};
 use crate::{Certificate, Committee, Scheme, Timing};
 
 /// A finalization, and the certificate that led into the current view.
@@ -91,6 +91,7 @@ pub(crate) struct Exchange<S, R> {
     pub committee: Committee,
     pub own: Arc<Mutex<RejoinStanding>>,
     pub memory: Memory,
+    pub lost_disks: LostDisks,
     pub sender: S,
     pub receiver: R,
 }
@@ -146,7 +147,13 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
     async fn next_answer(&mut self) -> Option<(PublicKey, Message)> {
         loop {
             let (peer, bytes) = self.receiver.recv().await.ok()?;
-            match Message::decode_cfg(bytes, &self.committee.seats().len()) {
+            let message = Message::decode_cfg(bytes, &self.committee.seats().len());
+            if let (Ok(Message { is_intact: false, .. }), Some(seat)) =
+                (&message, self.committee.seat(&peer))
+            {
+                self.lost_disks.note(seat, self.own.lock().view());
+            }
+            match message {
                 Ok(Message { nonce, certificates: None, .. }) => {
                     // Read first, so that it never vouches for certificates from before it was true.
                     let is_intact = self.memory.is_intact();

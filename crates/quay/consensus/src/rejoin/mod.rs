@@ -26,6 +26,7 @@ mod witnesses;
 pub use exchange::Message;
 pub(crate) use exchange::{Answers, Exchange, Primed};
 pub(crate) use guard::{Doubt, Guard};
+pub(crate) use memory::LostDisks;
 pub use memory::Memory;
 pub(crate) use standing::RejoinStanding;
 pub(crate) use witnesses::Inquiry;

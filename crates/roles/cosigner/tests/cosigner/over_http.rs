@@ -145,6 +145,15 @@ async fn a_call_must_be_signed_by_its_caller_for_this_node_and_network() {
     assert_eq!(passing_on.call(sequencer(2), QuayHeight(0), Call::Heartbeat).await, refused);
 }
 
+/// A refusal of the signature would tell the newcomer that its list of sequencers is out of order.
+#[tokio::test]
+async fn a_node_that_is_too_far_behind_to_know_a_newcomer_says_that_it_is_behind() {
+    let network = Network::start().await;
+    let newcomer = Identity { member: operator(77), ..network.operator() };
+    let answer = network.call(newcomer, 1, Call::Heartbeat).await;
+    assert_eq!(answer, Err(CallError::Refused(Refusal::Behind)));
+}
+
 #[tokio::test]
 async fn a_node_that_is_behind_its_caller_or_not_ready_seals_nothing() {
     let network = Network::start().await;

@@ -15,7 +15,6 @@ const GAP: Duration = Duration::from_secs(3);
 
 /// Calls every seat until a quorum answers as itself. Cheats alone can't raise the alarm.
 pub(super) async fn run(sequencers: Peers, replica: Replica, monitor: Monitor) {
-    let mut was_refused = false;
     loop {
         let head = replica.head();
         sequencers.learn_successors(head.state());
@@ -30,16 +29,13 @@ pub(super) async fn run(sequencers: Peers, replica: Replica, monitor: Monitor) {
         let refusal = Err(CallError::Refused(Refusal::Unauthenticated));
         let refusing = seats.iter().zip(answers).filter(|(_, answer)| *answer == refusal);
         let refusing = Vec::from_iter(refusing.map(|(seat, _)| seat.0));
-        let is_refused = refusing.len() > cheats_max;
-        // Once is not enough, since a sequencer may not have heard of a newcomer yet.
-        if is_refused && was_refused {
+        if refusing.len() > cheats_max {
             let reason = format!(
                 "places {refusing:?} of `sequencers` refuse calls for those seats, so it can't be \
                  repaid; list them in the order of the genesis"
             );
             monitor.raise(Alarm::SequencersMisplaced, reason);
         }
-        was_refused = is_refused;
         tokio::time::sleep(GAP).await;
     }
 }

@@ -24,14 +24,19 @@ const PATH: &str = "/v1/vouch";
 /// How many of its own heads an operator compares with an answer.
 const HEADS_MAX: usize = 64;
 /// The other may have to hash its whole state.
-const PATIENCE: Duration = Duration::from_secs(10);
-const PAUSE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// How long it asks the same operators, before it looks who is seated again.
-const ROUND: Duration = Duration::from_secs(60);
+pub(super) const ROUND: Duration = Duration::from_secs(60);
+
+/// A head's height, and a signature.
+pub(super) type Vouch = [u8; 72];
+/// The replica's newest heads, newest first.
+pub(super) type Heads = watch::Receiver<VecDeque<Head>>;
 
 pub(super) struct Vouching {
-    peers: Arc<Attestations>,
-    standing: Standing,
+    pub(super) peers: Arc<Attestations>,
+    pub(super) standing: Standing,
     /// A head that follows from each of the standing's landmarks, by blocks that it checked or that
     /// were vouched for.
     checked: Mutex<Option<Head>>,
@@ -54,29 +59,45 @@ impl Vouching {
         *self.checked.lock() = None;
     }
 
+    /// Whether it has a head to vouch for.
+    pub(super) fn has_checked(&self) -> bool {
+        self.checked.lock().is_some()
+    }
+
     pub(super) fn routes(self: Arc<Self>) -> Router {
+        let bequests = super::inheritance::routes(self.clone());
         let answer = async move |Path(height): Path<u64>| {
-            self.vouch(QuayHeight(height)).await.ok_or(StatusCode::NOT_FOUND)
+            let from = QuayHeight(height);
+            let vouch = self.vouch(move |standing| Some((from, standing.landmark_at(from)?, ())));
+            vouch.await.map(|(vouch, ())| vouch).ok_or(StatusCode::NOT_FOUND)
         };
-        Router::new().route(&format!("{PATH}/{{landmark}}"), get(answer))
+        bequests.route(&format!("{PATH}/{{landmark}}"), get(answer))
     }
 
-    /// The height of its checked head, and its signature.
-    async fn vouch(&self, landmark: QuayHeight) -> Option<Vec<u8>> {
+    /// Signs that its checked head follows from what `find` gives: the height of a landmark, and the
+    /// digest that names it. Whatever else `find` gives comes back with the [`Vouch`].
+    pub(super) async fn vouch<T: Send + 'static>(
+        &self,
+        find: impl FnOnce(&Standing) -> Option<(QuayHeight, Digest, T)> + Send + 'static,
+    ) -> Option<(Vec<u8>, T)> {
         let turn = (node_runtime::worker_place().await, self.hashing.clone().lock_owned().await);
-        let (from, head) = (landmark, self.checked.lock().clone()?);
-        let landmark = self.standing.landmark_at(from).filter(|_| from <= head.height())?;
-        let (message, height) = (self.message(landmark, &head), head.height().0.to_be_bytes());
-        let check = spawn_blocking(move || (has_true_root(&head), turn).0);
-        let sign = || SECP.sign_schnorr_no_aux_rand(&message, &self.peers.me.keypair);
-        check.await.ok()?.then(|| [&height[..], &sign().serialize()].concat())
+        let (standing, head) = (self.standing.clone(), self.checked.lock().clone()?);
+        let check = spawn_blocking(move || {
+            let _turn = turn;
+            let found = find(&standing).filter(|(from, ..)| *from <= head.height())?;
+            has_true_root(&head).then_some((found, head))
+        });
+        let ((_, named, rest), head) = check.await.ok()??;
+        let message = self.message(named, &head);
+        let signature = SECP.sign_schnorr_no_aux_rand(&message, &self.peers.me.keypair);
+        Some(([&head.height().0.to_be_bytes()[..], &signature.serialize()].concat(), rest))
     }
 
-    /// Asks all the other operators at once, until one vouches for a head that this replica has from now on.
-    pub(super) async fn seek(self: Arc<Self>, landmark: Landmark) {
-        let (heads, replica) = (watch::Sender::new(VecDeque::new()), &self.peers.replica);
+    /// Runs `work`, which may compare answers with the heads that the replica has from now on.
+    pub(super) async fn with_heads<F: Future>(&self, work: impl FnOnce(Heads) -> F) -> F::Output {
+        let (heads, seen) = watch::channel(VecDeque::new());
         let collect = async {
-            let mut watched = replica.watch();
+            let mut watched = self.peers.replica.watch();
             loop {
                 let head = watched.borrow_and_update().clone();
                 heads.send_modify(|heads| {
@@ -86,40 +107,53 @@ impl Vouching {
                 watched.changed().await.expect("it holds the replica");
             }
         };
-        let pester = |peer: Attester| {
-            let (vouching, heads) = (&self, &heads);
-            async move {
-                while vouching.ask(&peer, landmark, heads.subscribe()).await != Some(true) {
-                    tokio::time::sleep(PAUSE).await;
-                }
+        tokio::select! {
+            never = collect => never,
+            output = work(seen) => output,
+        }
+    }
+
+    /// Asks all the other operators at once, until one vouches for a head that this replica has from now on.
+    pub(super) async fn seek(self: Arc<Self>, landmark: Landmark) {
+        let vouching = &*self;
+        let pester = |peer: Attester, heads: Heads| async move {
+            while vouching.ask(&peer, landmark, heads.clone()).await != Some(true) {
+                tokio::time::sleep(PAUSE).await;
             }
         };
-        let ask = async {
+        let ask = |heads: Heads| async move {
             loop {
-                let peers = self.peers.seated(replica.head().state());
-                let mut asking = FuturesUnordered::from_iter(peers.into_iter().map(pester));
+                let peers = vouching.peers.seated(vouching.peers.replica.head().state());
+                let asking = peers.into_iter().map(|peer| pester(peer, heads.clone()));
+                let mut asking = FuturesUnordered::from_iter(asking);
                 if let Ok(Some(())) = timeout(ROUND, asking.next()).await {
                     return;
                 }
                 tokio::time::sleep(PAUSE).await;
             }
         };
-        tokio::select! {
-            () = collect => {}
-            () = ask => {}
-        }
+        self.with_heads(ask).await;
     }
 
-    /// Whether `peer` vouches for one of `heads`. Blocks come in runs, so it may sign one that was never a head here.
-    async fn ask(
+    /// Whether `peer` vouches for one of `heads`.
+    async fn ask(&self, peer: &Attester, (from, landmark): Landmark, heads: Heads) -> Option<bool> {
+        let (url, path) = (self.url_of(peer)?, format!("{PATH}/{from}"));
+        self.is_true(&self.peers.fetch(url, &path, PATIENCE).await?, (peer, landmark), heads).await
+    }
+
+    /// Where another operator than this one is.
+    pub(super) fn url_of<'a>(&self, peer: &'a Attester) -> Option<&'a str> {
+        peer.url.as_deref().filter(|_| Member::Operator(peer.id) != self.peers.me.member)
+    }
+
+    /// Whether `answer` is `peer`'s word that one of `heads` follows from `landmark`. Blocks come in
+    /// runs, so it may sign one that was never a head here.
+    pub(super) async fn is_true(
         &self,
-        peer: &Attester,
-        (from, landmark): Landmark,
-        mut heads: watch::Receiver<VecDeque<Head>>,
+        answer: &Vouch,
+        (peer, landmark): (&Attester, Digest),
+        mut heads: Heads,
     ) -> Option<bool> {
-        let url =
-            peer.url.as_ref().filter(|_| Member::Operator(peer.id) != self.peers.me.member)?;
-        let answer: [u8; 72] = self.peers.fetch(url, &format!("{PATH}/{from}"), PATIENCE).await?;
         let (height, signature) = answer.split_first_chunk()?;
         let height = QuayHeight(u64::from_be_bytes(*height));
         let reaching = heads.wait_for(|heads| heads.iter().any(|it| it.height() >= height));
@@ -154,7 +188,10 @@ pub(super) mod tests {
     use tx_graph::OperatorId;
 
     use super::*;
-    use crate::{founders::Founders, process::standing::Foothold};
+    use crate::{
+        founders::Founders,
+        process::{inheritance, standing::Foothold},
+    };
 
     /// Confirms an empty block.
     pub(in crate::process) fn grow(replica: &Replica, time_ms: u64) -> Foothold {
@@ -168,36 +205,43 @@ pub(super) mod tests {
     }
 
     /// Operator 0's backup ends at the first landmark. Operator 1 is honest and has the same head,
-    /// and has either kept its disk or started from an empty one since.
+    /// and has either kept its disk or started from an empty one since, while operator 2 still had its own.
     #[tokio::test]
-    #[should_panic(expected = "nobody vouches for it")] // Known issue N32.
     async fn an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh() {
         let (world, folder) = (World::new(), tempfile::tempdir().unwrap());
         let replica = Replica::open(folder.path(), &world.genesis, Options::default()).unwrap();
         let landmarks = [1, 2, 3].map(|nth| grow(&replica, world.time_ms + nth));
-        let start = |id: usize, landmarks: &[Foothold]| {
+        let start = |id: u16, landmarks: &[Foothold]| {
             let (disk, founders) =
                 (tempfile::tempdir().unwrap(), Founders::of(&world.genesis).unwrap());
-            let me = Identity::find(replica.network().id, &world.state, world.cast.operators[id]);
+            let keypair = world.cast.operators[usize::from(id)];
+            let me = Identity::find(replica.network().id, &world.state, keypair);
             let peers =
                 Attestations::new(&me.unwrap(), &founders, &[], &replica, &Monitor::new("test"));
             let standing = Standing::open(disk.path(), quay_state::NetworkId([0; 32])).unwrap();
             landmarks.iter().for_each(|it| standing.advance(*it));
-            (Vouching::new(peers.unwrap().unwrap(), standing), disk)
-        };
-        let (restored, _disk) = start(0, &landmarks[..1]);
-        let is_vouched_by_one_with = async |landmarks: &[Foothold]| {
-            let (other, _disk) = start(1, landmarks);
-            other.offer(&replica.head());
+            standing.write_now();
+            let vouching = Vouching::new(peers.unwrap().unwrap(), standing);
+            vouching.offer(&replica.head());
             let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
             let url = Some(format!("http://{}", listener.local_addr().unwrap()));
-            tokio::spawn(node_runtime::serve(listener, other.routes(), Shutdown::new()));
-            let peer = Attester { id: OperatorId(1), key: world.key(1), url };
-            let heads = watch::Sender::new(VecDeque::from([replica.head()]));
-            let from = restored.standing.last_landmark().unwrap();
-            restored.ask(&peer, from, heads.subscribe()).await == Some(true)
+            tokio::spawn(node_runtime::serve(listener, vouching.clone().routes(), Shutdown::new()));
+            (vouching, Attester { id: OperatorId(id), key: world.key(id), url }, disk)
         };
-        assert!(is_vouched_by_one_with(&landmarks).await, "one that kept its disk vouches");
-        assert!(is_vouched_by_one_with(&landmarks[1..]).await, "nobody vouches for it");
+        let heads = watch::Sender::new(VecDeque::from([replica.head()]));
+        let (restored, ..) = &start(0, &landmarks[..1]);
+        let from = restored.standing.last_landmark().unwrap();
+        let vouches = async |peer| restored.ask(peer, from, heads.subscribe()).await == Some(true);
+        let ((_, kept, _disk), (heir, fresh, _other)) =
+            (start(2, &landmarks), start(1, &landmarks[1..]));
+        assert!(vouches(&kept).await, "one that kept its disk vouches");
+        assert!(!vouches(&fresh).await, "it vouches from a block that it knows nothing of");
+
+        let impostor = Attester { key: world.key(0), id: kept.id, url: kept.url.clone() };
+        let inherit =
+            |peer| inheritance::take_page(&heir, peer, landmarks[1].height, heads.subscribe());
+        assert_eq!(inherit(&impostor).await, None);
+        assert_eq!(inherit(&kept).await.map(|page| page.len()), Some(1));
+        assert!(vouches(&fresh).await, "nobody vouches for it");
     }
 }
