@@ -1,16 +1,24 @@
-//! A clean stop, as systemd and Docker make one.
+//! Nodes that are stopped or killed.
 
 use harness::bridge::{Blueprint, GENESIS_FILE, LENDER, OPERATOR};
-use harness::cluster::{DATA_FOLDER, Disk};
+use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
 use harness::quay::RELAY;
 use quay_state::QuayHeight;
 
 use crate::operating::site::{Site, first, until};
 
-/// These roles flush only every few seconds. Sequencers that all come back from backups learn from
-/// an operator's blocks that they lack some.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown() {
+    keeps_every_block(|cluster, node| cluster.terminate(&[node]).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_killed_keeps_every_block_that_it_has_shown() {
+    keeps_every_block(|cluster, node| cluster.kill(&[node])).await;
+}
+
+/// Sequencers that all come back from backups learn from these nodes' blocks that they lack some.
+async fn keeps_every_block(stop: impl Fn(&Cluster, NodeId)) {
     let site = Site::found(Blueprint { lenders: 1, ..Blueprint::new(4, 2, 0, 500) }).await;
     site.start().await;
     let cluster = &site.bridge.cluster;
@@ -20,7 +28,7 @@ async fn a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown() {
         let height = async || cluster.health(node).await.ok()?.details.get("height")?.as_u64();
         let before = until(height, Option::is_some).await;
         let shown = QuayHeight(until(height, |it| *it > before).await.unwrap());
-        cluster.terminate(&[node]).unwrap();
+        stop(cluster, node);
         until(async || cluster.is_running(node), |is_running| !is_running).await;
 
         let data_dir = cluster.folder_of(node).join(DATA_FOLDER);

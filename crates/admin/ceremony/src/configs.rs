@@ -96,7 +96,7 @@ impl GenesisSpec {
             operators: self.operator_urls(),
             threads: operator::Config::default_threads(),
             policy: operator::Policy::default(),
-            replica: replica::Options { flush: replica::Flush::Lazily, ..Default::default() },
+            replica: replica::Options::default(),
             log: LogConfig::default(),
         }
     }

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flush {
-    /// Before anyone is told of them.
+    /// Before anyone is told of them. Blocks that arrive together are flushed together.
+    #[serde(alias = "lazily")]
     EveryBlock,
-    /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is for a
-    /// node that can get them again: from its consensus engine's store, or from the sequencers.
-    ///
-    /// A block of one transfer then takes 315 µs of CPU in place of 490. It is not the default
-    /// because of that loss, so choose it for such a node alone. See `journal/state-store.md`.
+    /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is only for
+    /// a replica whose blocks are on the same disk already, as a sequencer's are. No configuration
+    /// can choose it: a follower's blocks may be the last copy.
+    #[serde(skip_deserializing)]
     Lazily,
     /// In groups of some seconds, for a follower that is seldom asked for proofs. Every block is
     /// executed and its signatures and outcomes are checked, but it keeps the state's trie only for
@@ -23,8 +23,8 @@ pub enum Flush {
     /// [`crate::Replica::check_root`]. So a false root that a later block corrects can pass unseen.
     ///
     /// The trie fell from 15% of an operator's CPU at 2.5 times the peak to 0.2% at five times. It
-    /// is not the default because a false root can go unseen for an hour. Choose it for a lender,
-    /// or for benchmarks that are short of CPU. See `journal/no-trie.md`.
+    /// is not the default because a false root can go unseen for an hour, and a crash loses blocks.
+    /// Choose it only for benchmarks that are short of CPU. See `journal/no-trie.md`.
     Rarely,
 }
 
