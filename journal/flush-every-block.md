@@ -3,7 +3,7 @@
 ## The problem
 
 The ceremony and `config/` had operators and relays flush lazily, and lenders rarely. A killed one lost up to 10 s of blocks that it had served, proved and paid on.
-"It can fetch them again" holds only while a sequencer has them, and these nodes are [the witnesses](original-folders.md) for the case in which none has ([N271](bugs/N271)).
+"It can fetch them again" holds only while a sequencer has them, and these nodes are [the witnesses](original-folders.md) for the case in which none has ([N271](bugs/N271-clean-stop-drops-last-blocks.md)).
 
 ## Options
 
@@ -21,4 +21,4 @@ A configuration that says `"lazily"` now gets `every_block`, since the ceremony 
 
 ## Cost
 
-COST
+Measured below.

@@ -5,8 +5,8 @@
 A sequencer that starts [asks a quorum](rejoin.md) how far Quay has come. If most of them were restored from backups, or emptied, all agree on a past that lacks confirmed blocks.
 So a start also asked the operators, and went on if none showed a later block within 5 s, or 30 s for block 1. It had to go on: from inside, a restore looked just like a power cut with the operators away, which Quay must survive unaided.
 
-That rule was patched seven times ([PF4](bugs/PF4-old-backups.md), [PF1](bugs/PF1-second-chain.md), [N104](bugs/N104-operators-that-moved.md), [N125](bugs/N125-silent-after-a-start.md), [N146](bugs/N146-stale-operator-ends-the-wait.md),
-[N266](bugs/N266), [N267](bugs/N267-recent-backups.md)). Each patch moved the moment at which silence passed for an answer, and each ended with "what is left": a holder that is a second too late.
+That rule was patched seven times ([PF4](bugs/PF4-old-backups.md), [PF1](bugs/PF1-second-genesis.md), [N104](bugs/N104-operators-that-moved.md), [N125](bugs/N125-silent-after-a-start.md), [N146](bugs/N146-stale-operator-ends-the-wait.md),
+[N266](bugs/N266-second-block-one.md), [N267](bugs/N267-recent-backups.md)). Each patch moved the moment at which silence passed for an answer, and each ended with "what is left": a holder that is a second too late.
 Restoring every backup is an ordinary act, and it dropped confirmed payments with no alarm.
 
 ## Options
@@ -62,6 +62,7 @@ When 6 or more of 12 lose their disks together, Quay now waits for people, where
   Before, a holder at an unknown address had 5 s. Deleting `original/` after such a restore closes this. Nothing on the disk can: the image is what a power cut at that moment would have left.
 - A file system with no birth times leaves only the inode. One that keeps no stable inodes makes every start look like a copy, which is safe.
 - A backup that missed the mark in mid-rename, and is poured over the original without deleting anything, leaves the true mark alone. The newer votes stay there too.
+- `ferryd upgrade` marks whatever folder it converts, since the earlier release left nothing to go by. So converting a backup from before the upgrade counts as consent.
 - Owners can consent while the only holder is down. They have then chosen to drop its blocks.
 - A node that proves a block and withholds it halts Quay for good if no honest sequencer, operator, relay or lender has it. That takes six lost disks and cheats together.
 

@@ -92,7 +92,7 @@ The same goes for the view before *F*, if it was a notarization that led out of 
 ## More lost disks than the count allows
 
 The count needs cheats and forgetful nodes together to be fewer than two quorums share: at most 5 of 12, 2 of 7, and 1 of 4. Beyond that only a node that
-still holds the newest block can help, so [every start asks for it](bugs/PF4-old-backups.md).
+still holds the newest block can help, so [every start asks for it](bugs/PF4-old-backups.md). A sequencer has since learnt to [recognise most old disks](original-folders.md), and then waits for more peers.
 
 ## Catching up
 

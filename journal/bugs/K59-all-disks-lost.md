@@ -27,3 +27,7 @@ The copy must hold its newest block, which one that has just taken a snapshot an
 ## Review
 
 An independent tester followed the runbook on real processes, after emptying every sequencer's disk and after restoring old backups, and Quay went on both times. Three more such runs under payments, after one or two handovers, lost none, and needed no rebuilding. If the other sequencers' votes are ahead of every operator's copy, the runbook's steps don't end the halt.
+
+## Since
+
+A rebuilt folder is a copy, so [its owner must consent](../original-folders.md) before Quay goes on from it.

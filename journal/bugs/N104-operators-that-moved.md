@@ -26,3 +26,7 @@ The 5 s were waited only while no operator answered, even one that was itself be
 ## Review
 
 An independent tester restored every sequencer beside operators that had moved, and they waited as they should, also in two runs beside an operator that was itself restored. A moved operator that had just started was silent for 3 s, though, so one that came up late in the sequencers' 5 s was missed, and confirmed payments were dropped in 3 runs of 3.
+
+## The rule that replaced this one
+
+Every follower now makes this call (`follower/src/showing.rs`). Under [a rule with no timer](../original-folders.md), restored sequencers no longer go on after 5 s.

@@ -1,7 +1,7 @@
 # N124: A sequencer whose start fails for a passing reason throws its sound blocks away
 
 Status: fixed
-Tests: `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
+Tests: `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`, `only_damage_is_a_reason_to_move_the_engines_folder_away`
 
 ## How it showed
 
@@ -26,3 +26,8 @@ Q9 was open again, until it was fixed in another way. After other damage to thos
 
 An independent tester reran the worst case once on real processes: all nodes were killed, and each sequencer failed to start twice for lack of open files. Nothing was moved or lost, and Quay was ready 3 seconds after a normal start.
 The error still says that a failure at every start means a damaged `engine.v1`, to be moved away, even when it names "Too many open files".
+
+## The advice
+
+The error now advises moving the folder only if it names corruption or a checksum. For anything else it says to leave the files. The check for torn archives opens marshal's caches first and now reports any failure, so their cause is no longer dropped.
+Moving the folder also takes its [mark](../original-folders.md), so sequencers that all do it wait for their owners.

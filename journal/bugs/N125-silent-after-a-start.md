@@ -1,7 +1,7 @@
 # N125: An operator that has moved and just started is silent for 3 s, so restored sequencers drop its blocks
 
 Status: fixed
-Tests: `an_operator_that_has_just_started_calls_before_any_time_has_passed`
+Tests: `a_follower_that_has_just_started_calls_before_any_time_has_passed`
 
 ## How it showed
 
@@ -26,3 +26,7 @@ As in N104: an operator that comes up after the 5 s is too late.
 ## Review
 
 An independent tester reran the first case once on real processes. The restored sequencers raised `history_lost`, and began no second chain.
+
+## The rule that replaced this one
+
+Under [a rule with no timer](../original-folders.md), an operator that comes up late is no longer too late.

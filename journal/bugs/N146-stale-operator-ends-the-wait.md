@@ -1,7 +1,7 @@
 # N146: Sequencers that are all restored can drop confirmed blocks, if a stale operator answers before one that has moved
 
 Status: fixed
-Tests: `a_stale_operators_answer_does_not_end_the_wait_for_one_that_has_moved_or_joined`, `only_a_devnet_takes_recent_answers_from_all_that_it_knows_for_enough`, `one_that_restarts_alone_waits_only_for_a_block_that_is_made_meanwhile`
+Tests: `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`, `no_consent_drops_a_block_that_a_relay_has_shown`, `a_bare_quorum_resumes_unaided_after_a_power_cut_with_every_operator_away`, `no_way_to_restore_files_passes_for_the_original`
 
 ## How it showed
 
@@ -48,3 +48,7 @@ Another independent tester ran the second form at 355f5e7e. With the fourth sequ
 The third form was only read. It closes that case, since stale nodes show no higher block. A slow clock and a higher stale block that is heard after the first round still end the wait, where the first form waited.
 
 At `27e7e9fd` the testers' two cases, of the cut-off sequencer and of the slow clocks, were each run once more by the fix's author. In both the sequencers held back, and raised `history_lost`.
+
+## The rule that replaced this one
+
+Every form above still dropped a block whose holder was silent for 5 s. The wait, its clocks and its tests are gone, for [a rule with no timer](../original-folders.md): a sequencer recognises a restored folder, and then waits for peers that have kept theirs, or for its owner. Images of whole disks are what is left.

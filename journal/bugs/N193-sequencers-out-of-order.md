@@ -1,7 +1,7 @@
 # N193: An operator whose `sequencers` are out of order is never repaid, and looks healthy
 
 Status: fixed
-Tests: `an_operator_whose_sequencers_are_out_of_order_is_told_so`
+Tests: `an_operator_whose_sequencers_are_out_of_order_is_told_so`, `a_node_that_is_too_far_behind_to_know_a_newcomer_says_that_it_is_behind`
 
 ## How it showed
 
@@ -30,3 +30,7 @@ Two lying sequencers can make `doctor` fail, which names them.
 An independent tester ran it at 355f5e7e. A reversed list raised the alarm within 8 s, and the mended one raised none. Nor did an operator that started while two of four sequencers were down, one of which came back empty. `doctor` was only read.
 
 By reading, one false alarm is left. An operator that joined later raises it if it starts while more sequencers than can be cheats are too far behind to know its key. It clears once they have caught up.
+
+## The false alarm
+
+Each call names its caller's height. A sequencer that is below it, and can't verify the signature, now answers that it is behind. Only refusals of the signature count for the alarm, so the rule of "twice running" is gone.

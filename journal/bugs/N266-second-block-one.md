@@ -1,7 +1,7 @@
 # N266: Sequencers with empty disks begin a second chain, though an operator that joined later has every block
 
 Status: fixed
-Tests: `founders_with_empty_disks_do_not_end_the_wait_for_an_operator_that_has_joined`
+Tests: `no_second_chain_begins_though_every_member_says_that_it_has_no_block`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ A new bridge starts 5 s later. An operator that is silent for all of that time i
 ## Review
 
 An independent tester reran the case once on real processes, with the operator that had joined paused for 3 s. The sequencers made no block, and raised `history_lost`.
+
+## The rule that replaced this one
+
+Under [a rule with no timer](../original-folders.md), sequencers with empty disks make no block, whatever the operators say and however long they wait.

@@ -1,7 +1,7 @@
 # N267: Recent backups of every known member drop a confirmed payment that a newer operator holds
 
 Status: fixed
-Tests: `only_a_devnet_takes_recent_answers_from_all_that_it_knows_for_enough`
+Tests: `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ A sequencer that starts waits for Quay's next block, or for 5 s. If Quay needs i
 ## Review
 
 An independent tester reran the case once on real processes, and the sequencers held back. The cost is more than the above says, since a sequencer that has fetched blocks asks again, and waits another 5 s. Where Quay needed it, the next block came after 6 to 11 s, against 1 to 6 s before, and `history_lost` rose after 18 s, against 10.
+
+## The rule that replaced this one
+
+Under [a rule with no timer](../original-folders.md), restored sequencers wait however recent their backups are, on a devnet too. The 5 s at each start are gone.

@@ -1,7 +1,7 @@
 # N271: A clean stop throws away an operator's last blocks, so restored sequencers drop a confirmed payment
 
 Status: fixed
-Tests: `a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown`
+Tests: `a_node_that_is_killed_keeps_every_block_that_it_has_shown`, `a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown`, `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`
 
 ## How it showed
 
@@ -27,3 +27,7 @@ SIGKILL or a power cut still costs those blocks, which is what `flush = "lazily"
 ## Review
 
 An independent tester reran the case once on real processes: both operators kept every block, and the restored sequencers held back. Operators, relays and a lender were also stopped under load three or four times, and each ended within a second. A disk that hangs was not tried.
+
+## The second fix
+
+What was left was the default, and a safe option is no fix. Operators, relays and lenders now [flush each block before they tell of it](../flush-every-block.md).

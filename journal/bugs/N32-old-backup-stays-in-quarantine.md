@@ -1,7 +1,7 @@
 # N32: An operator that is restored from an old backup stays in quarantine if the others have lost their disks since
 
-Status: open
-Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh` in the operator's `process/vouching.rs`, expected to fail
+Status: fixed
+Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh`, `no_landmark_is_forgotten_until_the_owner_consents`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ An empty disk or an owner's consent drops an operator's landmarks, and each is d
 
 It needs a snapshot, and sequencers now keep 16 GiB of old blocks ([H3](H3-operator-away.md)). So it is left for a backup that is older than those, or than the sequencers' own disks. For that case:
 
-None yet. Taking a vouch from an operator that lacks the landmark would let captors spread a forged state through one that has just started: see [K45](K45-empty-disk-trusts.md).
+At first there was none. Taking a vouch from an operator that lacks the landmark would let captors spread a forged state through one that has just started: see [K45](K45-empty-disk-trusts.md).
 
 Since [N68](N68-outage-vetoes-honest-claims.md)'s fix, one sequencer that still has the blocks is enough. Asking the operators for them wouldn't help here: one that has started afresh lacks the blocks as well as the landmark.
 
@@ -29,3 +29,11 @@ An independent review, which ran nothing, agreed that a bare vouch from an opera
 An operator that starts afresh could first get a vouch from one in good standing, and inherit that one's landmarks with it. It could then vouch from them as soundly as their source. This is medium, and goes with [K45](K45-empty-disk-trusts.md)'s fix.
 The limit of four weeks is only `LANDMARKS_MAX`. Keeping every landmark costs about 2 MB a year (derived), though the standing is now written whole at each change.
 The argument stands only when the blocks are gone and no operator's landmarks reach back to the backup, even by inheritance.
+
+## What was built
+
+Both of the review's fixes. Every landmark is kept, a row each, in a second table of the standing, so the record that is written whole stays as small as it was.
+An operator in good standing asks the others, one at a time, for landmarks below its oldest (`process/inheritance.rs`). A page of 256 comes with an ordinary vouch: that a head which both hold, with a true root, follows from all of them.
+That trusts nobody new, since one operator's vouch is enough already. No more are taken than Keelchain has blocks. An owner's consent drops them all, and they are inherited again.
+
+A restored operator still needs its owner if every other lost its disk before anyone had inherited from it, or if a cheat gave false landmarks to all that inherited. Either costs only that delay.

@@ -1,7 +1,7 @@
 # PF1: Sequencers with empty disks start a second chain if the operators were restarted too
 
 Status: fixed
-Tests: `sequencers_with_no_disks_begin_no_second_chain_while_restarted_operators_are_up`, `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back`
+Tests: `no_second_chain_begins_though_every_member_says_that_it_has_no_block`, `sequencers_with_no_disks_begin_no_second_chain_while_restarted_operators_are_up`, `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back`
 
 ## How it showed
 
@@ -33,3 +33,7 @@ A new bridge makes no block until an operator is up, and starts 30 s late if any
 An independent review found no way to a second chain while an operator that holds blocks answers in time. By reading, one still begins if every sequencer's disk is lost, an empty or lying operator answers, and no other does for 30 s.
 
 The changed tests are as strict as before. The simulated one keeps its steps, times and assertions, and `Bridge::start_sequencers` waits for the same readiness within the same time.
+
+## The rule that replaced this one
+
+The review's case was real: one empty operator and 30 s of silence began a second chain. Under [a rule with no timer](../original-folders.md), block 1 needs folders that the ceremony has marked, and no operator's word.

@@ -41,3 +41,7 @@ It did make sequencers ready on an old state while they were still asking: [N51]
 
 - With more lost disks than the committee allows, one empty or lying operator's answer ends the wait for operators that refuse connections, such as those that are still starting.
 - An operator that hangs keeps a restarted sequencer from voting for 5 s, or for up to three rounds of that if it lacks blocks.
+
+## The rule that replaced this one
+
+The question to the members remains. What their silence means is now decided by [a rule with no timer](../original-folders.md), and relays and lenders show their blocks too.

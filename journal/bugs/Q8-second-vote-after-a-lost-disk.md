@@ -1,7 +1,7 @@
 # Q8: A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 
-Status: open
-Tests: `a_sequencer_with_no_disk_does_not_skip_a_view_that_it_voted_to_finalize`
+Status: fixed
+Tests: `a_sequencer_that_says_it_lost_its_disk_is_not_accused_of_skipping_a_view_that_it_finalized`
 
 ## How it shows
 
@@ -46,3 +46,12 @@ Recovery without a disk usually mends that by writing to a quorum before acting,
    It costs a round trip and a synced write in every block, which [slow links](../two-hours.md) can ill afford.
 2. **Count a lost disk as a fault (small).** R skips no doubtful view until its owner consents. The example has 3 cheats and R, which is one more than 12 can bear and stay live. But Quay would then halt where today it goes on,
    and the test demands progress, so this only trades one promise for another.
+
+## Fix
+
+The vote forks nothing, and both ways to end it cost more than it does. The wrong answer was the accusation, and that is what is fixed. **The two votes can still be signed.**
+
+A sequencer [now knows](../original-folders.md) when its disk is new or a copy, and says so in each rejoin message, on its authenticated link. Peers note their view at that moment.
+A vote to finalize and one to skip, at most one view beyond that, are kept with `follows_lost_disk`, and the alarm says that an honest node may sign them. No other pair is ever explained so.
+
+The alarm still rises, since a cheat can claim a lost disk, and such pairs have their own four places in the evidence. A node that came back on an image of its whole disk says nothing, and is named as before.

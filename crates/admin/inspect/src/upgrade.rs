@@ -59,6 +59,10 @@ pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> any
         None => fetch_and_keep(&node, &folder.join(FETCHED_FILE)).await?,
     };
     let genesis = follower::read_genesis(genesis_file)?;
+    // The earlier release marked no folder. An owner who converts one answers for it.
+    if node.role == Role::Sequencer {
+        sequencer::mark_as_original(&node.data_dir)?;
+    }
     let Converted { head, held } = conversion::convert(&folder, &genesis, &last)
         .with_context(|| format!("can't convert {shown}"))?;
     let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));

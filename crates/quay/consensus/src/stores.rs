@@ -102,7 +102,7 @@ impl Stores {
         Ok((actor, mailbox))
     }
 
-    async fn archive<E: Runtime, V: CodecShared>(
+    pub async fn archive<E: Runtime, V: CodecShared>(
         &self,
         context: &E,
         name: &'static str,

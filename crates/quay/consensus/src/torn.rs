@@ -8,13 +8,19 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use commonware_storage::{archive, journal};
+use commonware_codec::varint::UInt;
+use commonware_storage::archive::{self, Archive};
+use commonware_storage::journal;
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
 
 use crate::stores::{ARCHIVE_PARTS, Stores};
 use crate::{Config, Runtime};
 
 /// How marshal ends the names of a cache's marks, keys and values.
 const CACHE_PARTS: [&str; 3] = ["metadata", "key", "value"];
+/// Where marshal notes the height that it has delivered: the end of a folder's name, and a key.
+const PROGRESS: (&str, U64) = ("application-metadata", U64::new(0xFF));
 /// With a number, the name of a copy. It lies beside the engine's folder, and is never deleted.
 const COPY: &str = "torn-blocks";
 
@@ -40,15 +46,33 @@ pub async fn mend(
             torn.push(parts);
         }
     }
-    if torn.is_empty() {
-        return Ok(None);
-    }
-    let copy = copy(folder, torn.iter().flatten())?;
+    let copy = (!torn.is_empty()).then(|| copy(folder, torn.iter().flatten())).transpose()?;
     for [marks, ..] in &torn {
         fs::remove_dir_all(folder.join(marks))?;
     }
     File::open(folder)?.sync_all()?;
-    Ok(Some(copy))
+    forget_false_progress(context, &stores, &config.disk).await.map_err(io::Error::other)?;
+    Ok(copy)
+}
+
+/// Drops marshal's note of its progress, if that is beyond what its archives hold. It would never
+/// fetch those blocks again, and a halted Quay makes no later one to move it on.
+async fn forget_false_progress(
+    context: impl Runtime,
+    stores: &Stores,
+    disk: &str,
+) -> Result<(), archive::Error> {
+    let config = metadata::Config { partition: format!("{disk}-{}", PROGRESS.0), codec_config: () };
+    let progress = Metadata::<_, U64, UInt<u64>>::init(context.child("progress"), config).await?;
+    let delivered = progress.get(&PROGRESS.1).map_or(0, |height| height.0);
+    for name in ["blocks", "certificates"] {
+        let archive = stores.archive::<_, u8>(&context, name, ()).await?;
+        if archive.last_index().unwrap_or(0) < delivered {
+            tracing::warn!(name, delivered, "an archive is older than the engine's other files");
+            return Ok(progress.destroy().await?);
+        }
+    }
+    Ok(())
 }
 
 /// Whether `error` is about what the files hold, and not about reaching them.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use consensus::{Chain, Inbox, Lack, Member, Outbox, Runtime, Seat};
+use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
 use futures::StreamExt;
 use node_runtime::Counter;
 use parking_lot::Mutex;
@@ -104,9 +104,7 @@ impl<E: Runtime> CatchUp<E> {
                 self.context.sleep(CHECK_EVERY).await;
                 let (now, head) = (self.context.current(), self.replica.head().height().0);
                 let behind_blocks = status.borrow().tip_height.saturating_sub(head);
-                // An engine whose blocks are older than its votes doesn't know that it is behind.
-                let is_level = behind_blocks == 0 && status.borrow().lack != Some(Lack::Block);
-                if head > height || is_level {
+                if head > height || behind_blocks == 0 {
                     (height, gained_at) = (head, now);
                 }
                 let is_stuck = behind_blocks > self.gap_blocks || now > gained_at + STUCK_AFTER;

@@ -66,7 +66,7 @@ pub struct Peer {
     pub address: PeerAddress,
 }
 
-/// Limits and timeouts, none of which can affect safety.
+/// Limits and timeouts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
