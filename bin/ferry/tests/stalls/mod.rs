@@ -89,6 +89,28 @@ impl Yard {
         }
     }
 
+    /// Waits until the operator has no problem and this height of its `/health` is Keelchain's, but no
+    /// longer than `limit`. `accepted` sees each height that it shows, and can make it wait on.
+    async fn let_it_reach_the_tip(
+        &self,
+        name: &str,
+        limit: Duration,
+        mut accepted: impl FnMut(u64) -> bool,
+    ) {
+        let tip = self.bridge.keelchain.tip().await.unwrap().height;
+        let mut is_there = |health: node_runtime::Health| {
+            let height = health.details.get(name).and_then(|it| it.as_u64());
+            height.is_some_and(|it| accepted(it) && it == u64::from(tip))
+                && health.problems().is_empty()
+        };
+        let began = Instant::now();
+        while began.elapsed() < limit
+            && !self.bridge.cluster.health(HONEST).await.is_ok_and(&mut is_there)
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
     /// Withdraws 2 coins, and mines 12 blocks that are `gap` apart. Returns the one that pays it.
     async fn blocks_to_pay(&mut self, gap: Duration) -> Option<u32> {
         self.until_quay_is_level().await;
@@ -269,7 +291,7 @@ async fn starts_behind_a_link_of(megabits: u64) {
     let (link, carried) = narrow_link(node, megabits * 125_000).await;
     yard.edit_config(&node.to_string(), &link.to_string());
     assert!(yard.start_operator().await);
-    sleep(Duration::from_secs(45)).await;
+    yard.let_it_reach_the_tip("keelchain_height", Duration::from_secs(45), |_| true).await;
     let paid = yard.blocks_to_pay(Duration::from_secs(5)).await;
     let health = yard.bridge.cluster.health(HONEST).await.unwrap();
     println!(
@@ -403,14 +425,15 @@ async fn watches_on_after_a_rotation(is_dust_on_a_stake_script: bool) {
     let dust = bitcoin::TxOut { value: DUST_VALUE, script_pubkey: script.into() };
     for _ in 0..25 {
         bridge.controls.fund(&vec![dust.clone(); 20_000]).await.unwrap();
-        sleep(Duration::from_secs(3)).await;
+        yard.let_it_reach_the_tip("watched_height", Duration::from_secs(3), |_| true).await;
     }
     let problems = async || bridge.cluster.health(HONEST).await.unwrap().problems();
     for _ in 0..40 {
         bridge.controls.mine(1).await.unwrap();
         sleep(Duration::from_millis(250)).await;
     }
-    sleep(Duration::from_secs(10)).await;
+    yard.let_it_reach_the_tip("watched_height", Duration::from_secs(10), |_| true).await;
+    let read_to = u64::from(bridge.keelchain.tip().await.unwrap().height);
     assert_eq!(problems().await, Vec::<String>::new(), "the dust alone stopped it");
 
     let old = Secret::unlock(&bridge.cluster.folder_of(cheat).join(KEY_FILE), true).unwrap();
@@ -432,12 +455,18 @@ async fn watches_on_after_a_rotation(is_dust_on_a_stake_script: bool) {
     let request = signer.sign(Amount::ZERO, BridgeAction::Seat(rotation).into());
     assert!(yard.quay.submit(request).await.unwrap().value.is_accepted());
     let earlier = carried.load(Relaxed);
+    // The tip counts only once it has been seen to go back.
+    let mut has_begun = false;
+    let mut is_again = |height| {
+        has_begun |= height < read_to;
+        has_begun
+    };
     for _ in 0..12 {
         bridge.controls.mine(1).await.unwrap();
-        sleep(Duration::from_secs(10)).await;
+        yard.let_it_reach_the_tip("watched_height", Duration::from_secs(10), &mut is_again).await;
     }
     let (problems, carried) = (problems().await, (carried.load(Relaxed) - earlier) / 1_000_000);
-    println!("two minutes and {carried} MB after the rotation, its problems are {problems:?}");
+    println!("12 blocks and {carried} MB after the rotation, its problems are {problems:?}");
     assert_eq!(problems, Vec::<String>::new());
 }
 
