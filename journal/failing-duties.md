@@ -20,6 +20,9 @@ A loop that runs once a Keelchain block reports each round, and a round with not
 A refusal for a fee, a conflict or a timelock is no failure: with real blocks a sound transaction meets those for minutes. Nor is what one cheat can cause at no cost to the node,
 such as an early Take that it won't sign, or its own Payout that can't be carried. Those would let it page every member.
 
+To look for false alarms, six small scenarios with cheats and reorgs ran with every single failure logged. There were 22, and no `duty_failing`: 12 races for a lot, 6 races to report a claim,
+and 4 watchers that started before their mirror. The reports showed a flaw. They all counted as one piece, so a watcher that lost every race in a long storm would have raised the alarm. A lost race now counts as done.
+
 An alarm can now have several reasons, one for each check, so that one check's success doesn't clear another's finding.
 
 ## A stuck Keelchain node

@@ -186,9 +186,8 @@ impl Signing {
         let seal = || async {
             let head = self.bridge.signer_service.replica.head();
             let sealed = self.bridge.peers.seal_drafts(&head, approval, vec![sweep.clone()]).await;
-            sealed.inspect_err(
-                |error| tracing::info!(plan = %self.id, %error, "no seal for a Sweep yet"),
-            )
+            // One piece for all plans, since a plan that can't be sealed soon gives way to another.
+            self.bridge.signer_service.monitor.note_attempt("sealing a Sweep", (), sealed).ok_or(())
         };
         Ok(node_runtime::retry::until_ok(self.bridge.patience / 4, seal).await.swap_remove(0))
     }

@@ -182,6 +182,13 @@ impl Watcher {
                 Some(self.quay.submit(reporter.sign(Amount::ZERO, report.into())))
             });
             for answer in futures::future::join_all(reports).await {
+                // Only the first report is taken, and in a storm one watcher may lose every race.
+                let answer = match answer {
+                    Err(quay_client::Error::Rejected(quay_state::Rejection::WouldBeRefused(_))) => {
+                        Ok(())
+                    }
+                    answer => answer.map(drop),
+                };
                 monitor.note_attempt("reporting a false claim", (), answer);
             }
         }
