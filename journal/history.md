@@ -84,6 +84,7 @@ PostgreSQL kept up, and was never over 0.1 s behind. A real indexer also writes 
 
 ## What is left
 
-- A webhook and a copied history have no proof. An event could carry its request's.
+- A webhook and a copied history have no proof. [Listed payments do](proven-payments.md).
 - Deposits that nobody sweeps are kept for good like any other, and dust is cheap.
 - The tests kill processes and PostgreSQL, and cut no power.
+- A webhook goes on after 410, where Standard Webhooks would switch it off: that would drop payments for one wrong answer. `Retry-After` is read only as seconds.

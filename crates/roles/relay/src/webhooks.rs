@@ -38,6 +38,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause when there is nothing to send, and after a first failure. Each further one doubles it.
 const PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_MAX: Duration = Duration::from_secs(300);
+/// The longest that a receiver can ask to be left alone.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(3_600);
 /// The cursor is saved this often while events are sent, so a crash repeats few of them.
 const SAVING_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -54,7 +56,8 @@ pub struct Config {
     pub name: String,
     /// Where events are posted.
     pub url: String,
-    /// Holds `whsec_` and then 24 or more random bytes in base64.
+    /// Holds `whsec_` and then 24 or more random bytes in base64. While a secret is being changed, it
+    /// has each on a line of its own.
     pub secret_file: PathBuf,
     /// Whose transfers, deposits and withdrawals it is told of. Leave it out for everyone's.
     pub accounts: Option<Vec<AccountAddress>>,
@@ -65,7 +68,7 @@ struct Hook {
     /// Its name among the index's readers.
     reader: String,
     url: reqwest::Url,
-    signer: Webhook,
+    signers: Vec<Webhook>,
     accounts: Option<HashSet<AccountId>>,
     http: reqwest::Client,
     index: Index,
@@ -75,6 +78,15 @@ struct Hook {
     /// How many replays there have been. A delivery that began before one must not move the cursor,
     /// though the replay may have put that just where the delivery found it.
     replays: tokio::sync::Mutex<u64>,
+}
+
+/// A receiver's answer that took no event.
+#[derive(Debug, thiserror::Error)]
+#[error("event {id} was answered with {status}")]
+struct Declined {
+    id: String,
+    status: StatusCode,
+    retry_after: Duration,
 }
 
 type Hooks = Arc<HashMap<String, Hook>>;
@@ -107,20 +119,22 @@ pub(crate) fn start(
 }
 
 impl Config {
-    /// Its URL, its secret and its accounts, each checked.
+    /// Its URL, its secrets and its accounts, each checked.
     pub(crate) fn read(
         &self,
         network: &Network,
-    ) -> anyhow::Result<(reqwest::Url, Webhook, Option<HashSet<AccountId>>)> {
-        let secret = std::fs::read_to_string(&self.secret_file).context("its `secret_file`")?;
-        let secret = secret.trim().trim_start_matches("whsec_");
+    ) -> anyhow::Result<(reqwest::Url, Vec<Webhook>, Option<HashSet<AccountId>>)> {
+        let secrets = std::fs::read_to_string(&self.secret_file).context("its `secret_file`")?;
+        let secrets =
+            Vec::from_iter(secrets.split_whitespace().map(|it| it.trim_start_matches("whsec_")));
         ensure!(
-            secret.len() >= SECRET_LENGTH_MIN,
+            secrets.iter().map(|it| it.len()).min() >= Some(SECRET_LENGTH_MIN),
             "its secret must be at least 24 bytes, in base64"
         );
+        let signers = secrets.into_iter().map(Webhook::new).collect::<Result<_, _>>()?;
         let accounts =
             self.accounts.as_ref().map(|all| all.iter().map(|it| it.on(network)).collect());
-        Ok((self.url.parse().context("its `url`")?, Webhook::new(secret)?, accounts.transpose()?))
+        Ok((self.url.parse().context("its `url`")?, signers, accounts.transpose()?))
     }
 }
 
@@ -131,12 +145,12 @@ impl Hook {
         index: Index,
         monitor: Monitor,
     ) -> anyhow::Result<Self> {
-        let (url, signer, accounts) = config.read(network)?;
+        let (url, signers, accounts) = config.read(network)?;
         Ok(Self {
             name: config.name.clone(),
             reader: format!("webhook {}", config.name),
             url,
-            signer,
+            signers,
             accounts,
             http: tls::client().timeout(ANSWER_TIMEOUT).build()?,
             index,
@@ -164,7 +178,9 @@ impl Hook {
                         ?backoff,
                         "an event was not taken, and will be sent again"
                     );
-                    backoff
+                    // Chance keeps the webhooks of several indexers from all coming back together.
+                    let asked = error.downcast_ref::<Declined>().map(|it| it.retry_after);
+                    backoff.mul_f64(1.0 - fastrand::f64() / 4.0).max(asked.unwrap_or_default())
                 }
             };
             _ = tokio::time::timeout(pause, self.replayed.notified()).await;
@@ -245,14 +261,22 @@ impl Hook {
 
     async fn post(&self, id: &str, event: Value) -> anyhow::Result<()> {
         let (body, now_s) = (event.to_string(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64);
+        let sign = |signer: &Webhook| signer.sign(id, now_s, body.as_bytes());
+        let signatures = self.signers.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         let request = (self.http.post(self.url.clone()))
             .header(header::CONTENT_TYPE, "application/json")
             .header(HEADER_WEBHOOK_ID, id)
             .header(HEADER_WEBHOOK_TIMESTAMP, now_s)
-            .header(HEADER_WEBHOOK_SIGNATURE, self.signer.sign(id, now_s, body.as_bytes())?);
+            .header(HEADER_WEBHOOK_SIGNATURE, signatures.join(" "));
         // The reason ends up in `/health`, and a URL may hold a token.
         let answer = request.body(body).send().await.map_err(reqwest::Error::without_url)?;
-        ensure!(answer.status().is_success(), "event {id} was answered with {}", answer.status());
+        let status = answer.status();
+        if !status.is_success() {
+            let asked = answer.headers().get(header::RETRY_AFTER);
+            let seconds = asked.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
+            let retry_after = Duration::from_secs(seconds).min(RETRY_AFTER_MAX);
+            return Err(Declined { id: id.to_owned(), status, retry_after }.into());
+        }
         *self.failure.lock() = None;
         Ok(())
     }
@@ -289,7 +313,8 @@ async fn replay(
     // The library subtracts the timestamp from its clock first, which overflows far below zero.
     let sent_s =
         headers.get(HEADER_WEBHOOK_TIMESTAMP).and_then(|it| it.to_str().ok()?.parse::<u32>().ok());
-    let is_signed = |hook: &&Hook| sent_s.is_some() && hook.signer.verify(&body, &headers).is_ok();
+    let is_by = |signer: &Webhook| signer.verify(&body, &headers).is_ok();
+    let is_signed = |hook: &&Hook| sent_s.is_some() && hook.signers.iter().any(is_by);
     let Some(hook) = hooks.get(&name).filter(is_signed) else {
         return problem(
             StatusCode::UNAUTHORIZED,

@@ -846,3 +846,26 @@ async fn a_database_that_goes_down_as_it_is_opened_is_not_said_to_be_of_another_
     let opened = indexer::Index::connect(&database.url, network).await;
     assert!(matches!(opened, Err(indexer::Error::Migration(_))), "the control");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_event_is_signed_with_each_secret_and_comes_again_no_sooner_than_it_was_asked_to() {
+    const NEW_SECRET: &str = "whsec_C2FVsBQIhrscChlQIMV+b5sSYspob7oD";
+    let (mut rig, calls) = (Rig::new(Engine::Sqlite).await, Arc::<Mutex<Vec<_>>>::default());
+    std::fs::write(rig.folder.path().join("secret"), format!("{SECRET}\r\n{NEW_SECRET}\n"))
+        .unwrap();
+    let noted = calls.clone();
+    let decline = async move |headers: HeaderMap, body: Bytes| {
+        let is_signed = |secret| Webhook::new(secret).unwrap().verify(&body, &headers).is_ok();
+        noted
+            .lock()
+            .unwrap()
+            .push((std::time::Instant::now(), [SECRET, NEW_SECRET].map(is_signed)));
+        (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "2")])
+    };
+    rig.receiver_url = serve(Router::new().route("/", post(decline)));
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    until("a second try", async || calls.lock().unwrap().len() > 1).await;
+    let calls = calls.lock().unwrap();
+    assert_eq!(calls[0].1, [true; 2]);
+    assert!(calls[1].0 - calls[0].0 >= Duration::from_secs(2));
+}
