@@ -47,6 +47,8 @@ def before_call(ctx, case, kwargs):
             continue
         if "/requests/" in path and HEX32.fullmatch(str(value)):
             names[name] = KNOWN["request"]
+        elif path.endswith("/proof") and HEX32.fullmatch(str(value)):
+            names[name] = KNOWN["transfer"]
         elif "/deposits/" in path and OUTPOINT.fullmatch(str(value)):
             names[name] = KNOWN["deposit"]
         elif "/withdrawals/" in path and is_u64(value):

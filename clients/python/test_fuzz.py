@@ -21,6 +21,7 @@ EXAMPLES = os.environ.get("FUZZ_EXAMPLES", "100")
 SEED = os.environ.get("FUZZ_SEED", "1")
 # A stream never ends, so the fuzzer would wait on it for good.
 STREAMS = "/updates"
+SHOP = "tquay16adfsqvzky9t042tlmfujeq88g8wzuhnm2nzxfd0qgdx3ac82ydq7x8dg9"
 
 
 def wallet(*words):
@@ -34,6 +35,7 @@ def known():
     wallet("deposit", "2")
     wallet("withdraw", "1")
     account = wallet("balance")["account"]
+    transfer = wallet("send", "0.1", SHOP)["request"]
     refund_key = ec.PrivateKey(os.urandom(32)).xonly()
 
     def newest(kind):
@@ -44,6 +46,7 @@ def known():
         "deposit": newest("deposits")["outpoint"],
         "withdrawal": newest("withdrawals")["id"],
         "request": submit(open_address(SigningKey.generate(), 0, refund_key))["id"],
+        "transfer": transfer,
         "refund_key": refund_key.hex(),
     }
 

@@ -1,7 +1,7 @@
 # N136: `doctor` passes a built-in index that can't be opened, and `/health` passes one that has lost an archived crossing
 
 Status: fixed
-Tests: `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`
+Tests: `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The indexer keeps proving its archive's rows against Quay's peaks, and writes a 
 ## Cost
 
 The indexer reads and proves up to 256 more rows a second. A damaged leaf is not fetched again, and the check stops there until the owner restores the index.
-It reads the table, so it doesn't see damage to the database's own secondary indexes alone. `doctor` reads no more than the schema.
+It also looks each leaf up through the database's own two indexes, and raises the alarm if one has lost it. SQLite's `integrity_check` was not used: it reads the whole file in one transaction, and PostgreSQL has none built in. `doctor` reads no more than the schema.
 
 ## Review
 

@@ -42,6 +42,10 @@ pub enum Error {
     OtherNetwork,
     #[error("the index is damaged, or of another fork: its hashes don't lead to Quay's peaks")]
     Damaged,
+    #[error(
+        "the database's own indexes of the table `crossings` are damaged: `REINDEX` that table"
+    )]
+    DamagedLookup,
     #[error("the leaves are not the archive's")]
     FalseLeaves,
 }

@@ -423,3 +423,21 @@ async fn a_built_in_index_that_cannot_be_opened_fails_the_doctors_check() {
     assert!(Index::open(&file, network.id).await.is_err(), "the control");
     assert!(relay::check_index(&config, network).await.is_err(), "it passes the check");
 }
+
+#[tokio::test]
+async fn the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row() {
+    let served = busy(Engine::Sqlite).await;
+    let (database, range) = (served.database.as_ref().unwrap(), served.world.state.archive());
+    for (name, columns) in [("by_key", "row_key"), ("by_account", "account, place")] {
+        let whole = format!("CREATE INDEX crossings_{name} ON crossings ({columns})");
+        let damage = format!(
+            "DROP INDEX crossings_{name}; {whole} WHERE leaf > 0; PRAGMA writable_schema = ON; \
+             UPDATE sqlite_schema SET sql = '{whole}' WHERE name = 'crossings_{name}'"
+        );
+        database.execute(damage).await;
+        let scrubbed = open(&served, database).await.scrub_archive(range, 0).await;
+        assert!(matches!(scrubbed, Err(indexer::Error::DamagedLookup)), "{name}");
+        database.execute("REINDEX crossings").await;
+        open(&served, database).await.scrub_archive(range, 0).await.unwrap();
+    }
+}
