@@ -207,7 +207,8 @@ async fn a_founder_refuses_a_deed_that_was_tampered_with_and_a_test_key() {
     assert!(organiser.fail(&founders.accept()).await.contains("has no card"));
 
     organiser.give("deed.json", founder);
-    founder.run(&founders.accept()).await;
+    founder.run(&format!("{} --indexer https://index.example", founders.accept())).await;
+    assert_eq!(json(&founder.read("network.json"))["index_urls"][0], "https://index.example");
     let cheat = founder.fail("cheat operator 0 --config operator.toml").await;
     assert!(cheat.contains("only with a test key"), "{cheat}");
     founder.write("test-key", &"ab".repeat(32));

@@ -4,6 +4,7 @@ mod advances;
 mod devnet;
 mod dropped;
 mod expiry;
+mod lagging_indexer;
 mod loose_ends;
 mod mistakes;
 mod overlaps;
