@@ -1,5 +1,7 @@
 # Versions and upgrades
 
+Since rules 3 a release keeps no old rules, and the vote ends in a halt and a conversion: see [changing the rules](changing-the-rules.md). The vote, the notice and the stores' versions are as below.
+
 ## The problem
 
 Nothing carried a version. Rows and messages are positional, so another release's bytes could decode as something else. A node that met a block of newer rules

@@ -19,6 +19,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable
+from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
@@ -77,8 +78,8 @@ def run(party: str, line: str) -> str:
 
 
 def start(name: str, party: str, line: str) -> None:
-    log = open(TOWN.parent / f"{name}.log", "ab")
-    nodes[name] = subprocess.Popen(command(line), cwd=folder(party), env=ENV, stdout=log, stderr=log)
+    with open(TOWN.parent / f"{name}.log", "ab") as log:
+        nodes[name] = subprocess.Popen(command(line), cwd=folder(party), env=ENV, stdout=log, stderr=log)
 
 
 def stop(name: str, how: signal.Signals = signal.SIGTERM) -> None:
@@ -88,7 +89,7 @@ def stop(name: str, how: signal.Signals = signal.SIGTERM) -> None:
 
 def fetch(name: str, path: str, body: bytes | None = None) -> bytes:
     request = urllib.request.Request(url(name) + path, body, {"content-type": "application/json"})
-    return urllib.request.urlopen(request, timeout=30).read()
+    return bytes(urllib.request.urlopen(request, timeout=30).read())
 
 
 def get(path: str, name: str = "relay") -> Any:
@@ -159,8 +160,8 @@ def found() -> dict[str, Any]:
     run("alice", f"ceremony found {cards} --keelchain {url('keelchain')} {TERMS}")
     for party in SEQUENCERS + OPERATORS:
         run(party, f"ceremony accept ../alice/deed.json --key key --keelchain {url('keelchain')} --bind {HOST}")
-        for config in folder(party).glob("*.toml"):
-            config.write_text(config.read_text().replace(f"{folder(party)}/", ""))
+        for file in folder(party).glob("*.toml"):
+            file.write_text(file.read_text().replace(f"{folder(party)}/", ""))
     for party in OPERATORS:
         wallet = field(run(party, "keys show key"), "Operator's wallet")
         for _ in range(4):
@@ -192,19 +193,20 @@ def found() -> dict[str, Any]:
         role = next(folder(party).glob("*.toml")).stem
         start(party, party, f"{role} --config {role}.toml")
     for party in SEQUENCERS + ["relay"]:
-        until(lambda: fetch(party, "/health"))
+        until(partial(fetch, party, "/health"))
     return users
 
 
 def items(kind: str) -> list[Any]:
-    return get(f"/v1/history/items?kind={kind}&limit=100")["items"]
+    return list(get(f"/v1/history/items?kind={kind}&limit=100")["items"])
 
 
 def use(alice: str, bob: str) -> None:
     """Leaves finished crossings, and then open ones of each kind."""
     run("alice", "wallet deposit 20 --yes")
     for party in OPERATORS:
-        refusal = subprocess.run(command("operator bond"), cwd=folder(party), env=ENV, capture_output=True, text=True)
+        bond = command("operator bond")
+        refusal = subprocess.run(bond, cwd=folder(party), env=ENV, capture_output=True, text=True, check=False)
         run("alice", f"wallet send --yes 1.1 {field(refusal.stderr, 'Error: first send')}")
         run(party, "operator bond")
     lender = next(word for word in run("lender", "lender balance").split() if word.startswith("quay1"))
