@@ -48,8 +48,15 @@ function figures<N extends string, F extends string>(
   return Object.fromEntries([...numbers, ...flags].map((name) => [name, answer[name]])) as any;
 }
 
-function flagOrNull(answer: any, name: string): boolean | null {
-  return answer[name] === null ? null : figures(answer, [], [name])[name]!;
+/** As {@link figures}, but each may be null. */
+function figuresOrNull<N extends string, F extends string>(
+  answer: any,
+  numbers: readonly N[],
+  flags: readonly F[],
+): { [Name in N | F]: (Name extends N ? number : boolean) | null } {
+  const isGiven = (name: string) => answer[name] !== null;
+  const nulls = Object.fromEntries([...numbers, ...flags].map((name) => [name, null]));
+  return { ...nulls, ...figures(answer, numbers.filter(isGiven), flags.filter(isGiven)) } as any;
 }
 
 // In the next three, whatever the network file or the question settles is taken from there.
@@ -83,7 +90,7 @@ export function depositQuoteIn(
   demand(Math.max(told.fee, told.advance_fee) <= amount, "a fee is more than the deposit");
   return {
     ...told,
-    operators_signing: flagOrNull(answer, "operators_signing"),
+    ...figuresOrNull(answer, ["blocks_since_sweep", "unswept_blocks"], ["operators_signing"]),
     minted: amount - told.fee,
     refund_blocks: settings.params.refund_blocks,
   };
@@ -104,7 +111,7 @@ export function withdrawalQuoteIn(
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
   return {
     ...told,
-    operators_paying: flagOrNull(answer, "operators_paying"),
+    ...figuresOrNull(answer, ["blocks_since_payout", "unpaid_blocks"], ["operators_paying"]),
     request_fee: network.fee,
     total: amount + told.fee + network.fee,
     parts: Math.ceil(amount / settings.batch_max),

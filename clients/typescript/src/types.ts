@@ -87,6 +87,9 @@ export interface DepositQuote {
   refund_blocks: number;
   /** If false, the deposit will probably have to be refunded. Null on an idle bridge. */
   operators_signing: boolean | null;
+  /** The facts behind that. Each is null if there is nothing to count. */
+  blocks_since_sweep: number | null;
+  unswept_blocks: number | null;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;
   /** The newest Keelchain block that Quay has acted on. */
@@ -105,6 +108,9 @@ export interface WithdrawalQuote {
   promised_blocks: number;
   /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */
   operators_paying: boolean | null;
+  /** The facts behind that. Each is null if there is nothing to count. */
+  blocks_since_payout: number | null;
+  unpaid_blocks: number | null;
   reclaim_blocks: number;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;

@@ -148,7 +148,9 @@ test("a lie in any one field is caught, or changes only what is a node's word", 
       const found = await ask(bridge).catch(() => truth);
       for (const [name, value] of Object.entries(truth)) {
         if (settled.includes(name)) assert.equal(found[name], value, lie);
-        if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
+        if (/^(blocks_since_|unpaid_|unswept_)/.test(name))
+          assert.ok(isWhole(found[name] ?? 0), lie);
+        else if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
         else if (name.startsWith("operators_"))
           assert.ok([true, false, null].includes(found[name]), lie);
         else assert.equal(typeof found[name], typeof value, lie);
@@ -175,7 +177,7 @@ test("a node that passes a payment on and denies it can't get it made twice", as
   const shop = strangersAccount();
   // Each try is by a new wallet, as after a page is loaded again.
   const pay = () => bridge.wallet(victim.keys).send(shop, 7);
-  await assert.rejects(pay(), /may have been made/);
+  await assert.rejects(pay(), /may or may not have been carried out/);
   await assert.rejects(pay(), /may have landed/);
   assert.equal(await bridge.balance(shop), 7);
 
