@@ -83,14 +83,22 @@ export function depositQuoteIn(
 ): DepositQuote {
   const told = figures(
     answer,
-    ["amount", "fee", "advance_fee", "fee_rate", "expected_blocks", "keelchain_height"],
+    [
+      "amount",
+      "fee",
+      "advance_fee",
+      "fee_rate",
+      "expected_blocks",
+      "keelchain_height",
+      "unswept_blocks",
+    ],
     ["following_keelchain"],
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(Math.max(told.fee, told.advance_fee) <= amount, "a fee is more than the deposit");
   return {
     ...told,
-    ...figuresOrNull(answer, ["blocks_since_sweep", "unswept_blocks"], ["operators_signing"]),
+    ...figuresOrNull(answer, ["blocks_since_sweep"], ["operators_signing"]),
     minted: amount - told.fee,
     refund_blocks: settings.params.refund_blocks,
   };
@@ -104,14 +112,14 @@ export function withdrawalQuoteIn(
   const waits = ["expected_blocks", "final_blocks", "promised_blocks"] as const;
   const told = figures(
     answer,
-    ["amount", "fee", "fee_rate", "keelchain_height", ...waits],
+    ["amount", "fee", "fee_rate", "keelchain_height", "unpaid_blocks", ...waits],
     ["following_keelchain"],
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
   return {
     ...told,
-    ...figuresOrNull(answer, ["blocks_since_payout", "unpaid_blocks"], ["operators_paying"]),
+    ...figuresOrNull(answer, ["blocks_since_payout"], ["operators_paying"]),
     request_fee: network.fee,
     total: amount + told.fee + network.fee,
     parts: Math.ceil(amount / settings.batch_max),

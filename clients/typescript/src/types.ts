@@ -87,9 +87,10 @@ export interface DepositQuote {
   refund_blocks: number;
   /** If false, the deposit will probably have to be refunded. Null on an idle bridge. */
   operators_signing: boolean | null;
-  /** The facts behind that. Each is null if there is nothing to count. */
+  /** Null if Quay has seen no Sweep mined. */
   blocks_since_sweep: number | null;
-  unswept_blocks: number | null;
+  /** In how many of those blocks a deposit was waiting. */
+  unswept_blocks: number;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;
   /** The newest Keelchain block that Quay has acted on. */
@@ -108,9 +109,10 @@ export interface WithdrawalQuote {
   promised_blocks: number;
   /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */
   operators_paying: boolean | null;
-  /** The facts behind that. Each is null if there is nothing to count. */
+  /** Null if Quay has seen no Payout mined. */
   blocks_since_payout: number | null;
-  unpaid_blocks: number | null;
+  /** In how many of those blocks a withdrawal was waiting. */
+  unpaid_blocks: number;
   reclaim_blocks: number;
   /** If not, nothing is minted, paid or reclaimed until Quay follows it again. */
   following_keelchain: boolean;

@@ -45,7 +45,7 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     return { gets, warning, wait: about(blocks, blockMs), fees };
   };
   const propose = async (units: number): Promise<Proposal> => {
-    if (account.trial.isDue) throw new Error("have your other wallet sign the trial refund first");
+    account.trial.demand();
     const address = await account.addressToPay();
     const [feeMax, changeFee] = [await wallet.paymentFee(address, units), await speedFee()];
     const quote = isQuayDown ? null : await bridge.quoteDeposit(units);

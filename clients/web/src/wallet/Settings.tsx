@@ -1,4 +1,3 @@
-import type { Wallet } from "@ferrybridge/client";
 import { useState } from "preact/hooks";
 import { chooseNode, chosenNode, partsOf } from "../model/saved.ts";
 import { useSite } from "../site.ts";
@@ -6,6 +5,7 @@ import { Field, Form, useInput } from "../ui/Form.tsx";
 import { useTask } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Button, Copyable, Outcome } from "../ui/parts.tsx";
+import type { Account } from "./account.ts";
 import { download } from "./files.ts";
 import { useNewPassphrase } from "./Passphrase.tsx";
 import { Words } from "./Welcome.tsx";
@@ -20,7 +20,7 @@ export interface Keeping {
   onForget: () => void;
 }
 
-export function Settings({ keeping, wallet }: { keeping: Keeping; wallet: Wallet }) {
+export function Settings({ keeping, account }: { keeping: Keeping; account: Account }) {
   return (
     <details class="card settings">
       <summary>
@@ -39,7 +39,7 @@ export function Settings({ keeping, wallet }: { keeping: Keeping; wallet: Wallet
           <hr />
           <Parameters />
           <hr />
-          <Descriptors wallet={wallet} />
+          <Descriptors account={account} />
         </div>
       </div>
     </details>
@@ -98,10 +98,12 @@ function ChangePassphrase({ secret, onSeal, onLock }: Keeping) {
   );
 }
 
-function Descriptors({ wallet }: { wallet: Wallet }) {
+function Descriptors({ account: { wallet, trial } }: { account: Account }) {
   const task = useTask();
-  const save = async () =>
+  const save = async () => {
+    trial.demand();
     download("descriptors.json", JSON.stringify(await wallet.descriptors(), null, 2));
+  };
   return (
     <>
       <h3>Watch it from another wallet</h3>

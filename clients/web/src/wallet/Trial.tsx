@@ -8,6 +8,8 @@ import { SignElsewhere } from "./SignElsewhere.tsx";
 export interface Trial {
   /** Whether the wallet's signer is yet to show that it can sign a Refund. */
   isDue: boolean;
+  /** Throws while it is due. Call it before a deposit address is used or shown. */
+  demand: () => void;
   pass: (psbt: string) => void;
 }
 
@@ -20,7 +22,10 @@ export function useTrial(wallet: Wallet): Trial {
     storage.setItem(key, "passed");
     setDue(false);
   };
-  return { isDue, pass };
+  const demand = () => {
+    if (isDue) throw new Error("have your other wallet sign the trial refund first");
+  };
+  return { isDue, demand, pass };
 }
 
 export function TrialRefund({ wallet, trial }: { wallet: Wallet; trial: Trial }) {

@@ -120,7 +120,7 @@ function OpenWallet({ keeping, isFresh }: { keeping: Keeping; isFresh: boolean }
         </div>
       </div>
       {hasControls && <DevnetControls />}
-      <Settings keeping={keeping} wallet={account.wallet} />
+      <Settings keeping={keeping} account={account} />
     </>
   );
 }

@@ -98,9 +98,23 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     assert.equal(await user.read("Keelchain address"), outside.address);
     await user.getTestCoins();
 
+    await user.moveFrom("Keelchain");
+    await user.type("Amount", "2");
+    await user.press("Review deposit");
+    await user.sees("Have your other wallet sign the trial refund first.");
+    await user.openSettings();
+    await user.press("Save descriptors.json");
+    await user.sees(/trial refund first/, user.page.locator(".settings"));
+    assert.equal(await user.page.getByText("Pay from another wallet").count(), 0);
+    await checkAccessible(user.page);
+    await user.type("Signed PSBT", signPsbt(await user.read("Unsigned PSBT"), outsideWords));
+    await user.press("Check it");
+    await user.sees("Pay from another wallet");
+
     // The command line finds the same addresses from the words and the descriptor.
     await devnet.wallet("twin", ["restore", "--signer", outside.descriptor], words);
-    await user.openSettings();
+    const trial = await devnet.wallet("twin", ["refund", "--trial"]);
+    await devnet.wallet("twin", ["broadcast", signPsbt(trial.psbt, outsideWords)]);
     const [download] = await Promise.all([
       user.page.waitForEvent("download"),
       user.press("Save descriptors.json"),
@@ -112,13 +126,6 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     await user.sees(/^Every operator is down/);
     await user.moveFrom("Keelchain");
     await user.type("Amount", "2");
-    await user.press("Review deposit");
-    await user.sees("Have your other wallet sign the trial refund first.");
-    assert.equal(await user.page.getByText("Pay from another wallet").count(), 0);
-    await checkAccessible(user.page);
-    await user.type("Signed PSBT", signPsbt(await user.read("Unsigned PSBT"), outsideWords));
-    await user.press("Check it");
-    await user.sees("Pay from another wallet");
     await user.press("Review deposit");
     await user.press("Confirm deposit");
     const unsigned = await user.read("Unsigned PSBT");
