@@ -85,5 +85,7 @@ def refuses_only_with_cause(ctx, response, case):
     query = case.query if isinstance(case.query, dict) else {}
     if response.status_code == 503:
         assert response.json()["code"] == "behind" and int(query["min_height"]) >= FAR_HEIGHT
+    if response.status_code == 410:
+        assert case.operation.path == "/v1/requests" and response.json()["code"] in ("expired", "undetermined")
     if response.status_code == 422:
         assert case.operation.path.startswith(MAY_REJECT) or "cursor" in query
