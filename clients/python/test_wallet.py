@@ -4,6 +4,7 @@ import json
 import os
 import pty
 import subprocess
+from pathlib import Path
 
 import pytest
 from embit import bip32
@@ -118,3 +119,15 @@ def test_a_wallet_is_encrypted_unless_its_user_says_otherwise(wallet, tmp_path):
     assert is_in_clear() and wallet("balance")["account"] == made["account"]
     wallet("encrypt", passphrase=PASSPHRASE)
     assert not is_in_clear()
+
+
+def test_words_that_are_pasted_on_a_terminal_are_read_past_an_empty_line(tmp_path: Path) -> None:
+    vectors = json.loads((Path(__file__).parents[2] / "testing/wallet-vectors.json").read_text())
+    [case] = [it for it in vectors["words"] if "\n\n" in it["text"]]
+    child, keyboard = pty.fork()
+    if child == 0:
+        os.execvp("ferry", ["ferry", "wallet", "restore", "--no-passphrase", "--wallet", str(tmp_path / "wallet.json")])
+    os.read(keyboard, 1024)
+    os.write(keyboard, case["text"].encode() + b"\n\n")
+    assert os.waitpid(child, 0)[1] == 0
+    assert json.loads((tmp_path / "wallet.json").read_text())["mnemonic"] == case["mnemonic"]

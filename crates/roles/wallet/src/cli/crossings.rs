@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, OutPoint};
+use params::fee_at;
 use quay_state::{
     Action,
     bridge::{Withdrawal, WithdrawalId},
@@ -47,7 +48,7 @@ impl Session {
         if asked.psbt {
             self.check_settled(&[output.script_pubkey]).await?;
             let draft = draft?;
-            eprintln!("{}", self.describe_deposit(&draft, fast));
+            eprintln!("{}", self.describe_deposit(&draft, fast).await?);
             eprintln!("Check in the other wallet that it pays {}", address.address());
             self.change_speed(&address, was_fast, fast, false).await?;
             return Ok(self.export(&draft));
@@ -59,7 +60,7 @@ impl Session {
             self.check_settled(&[output.script_pubkey]).await?;
             let draft = draft?;
             self.keys.keypair()?;
-            self.confirm(&self.describe_deposit(&draft, fast))?;
+            self.confirm(&self.describe_deposit(&draft, fast).await?)?;
             self.change_speed(&address, was_fast, fast, true).await?;
             self.send_first(draft).await?
         };
@@ -105,16 +106,22 @@ impl Session {
         })
     }
 
-    fn describe_deposit(&self, draft: &Draft, fast: bool) -> String {
+    async fn describe_deposit(&self, draft: &Draft, fast: bool) -> anyhow::Result<String> {
+        // The going rate may be over the wallet's cap.
+        let progress =
+            match draft.fee() < fee_at(self.bridge.keelchain.fee_rate().await?, draft.vbytes()) {
+                true => DepositProgress::FeeTooLow,
+                false => DepositProgress::Unconfirmed,
+            };
         let amount = draft.unsigned().output[0].value;
         let terms = if fast { format!("\n{}", self.fast_terms(amount)) } else { String::new() };
-        format!(
+        Ok(format!(
             "Deposit {}, with {} on top for miners. It reaches Quay{}, less the miners' fee for moving \
              it into the vault.{terms}",
             coins(amount),
             coins(draft.fee()),
-            self.pace.within(&DepositProgress::Unconfirmed),
-        )
+            self.pace.within(&progress),
+        ))
     }
 
     fn fast_terms(&self, amount: Amount) -> String {

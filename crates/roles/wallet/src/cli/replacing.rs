@@ -35,7 +35,10 @@ pub(super) enum Resent {
 impl Session {
     pub(super) async fn replace(&mut self, aim: Aim, asked: Replace) -> anyhow::Result<Report> {
         let versions = self.payment_named(asked.txid).await?;
-        let aim = if versions.is_cancelled(&self.keys.script()) { Aim::Cancel } else { aim };
+        // A deposit may get ahead of its cancellation, and be advanced.
+        let is_cancelled = versions.is_cancelled(&self.keys.script())
+            && !matches!(self.advanced(&versions).await, Ok(Some(_)));
+        let aim = if is_cancelled { Aim::Cancel } else { aim };
         let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
         match (self.standing(&versions).await?, aim) {
             (Standing::Undone, Aim::Cancel) => return self.forget_undone(&versions).await,
@@ -57,6 +60,9 @@ impl Session {
             }
         };
         let blocks = self.bridge.settings().params.burial_blocks;
+        if paying::is_stuck(&self.bridge.keelchain, txid).await.is_ok_and(|is_stuck| is_stuck) {
+            eprintln!("Its fee is still under the going rate; --fee-rate names a higher one.");
+        }
         let text = match aim {
             Aim::Cancel => format!(
                 "{txid} cancels it. It can still be mined until that is {blocks} blocks deep, which \

@@ -77,7 +77,9 @@ impl Session {
     async fn news(&self, versions: &Versions, standing: Standing) -> anyhow::Result<Option<News>> {
         let is_cancelled = versions.is_cancelled(&self.keys.script());
         Ok(Some(match standing {
-            Standing::Dropped if matches!(self.advanced(versions).await, Ok(Some(_))) => {
+            Standing::Dropped | Standing::Undone
+                if matches!(self.advanced(versions).await, Ok(Some(_))) =>
+            {
                 News::Advanced
             }
             Standing::Dropped => News::Dropped,
