@@ -7,17 +7,24 @@ use axum::{Router, http::StatusCode, routing::post};
 use node_runtime::Monitor;
 use quay_client::wire::{self, Call, Read};
 use quay_proof::Certificate;
-use quay_state::{Forge, Genesis, Network, bridge::Upgrades, keys};
+use quay_state::{
+    Forge, Genesis, Network,
+    bridge::{RULES_VERSION, Upgrades},
+    keys,
+};
 use replica::{ConfirmError, Options};
 
 use crate::follower::chain::{Chain, SEEDS, serve};
 use crate::follower::following::reaches;
 
-/// A node that proves version 2 to be in force, under a certificate of `network`'s founders.
+const NEXT: u32 = RULES_VERSION + 1;
+
+/// A node that proves the next version to be in force, under a certificate of `network`'s founders.
 fn forger(network: &Network) -> String {
-    let forged = Chain::founded(Options::default(), |genesis| {
+    let newer = Options { pretend_rules: NonZeroU32::new(NEXT), ..Options::default() };
+    let forged = Chain::founded(newer, |genesis| {
         let mut state = genesis.state().unwrap();
-        state.upgrades.insert((), Upgrades::at(2));
+        state.upgrades.insert((), Upgrades::at(NEXT));
         Genesis::new(state.rules().clone(), &state)
     });
     (0..100).for_each(|_| drop(forged.grow(Vec::new())));
@@ -30,9 +37,7 @@ fn forger(network: &Network) -> String {
 /// A sequencer's client of its peers is idle while blocks come, so it hears of no handover.
 #[tokio::test]
 async fn founders_stop_a_stalled_node_with_new_rules_only_while_they_sit() {
-    let old =
-        || Chain::with_options(Options { pretend_rules: NonZeroU32::new(1), ..Options::default() });
-    let (sitting, retired) = (old(), old());
+    let [sitting, retired] = [(); 2].map(|()| Chain::with_options(Options::default()));
     retired.turn_over();
     let urls = [forger(sitting.replica.network())];
     let [believing, doubting] = [&sitting, &retired].map(|it| {
