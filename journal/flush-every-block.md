@@ -21,4 +21,16 @@ A configuration that says `"lazily"` now gets `every_block`, since the ceremony 
 
 ## Cost
 
-Measured below.
+`cargo run -p replica --example follow -- 100000 TRANSFERS BLOCKS [lazily]` gives a follower's CPU a block, with no grouping. These are single runs of the optimised dev profile on a crowded machine, so a tenth is noise.
+
+| transfers a block | files | lazily | every block |
+| --- | --- | ---: | ---: |
+| 1 | in memory | 361 µs | 415 µs |
+| 1 | on a disk | 417 µs | 869 µs |
+| 300 | in memory | 13.0 ms | 11.7 ms |
+| 300 | on a disk | 12.5 ms | 13.9 ms |
+
+A flush costs about 0.45 ms of CPU. At Quay's fastest, 20 blocks a second, that is under 1% of a core (derived). Full blocks cost no more than before, since a lazy replica flushed at each 64 KiB anyway.
+A small block also reaches the node's callers one sync later: the median on the disk went from 0.4 ms to 1.2.
+
+A lender now keeps the state's trie and checks every root, as operators and relays do. [That](no-trie.md) was 15% of an operator's CPU, and was not measured for a lender. Nor was a whole cluster at the peak.
