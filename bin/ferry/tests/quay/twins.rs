@@ -1,6 +1,6 @@
 //! Three keys each run in two processes, which know nothing of each other and so equivocate.
 
-use harness::cluster::Disk;
+use harness::cluster::{DATA_FOLDER, Disk};
 use harness::quay::{TestbedPlan, Traffic};
 
 use crate::quay::setup::{LOAD, Quay, plan};
@@ -19,7 +19,10 @@ async fn three_sequencers_run_as_twins() {
     // Six honest nodes and three cheats are a quorum. Three and three are not, and must not be.
     let (left, middle, right) = (&honest[..3], &honest[3..6], &honest[6..]);
     let mut facing = [links.sever(originals, &[left, middle].concat()), links.sever(&twins, right)];
-    quay.restart(&twins, Disk::Empty).await.unwrap();
+    // Their folders are empty, and as cheats they pass those off as originals.
+    let data = |&twin| quay.cluster.folder_of(twin).join(DATA_FOLDER);
+    twins.iter().for_each(|twin| sequencer::mark_as_original(&data(twin)).unwrap());
+    quay.restart(&twins, Disk::Kept).await.unwrap();
     for twins_have_the_middle in [true, false, true] {
         let (with_twins, with_originals) = match twins_have_the_middle {
             true => ([left, middle].concat(), right.to_vec()),
