@@ -23,6 +23,9 @@ such as an early Take that it won't sign, or its own Payout that can't be carrie
 To look for false alarms, six small scenarios with cheats and reorgs ran with every single failure logged. There were 22, and no `duty_failing`: 12 races for a lot, 6 races to report a claim,
 and 4 watchers that started before their mirror. The reports showed a flaw. They all counted as one piece, so a watcher that lost every race in a long storm would have raised the alarm. A lost race now counts as done.
 
+The first version also raised it when a whole ledger was out of reach. An older test, which expects exactly the alarms that name the cause, failed. It was right: a list of failing duties only hides `keelchain_lost`.
+So failures don't count while an alarm for such an outage is raised.
+
 An alarm can now have several reasons, one for each check, so that one check's success doesn't clear another's finding.
 
 ## A stuck Keelchain node

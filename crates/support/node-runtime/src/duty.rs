@@ -16,6 +16,11 @@ const LAPSE: Duration = Duration::from_secs(15);
 /// The pieces of one duty that are remembered. One is enough for the alarm.
 const PIECES_MAX: usize = 1_024;
 
+/// The alarms for a ledger that is out of reach. Most duties fail then, and naming them would only
+/// hide the cause.
+pub(crate) const OUTAGES: [Alarm; 3] =
+    [Alarm::KeelchainLost, Alarm::QuayStalled, Alarm::MirrorStale];
+
 /// The work that failed when it was last tried, by duty and by piece. A loop has no pieces.
 pub(crate) type Failures = HashMap<&'static str, HashMap<Option<u64>, Streak>>;
 
@@ -62,6 +67,9 @@ impl Monitor {
             }
         };
         tracing::debug!(duty, error, "a duty failed");
+        if OUTAGES.iter().any(|alarm| self.is_raised(*alarm)) {
+            return None;
+        }
         let first = streaks.get(&piece).map(|streak| streak.first);
         if first.is_some() || streaks.len() < PIECES_MAX {
             streaks.insert(piece, Streak { first: first.unwrap_or(now), last: now, error });
@@ -73,6 +81,12 @@ impl Monitor {
             self.judge(duty, streaks);
         }
         None
+    }
+
+    pub(crate) fn forget_failures(&self) {
+        for (duty, _) in self.failures.lock().drain() {
+            self.set(Alarm::DutyFailing, duty, None);
+        }
     }
 
     /// Forgets the streak that began at `first`, once its piece is no longer tried.
@@ -132,6 +146,21 @@ mod tests {
         assert_eq!(reason(&monitor).unwrap(), "paying: no index");
         monitor.note_round("paying", DONE);
         assert_eq!(reason(&monitor), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failures_during_an_outage_are_put_down_to_it() {
+        let monitor = Monitor::new("test");
+        let fail = |_| monitor.note_round("paying", FAILED);
+        for_seconds(30, fail).await;
+        monitor.raise(Alarm::KeelchainLost, "no answer");
+        for_seconds(60, fail).await;
+        assert_eq!(reason(&monitor), None);
+        monitor.clear(Alarm::KeelchainLost);
+        for_seconds(28, fail).await;
+        assert_eq!(reason(&monitor), None);
+        for_seconds(1, fail).await;
+        assert_eq!(reason(&monitor).unwrap(), "paying: no index");
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use params::formats::{OtherVersion, WIRE};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::duty::Failures;
+use crate::duty::{Failures, OUTAGES};
 use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -139,6 +139,10 @@ impl Monitor {
         if self.change(|health| health.alarms.insert(name.to_owned(), reason.clone())).is_none() {
             self.alarms.set(name, 1);
             tracing::error!(alarm = name, %reason, "alarm raised");
+            drop(all);
+            if OUTAGES.contains(&alarm) {
+                self.forget_failures();
+            }
         }
     }
 
