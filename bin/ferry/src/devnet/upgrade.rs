@@ -4,10 +4,13 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, ensure};
 use harness::bridge::{KEELCHAIN, SEQUENCER};
-use harness::cluster::{CONFIG_FILE, Cluster, NodeId};
+use harness::cluster::{CONFIG_FILE, Cluster, Disk, NodeId};
+use harness::quay::RELAY;
 use inspect::upgrade::{self, Arguments};
 
 use super::folder::Folder;
+
+const RELAY_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Runs the devnet in `dir` with the `old` program, which alone can execute its blocks. Then it
 /// halts Quay, and converts each node.
@@ -24,6 +27,10 @@ pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
     // An earlier run may have stopped half way.
     nodes.iter().try_for_each(|id| upgrade::undo(config(*id)))?;
     bridge.start_nodes().await?;
+    // An index that missed a block could never get it.
+    let relays = cluster.nodes_of(RELAY);
+    cluster.start(&relays, Disk::Kept)?;
+    cluster.wait_ready(&relays, RELAY_PATIENCE).await?;
 
     let sequencers = cluster.nodes_of(SEQUENCER);
     let halting = &sequencers[params::quorum(sequencers.len()) - 1..];
