@@ -52,7 +52,8 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = deed.genesis(bury(&deed, &keel_client::Client::new(&keelchain)).await?)?;
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();
-    let public = Public::new(genesis.network(), &genesis.state()?, quay_urls, keelchain.clone());
+    let public =
+        Public::new(genesis.network(), &genesis.state()?, quay_urls, without_login(&keelchain));
     let public = Public { index_urls: indexers, ..public };
     let site = Site {
         key_file: std::path::absolute(key)?,
@@ -95,4 +96,21 @@ fn show(genesis_spec: &GenesisSpec) -> anyhow::Result<()> {
     }
     println!("\n{}", toml::to_string(&genesis_spec.terms)?);
     Ok(())
+}
+
+/// `network.json` is made to be handed round, so a node's `user:password@` stays out of it.
+fn without_login(url: &str) -> String {
+    let start = url.find("://").map_or(0, |at| at + "://".len());
+    let authority = url[start..].split('/').next().unwrap_or_default();
+    let host = authority.rfind('@').map_or(0, |at| at + 1);
+    [&url[..start], &url[start + host..]].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_password_stays_out_of_the_file() {
+        assert_eq!(super::without_login("http://ann:secret@node:8332/"), "http://node:8332/");
+        assert_eq!(super::without_login("https://relay/a@b"), "https://relay/a@b");
+    }
 }
