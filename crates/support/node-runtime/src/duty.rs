@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::failures::{OUTAGES, Streak};
 use crate::{Alarm, Monitor, OUTAGE_MAX};
 
 /// A piece of work that isn't tried again within this is no longer due. It is longer than a call's
@@ -15,20 +16,6 @@ use crate::{Alarm, Monitor, OUTAGE_MAX};
 const LAPSE: Duration = Duration::from_secs(15);
 /// The pieces of one duty that are remembered. One is enough for the alarm.
 const PIECES_MAX: usize = 1_024;
-
-/// The alarms for a ledger that is out of reach. Most duties fail then, and naming them would only
-/// hide the cause.
-pub(crate) const OUTAGES: [Alarm; 3] =
-    [Alarm::KeelchainLost, Alarm::QuayStalled, Alarm::MirrorStale];
-
-/// The work that failed when it was last tried, by duty and by piece. A loop has no pieces.
-pub(crate) type Failures = HashMap<&'static str, HashMap<Option<u64>, Streak>>;
-
-pub(crate) struct Streak {
-    first: Instant,
-    last: Instant,
-    error: String,
-}
 
 impl Monitor {
     /// Takes the outcome of one round of a loop, and returns its value. A round in which nothing was
@@ -81,12 +68,6 @@ impl Monitor {
             self.judge(duty, streaks);
         }
         None
-    }
-
-    pub(crate) fn forget_failures(&self) {
-        for (duty, _) in self.failures.lock().drain() {
-            self.set(Alarm::DutyFailing, duty, None);
-        }
     }
 
     /// Forgets the streak that began at `first`, once its piece is no longer tried.

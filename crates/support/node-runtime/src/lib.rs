@@ -7,6 +7,7 @@ mod alarm;
 pub mod config;
 mod disk;
 mod duty;
+mod failures;
 mod file;
 mod http;
 mod keelchain;

@@ -11,7 +11,7 @@ use params::formats::{OtherVersion, WIRE};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::duty::{Failures, OUTAGES};
+use crate::failures::{Failures, OUTAGES};
 use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -172,6 +172,12 @@ impl Monitor {
         };
         let metrics = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.encode());
         Router::new().route("/health", get(health)).route("/metrics", get(metrics))
+    }
+
+    fn forget_failures(&self) {
+        for (duty, _) in self.failures.lock().drain() {
+            self.set(Alarm::DutyFailing, duty, None);
+        }
     }
 
     fn change<R>(&self, change: impl FnOnce(&mut Health) -> R) -> R {

@@ -34,7 +34,6 @@ use std::sync::Arc;
 use tokio::task::JoinError;
 use turns::{Place, Turns};
 
-pub(crate) use quirks::{Quirks, ScanSlot};
 pub(crate) use request::Port;
 
 /// A full block of transactions in hexadecimal fits four times.

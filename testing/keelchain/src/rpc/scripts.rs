@@ -61,7 +61,11 @@ pub(super) fn scan(service: &Service, call: &Call) -> Answer {
 
 fn runs_to_its_end(service: &Service) -> Result<bool, Fault> {
     let time = Duration::from_millis(service.quirks.read().scan_ms);
-    let was_aborted = !time.is_zero() && !service.scan_slot.hold(time)?;
+    let busy = || {
+        Code::InvalidParameter
+            .because(r#"Scan already in progress, use action "abort" or "status""#)
+    };
+    let was_aborted = !time.is_zero() && !service.scan_slot.hold(time).ok_or_else(busy)?;
     let left = &mut service.quirks.write().aborted_scans;
     Ok(std::mem::replace(left, left.saturating_sub(1)) == 0 && !was_aborted)
 }

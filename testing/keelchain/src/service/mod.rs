@@ -4,14 +4,15 @@
 
 mod cache;
 mod pace;
+mod quirks;
 mod store;
 
 pub use pace::Spacing;
 pub(crate) use pace::{BlockPace, Schedule};
+pub(crate) use quirks::{Quirks, ScanSlot};
 pub(crate) use store::Store;
 
 use crate::chain::{Block, Change, Touch};
-use crate::rpc::{Quirks, ScanSlot};
 use crate::{Candidate, Ledger, NodeError, Rejection, Submission};
 use bitcoin::{Amount, BlockHash, Transaction, Txid};
 use cache::Cache;
