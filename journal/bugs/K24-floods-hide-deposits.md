@@ -41,3 +41,13 @@ A fee or a proof of work [was weighed before](../deposit-addresses.md).
 ## Review
 
 An independent tester sent 17,000 larger outputs in the block of a least deposit, on real processes. The old code never saw that deposit, and the new one minted it after 8 blocks. With two such blocks and reorgs of 2 and 3, the sampled deposits were all minted and the balances fit one mint each. The order of eviction was only read, and nothing was found.
+
+## Wallets open it again
+
+Both wallets now open their address again by themselves when Keelchain shows it paid and Quay lists no deposit, so neither says that nothing has arrived
+(`a_waiting_deposit_opens_its_address_again_once_strangers_have_pushed_it_out`, and its like in TypeScript).
+
+We weighed a rule that an opening which names a mined outpoint is never evicted, and built none. An opening is scanned within a Quay block or two, and evicting it takes 375,000 more, so in production the rule would never act.
+
+Openings now expire, so a third party can no longer replay one. What is left is a payment that comes while no wallet of the account runs. An indexer has every opening and sees Keelchain,
+so it could open such an address again, once an opening needs no spending key.

@@ -22,3 +22,8 @@ An independent review, which read the code and ran nothing, refuted the claim th
 2. **Lend only what can't be lost (medium to large).** Advance only against collateral on Quay, or a deposit whose inputs are buried and need the lender's own signature, as instant swaps into payment channels do.
    That ends the loss by a double spend, but ordinary deposits would take 7 blocks.
 3. **A Sweep that is never mined (medium).** Let a lender pay for a replacement with a higher fee, so that high fees don't end in a Refund.
+
+## Our own wallets
+
+Neither wallet now replaces, cancels or makes again a deposit that a lender has advanced (`a_deposit_that_a_lender_has_advanced_is_never_made_again`, and its like in TypeScript).
+An advance that lands just after the wallet has looked is not caught. Theft stays the lender's risk.

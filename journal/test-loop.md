@@ -1,0 +1,39 @@
+# The test loop
+
+## The problem
+
+`scripts/test` took 52 minutes on 32 cores, and two of four changes were refused for a missed deadline with no log to say why. One edited line in `quay-state` took 106 s to reach its tests.
+
+We timed each test with its children's CPU, on the development profile and a busy machine. **The machine mostly waited.**
+
+| tests | count | seconds, added up | cores in use | cores reserved before | now |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `admitted::`, `trust::` | 74 | 937 | 0.14 | 6 | 1 |
+| `stalls::`, `operating::`, `wallet::` | 106 | 1,585 | 0.34 | 6 | 1 |
+| `quay::` | 40 | 1,231 | 0.88, and up to 3.3 | 6 | 2 to 4 |
+| The other small clusters | 81 | 1,993 | 0.55 | 6 | 2 |
+| A full-size scenario | 4 | | | 24 | 8 |
+
+Builds, lints, the tests, a second build and the clients' tests then each had the machine to themselves.
+
+## What was chosen
+
+- **One test binary for each crate.** 122 binaries became about 60, most of them the libraries' own. `ferry` had 20, each of which compiled and linked the harness again. The operator keeps a second, since its attacks are compiled twice with one constant changed.
+- **The development profile is for work.** It is incremental, at `opt-level = 1`, with dependencies at 3. Overflow checks and assertions are as in a release build, so both give the same verdicts. CI still tests the release build.
+- **A test with a deadline gets cores of its own.** `threads-required` only counts. `scripts/pin` takes a lock for each core and sets the affinity, so a flood in one test can't starve another.
+- **Tests that only compute, the lints and the shipped build run at idle priority**, in what the pinned tests leave unused.
+- **The two builds share their compiled crates**, through cargo's `build-dir`, and keep their programs apart. Otherwise the guide's own `cargo build` would replace `ferry` under the running tests.
+- **Each run keeps** its steps' times, each pinned test's cores and CPU, the logs and the failing records, in `target/runs/`.
+
+| not chosen | why |
+| --- | --- |
+| More clusters at a time, unpinned | It uses the cores best, but a test's verdict then depends on what runs beside it. That is how the refused changes failed. |
+| The shipped build first, in one folder | Every test would wait for it. |
+| A second folder for it | It compiles every dependency again: 42 CPU-minutes in all, where the crates that differ take about half. |
+| Testing the development profile in CI | It builds no faster from cold, since dependencies dominate, and it isn't what we ship. |
+| A prebuilt `cargo-deny` | It needs another package manager, and at idle priority its build is off the critical path. |
+
+## Wrong guesses
+
+- The first form of the steps ran each as `step NAME || status=1`. Bash ignores `set -e` in everything under an `||`, even in a background subshell that sets it again, so a failed clippy followed by a good rustdoc would have passed. A five-line trial showed it. Steps are now only ever started in the background, and waited for.
+- Incremental builds are large: 6 GiB for the whole workspace, and as much again each time a crate's list of dependencies changes. `cargo clean` gets it back.
