@@ -28,7 +28,7 @@ The published figures were all measured before this, and their pages say so.
 - A wrong guess: the first test stalled one sync in two of an idle operator for two blocks, and saw no stall, since it made hardly a sync. The count is what showed it.
 
 `lights-out` is the scenario on the real disk. It was already in CI, so it adds no minutes. `committee-turns-over` and `bad-week` had failed there for the disk's sake ([N170](bugs/N170-one-disk-for-every-node.md)), and have limits on waits that `lights-out` lacks.
-It still has the 2 hours and the limits on stalls.
+It still has the 2 hours and the limits on stalls. It passed there twice, once before followers flushed every block and once after, beside builds and at a load average of 90 to 160. Its longest stall was 0.9 s.
 
 ## Time
 

@@ -13,8 +13,11 @@ No promise breaks. The limit on the deposits' p99 is 12 blocks.
 | N170's, with a library of its own | not noted | | p99 of 14 |
 | c93088d8, dev profile | 60 to 90 | 2.7 | p99 of 16, median 9; nothing else missed; 176,971 syncs slowed |
 | the same, with `--fail-fast` | 50 to 90 | 2.8 | ended at block 28, after 80 s |
+| c1413d12, where followers flush every block, with `--fail-fast` | 95 to 150 | | ended at block 9, after 44 s |
 
-One run of bb0feab3 beside eight cold builds made under one Quay block to each of Keelchain's, and broke promise 3. That measures the starved machine, and is no evidence of this bug.
+**The last three had no passing control**, since builds and other tests shared the machine. At a load average of 130 to 165, `bad-week` failed with sound disks too: a p99 of 26 at c1413d12, and of 54 at c93088d8.
+In the first of those, sequencers took up to 15 s to catch up, so that the scenario's faults overlapped. One run of bb0feab3 with slow syncs, beside cold builds, broke promise 3.
+The run with a p99 of 16 does look bound by its disks, since Quay made 12 to 15 blocks in nearly every five of Keelchain's. Only the first row shows the failure apart from a starved machine.
 
 ## Cause
 
