@@ -330,6 +330,8 @@ export class History {
 
   async #prove(transfer: TransferItem, firstUrl?: string): Promise<boolean> {
     const { request, from, to, amount, memo, fee, salt, expiry_s, exact_nonce } = transfer;
+    // The id covers the sender's key, and not how its account is spelt.
+    demand(transfer.kind === "transfer" && from === from.toLowerCase(), "the transfer is misspelt");
     // The encoding takes either kind of number.
     const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
     const action = { transfer: { to: keyOf(to, this.network), amount, memo } };

@@ -99,6 +99,23 @@ async fn an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn again_makes_no_id_pay_twice() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
+    town.bridge.controls.fund(&vec![gift; 4]).await.unwrap();
+    alice.interrupt("deposit 2 --id first", "unreported").await;
+    assert_eq!(alice.run("deposit 2 --no-wait --id first --again").await["resumed"], true);
+
+    alice.interrupt("deposit 2 --id second", "unreported").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    assert!(alice.fail("deposit 2 --no-wait").await.contains("over a day ago"));
+    assert!(alice.run("deposit 2 --no-wait --again").await["resumed"].is_null());
+    assert_eq!(alice.run("deposit 2 --no-wait --id second").await["resumed"], true);
+    assert_eq!(states(&alice.run("status").await["deposits"]).len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_deposit_opens_its_address_again_once_strangers_have_pushed_it_out() {
     let town = Town::with(|blueprint| blueprint.settings.addresses_max = 2).await;
     let alice = town.funded_user("alice").await;

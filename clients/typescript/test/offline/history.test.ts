@@ -58,6 +58,18 @@ test("a payment that is forged, altered or moved to another block is never credi
   }
 });
 
+test("no indexer can change the kind of another's payment, or how its sender is spelt", async (context) => {
+  const paid = transfer("3-1", 5);
+  for (const lie of [{ kind: "deposit" }, { from: paid.from.toUpperCase() }]) {
+    const listings = [paid, { ...paid, ...lie } as typeof paid];
+    const urls = await Promise.all(listings.map((it) => indexer(context, [it], [paid])));
+    const { value } = await historyAt(...urls)
+      .payments(SHOP)
+      .next();
+    assert.deepEqual([value?.kind, value?.from], ["transfer", paid.from]);
+  }
+});
+
 test("a block's payments come once each, however an indexer numbers them from poll to poll", async (context) => {
   const listing = (...amounts: number[]) => amounts.map((it, nth) => transfer(`3-${nth + 1}`, it));
   const [landed, shop] = [listing(1, 2, 3), new Shop()];

@@ -28,7 +28,7 @@ impl Session {
         self.check_signer_refunds()?;
         let address = self.open_address().await?;
         // The wallet's file was free for another run of this command meanwhile.
-        if let Some(result) = self.earlier_result() {
+        if let Some(result) = self.earlier_result().await? {
             return Ok(result);
         }
         // The address may be under a roster newer than the last save.

@@ -64,7 +64,7 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
             if let Some(id) = id {
                 session.name_payment(&id, command.order()?)?;
             }
-            let mut report = match session.earlier_result() {
+            let mut report = match session.earlier_result().await? {
                 Some(report) => report,
                 None => in_session(&mut session, command).await?,
             };

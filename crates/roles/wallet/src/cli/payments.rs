@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{
-    Amount,
+    Amount, Txid,
     hashes::{Hash, sha256},
 };
 use quay_state::{AccountAddress, Action, Fate, Request, RequestId, transfer_fee};
@@ -27,6 +27,9 @@ const RESUMED: &str = "An earlier run of this command made this payment and was 
                        other is made. To pay another time, add one more --again.";
 const LANDED: &str = "An earlier run of this command was told that this payment was rejected. It has \
                       landed after all, so no other is made.";
+
+const IS_NAMED: &str = "That --id has been used for this payment, so nothing is sent. This is what it \
+                        printed then; `ferry wallet status` shows the present.";
 
 const NOT_FINAL: &str = "A dishonest node could still land this payment in the two minutes until it \
                          expires. This wallet's next payment takes its place, so only one can land.";
@@ -115,7 +118,12 @@ impl Session {
         let (asked, path) = (self.asked, self.path.clone());
         let records = &mut self.memory().unreported;
         let is_passed_over = |it: &mut Record| {
-            it.is_given_up && it.is_for(Some(&payment), asked) && asked.again > it.asked.again
+            // A record is all that keeps its `--id` from paying again.
+            let may_go = it.asked.id.is_none() || it.asked.id == asked.id && it.made.is_none();
+            it.is_given_up
+                && may_go
+                && it.is_for(Some(&payment), asked)
+                && asked.again > it.asked.again
         };
         for record in Vec::from_iter(records.extract_if(.., is_passed_over)) {
             self.keep_until_buried(record);
@@ -140,8 +148,13 @@ impl Session {
     /// Ends this command's payment. Call it once the user has been told the result.
     pub(super) fn finish(&mut self, result: Report) -> anyhow::Result<()> {
         let Some(record) = self.take_record() else { return Ok(()) };
+        let txid = match &record.made {
+            Some(Made::OnKeelchain(versions)) => Some(versions.id()),
+            _ => None,
+        };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
-            self.memory().named.entry(id).and_modify(|it| it.result = Some(result.clone()));
+            let named = self.memory().named.entry(id);
+            named.and_modify(|it| (it.result, it.txid) = (Some(result.clone()), txid));
         }
         self.keep_until_buried(record);
         self.save()
@@ -158,7 +171,8 @@ impl Session {
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
         let named = self.memory().named.entry(hash);
-        let first = &named.or_insert_with(|| Named { order: order.clone(), result: None }).order;
+        let first =
+            &named.or_insert_with(|| Named { order: order.clone(), ..<_>::default() }).order;
         ensure!(
             *first == order,
             "nothing was sent: that --id belongs to another payment, `{first}`"
@@ -166,13 +180,29 @@ impl Session {
         self.save()
     }
 
-    /// What an earlier run with this command's `--id` printed.
-    pub(super) fn earlier_result(&mut self) -> Option<Report> {
-        let id = self.asked.id?;
-        let result = self.memory().named.get(&id)?.result.clone()?;
-        eprintln!("That --id has paid already, so nothing is sent. This is what it printed then.");
+    /// What an earlier run with this command's `--id` printed. It fails if Keelchain has since lost
+    /// that payment.
+    pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
+        let named = self.asked.id.and_then(|id| self.memory().named.get(&id).cloned());
+        let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
+            return Ok(None);
+        };
+        if let (None, Some(txid)) = (&failure, txid) {
+            failure = self.why_unmade(txid).await.context("can't check that --id's payment")?;
+        }
+        if let Some(failure) = failure {
+            bail!("nothing was sent, and that --id is not paid. {failure}");
+        }
+        eprintln!("{IS_NAMED}");
         self.is_resumed = true;
-        Some(result)
+        Ok(Some(result))
+    }
+
+    /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
+    pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
+        for named in self.memory().named.values_mut().filter(|it| it.txid == Some(txid)) {
+            named.failure = Some(format!("{failure} To pay anew, use another --id."));
+        }
     }
 
     /// Removes this command's payment from those that a command can finish.

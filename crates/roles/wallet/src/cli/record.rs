@@ -1,6 +1,6 @@
 //! What a wallet file remembers of a payment, so that it is made once.
 
-use bitcoin::{Amount, ScriptBuf, hashes::sha256};
+use bitcoin::{Amount, ScriptBuf, Txid, hashes::sha256};
 use quay_state::{AccountId, Action, RequestId, bridge::BridgeAction};
 use serde::{Deserialize, Serialize};
 
@@ -48,19 +48,22 @@ pub(super) struct Asked {
 }
 
 /// A payment that was given an `--id`. It is kept for good.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Named {
     /// The command, less whatever may differ between its runs.
     pub(super) order: String,
     /// What it printed once the payment was made.
     pub(super) result: Option<Report>,
+    /// Its [`Versions::id`], if it is on Keelchain, where it can fail after that was printed.
+    pub(super) txid: Option<Txid>,
+    /// What the user was told, once it had failed for good.
+    pub(super) failure: Option<String>,
 }
 
 impl Asked {
     /// Whether this asks for one more payment than `earlier` did. No command passes over its own.
     pub(super) fn passes_over(self, earlier: Self) -> bool {
-        self.again > earlier.again
-            || self.id.zip(earlier.id).is_some_and(|(one, other)| one != other)
+        self.id.zip(earlier.id).map_or(self.again > earlier.again, |(one, other)| one != other)
     }
 }
 

@@ -213,15 +213,15 @@ impl Session {
              transaction is mined again, it can be too, beside any payment that you make instead.",
             self.name_of(versions)
         ))?;
+        let text = "It is forgotten, and not cancelled. It can be mined if its coins return.";
+        self.note_failure(versions.id(), text);
         let memory = self.memory();
         memory.unburied.retain(|it| it != versions);
         memory
             .unreported
             .retain(|it| !matches!(&it.made, Some(Made::OnKeelchain(it)) if it == versions));
         self.save()?;
-        let text =
-            "It is forgotten, and not cancelled. It can be mined if its coins return.".into();
-        Ok(Report { text, json: json!({ "txid": null, "payment": versions.id() }) })
+        Ok(Report { text: text.into(), json: json!({ "txid": null, "payment": versions.id() }) })
     }
 
     async fn is_deposit(&self, versions: &Versions) -> Result<bool, Error> {

@@ -151,9 +151,26 @@ impl Session {
         let is_settled = |it: &Versions| {
             matches!(standings[&it.id()], Standing::Spent { depth: Depth::Buried, .. })
         };
-        self.memory().unburied.retain(|it| !is_settled(it));
+        for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
+            if let Standing::Spent { txid, pays: false, .. } = standings[&versions.id()] {
+                let line = self.line_of(&versions, News::NeverMade(txid));
+                self.note_failure(versions.id(), &line.text);
+            }
+        }
         self.save()?;
         Ok(lines)
+    }
+
+    /// What `status` says of the open payment `id`, if no block or mempool has a version that pays.
+    pub(super) async fn why_unmade(&self, id: Txid) -> anyhow::Result<Option<String>> {
+        let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
+            return Ok(None);
+        };
+        let standing = self.standings().await?[&id];
+        if matches!(standing, Standing::Spent { pays: true, .. }) {
+            return Ok(None);
+        }
+        Ok(self.news(versions, standing).await?.map(|news| self.line_of(versions, news).text))
     }
 
     /// The payment that has a version `txid`, or else the only one that no block has settled.
