@@ -2,9 +2,21 @@
 
 use bitcoin::Amount;
 
-use crate::{AccountId, Refusal, State};
+use crate::{Account, AccountId, Nonces, Refusal, State};
 
 impl State {
+    /// Changes an account, creating it if need be. A new one may be a deleted one come back, so it
+    /// claims to know only of requests that expire after all that deleted accounts executed.
+    pub(crate) fn change_account(&mut self, id: AccountId, change: impl FnOnce(&mut Account)) {
+        if let Some(&known_from) = self.deleted_accounts.get(&())
+            && !self.accounts.contains(&id)
+        {
+            let nonces = Nonces::none_from(known_from);
+            self.accounts.insert(id, Account { balance: Amount::ZERO, nonces });
+        }
+        self.accounts.upsert(id, change);
+    }
+
     /// An account's balance: zero if it doesn't exist.
     pub fn balance(&self, account: &AccountId) -> Amount {
         self.accounts.get(account).map_or(Amount::ZERO, |account| account.balance)

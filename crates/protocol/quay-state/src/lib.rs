@@ -21,6 +21,7 @@ pub mod codec;
 mod committee;
 mod execution;
 mod expiry;
+mod fate;
 #[cfg(feature = "forge")]
 mod forge;
 mod genesis;
@@ -45,7 +46,8 @@ pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Slot};
 pub use candidacy::{Candidacy, CommitteeRefusal, Successor};
 pub use codec::Blob;
 pub use execution::{Effects, Execution, InvalidBody};
-pub use expiry::{Expiry, Fate, MAX_LIFETIME, USUAL_LIFETIME};
+pub use expiry::{Expiry, MAX_LIFETIME, USUAL_LIFETIME};
+pub use fate::Fate;
 #[cfg(feature = "forge")]
 pub use forge::{Forge, ForgeCoins};
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};

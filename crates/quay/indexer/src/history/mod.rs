@@ -29,4 +29,4 @@ pub use movements::Cause;
 pub use proofs::{CertifiedOutcomes, RunHeaders};
 pub use records::*;
 pub use stats::{Bucket, Period};
-pub use terms::{Direction, Term};
+pub use terms::Term;

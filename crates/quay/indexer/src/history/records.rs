@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize, Serializer};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 use utoipa::ToSchema;
 
-use super::Direction;
 use crate::schema::{Account, Hex32, OutPointText};
 
 /// The network whose addresses Keelchain uses.
@@ -52,6 +51,14 @@ pub(super) enum Stored {
     Block(Block),
     KeelchainBlock(KeelchainBlock),
     Adjustment(Adjustment),
+}
+
+/// Which way coins move for an account. A request counts as `out`, for its fee.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    In,
+    Out,
 }
 
 /// A payment to a deposit address.

@@ -3,19 +3,9 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use quay_state::{AccountAddress, AccountId, Digest, RequestId};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use serde::Serialize;
 
-use super::{Address, KeelchainBlockStep, Kind, Record};
-
-/// Which way coins move for an account. A request counts as `out`, for its fee.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each is as its name says")]
-pub enum Direction {
-    In,
-    Out,
-}
+use super::{Address, Direction, KeelchainBlockStep, Kind, Record};
 
 /// A key of the inverted index.
 #[derive(Debug, Clone, PartialEq, Serialize)]

@@ -72,7 +72,7 @@ pub(super) async fn run(vouching: Arc<Vouching>) {
 }
 
 /// Saves `peer`'s newest landmarks below `oldest`, if it vouches from them for one of `heads`.
-pub(super) async fn take_page(
+async fn take_page(
     vouching: &Vouching,
     peer: &Attester,
     oldest: QuayHeight,
@@ -96,4 +96,63 @@ pub(super) async fn take_page(
 
 fn name_of(page: &[u8]) -> Digest {
     Digest::of("bridge/landmarks", &page)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use cosigner::Identity;
+    use node_runtime::{Monitor, Shutdown};
+    use replica::{Options, Replica};
+    use testkit::world::World;
+    use tokio::sync::watch;
+    use tx_graph::OperatorId;
+
+    use super::*;
+    use crate::{
+        founders::Founders,
+        process::{attestations::Attestations, standing::Foothold, vouching::tests::grow},
+    };
+
+    /// Operator 0's backup ends at the first landmark. Operator 1 is honest and has the same head,
+    /// and has either kept its disk or started from an empty one since, while operator 2 still had its own.
+    #[tokio::test]
+    async fn an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh() {
+        let (world, folder) = (World::new(), tempfile::tempdir().unwrap());
+        let replica = Replica::open(folder.path(), &world.genesis, Options::default()).unwrap();
+        let landmarks = [1, 2, 3].map(|nth| grow(&replica, world.time_ms + nth));
+        let start = |id: u16, landmarks: &[Foothold]| {
+            let (disk, founders) =
+                (tempfile::tempdir().unwrap(), Founders::of(&world.genesis).unwrap());
+            let keypair = world.cast.operators[usize::from(id)];
+            let me = Identity::find(replica.network().id, &world.state, keypair);
+            let peers =
+                Attestations::new(&me.unwrap(), &founders, &[], &replica, &Monitor::new("test"));
+            let standing = Standing::open(disk.path(), quay_state::NetworkId([0; 32])).unwrap();
+            landmarks.iter().for_each(|it| standing.advance(*it));
+            standing.write_now();
+            let vouching = Vouching::new(peers.unwrap().unwrap(), standing);
+            vouching.offer(&replica.head());
+            let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+            let url = Some(format!("http://{}", listener.local_addr().unwrap()));
+            let routes = vouching.clone().routes().merge(routes(vouching.clone()));
+            tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+            (vouching, Attester { id: OperatorId(id), key: world.key(id), url }, disk)
+        };
+        let heads = watch::Sender::new(VecDeque::from([replica.head()]));
+        let (restored, ..) = &start(0, &landmarks[..1]);
+        let from = restored.standing.last_landmark().unwrap();
+        let vouches = async |peer| restored.ask(peer, from, heads.subscribe()).await == Some(true);
+        let ((_, kept, _disk), (heir, fresh, _other)) =
+            (start(2, &landmarks), start(1, &landmarks[1..]));
+        assert!(vouches(&kept).await, "one that kept its disk vouches");
+        assert!(!vouches(&fresh).await, "it vouches from a block that it knows nothing of");
+
+        let impostor = Attester { key: world.key(0), id: kept.id, url: kept.url.clone() };
+        let inherit = |peer| take_page(&heir, peer, landmarks[1].height, heads.subscribe());
+        assert_eq!(inherit(&impostor).await, None);
+        assert_eq!(inherit(&kept).await.map(|page| page.len()), Some(1));
+        assert!(vouches(&fresh).await, "nobody vouches for it");
+    }
 }

@@ -65,13 +65,12 @@ impl Vouching {
     }
 
     pub(super) fn routes(self: Arc<Self>) -> Router {
-        let bequests = super::inheritance::routes(self.clone());
         let answer = async move |Path(height): Path<u64>| {
             let from = QuayHeight(height);
             let vouch = self.vouch(move |standing| Some((from, standing.landmark_at(from)?, ())));
             vouch.await.map(|(vouch, ())| vouch).ok_or(StatusCode::NOT_FOUND)
         };
-        bequests.route(&format!("{PATH}/{{landmark}}"), get(answer))
+        Router::new().route(&format!("{PATH}/{{landmark}}"), get(answer))
     }
 
     /// Signs that its checked head follows from what `find` gives: the height of a landmark, and the
@@ -136,7 +135,12 @@ impl Vouching {
     }
 
     /// Whether `peer` vouches for one of `heads`.
-    async fn ask(&self, peer: &Attester, (from, landmark): Landmark, heads: Heads) -> Option<bool> {
+    pub(super) async fn ask(
+        &self,
+        peer: &Attester,
+        (from, landmark): Landmark,
+        heads: Heads,
+    ) -> Option<bool> {
         let (url, path) = (self.url_of(peer)?, format!("{PATH}/{from}"));
         self.is_true(&self.peers.fetch(url, &path, PATIENCE).await?, (peer, landmark), heads).await
     }
@@ -179,19 +183,11 @@ fn has_true_root(head: &Head) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use cosigner::Identity;
-    use node_runtime::{Monitor, Shutdown};
     use quay_proof::{Certificate, Run};
     use quay_state::SequencerIndex;
-    use replica::{Options, Replica};
-    use testkit::world::World;
-    use tx_graph::OperatorId;
+    use replica::Replica;
 
-    use super::*;
-    use crate::{
-        founders::Founders,
-        process::{inheritance, standing::Foothold},
-    };
+    use crate::process::standing::Foothold;
 
     /// Confirms an empty block.
     pub(in crate::process) fn grow(replica: &Replica, time_ms: u64) -> Foothold {
@@ -202,46 +198,5 @@ pub(super) mod tests {
         let certificate = Certificate::sign(replica.network(), &digest, height.0, &seeds);
         replica.confirm(vec![Run { certificate, blocks: vec![block] }]).unwrap();
         Foothold { height, digest, tip: parent.state().tip(), is_landmark: true }
-    }
-
-    /// Operator 0's backup ends at the first landmark. Operator 1 is honest and has the same head,
-    /// and has either kept its disk or started from an empty one since, while operator 2 still had its own.
-    #[tokio::test]
-    async fn an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh() {
-        let (world, folder) = (World::new(), tempfile::tempdir().unwrap());
-        let replica = Replica::open(folder.path(), &world.genesis, Options::default()).unwrap();
-        let landmarks = [1, 2, 3].map(|nth| grow(&replica, world.time_ms + nth));
-        let start = |id: u16, landmarks: &[Foothold]| {
-            let (disk, founders) =
-                (tempfile::tempdir().unwrap(), Founders::of(&world.genesis).unwrap());
-            let keypair = world.cast.operators[usize::from(id)];
-            let me = Identity::find(replica.network().id, &world.state, keypair);
-            let peers =
-                Attestations::new(&me.unwrap(), &founders, &[], &replica, &Monitor::new("test"));
-            let standing = Standing::open(disk.path(), quay_state::NetworkId([0; 32])).unwrap();
-            landmarks.iter().for_each(|it| standing.advance(*it));
-            standing.write_now();
-            let vouching = Vouching::new(peers.unwrap().unwrap(), standing);
-            vouching.offer(&replica.head());
-            let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
-            let url = Some(format!("http://{}", listener.local_addr().unwrap()));
-            tokio::spawn(node_runtime::serve(listener, vouching.clone().routes(), Shutdown::new()));
-            (vouching, Attester { id: OperatorId(id), key: world.key(id), url }, disk)
-        };
-        let heads = watch::Sender::new(VecDeque::from([replica.head()]));
-        let (restored, ..) = &start(0, &landmarks[..1]);
-        let from = restored.standing.last_landmark().unwrap();
-        let vouches = async |peer| restored.ask(peer, from, heads.subscribe()).await == Some(true);
-        let ((_, kept, _disk), (heir, fresh, _other)) =
-            (start(2, &landmarks), start(1, &landmarks[1..]));
-        assert!(vouches(&kept).await, "one that kept its disk vouches");
-        assert!(!vouches(&fresh).await, "it vouches from a block that it knows nothing of");
-
-        let impostor = Attester { key: world.key(0), id: kept.id, url: kept.url.clone() };
-        let inherit =
-            |peer| inheritance::take_page(&heir, peer, landmarks[1].height, heads.subscribe());
-        assert_eq!(inherit(&impostor).await, None);
-        assert_eq!(inherit(&kept).await.map(|page| page.len()), Some(1));
-        assert!(vouches(&fresh).await, "nobody vouches for it");
     }
 }

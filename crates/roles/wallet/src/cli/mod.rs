@@ -4,6 +4,7 @@ mod arguments;
 mod crossings;
 mod estimates;
 mod file;
+mod memory;
 mod old_requests;
 mod on_keelchain;
 mod outside;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use quay_state::{Expiry, NetworkId, version_1};
 use serde::Deserialize;
 
-use super::file::Memory;
+use super::memory::Memory;
 
 #[derive(Deserialize)]
 struct Salts {

@@ -14,7 +14,7 @@ use tx_graph::RosterId;
 use super::{
     WalletFile,
     estimates::{BridgePace, Progress, REAL_BLOCK},
-    file::Memory,
+    memory::Memory,
     record::{Asked, Payment, Record},
     running::Running,
 };

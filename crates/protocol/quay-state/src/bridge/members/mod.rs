@@ -51,7 +51,6 @@ pub use requests::{Newcomer, SeatAction};
 pub use roster_chain::RosterChain;
 pub use roster_version::{Change, RosterVersion, Statement};
 pub use rows::{
-    Absence, Member, Nominee, Operator, OperatorStatus, Schedule, Signers, Suspicion, UnknownRules,
-    Upgrades,
+    Absence, Member, Nominee, Operator, OperatorStatus, RULES_VERSION, Schedule, Signers,
+    Suspicion, UnknownRules, Upgrades,
 };
-pub use upgrades::RULES_VERSION;

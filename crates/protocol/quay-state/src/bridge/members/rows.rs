@@ -9,6 +9,9 @@ use tx_graph::{OperatorId, RosterId};
 
 use crate::{AccountId, SequencerIndex, bridge::LotId};
 
+/// The one version of the rules that this build executes.
+pub const RULES_VERSION: u32 = 3;
+
 /// The length of a first suspension: longer than a restart, shorter than a deposit's wait.
 const FIRST_SUSPENSION_BLOCKS: u32 = 2;
 
@@ -155,7 +158,7 @@ pub struct UnknownRules {
 
 impl Default for Upgrades {
     fn default() -> Self {
-        Self::at(super::RULES_VERSION)
+        Self::at(RULES_VERSION)
     }
 }
 

@@ -13,9 +13,6 @@ use params::KeelHeight;
 use crate::bridge::{BridgeRefusal, Facts, Member, Schedule, Step, Upgrades};
 use crate::{AccountId, State};
 
-/// The one version of the rules that this build executes.
-pub const RULES_VERSION: u32 = 3;
-
 impl State {
     /// The rules in force, and when the next start.
     pub fn upgrades(&self) -> Upgrades {

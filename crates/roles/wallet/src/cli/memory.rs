@@ -1,0 +1,59 @@
+//! What a wallet's file keeps between commands, apart from its keys.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Txid, hashes::sha256};
+use quay_proof::CertifiedHeader;
+use quay_state::{QuayHeight, Request, RequestId, bridge::Change};
+use serde::{Deserialize, Serialize};
+
+use super::record::{Asked, Named, Record};
+use crate::versions::Versions;
+
+/// What a wallet remembers of one network.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Memory {
+    /// The highest block seen, so that no later command is shown an older balance.
+    pub(super) floor: QuayHeight,
+    /// A request that was sent with no answer yet. It is sent again, never signed again.
+    pub(super) pending: Option<Request>,
+    /// When the latest request was first sent.
+    #[serde(default)]
+    pub(super) sent_ms: u64,
+    /// The latest payment requests, if nodes rejected them. They share a nonce, which the next
+    /// payment reuses so that only one can be confirmed.
+    #[serde(default)]
+    pub(super) rejections: Vec<Request>,
+    /// How the pending and the rejected payments were asked for.
+    #[serde(default)]
+    pub(super) asked: Vec<(RequestId, Asked)>,
+    /// Payments that were made, or may have been, by commands that were interrupted before they
+    /// could say so.
+    #[serde(default)]
+    pub(super) unreported: Vec<Record>,
+    /// Each payment on Keelchain that was reported, until a spend of its coins is buried.
+    #[serde(default)]
+    pub(super) unburied: Vec<Versions>,
+    /// The replacements and cancellations that were exported as PSBTs, and are not yet sent.
+    #[serde(default)]
+    pub(super) exported: Vec<Txid>,
+    /// The payments that were given an `--id`, by its hash.
+    #[serde(default)]
+    pub(super) named: BTreeMap<sha256::Hash, Named>,
+    /// Whether the outside signer has shown that it signs this network's Refunds.
+    #[serde(default)]
+    pub(super) signs_refunds: bool,
+    /// The changes of sequencers, so that retired keys can't pass for the committee.
+    #[serde(default)]
+    pub(super) handovers: Vec<CertifiedHeader>,
+    /// What made each roster after the founders', so that they are fetched once.
+    #[serde(default)]
+    pub(super) changes: Vec<Change>,
+}
+
+impl Memory {
+    pub(super) fn asked_for(&self, request: &Request) -> Asked {
+        let id = request.id();
+        self.asked.iter().rfind(|it| it.0 == id).map(|it| it.1).unwrap_or_default()
+    }
+}
