@@ -53,6 +53,11 @@ def priced(run):
         holds = any(0 <= advance["at"] - it["height"] < run.params["burial_blocks"]
                     and 0 < advance["paid"] < row["value"] - fee(run, row, it) for it in homes)
         run.expect("advances", holds, f"{outpoint} was advanced too early, too late or for too much")
+        kind, mint = variant(row["status"])
+        first = next(it["advance"] for _, it in run.seen["deposit"][outpoint] if it["advance"])
+        if kind == "minted" and advance != first:
+            holds = any(advance["paid"] == mint["amount"] - fee(run, row, it) for it in homes)
+            run.expect("advances", holds, f"the advance on {outpoint} rose, but not to its mint less its fee")
     for outpoint, row, mint, home in settled(run):
         extra = mint["amount"] - row["advance"]["paid"] - fee(run, row, home)
         run.expect("advance's price", extra == 0, f"the advance on {outpoint} cost {extra} too much")

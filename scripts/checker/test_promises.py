@@ -106,6 +106,19 @@ class Excuses(unittest.TestCase):
             terms.sweeps_commit(run)
             self.assertEqual(bool(run.broken), is_broken)
 
+    def test_an_advance_rises_only_to_its_mint_less_the_lenders_fee(self) -> None:
+        minted, fee = 999_000, 120
+        for off_by in (-1, 0, 1):
+            run = blank()
+            run.params, run.mined = {"burial_blocks": 6}, {"deposit": 3, "sweep": 5}
+            run.homes, run.blocks = {"deposit": [block(3)]}, []
+            first = {"value": 1_000_000, "advance": {"at": 3, "paid": 998_000}, "status": "signing"}
+            last = {**first, "advance": {"at": 3, "paid": minted - fee + off_by},
+                    "status": {"minted": {"amount": minted, "sweep": "sweep"}}}
+            run.seen["deposit"]["deposit:0"] = [(0, first), (1, last)]
+            advances.priced(run)
+            self.assertEqual(bool(run.broken), off_by != 0)
+
     def test_a_lender_pays_one_fee_for_each_deposit_that_it_offers_for(self):
         for fees, is_broken in [(2, False), (3, True)]:
             run = blank()
