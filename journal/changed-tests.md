@@ -525,3 +525,67 @@ An independent tester read that test, and did not run it. It is as strict on N14
 Each cheat sends 12 requests, not 500, and no pool is involved; the old test keeps that workload. Neither sends junk for an unsigned Unsweep. The fixes of N282 and N290 only add tests.
 
 An independent tester read the fix of N283 and the second fix of N282. They only add tests.
+
+## Since bb0feab3
+
+An independent review read the changes up to `6d241ae0`. It compiled nothing and ran none of the product's tests. It ran the scripts with stand-ins for their commands, and the second checker's own tests.
+
+### The rig
+
+**It is as strict as the old one, but for the time that a hung test is given.**
+
+| question | finding |
+| --- | --- |
+| Is a check dropped? | No. Every step of the old scripts remains, and Python and shell lints are new. Clippy moved to the development profile, which now has the same assertions and overflow checks as a release build |
+| Is a test lost? | Rust's test functions went from 1,841 to 1,954. Each name that went was renamed, moved, or replaced as below. Every test file is reached from a binary. The filter of `timed` is the exact complement of the other two. The operator's attacks still run with sealed Takes and without |
+| Can a failure hide? | Each of 28 commands was made to fail in turn, as on 32 cores and as on 2. `scripts/test` failed all 56 times, and passed when none failed |
+| Is a seed, load or limit eased? | No scenario that CI runs has changed. Tests that only compute are ended after 40 minutes in place of 10, since they run at idle priority |
+| What does pinning change? | Most tests have fewer cores for the same deadlines. Those on one core meet fewer races by chance |
+| Does it pass on 2 cores and 24 GiB? | Not shown, and unlikely. The steps take turns there, and no test waits for cores that are missing. But the full-size scenarios want 8 cores and 20 to 26 GiB, as they did before |
+
+### Looser
+
+| change | what could now pass | cure |
+| --- | --- | --- |
+| The second checker let an advance rise by any amount at its mint | A wrong refund of the Sweep's fee, which only the audit would see | Made: it must rise to exactly the mint less the lender's fee. The new test failed first |
+| `six_lost_disks_of_twelve_…`, which is new, had its load ended before the kill once it had failed | The loss of a request that is in flight | Keep the load on, and audit last |
+| `many-disks-lost` moved whole to `beyond/` | Nine lost disks rightly wait for consent. But four must still recover unaided, and nothing demands that under load | A test of four lost disks, and the scenario's first half back in `check/` |
+| `stalls::watcher_*` end once the watcher has caught up | A problem that comes back within two minutes | Look again two minutes after the rotation |
+| The rolling upgrade's last check leaves out the watcher | Any alarm of the watcher's | Demand `unknown_rules`, and no other |
+
+### Rightly replaced
+
+| change | why, and what is given up |
+| --- | --- |
+| Q8 | The cure ends the accusation, and the new test holds that both ways. It demands less than the old expected failure: the two votes are still signed |
+| K70 | A node with no index must say `archived`, and a relay must show the withdrawal. No test now asks a sequencer to show it |
+| The waits of 5 s for operators; consent after every disk is lost | The timer is gone. `quay::old_disks::` demands that nothing but a block's holder or an owner ends the wait. Dropping the 12 s for a flush is harder |
+| Pauses of the machine are left out of waits | A pause needs both an absent harness and a Keelchain block that was due and not mined. Tests hold each edge to the millisecond. There is no cap, so a machine that the nodes themselves froze would be excused, with a note |
+| Both wallets' dropped payments | Giving up is now a transaction. The faults and totals are kept, and old payments are sent again to show that they can't be mined. TypeScript's test of equal txids no longer gives a payment up; its seeded test does |
+| Spent and lapsed nonces, and the salt | Requests expire. A spent nonce is now undetermined, and programs that share a key must have every payment made |
+| M2 | The owner may still wait, but the thief can neither leave nor rotate meanwhile, and the bond is checked |
+| K42 | An idle bridge's quote must say that it doesn't know, then turn true at the next payout |
+| Rules 1, and `rules_max` | They are deleted. The rolling upgrade keeps its load, but its two versions now behave alike |
+| Withdrawals to a key off the curve | They are refused. An old one's display is tested offline, no longer in a browser |
+| The audit's overdue Sweeps and risen advances | It works out each amount itself. The simulation's books take a returned fee from Quay's event, as they do the advance |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The twins mark their empty folders as originals | As strict. A cheat would, and otherwise they would not vote at all |
+| `stalls::link_*` | As strict. The wait is capped at the old sleep, and the payout still has 12 blocks |
+| Shipped settings, and `lights_out` on the real disk | Stricter |
+| The simulation's deadlines (K75) | Stricter after two reorgs. Only an unbroken loss of more than six mempools gets longer, and no one drawn fault lasts so long |
+| K78's thefts as expected failures | As strict. Each still has to show its theft |
+| Q9, N32, N268, N273 and K44's first test lost their marks | Stricter, with the same faults or more |
+| An expired request, in both checkers | It counts as unanswered, and must never have landed |
+| New paths, file names, wording, and fuller stand-ins for Keelchain | As strict |
+
+### Changes that their authors did not list
+
+- The API's fuzzer allows status 410. A hook confines it to `expired` and `undetermined` from `/v1/requests`, so this is right.
+- Simulated sequencers on empty disks pass for originals, but in Q8's test. The seeded crashes are as they were, and so never meet the new wait for originals.
+- The simulation's requests never expire, as before, so no seed meets an expiry.
+- The audit accepts a deposit that is shown as refunded once an overdue Sweep has spent it. It counts as returned only after its Unsweeps.
+- The browser's fee bump pays a fixed rate in place of three times the going one, and asserts the same.
