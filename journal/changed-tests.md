@@ -539,7 +539,7 @@ An independent review read the changes up to `6d241ae0`. It compiled nothing and
 | Is a check dropped? | No. Every step of the old scripts remains, and Python and shell lints are new. Clippy moved to the development profile, which now has the same assertions and overflow checks as a release build |
 | Is a test lost? | Rust's test functions went from 1,841 to 1,954. Each name that went was renamed, moved, or replaced as below. Every test file is reached from a binary. The filter of `timed` is the exact complement of the other two. The operator's attacks still run with sealed Takes and without |
 | Can a failure hide? | Each of 28 commands was made to fail in turn, as on 32 cores and as on 2. `scripts/test` failed all 56 times, and passed when none failed |
-| Is a seed, load or limit eased? | No scenario that CI runs has changed. Tests that only compute are ended after 40 minutes in place of 10, since they run at idle priority |
+| Is a seed, load or limit eased? | No scenario that CI runs has changed. Tests that only compute had been given 40 minutes in place of 10, and have 10 again |
 | What does pinning change? | Most tests have fewer cores for the same deadlines. Those on one core meet fewer races by chance |
 | Does it pass on 2 cores and 24 GiB? | Not shown, and unlikely. The steps take turns there, and no test waits for cores that are missing. But the full-size scenarios want 8 cores and 20 to 26 GiB, as they did before |
 
@@ -548,10 +548,10 @@ An independent review read the changes up to `6d241ae0`. It compiled nothing and
 | change | what could now pass | cure |
 | --- | --- | --- |
 | The second checker let an advance rise by any amount at its mint | A wrong refund of the Sweep's fee, which only the audit would see | Made: it must rise to exactly the mint less the lender's fee. The new test failed first |
-| `six_lost_disks_of_twelve_…`, which is new, had its load ended before the kill once it had failed | The loss of a request that is in flight | Keep the load on, and audit last |
-| `many-disks-lost` moved whole to `beyond/` | Nine lost disks rightly wait for consent. But four must still recover unaided, and nothing demands that under load | A test of four lost disks, and the scenario's first half back in `check/` |
-| `stalls::watcher_*` end once the watcher has caught up | A problem that comes back within two minutes | Look again two minutes after the rotation |
-| The rolling upgrade's last check leaves out the watcher | Any alarm of the watcher's | Demand `unknown_rules`, and no other |
+| `six_lost_disks_of_twelve_…`, which is new, had its load ended before the kill once it had failed | The loss of a request that is in flight | Made: the load is on again |
+| `many-disks-lost` moved whole to `beyond/` | Nine lost disks rightly wait for consent. But four must still recover unaided, and nothing demands that under load | Made: a test of four lost disks under load, and the scenario's first half is `check/four-disks-lost.toml` |
+| `stalls::watcher_*` end once the watcher has caught up | A problem that comes back within two minutes | Made: they look again two minutes after the rotation |
+| The rolling upgrade's last check leaves out the watcher | Any alarm of the watcher's | Made: it demands `unknown_rules`, and no other |
 
 ### Rightly replaced
 

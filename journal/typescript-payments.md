@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three reviews in a row had a payee paid twice after a payment was given up ([N200](bugs/N200-given-up-and-mined.md), [N262](bugs/N262-made-anew-beside-the-old.md), [N282](bugs/N282-given-up-notice-stays.md)).
+Three reviews in a row had a payee paid twice after a payment was given up ([N200](bugs/N200-given-up-and-mined.md), [N262](bugs/N262-paid-anew-with-another-coin.md), [N282](bugs/N282-notice-that-never-goes.md)).
 Each fix added a mark. By bb0feab3 there were two stores, a list of payments with three flags and a map of doubted coins, and giving up only set a flag: the old transaction stayed valid, with nothing against it.
 
 The doubted coins had a fault of their own. They had no txid, so any spend of one read as "may have landed". A payment that a node refused as dust left such a doubt.

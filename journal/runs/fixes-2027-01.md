@@ -45,7 +45,7 @@ The two tests of N152, unchanged, then passed 10 runs of 10 with steady syncs, w
 
 ## The fourth set of fixes
 
-CI passed at `ed662da5`, in 55 minutes. The full-size overload was then run on two seeds, and **broke promise 3** on both: see [K72](../bugs/K72-lost-record.md#what-was-tried).
+CI passed at `ed662da5`, in 55 minutes. The full-size overload was then run on two seeds, and **broke promise 3** on both: see [K72](../bugs/K72-lost-record.md#what-was-tried-before).
 
 - A first `scripts/test` ended at a link error, left by an earlier build in the same folder that had been killed. It ran no test.
 - At `5791f0a2`, `bad_week`, `claim_storm`, `handoff_reorgs` and `captured_quay` passed, at a load average of 35 to 110. That run was stopped during `lights_out` and `committee_turns_over`, since the code had moved on.

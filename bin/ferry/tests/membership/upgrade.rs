@@ -60,9 +60,12 @@ async fn upgrade_in_turn(bridge: Arc<Bridge>) -> anyhow::Result<()> {
         ensure!(!signs.iter().any(|sign| log.contains(sign)), "{log}");
     }
     // A watcher has no way to pretend.
-    for id in nodes.into_iter().filter(|it| it.role != WATCHER) {
-        until_health(cluster, id, |it| it.problems().is_empty() && it.details["rules"] == NEXT)
-            .await?;
+    for id in nodes {
+        until_health(cluster, id, |it| match id.role == WATCHER {
+            true => it.alarms.keys().eq(["unknown_rules"]),
+            false => it.problems().is_empty() && it.details["rules"] == NEXT,
+        })
+        .await?;
     }
     Ok(())
 }

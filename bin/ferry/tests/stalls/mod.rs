@@ -454,7 +454,7 @@ async fn watches_on_after_a_rotation(is_dust_on_a_stake_script: bool) {
     let signer = yard.quay.signer(operator::account_key(&old));
     let request = signer.sign(Amount::ZERO, BridgeAction::Seat(rotation).into());
     assert!(yard.quay.submit(request).await.unwrap().value.is_accepted());
-    let earlier = carried.load(Relaxed);
+    let (earlier, rotated_at) = (carried.load(Relaxed), Instant::now());
     // The tip counts only once it has been seen to go back.
     let mut has_begun = false;
     let mut is_again = |height| {
@@ -465,6 +465,8 @@ async fn watches_on_after_a_rotation(is_dust_on_a_stake_script: bool) {
         bridge.controls.mine(1).await.unwrap();
         yard.let_it_reach_the_tip("watched_height", Duration::from_secs(10), &mut is_again).await;
     }
+    // A problem that comes back has no condition to wait for.
+    sleep(Duration::from_secs(120).saturating_sub(rotated_at.elapsed())).await;
     let (problems, carried) = (problems().await, (carried.load(Relaxed) - earlier) / 1_000_000);
     println!("12 blocks and {carried} MB after the rotation, its problems are {problems:?}");
     assert_eq!(problems, Vec::<String>::new());
