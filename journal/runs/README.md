@@ -16,3 +16,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A fourth check of the promises](promise-check-2027-01-d.md) | January 2027: 40 operators, overload and vouching, and three repeats after the fixes |
 | [A fifth check of the promises](promise-check-2027-01-e.md) | January 2027: the release `bb0feab3`, as a baseline |
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
+| [A review of the wallets](review-of-wallets-2027-01.md) | January 2027: expiry, the wallets and history, under kills, halts and reorgs |

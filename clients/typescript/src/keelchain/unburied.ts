@@ -49,6 +49,8 @@ export class Standing {
     /** Parents come before their children. */
     readonly payments: SentPayment[],
     private readonly spenders: Map<string, Spender | undefined>,
+    /** The scripts that are paid by each rival which another program made. */
+    private readonly payees: Map<Hex, Hex[]>,
   ) {}
 
   /** Whether a block or the mempool has it. */
@@ -71,16 +73,15 @@ export class Standing {
 
   /**
    * Those that their payer takes as made, and that aren't. A rival may be the same payment at a higher
-   * fee if it is kept and has the same payee, or if another program spent the payment's own coins.
+   * fee if it has the same payee. Any spend of its own coins does the work of a cancellation.
    */
   get dropped(): SentPayment[] {
     const isRemade = (sent: SentPayment) =>
       this.rivalsOf(sent).some(({ txid }) => {
         const kept = this.payments.find((it) => it.txid === txid);
         const isDirect = sent.coins.some((it) => this.spenders.get(it)?.txid === txid);
-        return kept
-          ? kept.payee === sent.payee || (isDirect && sent.payee === this.payer)
-          : isDirect;
+        const payees = kept ? [kept.payee] : isDirect ? this.payees.get(txid) : [];
+        return payees?.includes(sent.payee) || (isDirect && sent.payee === this.payer);
       });
     return this.payments.filter((it) => !it.isGivenUp && !this.isPresent(it) && !isRemade(it));
   }
@@ -168,9 +169,22 @@ export class Unburied {
     const coins = [...new Set(asked.flatMap((it) => it.coins))];
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
-    const standing = new Standing(hex.encode(this.script), unspents, asked, spenders);
+    const payees = new Map<Hex, Hex[]>();
+    for (const coin of asked.filter((it) => !it.isGivenUp).flatMap((it) => it.coins)) {
+      const txid = spenders.get(coin)?.txid;
+      if (!txid || payees.has(txid) || asked.some((it) => it.txid === txid)) continue;
+      const { outputs } = await this.keelchain.transaction(txid);
+      payees.set(
+        txid,
+        outputs.map((it) => hex.encode(it.script)),
+      );
+    }
+    const standing = new Standing(hex.encode(this.script), unspents, asked, spenders, payees);
 
-    const unexpected = asked.filter((it) => it.isGivenUp && standing.isPresent(it));
+    const unexpected = [
+      ...asked.filter((it) => it.isGivenUp && standing.isPresent(it)),
+      ...standing.dropped.filter((it) => it.coins.some((coin) => spenders.get(coin))),
+    ];
     const judged = new Map(
       asked.map((sent) => {
         const rivals = standing.rivalsOf(sent);
@@ -178,7 +192,7 @@ export class Unburied {
         const isMined = [...own, ...rivals].some((it) => it.isMined);
         const spentBy = isMined ? (sent.spentBy ?? height) : undefined;
         const isBuried = height - (spentBy ?? height) >= this.burialBlocks;
-        // One that was made unexpectedly stays until its payer has been told.
+        // One that was made or displaced unexpectedly stays until its payer has been told.
         return [sent.txid, isBuried && !unexpected.includes(sent) ? null : { spentBy }];
       }),
     );
@@ -189,6 +203,6 @@ export class Unburied {
       .map((it) => ({ ...it, ...judged.get(it.txid) }));
     if (asked.length > 0) this.#kept.set(kept);
     const left = kept.filter((it) => judged.has(it.txid));
-    return new Standing(hex.encode(this.script), unspents, left, spenders);
+    return new Standing(hex.encode(this.script), unspents, left, spenders, payees);
   }
 }

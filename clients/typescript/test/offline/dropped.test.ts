@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { hex } from "@scure/base";
 import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
+import { finalized } from "../../src/keelchain/psbts.ts";
 import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
 import { type Chain, keys, node, params, shop, signedElsewhere } from "../keelchain.ts";
 import { vectors } from "../vectors.ts";
@@ -44,6 +46,24 @@ test("a dropped payment is neither cancelled by the next nor taken for it", asyn
     chain.mempool.map((it) => `${it.txid}:0`),
     [first, second],
   );
+});
+
+test("a payment whose coin another program spends is dropped, unless that pays its payee", async (context) => {
+  for (const payee of [keys.address, shop]) {
+    const { wallet, chain, bridge } = await node(context);
+    const { psbt } = await wallet().paymentPsbt(payee, 5e7);
+    await wallet().pay(shop, 1e8);
+    chain.mempool = [];
+    await bridge().keelchain.send(hex.encode(finalized(signedElsewhere(psbt)).extract()));
+    for (const blocks of [0, 1, params.burial_blocks, 1]) {
+      chain.mine(blocks);
+      assert.equal((await wallet().dropped()).length, payee === shop ? 0 : 1);
+    }
+    await giveUpAll(wallet());
+    await wallet().pay(shop, 1e8);
+    chain.mineKept(chain.seen);
+    assert.deepEqual(chain.paidTo(shop), payee === shop ? [5e7, 1e8] : [1e8]);
+  }
 });
 
 test("giving a payment up spends its coin back to the payer, for the fee that was shown", async (context) => {
