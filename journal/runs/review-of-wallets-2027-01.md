@@ -26,9 +26,8 @@ All four were suspected from reading, and then shown. Random faults found none o
 | A stuck deposit | "Its fee is too low", with no time, and `bump` named |
 | A second process with an operator's key | `doctor` fails, and it doesn't start. |
 | 200 customers' addresses, 100 paid | 100 minted in 7 blocks, each at its own address |
+| 5,000 transfers and 5,000 withdrawals | None was paid twice when the transfers were sent again. The 10,021 rows of the export sum to the balance. |
 | The pages' twelve wrong answers | Each has a test. Nine browser tests that cover them and lost answers passed in Chromium. The explorer's fees, its marks after a reorg, a timed-out withdrawal and "Owed" are tested below the browser. |
-
-The script that makes 10,000 payouts was not run.
 
 ## What held
 
