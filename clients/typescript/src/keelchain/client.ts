@@ -94,9 +94,12 @@ export class Keelchain {
   }
 
   async #ask<M extends Method>(method: M, params: unknown[] = []): Promise<Answer<M>> {
-    const parsed = v.safeParse(ANSWERS[method], await this.call(method, params), {
-      abortEarly: true,
-    });
+    // Signing many coins can block the event loop while the node closes an idle connection, and `fetch`
+    // then uses that connection and throws a TypeError. Every one of these methods is safe to repeat.
+    const answer = await this.call(method, params).catch((error: Error) =>
+      error.cause instanceof TypeError ? this.call(method, params) : Promise.reject(error),
+    );
+    const parsed = v.safeParse(ANSWERS[method], answer, { abortEarly: true });
     if (parsed.success) return parsed.output as Answer<M>;
     const field = v.getDotPath(parsed.issues[0]) ?? "its result";
     throw new KeelchainError(`Keelchain's answer to ${method} is malformed, at ${field}`);
