@@ -9,11 +9,12 @@ import { vectors } from "../vectors.ts";
 
 const REFUSAL = { status: 200, json: { error: { code: -26, message: "try again" } } };
 
-/** The node takes the next payment, and gives `answer`. */
+/** The node takes the next payment, and gives `answer`. A lost one is asked for twice. */
 function answerOnce(chain: Chain, answer: Answer | null): void {
   chain.meddle = (method, carryOut) => {
     if (method !== "sendrawtransaction") return;
-    chain.meddle = () => undefined;
+    const loseAgain = () => ((chain.meddle = () => undefined), null);
+    chain.meddle = answer === null ? loseAgain : () => undefined;
     return (carryOut(), answer);
   };
 }
