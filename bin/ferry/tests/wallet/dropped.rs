@@ -12,7 +12,7 @@ use crate::wallet::{
     user::{PATIENCE, Town, User},
 };
 
-async fn lose_the_mempool(town: &Town) {
+pub async fn lose_the_mempool(town: &Town) {
     let cluster = &town.bridge.cluster;
     cluster.kill(&[KEELCHAIN_NODE]);
     cluster.start(&[KEELCHAIN_NODE], Disk::Kept).unwrap();

@@ -116,6 +116,33 @@ async fn a_command_knows_its_own_payment_whether_it_has_again_or_all() {
     assert_eq!(alice.run("withdraw all --no-wait").await["resumed"], true);
 }
 
+/// Only the file remembers such a payment, as after a kill between saving it and sending it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_keelchain_lacks_is_resumed_for_a_day_and_then_holds_up_a_second() {
+    let town = Town::with_no_blocks().await;
+    let (alice, keelchain) = (town.funded_user("alice").await, &town.bridge.keelchain);
+    let interrupt_unsent = async |command| {
+        alice.interrupt(command, "unreported").await;
+        super::dropped::lose_the_mempool(&town).await;
+        let payments = alice.run("status").await["payments"].take();
+        assert_eq!(payments[0]["state"], "dropped");
+        serde_json::from_value::<bitcoin::Txid>(payments[0]["txid"].clone()).unwrap()
+    };
+    let txid = interrupt_unsent("deposit 2 --again").await;
+    let rerun = alice.run("deposit 2 --no-wait --again").await;
+    assert_eq!((&rerun["resumed"], &rerun["deposit"]), (&true.into(), &format!("{txid}:0").into()));
+    assert!(keelchain.transaction(txid).await.unwrap().is_some());
+    town.bridge.controls.mine(1).await.unwrap();
+
+    let txid = interrupt_unsent("deposit 3").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    assert!(alice.fail("deposit 3 --no-wait").await.contains("over a day ago"));
+    assert!(alice.fail("deposit 3 --no-wait --again").await.contains(&format!("bump {txid}")));
+    assert_eq!(alice.run("bump").await["txid"], txid.to_string());
+    town.bridge.controls.mine(1).await.unwrap();
+    assert!(alice.run("deposit 3 --no-wait --again").await["resumed"].is_null());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_for_all_with_again_does_not_pass_over_its_own_rejected_payment() {
     let town = Town::start().await;

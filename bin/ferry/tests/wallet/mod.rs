@@ -91,7 +91,10 @@ async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is
     let town = Town::start().await;
     let (cluster, alice) = (&town.bridge.cluster, town.funded_user("alice").await);
     playground::start_relay(&town.bridge).await.unwrap();
-    let minted = alice.run("deposit 2").await;
+    let mut minted = alice.run("deposit 2").await;
+    // A warning is about the bridge when the command began, and a starved Quay does fall behind.
+    let warnings = minted.as_object_mut().unwrap().remove("warnings");
+    assert!(warnings.is_none_or(|it| it == serde_json::json!(["quay_behind"])));
     for _ in 0..3 {
         cluster.kill(&[RELAY_NODE]);
         alice.run("withdraw 0.25").await;

@@ -2,7 +2,9 @@
 
 use std::{path::PathBuf, process::Stdio, time::Duration};
 
-use bitcoin::{Address, Amount, ScriptBuf, TxOut, address::NetworkUnchecked, secp256k1::PublicKey};
+use bitcoin::{
+    Address, Amount, ScriptBuf, Transaction, TxOut, address::NetworkUnchecked, secp256k1::PublicKey,
+};
 use harness::{
     bridge::{Blueprint, Bridge, PUBLIC_FILE},
     cluster::Cluster,
@@ -26,6 +28,7 @@ pub struct Town {
 pub struct User {
     wallet: PathBuf,
     network: PathBuf,
+    keelchain: keel_client::Client,
     identity: Value,
 }
 
@@ -86,6 +89,7 @@ impl Town {
         let user = User {
             wallet: folder.join(name),
             network: folder.join(PUBLIC_FILE),
+            keelchain: self.bridge.keelchain.clone(),
             identity: Value::Null,
         };
         User { identity: user.attempt(command, input).await.unwrap(), ..user }
@@ -143,18 +147,28 @@ impl User {
         tokio::time::timeout(PATIENCE, poll).await.unwrap();
     }
 
-    /// Kills a command as soon as the wallet's file has something under `field`.
+    /// Kills a command once it has got as far as [`User::start_until`] says.
     pub async fn interrupt(&self, command: &str, field: &str) {
         self.start_until(command, field).await.kill().await.unwrap();
     }
 
     /// Starts a command, and returns as soon as the wallet's file has something under `field`.
+    /// A payment on Keelchain is saved before it is sent, so this also waits for Keelchain to have it.
     pub async fn start_until(&self, command: &str, field: &str) -> Child {
         let mut child = self.start(command);
         let is_empty = |it: &Value| it.is_null() || it.as_array().is_some_and(Vec::is_empty);
         while is_empty(&self.memory()[field]) {
             assert!(child.try_wait().unwrap().is_none(), "`{command}` ended by itself");
             tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let saved = self.memory()[field][0]["made"]["on_keelchain"][0].clone();
+        if let Some(payment) = serde_json::from_value::<Option<Transaction>>(saved).unwrap() {
+            let is_sent = async {
+                while self.keelchain.transaction(payment.compute_txid()).await.unwrap().is_none() {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            };
+            tokio::time::timeout(PATIENCE, is_sent).await.expect("it never sent its payment");
         }
         child
     }
