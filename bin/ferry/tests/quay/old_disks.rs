@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
 use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
-use harness::quay::TestbedPlan;
+use harness::quay::{Load, TestbedPlan};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::quay::setup::{Quay, plan};
+use crate::quay::setup::{LOAD, Quay, plan};
 
 const PATIENCE: Duration = Duration::from_secs(90);
 /// The owner's file, which the alarm names.
@@ -101,19 +101,30 @@ async fn a_bare_quorum_resumes_unaided_after_a_power_cut_with_every_operator_awa
     cluster.wait_ready(&sequencers[..3], PATIENCE).await.unwrap();
 }
 
-/// The load ends before the halt, which lasts so long that Quay would rightly shed some of it. The
-/// observer takes only blocks that follow from those that it has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn four_lost_disks_of_twelve_need_no_consent_and_lose_nothing() {
+    let (quay, traffic) = Quay::under_load(plan()).await;
+    let lost = &quay.all()[..4];
+    quay.cluster.kill(lost);
+    quay.restart(lost, Disk::Empty).await.unwrap();
+    quay.works().await;
+    quay.passes_audit(traffic).await;
+}
+
+/// The halt leaves thousands of transfers waiting, so Quay may shed calls as it resumes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() {
-    let (quay, traffic) = Quay::under_load(plan()).await;
-    quay.passes_audit(traffic).await;
+    let quay = Quay::start(plan()).await;
+    let traffic = quay.load(Load { retries_if_shed: true, ..LOAD }).unwrap();
+    quay.works().await;
     let lost = &quay.all()[..6];
     quay.cluster.kill(lost);
     quay.cluster.start(lost, Disk::Empty).unwrap();
     hold_back(&quay.cluster, lost, ASKS_FOR_CONSENT).await;
     consent(&quay.cluster, &lost[..1]);
     quay.cluster.wait_ready(lost, PATIENCE).await.unwrap();
-    quay.next_block(|block| block.header.proposer.0 < 6).await.unwrap();
+    quay.works().await;
+    quay.passes_audit(traffic).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

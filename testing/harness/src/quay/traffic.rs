@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ConstantBuilder, Retryable};
 use node_runtime::Shutdown;
 use parking_lot::Mutex;
-use quay_client::Client;
-use quay_state::{Action, Amount, QuayHeight, Request};
+use quay_client::{Client, Error, wire::Code};
+use quay_state::{Action, Amount, QuayHeight, Rejection, Request};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
@@ -17,6 +18,8 @@ use super::{Answer, Reading, Record, Sent, Wallets};
 
 /// Small enough that the poorest of millions of wallets never runs dry.
 const MAX_TRANSFER_UNITS: u64 = 1_000;
+/// A Quay that sheds one call this often has not recovered.
+const RETRIES_MAX: usize = 60;
 
 /// What the wallets do.
 #[derive(Debug, Clone, Copy)]
@@ -29,6 +32,9 @@ pub struct Load {
     pub read_share: f64,
     /// The share of transfers that are sent again once they have landed.
     pub resend_share: f64,
+    /// Whether a call that Quay sheds is made again when Quay says. Otherwise it fails the audit, as
+    /// it should unless a test's halt leaves a backlog that Quay is meant to shed.
+    pub retries_if_shed: bool,
     /// Fixes every draw.
     pub seed: u64,
 }
@@ -44,6 +50,7 @@ struct Senders {
     client: Client,
     wallets: Arc<Wallets>,
     started: Instant,
+    retries: usize,
     record: Mutex<Record>,
 }
 
@@ -75,6 +82,7 @@ impl Traffic {
             client,
             wallets,
             started: Instant::now(),
+            retries: if load.retries_if_shed { RETRIES_MAX } else { 0 },
             record: Mutex::default(),
         });
         let stop = Shutdown::new();
@@ -131,7 +139,7 @@ impl Senders {
         let (account, after) = (request.account, self.client.floor());
         let Some(own_write) = self.send(request.clone(), after).await else { return };
         if errand.reads {
-            let answer = self.client.account(&account).await;
+            let answer = self.unless_shed(|| self.client.account(&account)).await;
             let answer = answer.map(|proven| proven.map(|account| account.balance).into());
             self.record.lock().readings.push(Reading { account, own_write, answer });
         }
@@ -142,9 +150,28 @@ impl Senders {
 
     async fn send(&self, request: Request, after: QuayHeight) -> Option<QuayHeight> {
         let id = request.id();
-        let answer = self.client.submit(request).await.map(Answer::from);
+        let answer =
+            self.unless_shed(|| self.client.submit(request.clone())).await.map(Answer::from);
         let height = answer.as_ref().ok().map(|answer| answer.height);
         self.record.lock().sent.push(Sent { id, after, answer });
         height
     }
+
+    async fn unless_shed<T, F>(&self, call: impl FnMut() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let retrying = call.retry(ConstantBuilder::new().with_max_times(self.retries));
+        retrying.adjust(|error, left| left.and(pause_after_shedding(error))).await
+    }
+}
+
+/// How long Quay asks its caller to stay away, if `error` is a refusal for overload.
+fn pause_after_shedding(error: &Error) -> Option<Duration> {
+    let seconds = match error {
+        Error::Rejected(Rejection::Overloaded { retry_seconds }) => *retry_seconds,
+        Error::Refused(problem) if problem.code == Code::Overloaded => 1,
+        _ => return None,
+    };
+    Some(Duration::from_secs(seconds.into()))
 }
