@@ -26,6 +26,16 @@ and 4 watchers that started before their mirror. The reports showed a flaw. They
 The first version also raised it when a whole ledger was out of reach. An older test, which expects exactly the alarms that name the cause, failed. It was right: a list of failing duties only hides `keelchain_lost`.
 So failures don't count while an alarm for such an outage is raised.
 
+An independent review found three failures that were still only logged. All are now rounds:
+
+| duty | what is no failure |
+| --- | --- |
+| signing Vetoes | A claim by an operator that has no Take on the lot, which one cheat can make. A lot that this operator never signed, where there is no shared key. |
+| signing a plan | A signer's silence or bad share, which ends in an accusation. A plan is tried once, so a piece would lapse before the next: the alarm comes with a second plan, and lasts until one is signed. |
+| making the FROST key | Waiting for an absent sequencer. A bad dealing does count, though one cheat can cause it: the key is then never made, and the error names whom to replace. |
+
+Only the first has a test. No cheat in the test kit spoils a DKG on real processes, and only a bug makes a plan fail.
+
 An alarm can now have several reasons, one for each check, so that one check's success doesn't clear another's finding.
 
 ## A stuck Keelchain node

@@ -14,7 +14,7 @@ use quay_state::{
     State,
     bridge::{Lot, LotId, LotStatus, Mined, View},
 };
-use signing::Error::{BadSignature, SignatureCount};
+use signing::Error::{BadSignature, NotASigner, SignatureCount};
 use tx_graph::{ClaimTag, Claimant, GraphSignatures, OperatorId};
 use watcher::Graph;
 
@@ -101,6 +101,8 @@ struct OpenClaims {
     new_lots: BTreeSet<OutPoint>,
     /// Since what time and block each claim has been overdue for an approval.
     doubted_since: HashMap<Txid, (u64, KeelHeight)>,
+    /// Why the last review couldn't sign a Veto that this operator owes.
+    failure: Option<String>,
 }
 
 /// Transactions that only carry the tag of a Claim on one lot, or that claim it while its graph is false.
@@ -223,6 +225,11 @@ impl Vetoer {
         self.reviewed = Done::default();
     }
 
+    /// Why the last review left a condemned claim without this operator's signature, if it did.
+    pub fn failure(&self) -> Option<&str> {
+        self.open.failure.as_deref()
+    }
+
     /// What its operator needs to know.
     pub fn findings(&self) -> Findings {
         self.findings.clone()
@@ -338,7 +345,19 @@ impl Vetoer {
                 Err(tx_graph::Error::Signing(BadSignature(_) | SignatureCount { .. })) => {
                     self.open.dismiss(id, claim.txid, judged_by);
                 }
-                Err(error) => tracing::warn!(claim = %claim.txid, %error, "can't veto"),
+                Err(error) => {
+                    tracing::warn!(claim = %claim.txid, %error, "can't veto");
+                    let is_owed = match error {
+                        // Any operator can claim a lot that has no Take for it.
+                        tx_graph::Error::OtherGraph => false,
+                        // With no shared key, only the operators that signed a lot can veto for it.
+                        tx_graph::Error::Signing(NotASigner(_)) => self.keys.veto.is_some(),
+                        _ => true,
+                    };
+                    if is_owed {
+                        self.open.failure = Some(format!("claim {}: {error}", claim.txid));
+                    }
+                }
             }
         }
     }

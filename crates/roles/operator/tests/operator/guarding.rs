@@ -3,7 +3,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use crew::Crew;
 use keelchain::{Purse, Strangers};
-use operator::{Approvals, Breach, Briefing, FactChecker, Operator};
+use operator::{Approvals, Breach, Briefing, FactChecker, Keys, Operator, Vetoer};
 use params::{DUST_VALUE, KeelHeight};
 use quay_state::{
     Body, Execution, InvalidBody, OutputKey, SequencerIndex, Slot,
@@ -190,6 +190,29 @@ fn vetoes_after_an_outage(has_caught_up: bool, has_consent: bool, blocks: u16) -
     crew.world.mine(blocks);
     let vetoes = vetoer.review(&crew.world.view, &briefing, |_| None, 120_000);
     vetoes.iter().any(|it| it.input[0].previous_output == graph.take_connector().outpoint)
+}
+
+#[test]
+fn a_vetoer_says_why_it_cannot_sign_a_veto_that_it_owes_and_only_then() {
+    for (veto_operators, is_owed) in [(1, true), (2, false)] {
+        let mut crew = Crew::with_veto(veto_operators, 1);
+        let stranger = crew.world.cast.sequencers[0];
+        crew.operators.clear();
+        let graph = steal(&mut crew, LOT);
+        let (view, briefing) = (&crew.world.view, Briefing::of(&crew.world.state));
+        let failure_with = |keypair, shared| {
+            let veto = (veto_operators == 1).then_some(shared);
+            let mut vetoer = Vetoer::new(Keys { id: OperatorId(0), keypair, veto }, &crew.policy);
+            for now_ms in [0, u64::MAX / 2] {
+                vetoer.review(view, &briefing, |_| None, now_ms);
+            }
+            (vetoer.shares().len(), vetoer.failure().map(str::to_owned))
+        };
+        assert_eq!(failure_with(crew.world.cast.operators[0], crew.world.cast.veto), (1, None));
+        let (shares, failure) = failure_with(stranger, stranger);
+        let claim = graph.take_connector().outpoint.txid.to_string();
+        assert_eq!((shares, failure.map(|it| it.contains(&claim))), (0, is_owed.then_some(true)));
+    }
 }
 
 #[test]

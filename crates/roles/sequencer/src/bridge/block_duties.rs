@@ -45,15 +45,17 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
 }
 
 async fn make_seal_key(bridge: &Bridge, head: &Head) {
-    if head.state().seal_key_in_the_making().is_none() {
-        return;
+    let mut contribution = None;
+    if head.state().seal_key_in_the_making().is_some() {
+        let (head, keypair) = (head.clone(), bridge.me.keypair);
+        let contribute = move || duties::seal_key_contribution(head.state(), &keypair);
+        contribution = bridge.signer_service.workers.run(None, contribute).await;
     }
-    let (head, keypair) = (head.clone(), bridge.me.keypair);
-    let contribute = move || duties::seal_key_contribution(head.state(), &keypair);
-    match bridge.signer_service.workers.run(None, contribute).await {
-        Some(Ok(contribution)) => bridge.offer(bridge.request(contribution)),
-        Some(Err(error)) => tracing::warn!(%error, "no FROST key: rescues keep the seal in script"),
-        None => {}
+    let monitor = &bridge.signer_service.monitor;
+    if let Some(action) =
+        monitor.note_round("making the FROST key", contribution.transpose()).flatten()
+    {
+        bridge.offer(bridge.request(action));
     }
 }
 

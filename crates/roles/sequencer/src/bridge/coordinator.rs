@@ -54,7 +54,11 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
 
 async fn coordinate(bridge: Arc<Bridge>, id: SweepPlanId, head: Head, is_signed: Arc<AtomicBool>) {
     let started = Instant::now();
-    match plan::sign(bridge.clone(), id, head).await {
+    let signed = plan::sign(bridge.clone(), id, head).await;
+    // A plan is tried once, so only the next one shows whether the failure lasts. A signer's fault
+    // is none of this node's: it ends in an accusation, and never gets here.
+    bridge.signer_service.monitor.note_round("signing a plan", signed.as_ref());
+    match signed {
         Ok(sweep) => {
             is_signed.store(true, Ordering::Relaxed);
             let (help, took) =
