@@ -70,7 +70,7 @@ A stranger's fee buys a run of at most 15 bytes, and 24 in memory, which is less
 | A halt longer than the expiry | The first block after it kills every waiting request, with a proof. Duties are worked out from the state, and signed again; a sequencer signs again the two that it keeps offering. |
 | A signer's clock is slow | Clients sign by the newest header that they have checked, if that is later. At worst one request expires, and its verdict brings a header. |
 | The simulation | Its requests never expire. It loses requests already, and one that can land at any later time is harder on the bridge. |
-| A request from before expiry | It reads as expiry 0. The upgrade keeps every old run for 30 days at least, so it is proven unexecuted, or else undetermined. |
+| A request from before expiry | It reads as expiry 0. The upgrade keeps every old run for 30 days at least, so it is proven unexecuted, or else undetermined. Only [a state under the new rules](bugs/N420-expired-and-then-executed.md) can prove that. |
 
 ## What is ready for later
 

@@ -18,12 +18,19 @@ export interface Slot {
   expiry_s?: number;
 }
 
+/**
+ * A state under earlier rules proves no fate: what was signed then has no expiry, and can land until
+ * the last of their blocks. A wallet meets such a state during an upgrade's halt, which may be undone.
+ */
+const FIRST_RULES_WITH_EXPIRY = 3;
+
 export function rowsOfFate({ account }: Slot): rows.Row<unknown>[] {
-  return [rows.account(account), rows.deletedAccounts];
+  return [rows.account(account), rows.deletedAccounts, rows.rulesVersion];
 }
 
 /** It is only for a request that spends its nonce, which a free opening of an address doesn't. */
 export function fateIn(read: rows.Rows, { account, nonce, expiry_s = 0 }: Slot): Fate {
+  if ((read.get(rows.rulesVersion) ?? Infinity) < FIRST_RULES_WITH_EXPIRY) return "open";
   const row = read.get(rows.account(account));
   if (row?.spentNonces.some(({ first, last }) => first <= nonce && nonce <= last)) {
     return "nonceSpent";

@@ -95,6 +95,9 @@ export const account = (id: Hex) =>
 /** `knownFromS` for every account that has no row. */
 export const deletedAccounts = row(93, [], (from) => from.number());
 
+/** The version of Quay's rules that is in force. */
+export const rulesVersion = row(91, [], (from) => from.number());
+
 /** The newest Keelchain block that Quay has seen. */
 export const keelchainHeight = row(11, [], (from) => from.number());
 

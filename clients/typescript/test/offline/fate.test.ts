@@ -10,13 +10,14 @@ const ACCOUNT = "11".repeat(32);
 
 /** The fate of a request with nonce 7 or another, by a block dated 100 s that has these rows. */
 function fate(
-  stored: { account?: number[]; deleted?: number },
+  stored: { account?: number[]; deleted?: number; rules?: number },
   expiry_s: number | undefined,
   nonce = 7,
 ) {
   const values = new Map([
     [rows.account(ACCOUNT).key, stored.account && join(...stored.account.map((it) => varint(it)))],
     [rows.deletedAccounts.key, stored.deleted ? byte(stored.deleted) : undefined],
+    [rows.rulesVersion.key, stored.rules ? join(byte(stored.rules), byte(0)) : undefined],
   ]);
   const get = ({ key, decode }: rows.Row<unknown>) => {
     const value = values.get(key);
@@ -41,4 +42,9 @@ test("nothing is claimed of what an account has forgotten, or of a deleted one",
   }
   const fates = [7, 8, 9, 10].map((nonce) => fate({ account }, 200, nonce));
   assert.deepEqual(fates, ["open", "nonceSpent", "nonceSpent", "open"]);
+});
+
+test("a request with no expiry is open in a state from before expiry", () => {
+  assert.equal(fate({ account: [5, 0], rules: 2 }, undefined), "open");
+  assert.equal(fate({ account: [5, 0], rules: 3 }, undefined), "neverExecuted");
 });

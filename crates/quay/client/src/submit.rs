@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quay_state::{
     Account, AccountId, Action, Amount, Fate, MAX_REQUEST_BYTES, Outcome, Rejection, Request,
-    RequestId, Signer,
+    RequestId, Signer, bridge::Upgrades, keys,
 };
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,9 @@ use crate::{Client, Error, Proven};
 
 /// The pause between two looks at a request whose fate is open.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A state under earlier rules proves no fate: what was signed then has no expiry, and can land until
+/// the last of their blocks. A wallet meets such a state during an upgrade's halt, which may be undone.
+const FIRST_RULES_WITH_EXPIRY: u32 = 3;
 
 impl Client {
     /// Pays `amount` to `to`, at the network's fee. To be able to try again after
@@ -62,8 +65,13 @@ impl Client {
 
     /// What Quay's state proves of a request now.
     pub async fn fate(&self, request: &Request) -> Result<Proven<Fate>, Error> {
-        let wanted = request.keys_of_fate();
+        let mut wanted = request.keys_of_fate();
+        wanted.push(keys::upgrades(&()).bytes().clone());
         let Proven { value: rows, evidence } = self.read_encoded(wanted).await?;
+        if decode_row::<Upgrades>(&rows[2])?.is_some_and(|it| it.version < FIRST_RULES_WITH_EXPIRY)
+        {
+            return Ok(Proven { value: Fate::Open, evidence });
+        }
         let (account, deleted) = (decode_row::<Account>(&rows[0])?, decode_row(&rows[1])?);
         let value = request.fate(evidence.head.header.time_ms, account.as_ref(), deleted);
         Ok(Proven { value, evidence })

@@ -1,7 +1,11 @@
 //! The final answers that a request gets once it can't land, by the client and over HTTP.
 
 use quay_client::Error;
-use quay_state::{Action, Amount, Expiry, Fate, MAX_NONCE_RUNS, Nonce, Rejection, Request};
+use quay_state::{
+    Action, Amount, Expiry, Fate, Forge, Genesis, MAX_NONCE_RUNS, Nonce, Rejection, Request,
+    bridge::Upgrades,
+};
+use replica::Options;
 use serde_json::Value;
 
 use crate::follower::chain::{Chain, SHOP, payer};
@@ -69,6 +73,18 @@ async fn a_request_with_no_expiry_gets_its_verdict_without_being_sent() {
     let old = |nonce| Request { expiry_s: Expiry(0), ..chain.pay(nonce, 50) };
     assert!(matches!(client.submit(old(1)).await, Err(Error::Undetermined(Fate::NonceSpent))));
     assert!(matches!(client.submit(old(2)).await, Err(Error::Expired(_))));
+}
+
+#[tokio::test]
+async fn a_request_with_no_expiry_is_open_in_a_state_from_before_expiry() {
+    let chain = Chain::founded(Options::default(), |genesis| {
+        let mut state = genesis.state().unwrap();
+        state.upgrades.insert((), Upgrades::at(2));
+        Genesis::new(state.rules().clone(), &state)
+    });
+    chain.grow(Vec::new());
+    let old = Request { expiry_s: Expiry(0), ..chain.pay(1, 50) };
+    assert_eq!(chain.client(&[chain.serve()]).fate(&old).await.unwrap().value, Fate::Open);
 }
 
 #[tokio::test]
