@@ -22,6 +22,19 @@ async fn a_node_on_an_unconverted_folder_says_what_to_run() {
     assert!(town.upgrade("o0", "").await.unwrap_err().contains("no node answers"));
 }
 
+/// A service's unit moves `data_dir`, so its configuration alone names a folder that it never used.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_the_node_never_used_is_not_called_ready() {
+    let town = Town::unpack();
+    for name in ["s0", "o0"] {
+        let data = town.party(name).folder.join("data");
+        fs::rename(&data, data.with_extension("elsewhere")).unwrap();
+        let refusal = town.upgrade(name, "").await.unwrap_err();
+        assert!(refusal.contains("holds no copy of Quay"), "{refusal}");
+    }
+    assert!(town.upgrade("watcher", "").await.unwrap().contains("needs no converting"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_state_and_a_running_node_are_refused() {
     let (town, file) = with_a_final_state().await;

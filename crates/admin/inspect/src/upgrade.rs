@@ -49,6 +49,11 @@ pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> any
     let Some(genesis_file) =
         node.genesis_file.as_ref().filter(|_| conversion::is_unconverted(&folder))
     else {
+        ensure!(
+            node.genesis_file.is_none() || conversion::has_new_files(&folder),
+            "{shown} holds no copy of Quay. Only a new node can start so. If a service runs this \
+             one with another `data_dir`, name that, as docs/operating/upgrading.md says"
+        );
         println!("{shown} needs no converting. Start the node.");
         return Ok(());
     };

@@ -73,6 +73,11 @@ pub fn is_unconverted(folder: &Path) -> bool {
     OLD_FILES.iter().any(|name| folder.join(name).exists())
 }
 
+/// Whether this release has converted `folder`, or has run in it.
+pub fn has_new_files(folder: &Path) -> bool {
+    folder.join(new_name("blocks")).exists()
+}
+
 /// Has the replica in `folder` start from `last`, with what its log held of the blocks up to that.
 pub fn convert(
     folder: &Path,
