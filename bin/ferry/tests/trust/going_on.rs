@@ -193,9 +193,20 @@ async fn a_long_outage_is_no_breach_and_hides_no_lie() {
     captors.until_alarm("quay_untrusted", "which Keelchain doesn't show").await;
 }
 
-/// The sequencers have lost the blocks that it missed, and the other operator has not.
 #[tokio::test(flavor = "multi_thread")]
 async fn with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator() {
+    gets_its_blocks_from_another_operator(&[]).await;
+}
+
+/// Its copy of Quay is then back at the genesis, like an empty disk's, but its standing is not.
+#[tokio::test(flavor = "multi_thread")]
+async fn and_those_of_a_log_that_it_lost_before_its_first_checkpoint() {
+    gets_its_blocks_from_another_operator(&["blocks.v2.redb"]).await;
+}
+
+/// The sequencers have lost the blocks that it missed, and the other operator has not. It comes back
+/// `without` these files.
+async fn gets_its_blocks_from_another_operator(without: &[&str]) {
     let (mut captors, other) = (Captors::start(1).await, NodeId { index: 1, ..GUARD });
     captors.keep_no_old_blocks();
     captors.bridge.cluster.start(&[other], Disk::Kept).unwrap();
@@ -203,6 +214,8 @@ async fn with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operato
     captors.start_guard().await;
     captors.until_heard_by(other).await;
     captors.bridge.cluster.kill(&[GUARD]);
+    let folder = captors.bridge.cluster.folder_of(GUARD).join(DATA_FOLDER);
+    without.iter().for_each(|file| std::fs::remove_file(folder.join(file)).unwrap());
     let heard = captors.replica.head().height();
     while captors.replica.oldest() <= heard.next() {
         captors.certify(None, 0);

@@ -28,8 +28,10 @@ pub(crate) async fn fetch(
     deadline: Instant,
 ) -> Result<bool, ConfirmError> {
     let (before, goal) = (replica.head(), sequencers.floor());
-    // An empty disk has checked nothing, so it would have to execute all of Quay's past.
-    if before.height() == QuayHeight::GENESIS || Instant::now() >= deadline {
+    // An empty disk has checked nothing, so it would have to execute all of Quay's past. An operator
+    // that lost its log before its first checkpoint is at the genesis too, but needs its blocks.
+    let needed_after = replica.blocks_kept_after().unwrap_or(QuayHeight::GENESIS);
+    if before.height().max(needed_after) == QuayHeight::GENESIS || Instant::now() >= deadline {
         return Ok(false);
     }
     let others = Client::new(replica.network().clone(), others(before.state())).ok();

@@ -102,6 +102,12 @@ impl Replica {
         self.0.old_blocks.kept_after.store(height.0, Ordering::Relaxed);
     }
 
+    /// The height above which its node needs blocks, or `None` if it needs none.
+    pub fn blocks_kept_after(&self) -> Option<QuayHeight> {
+        let height = self.0.old_blocks.kept_after.load(Ordering::Relaxed);
+        (height != u64::MAX).then_some(QuayHeight(height))
+    }
+
     /// The height of the log's first block. It is above the head if the log has none.
     pub fn oldest(&self) -> QuayHeight {
         self.0.history.lock().oldest()
