@@ -22,6 +22,7 @@ The machine was very busy. Load was two wallets at most, and no audit was run.
 | Every node killed, folders moved behind a link, owners and times changed, no operator back | Held: Quay went on in 3 s, also with only three sequencers |
 | One folder restored, one with a backup poured over it, one emptied, and every holder down | Held: `history_lost`, and no block. With the one original back they fetched its blocks and still waited. One consent started Quay, with the last payment. |
 | Each folder in turn replaced by a copy, and then all killed | Held, with no consent |
+| All four old folders moved back, which is how an image of a disk looks, with every holder down | **Failed**: a confirmed payment was dropped, with no alarm. [N422](../bugs/N422-images-of-disks-drop-blocks.md) is open. |
 
 By reading, an operator can only prove a block or cost a start 5 s. Two gaps that [the design](../original-folders.md#what-is-left) admits remain: images of whole disks, and converting a restored backup.
 The guide to upgrading now warns of the second. A real reboot, a remount and a container's volume were not tried.

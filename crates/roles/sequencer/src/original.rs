@@ -170,6 +170,23 @@ mod tests {
         }
     }
 
+    /// A rename keeps inodes and birth times, as an image of the disk does.
+    #[test]
+    #[should_panic(expected = "an old image passes for the original")] // Known issue N422.
+    fn an_image_that_the_node_has_outrun_is_not_the_original() {
+        let folder = tempfile::tempdir().unwrap();
+        let [data, image] = ["data", "image"].map(|it| folder.path().join(it));
+        mark_as_original(&data).unwrap();
+        fs::rename(&data, &image).unwrap();
+        mark_as_original(&data).unwrap();
+        Provenance::of(&data).unwrap().mark.unwrap().date(1).unwrap();
+
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(&image, &data).unwrap();
+        let is_intact = Provenance::of(&data).unwrap().memory.is_intact();
+        assert!(!is_intact, "an old image passes for the original");
+    }
+
     #[test]
     fn the_original_stays_so_when_it_is_moved_or_its_modes_are_set() {
         assert!(is_original_after("mv data away; mv away data; chmod -R g+w data"));
