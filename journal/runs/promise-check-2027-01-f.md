@@ -16,7 +16,7 @@ One bug was new, and is fixed: [N470](../bugs/N470-lost-log-skips-the-search.md)
 
 `many_lost` is new. Most sequencers come back on copies or empty disks while every holder of the newest blocks is down. Then the holders return, and the owners follow the runbook. It took 1 consent of 7 and 3 of 12.
 These experiments held too: `all_disks_lost`, `all_disks_old` with the holders up and down, `deep_reorg`, `two_lost_of_four`, `stale_source`, `index_gap` and `odds_and_ends`.
-Five of the records were spoilt in 25 ways each, and the checker caught all.
+The six records were spoilt in 25 ways each, and the checker caught all.
 
 ## Verdicts
 
@@ -32,7 +32,7 @@ Five of the records were spoilt in 25 ways each, and the checker caught all.
 | A request that is called expired is in no block, ever | held | 8,137 answers |
 | After its expiry every answer to a request is final | held | 5,274 answers |
 | An unused nonce is never called spent | held | 3,947 undetermined answers, 12,084 decoded rows, and 409 requests held back |
-| No confirmed block is dropped without consent, and no consent drops one that was shown | held | three episodes and three experiments |
+| No confirmed block is dropped without consent, and no consent drops one that was shown | held | three episodes and two experiments |
 | Successive polls of the history add up to the balance | held | 14,954 polls |
 | Distant links, older scripts, no fee estimate, twins, gaps in streams, and the wallets' six | not checked | |
 
@@ -44,7 +44,7 @@ No signature, certificate or Merkle path was checked, and no member cheated. Onl
 | --- | --- | --- |
 | P9, P26, P38, P40, P47 | In seed 1204 two operators with damaged logs distrusted Quay. That is k, so 14 honest claims were cancelled, and 653 deposits were refunded until one lost its disk. | [N470](../bugs/N470-lost-log-skips-the-search.md). An experiment with a control showed it again. The fix has its test on real processes, but the seed was not run again. |
 | P9, P44 | In seed 1203 an operator on an old backup stayed in quarantine. | What [N32](../bugs/N32-old-backup-stays-in-quarantine.md) leaves, and the limits state: since that backup, all five operators had lost their disks at once, and the sequencers in turn. Nobody consented. |
-| P62 | 29 of 11,096 fees were over 8,000 units from the quote just before. | In five seeds, all 23 landed in a later block, across [N150](../bugs/N150-quote-far-from-fee.md)'s step. Of seed 1204's six, three were looked at: one was that step, and two crossed a tenfold rise of the fee rate. One fee there was far from a quote of its own block, in which the rate fell back. The check asks more than the row, and was left as it is. |
+| P62 | 29 of 11,096 fees were over 8,000 units from the quote just before. | Outside seed 1204, all 23 landed in a later block, across [N150](../bugs/N150-quote-far-from-fee.md)'s step. Of seed 1204's six, three were looked at: one was that step, and two crossed a tenfold rise of the fee rate. One fee there was far from a quote of its own block, in which the rate fell back. The check asks more than the row, and was left as it is. |
 | P63 | Sequencers without their originals raised no `history_lost` in 40 s. | The alarm waits until a quorum less one of peers has answered, which the guide didn't say. It does now, and the check asks for the alarm from then. They never voted meanwhile. |
 
 ## The checker's own mistakes
