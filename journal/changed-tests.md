@@ -589,3 +589,14 @@ An independent review read the changes up to `6d241ae0`. It compiled nothing and
 - The simulation's requests never expire, as before, so no seed meets an expiry.
 - The audit accepts a deposit that is shown as refunded once an overdue Sweep has spent it. It counts as returned only after its Unsweeps.
 - The browser's fee bump pays a fixed rate in place of three times the going one, and asserts the same.
+
+### Changed after that review
+
+No independent review has read these.
+
+| test | change | why |
+| --- | --- | --- |
+| `six_lost_disks_of_twelve_…` | With its load back on, its clients repeat a call that is refused for overload, 60 times at most | Such a refusal is a documented answer. It did not recur, so it is only the likely cause of the one failure |
+| The wallet tests' `interrupt` | It waits until Keelchain has the payment | A kill before the send made a later step's refusal right. That case has a test of its own now |
+| `old_crossings_come_from_an_indexer_…` | It allows the warning `quay_behind`, and no other | That is true of a starved Quay |
+| Two TypeScript tests of a lost answer | The repeated call is lost too | [N381](bugs/N381-closed-connection-after-signing.md) |

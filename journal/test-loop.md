@@ -18,7 +18,7 @@ Builds, lints, the tests, a second build and the clients' tests then each had th
 
 ## What was chosen
 
-- **One test binary for each crate.** 122 binaries became about 60, most of them the libraries' own. `ferry` had 20, each of which compiled and linked the harness again. The operator keeps a second, since its attacks are compiled twice with one constant changed.
+- **One test binary for each crate.** 122 binaries became 69, most of them the libraries' own. `ferry` had 20, each of which compiled and linked the harness again. The operator keeps a second, since its attacks are compiled twice with one constant changed.
 - **The development profile is for work.** It is incremental, at `opt-level = 1`, with dependencies at 3. Overflow checks and assertions are as in a release build, so both give the same verdicts. CI still tests the release build.
 - **A test with a deadline gets cores of its own.** `threads-required` only counts. `scripts/pin` takes a lock for each core and sets the affinity, so a flood in one test can't starve another.
 - **Tests that only compute, the lints and the shipped build run at idle priority**, in what the pinned tests leave unused.
@@ -33,7 +33,32 @@ Builds, lints, the tests, a second build and the clients' tests then each had th
 | Testing the development profile in CI | It builds no faster from cold, since dependencies dominate, and it isn't what we ship. |
 | A prebuilt `cargo-deny` | It needs another package manager, and at idle priority its build is off the critical path. |
 
+## What it gave
+
+| | before | after |
+| --- | --- | --- |
+| One constant edited in `quay-state`, to all of its tests built | 131 s, on three cores of a busy machine | 8.8, 10.2 and 10.7 s, on 32 idle ones |
+| `scripts/test` from a fresh clone, on 32 cores | 52 minutes | 20.6 minutes |
+
+That is one run, at 50b96072, with other clusters on the machine for its first minutes and `cargo-deny` installed already. It failed on a stale pin and a broken link, and every test with a deadline passed.
+
+| step | starts at, s | takes, s |
+| --- | ---: | ---: |
+| The build | 1 | 284 |
+| The lints | 1 | 568 |
+| 1,101 tests that only compute | 287 | 257 |
+| The shipped build | 287 | 323 |
+| The clients and the guide | 610 | 376 |
+| 976 pinned tests, on 26 cores | 287 | 951 |
+
+The pinned tests are the critical path. They reserve 21,900 core-seconds, which is 842 s if packed perfectly. The five full-size scenarios have 9,100 of those, and use three fifths of them.
+The clients' six cores are idle for over half of that time, and the indexers' and followers' tests use under a fifth of their two. Those are the next savings.
+
+The pinned tests but the scenarios also passed at a load average of 60 to 200, from programs that were not pinned.
+On 2 cores and 24 GiB the scripts let the parts take turns, but no pass has been shown: a full-size scenario needs 8 cores, as it did before.
+
 ## Wrong guesses
 
 - The first form of the steps ran each as `step NAME || status=1`. Bash ignores `set -e` in everything under an `||`, even in a background subshell that sets it again, so a failed clippy followed by a good rustdoc would have passed. A five-line trial showed it. Steps are now only ever started in the background, and waited for.
+- The overlap is chosen by free memory as well as cores. A first trial on a machine that others were filling chose to take turns, rightly, and looked like a hang.
 - Incremental builds are large: 6 GiB for the whole workspace, and as much again each time a crate's list of dependencies changes. `cargo clean` gets it back.

@@ -262,3 +262,17 @@ an earlier build **failed**, with a p99 deposit wait of 9 blocks and a clean aud
 
 **Watchers are nearly free.** 948 of them add 2.7 ms to a crossing, and nothing that we could measure to the sequencers and operators. Above 24 they share out the graphs, so that all of them together
 keep about 24 copies; 948 full mirrors were not tried. All five passed.
+
+## The peak with shipped settings, before and after the fixes of January 2027
+
+`peak.toml` cut to 30 blocks, the two builds in turn, on a 32-core EPYC without AVX-512 that ran nothing else, though its host was shared. bb0feab3's harness was given `flush = "lazily"`, which is what its ceremony wrote.
+
+| seed | CPU a crossing, ms: bb0feab3 | 50b96072 | confirmation p99, ms: bb0feab3 | 50b96072 | seconds that the cores waited for their host |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 7101 | 18.7 | 17.4 | 524 | 470 | 1 and 1 |
+| 7102 | 17.1 | 19.5 | 491 | 551 | 1 and 16 |
+| 7103 | 19.4 | 21.1 | 944 | **1,060: failed** its limit of 1,000 | 228 and 261 |
+
+The median is 5% higher, and the ranges overlap. Followers now flush every block and requests carry an expiry; neither was measured alone here. Every other limit held in all six runs.
+
+The whole of `peak.toml` passed at 50b96072 on seed 7201, on another 32-core EPYC: 180,167 crossings at 16.0 ms each, p99 waits of 7 blocks in and 2 out, and a confirmation p99 of 545 ms.

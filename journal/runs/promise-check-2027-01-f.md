@@ -57,3 +57,9 @@ No signature, certificate or Merkle path was checked, and no member cheated. Onl
 
 The encodings and the rule for a request's fate worked at the first try. But nothing gives the JSON of a `proof`: that a row is at `values[i].value` was a guess.
 And a `fee_returned` adjustment names no deposit, so a reader can tie it to one only by account and block.
+
+## Again, after the last change to the programs
+
+The same checker was run unchanged at 50b96072, by one of the code's authors: seed 1207, with `mix,lights_out_old,many_lost,reorgs`. 107 checks held, and every spoilt record was caught.
+P62 broke, in 6 of 381 quotes. Each of the six landed in a later Keelchain block than its quote, across [N150](../bugs/N150-quote-far-from-fee.md)'s step, and every quote was near the fee of its own block.
+N470's experiment, which broke before its fix, now holds, as does its control.
