@@ -600,3 +600,4 @@ No independent review has read these.
 | The wallet tests' `interrupt` | It waits until Keelchain has the payment | A kill before the send made a later step's refusal right. That case has a test of its own now |
 | `old_crossings_come_from_an_indexer_…` | It allows the warning `quay_behind`, and no other | That is true of a starved Quay |
 | Two TypeScript tests of a lost answer | The repeated call is lost too | [N381](bugs/N381-closed-connection-after-signing.md) |
+| `a deposit whose signed Sweep waits for fees to fall…` | It waits for every node to have each block, not the first alone | It failed in one of four runs, with the state of the block before. Its reader asks any node, so that is the likely cause (reasoned). Its assertions are the same |
