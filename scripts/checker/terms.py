@@ -11,7 +11,7 @@ from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
 FORGED = {"Rejected": "bad_signature"}
-BLOCK_REQUESTS_MAX = 4_096
+BLOCK_REQUESTS_MAX = 16_384
 BATCH_WITHDRAWALS = 209
 DEPOSIT_MIN = 100_000
 # How far behind Keelchain the nodes that turn a withdrawal away may be.

@@ -11,6 +11,7 @@ use quay_state::{
 use crate::{
     InvalidBlock,
     lazy_tree::LazyTree,
+    signatures::if_all_signed,
     tree::{Row, Tree},
 };
 
@@ -189,11 +190,9 @@ impl Executed {
         }
         let Block { header, body } = block;
         let unchecked = body.requests.iter().filter(|request| !already_checked(request));
-        if !crate::all_signed(network, unchecked) {
-            return Err(InvalidBlock::BadSignature);
-        }
         let run = if keeps_trie { Execution::run } else { Execution::run_without_writes };
-        let effects = run(&self.state, header.slot(), &body)?;
+        let effects = if_all_signed(network, unchecked, || run(&self.state, header.slot(), &body));
+        let effects = effects.ok_or(InvalidBlock::BadSignature)??;
         let tree =
             if keeps_trie { self.tree_after(&effects) } else { self.tree.unbuilt(&effects.state) };
         let executed = self.child(header.slot(), Some(&header), body, tree, effects);

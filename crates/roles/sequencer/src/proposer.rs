@@ -18,7 +18,7 @@ use crate::{FactSource, Intake, LastFacts, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
-const BLOCK: Budget = Budget { requests: 4096, bytes: MAX_BODY_BYTES / 2 };
+const BLOCK: Budget = Budget { requests: 16_384, bytes: MAX_BODY_BYTES / 2 };
 /// A block takes requests for only this long, which leaves most of the shortest leader's timeout for
 /// its facts and for hashing and sending it. Otherwise a backlog would make every leader's block
 /// late, and never shrink. On a starved machine it keeps facts and duties from waiting behind long blocks.

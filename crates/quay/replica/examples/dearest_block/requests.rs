@@ -8,7 +8,7 @@ use testkit::world::{By, RATE, World, coins};
 use tx_graph::{Claimant, Coin, OperatorId, StakeTree};
 
 /// The most that voters accept.
-pub const BLOCK_REQUESTS: usize = 4_096;
+pub const BLOCK_REQUESTS: usize = 16_384;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Kind {

@@ -2,7 +2,7 @@ use bitcoin::Amount;
 use curve25519_dalek::{Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use quay_state::{AccountId, AccountKey, Action, Authorization, NetworkId, Nonce, Request};
 
-use super::{check_signatures, lanes::passes_in_lanes};
+use super::{check_signatures, if_all_signed, lanes::passes_in_lanes};
 
 const NETWORK: NetworkId = NetworkId([7; 32]);
 
@@ -84,7 +84,7 @@ fn both_libraries_take_every_spelling_of_the_points_of_small_order() {
 
 /// The second library sums differently as a batch grows, and as one key's part of it does.
 #[test]
-fn one_forgery_fails_a_batch_of_any_size_that_a_block_can_have() {
+fn one_forgery_fails_a_batch_of_any_size_that_a_shard_can_have() {
     for keys in [1, 4_096] {
         let sign = |nonce: u64| {
             let key = AccountKey::from_seed(quay_state::Digest::of("key", &(nonce % keys)).0);
@@ -112,4 +112,22 @@ fn the_forgeries_in_a_batch_are_named() {
     requests[11].nonce = Nonce(99);
     let verdicts = check_signatures(NETWORK, &requests);
     assert_eq!(verdicts, Vec::from_iter((0..requests.len()).map(|place| place != 11)));
+}
+
+#[test]
+fn one_forgery_in_any_shard_voids_the_work_done_beside_it() {
+    let sign = |nonce: u64| {
+        let key = AccountKey::from_seed([nonce as u8; 32]);
+        key.sign(NETWORK, Nonce(nonce), Amount::ZERO, Action::transfer(key.id(), Amount::ONE_SAT))
+    };
+    let mut requests = Vec::from_iter((0..4_099).map(sign));
+    requests.sort_by_key(|request| request.account);
+    for count in [1_023, 1_024, 2_049, 4_099] {
+        assert_eq!(if_all_signed(NETWORK, &requests[..count], || 7), Some(7));
+        for place in (0..count).step_by(700).chain([count - 1]) {
+            let mut bad = requests[..count].to_vec();
+            bad[place].fee = Amount::ONE_SAT;
+            assert_eq!(if_all_signed(NETWORK, &bad, || 7), None, "{place} of {count}");
+        }
+    }
 }

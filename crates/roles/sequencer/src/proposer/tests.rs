@@ -11,7 +11,7 @@ fn taken(each: Duration) -> usize {
 
 #[test]
 fn a_block_from_a_backlog_is_as_large_as_the_machine_can_make_in_time() {
-    assert_eq!(taken(Duration::from_micros(10)), BLOCK.requests);
+    assert_eq!(taken(Duration::from_micros(5)), BLOCK.requests);
     assert_eq!(taken(Duration::from_micros(200)), 500);
     assert_eq!(taken(Duration::from_millis(10)), REQUESTS_MIN);
 }
