@@ -158,7 +158,7 @@ impl State {
         let amount = match &request.action {
             Action::Transfer { amount, .. } => *amount,
             Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
-                self.escrow_for(script, *amount, *fee_max)?
+                self.escrow_for(script, *amount, *fee_max)?.0
             }
             Action::Bridge(_) | Action::Endorse(_) => Amount::ZERO,
         };

@@ -154,13 +154,13 @@ pub fn due(state: &State, view: &View, me: SequencerIndex) -> Vec<(LotId, OutPoi
     let present: Vec<_> =
         state.sequencers().filter(|it| willing.0.contains(&Member::Sequencer(*it))).collect();
     let Some(place) = present.iter().position(|it| *it == me) else { return Vec::new() };
-    let own = state.lots.iter().filter(|(id, _)| id.0 % present.len() as u64 == place as u64);
+    let own = state.vault().claimed().filter(|(id, _)| id.0 % present.len() as u64 == place as u64);
     own.filter_map(|(id, lot)| match lot.status {
         LotStatus::Released { operator, take_connector, .. }
             if view.spender(&take_connector).is_none() =>
         {
             (willing.can_repay(lot) && state.rotated_to(operator) == operator)
-                .then_some((*id, take_connector))
+                .then_some((id, take_connector))
         }
         _ => None,
     })

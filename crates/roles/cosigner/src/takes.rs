@@ -34,8 +34,8 @@ pub fn to_seal(state: &State, view: &View, me: SequencerIndex) -> Vec<LotId> {
         }
         _ => false,
     };
-    let unsealed = state.lots.iter().filter(|(_, lot)| state.lacks_take_seal(lot));
-    unsealed.filter(|(id, lot)| is_mine(id) && is_due(lot)).map(|(id, _)| *id).collect()
+    let unsealed = state.vault().claimed().filter(|(_, lot)| state.lacks_take_seal(lot));
+    unsealed.filter(|(id, lot)| is_mine(id) && is_due(lot)).map(|(id, _)| id).collect()
 }
 
 /// The request that has Quay keep the seal of `sealed`, a lot's approved Take.

@@ -87,7 +87,8 @@ impl Outlook<'_> {
                 when: when + ".",
             })
         };
-        let mut claims = Vec::from_iter(self.state.lots.iter().filter_map(|(_, lot)| claim(lot)));
+        let mut claims =
+            Vec::from_iter(self.state.vault().claimed().filter_map(|(_, lot)| claim(lot)));
         claims.sort_by_key(|it| it.block);
         claims
     }
@@ -106,8 +107,9 @@ impl Outlook<'_> {
 
     fn waiting(&self, credit: i64) -> Due {
         let (state, me) = (self.state, Claimant::Operator(self.id));
-        let lots = state.lots.iter().filter(|(_, lot)| lot.is_free_for(me));
-        let larger = lots.map(|(_, lot)| lot.output.value).filter(|it| units(*it) > credit).min();
+        let dearer = Amount::from_sat(credit.max(0).cast_unsigned() + 1)..=Amount::MAX;
+        let larger = state.vault().free_worth(dearer).find(|(_, lot)| lot.is_free_for(me));
+        let larger = larger.map(|(_, lot)| lot.output.value);
         let mut when = "Claimed once it pays for a lot that is worth the fees".to_owned();
         when +=
             &larger.map_or(".".to_owned(), |it| format!("; the next larger holds {}.", coins(it)));

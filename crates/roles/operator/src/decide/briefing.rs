@@ -42,9 +42,9 @@ pub struct Approvals(Arc<BTreeMap<LotId, Vec<LotStatus>>>);
 impl Approvals {
     /// Those of `state`.
     pub fn of(state: &State) -> Self {
-        let lots = state.lots.iter().filter_map(|(id, lot)| {
+        let lots = state.vault().claimed().filter_map(|(id, lot)| {
             let claims = state.claims_on(lot).filter(|it| it.operator().is_some());
-            Some((*id, Vec::from_iter(claims.cloned()))).filter(|(_, claims)| !claims.is_empty())
+            Some((id, Vec::from_iter(claims.cloned()))).filter(|(_, claims)| !claims.is_empty())
         });
         Self(Arc::new(lots.collect()))
     }

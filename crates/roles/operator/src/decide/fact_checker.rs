@@ -5,7 +5,7 @@
 //! veto on, ejections are checked too: after enough false ones, cheats alone would sign for new
 //! lots.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use quay_state::{
@@ -282,14 +282,14 @@ impl FactChecker {
     /// With the veto on, finds a Sweep among `spends` that funds a lot whose graph is false. Quay leaves
     /// that check to the Sweep's signers, but if it lies about a deposit, the Sweep needs none of them.
     fn false_graph(&self, state: &State, spends: &[Spend]) -> Option<Txid> {
-        let buried = HashSet::<_>::from_iter(spends.iter().map(|it| it.by.txid));
         let is_sound = |id: &LotId, lot: &Lot| {
             let verify = |signatures| derive(|| state.lot_graph(lot)?.verify(signatures));
             state.graphs.get(id).is_some_and(|it| verify(it).is_ok())
         };
-        let lots = state.lots.iter().take_while(|_| self.checked.params().veto_is_on());
-        let mut minted = lots
-            .filter(|(_, lot)| lot.plan().is_none() && buried.contains(&lot.output.outpoint.txid));
+        let vault = self.checked.params().veto_is_on().then(|| state.vault())?;
+        let buried = BTreeSet::from_iter(spends.iter().map(|it| it.by.txid));
+        let made = buried.into_iter().flat_map(|sweep| vault.made_by(sweep));
+        let mut minted = made.filter(|(_, lot)| lot.plan().is_none());
         minted.find(|(id, lot)| !is_sound(id, lot)).map(|(_, lot)| lot.output.outpoint.txid)
     }
 

@@ -1,6 +1,6 @@
 //! Which lot to spend credit on. `journal/claim-policy.md` says how the rules were chosen.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use bitcoin::Amount;
 use cosigner::early::Willing;
@@ -132,8 +132,7 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
             let kind = Kind { is_stuck_lot, is_own: claimant == me, is_redeem };
             Some((claimant, cost, bars.merit(lot.output.value, cost, kind)?))
         };
-        // Filter by value first: that rules out most of the vault, and is much quicker than reading
-        // a lot's stake outputs.
+        // Filter by value first: that is much quicker than reading a lot's stake outputs.
         keys.iter().find_map(|key| terms(key, false))?;
         let key = keys.iter().find(|it| state.is_open_to(lot, it.0))?;
         let is_redeem = !state.may_claim(lot, key.0);
@@ -152,7 +151,11 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
             is_prompt,
         })
     };
-    let mut choices: Vec<_> = state.lots.iter().filter_map(|(_, lot)| judge(lot)).collect();
+    let least = bars.small_coin.map_or(bars.sound, |it| it.min(bars.sound));
+    let (vault, most) = (state.vault(), reach + keys.iter().map(|(_, held)| *held).max()?);
+    let lots =
+        BTreeMap::from_iter(vault.free_worth(least..=most).chain(stuck_lots.free_in(&vault)));
+    let mut choices: Vec<_> = lots.into_values().filter_map(|lot| judge(lot)).collect();
     let mut best = first_takeable(turn, &mut choices)?;
     while needs_repaying(turn)
         && let Some(larger) = first_much_larger(turn, &choices, best, reach)

@@ -122,8 +122,7 @@ fn has_had_its_share(state: &State) -> bool {
     let fresh = state.stake_trees.range(state.first_fresh_tree()..);
     let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
     let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
-    let vault: Amount = state.lots.iter().map(|(_, lot)| lot.output.value).sum();
-    let full_lots = vault.to_sat() / state.params().lot_max.to_sat();
+    let full_lots = state.vault().value().to_sat() / state.params().lot_max.to_sat();
     given >= LOT_PER_LARGE * (full_lots + u64::from(state.settings().stake_stock_min))
 }
 

@@ -39,7 +39,7 @@ impl Takes {
         }
         self.unsealed.retain(|take_connector, _| state.watches.contains(take_connector));
         self.climbs.retain(|it, _| state.watches.contains(it) && view.spender(it).is_none());
-        for lot in state.lots.iter().flat_map(|(_, lot)| state.as_claimed(lot)) {
+        for lot in state.vault().claimed().flat_map(|(_, lot)| state.as_claimed(lot)) {
             let (operator, take_connector) = match &lot.status {
                 // If Takes need no seal, a mined Release is enough: Quay may halt before its burial.
                 LotStatus::Reserved(held) if view.spender(&held.release_connector).is_some() => {

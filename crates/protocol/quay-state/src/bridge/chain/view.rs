@@ -84,6 +84,12 @@ impl View {
         place.map(|place| self.mined_at(place))
     }
 
+    /// The outputs that the blocks after `height` spend.
+    pub fn spent_after(&self, height: KeelHeight) -> impl Iterator<Item = OutPoint> {
+        let later = self.blocks.iter().skip((height + 1u32).since(self.first) as usize);
+        later.flat_map(|block| &block.spent).copied()
+    }
+
     /// Whether these blocks pay `coin` to `key`.
     pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
         self.blocks.iter().rev().any(|block| block.coins_of(key).any(|paid| paid == coin))

@@ -1,11 +1,13 @@
 //! Stuck lots: those that keep an old seal in use or an exiting operator waiting, and that no
 //! migration is likely to move, so that they must be claimed.
 
+use std::sync::Arc;
+
 use params::KeelHeight;
 use tx_graph::{OperatorId, RosterId};
 
 use crate::State;
-use crate::bridge::{Lot, Member};
+use crate::bridge::{Lot, LotId, Member, Vault};
 
 /// How long migrations are given: a week of ten-minute blocks. Migrating the largest vault takes
 /// four days if nobody hinders it.
@@ -65,7 +67,11 @@ impl<'a> StuckLots<'a> {
 
     /// Whether there is a stuck lot that `operator` could claim or redeem now.
     pub fn await_claim_by(&self, operator: OperatorId) -> bool {
-        let mut lots = self.state.lots.iter();
-        lots.any(|(_, lot)| self.state.is_open_to(lot, operator) && self.includes(lot))
+        self.free_in(&self.state.vault()).any(|(_, lot)| self.state.is_open_to(lot, operator))
+    }
+
+    /// The stuck lots that are free. [`Self::includes`] reads only what a group's lots share.
+    pub fn free_in(&self, vault: &Vault<'a>) -> impl Iterator<Item = (LotId, &'a Arc<Lot>)> {
+        vault.free_groups().filter(|it| self.includes(it.sample)).flat_map(|it| it.lots())
     }
 }

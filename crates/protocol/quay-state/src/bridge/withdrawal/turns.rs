@@ -8,9 +8,7 @@ use bitcoin::Amount;
 use tx_graph::OperatorId;
 
 use crate::State;
-use crate::bridge::{
-    BatchId, BridgeRefusal, LotStatus, Member, PayerTurn, Step, StuckLots, WithdrawalId,
-};
+use crate::bridge::{BatchId, BridgeRefusal, Member, PayerTurn, Step, StuckLots, WithdrawalId};
 
 /// Enough small lots for every operator's leftover credit. More would only tie up stake outputs.
 const SMALL_LOTS_WANTED: usize = 40;
@@ -56,11 +54,8 @@ impl State {
 
     fn has_small_lots_to_spare(&self) -> bool {
         let lot_max = self.params().lot_max;
-        let small = lot_max / LOT_PER_SMALL_LOT_MAX..lot_max / 2;
-        let lots = self.lots.iter().rev().map(|(_, lot)| lot);
-        let mut lots =
-            lots.filter(|it| it.status == LotStatus::Free && small.contains(&it.output.value));
-        lots.nth(SMALL_LOTS_WANTED).is_some()
+        let small = lot_max / LOT_PER_SMALL_LOT_MAX..=lot_max / 2 - Amount::ONE_SAT;
+        self.vault().free_worth(small).nth(SMALL_LOTS_WANTED).is_some()
     }
 
     /// The next operator after `after` that is likely to pay.

@@ -20,18 +20,23 @@ const PACED_BLOCKS_MIN: u32 = 6;
 const REDATED_BLOCKS_MAX: u32 = 1_008;
 
 impl State {
-    /// What a withdrawal would put in escrow.
+    /// What a withdrawal would put in escrow, and the amount and fee of each of its parts.
     pub(crate) fn escrow_for(
         &self,
         script: &Script,
         amount: Amount,
         fee_max: Amount,
-    ) -> Result<Amount, BridgeRefusal> {
+    ) -> Result<(Amount, Vec<(Amount, Amount)>), BridgeRefusal> {
         self.check_no_deep_reorg()?;
-        let fee =
-            self.settings().quote(self.keelchain().fee_rate, self.traffic(), script, amount)?;
+        let parts =
+            self.settings().parts(self.keelchain().fee_rate, self.traffic(), script, amount)?;
+        let fee = parts.iter().map(|(_, fee)| *fee).sum();
         self.waiting().check_room(self.settings(), script, amount)?;
-        if fee > fee_max { Err(BridgeRefusal::FeeOverCap { fee }) } else { Ok(amount + fee) }
+        if fee > fee_max {
+            Err(BridgeRefusal::FeeOverCap { fee })
+        } else {
+            Ok((amount + fee, parts))
+        }
     }
 }
 
@@ -43,9 +48,7 @@ impl Step<'_> {
         amount: Amount,
         fee_max: Amount,
     ) -> Result<WithdrawalId, Refusal> {
-        let escrow = self.escrow_for(script, amount, fee_max)?;
-        let parts =
-            self.settings().parts(self.keelchain().fee_rate, self.traffic(), script, amount)?;
+        let (escrow, parts) = self.escrow_for(script, amount, fee_max)?;
         self.debit(account, escrow)?;
         self.add_to_backlog(script, amount);
         self.add_traffic(parts.len());

@@ -12,7 +12,9 @@ use super::Operator;
 use crate::decide::{
     Breach, Briefing, Findings, Observation, lanes,
     observation::{REPEAT_MS, has_seen},
-    redeems, vetoes,
+    redeems,
+    spent_lots::SpentLots,
+    vetoes,
 };
 
 impl Operator {
@@ -72,7 +74,9 @@ impl Operator {
             |claim: &Mined| observation.view.spender(&ClaimTag::take_connector_of(claim.txid));
         self.older_claims
             .retain(|(_, it)| take_connector_spend(it).is_none_or(|by| by.height > buried));
-        let rogue = rogue_seals(observation).find(|txid| !self.policy.resume_after.contains(txid));
+        self.spent_lots.follow(state, observation.view);
+        let rogue = rogue_seals(observation, &self.spent_lots)
+            .find(|txid| !self.policy.resume_after.contains(txid));
         self.breach = self.breach.take().or(rogue.map(Breach::RogueSeal));
     }
 }
@@ -80,9 +84,10 @@ impl Operator {
 /// Spends of batons and escape outputs that Quay never approved. Only the seal can spend those, or
 /// redeem a lot. Any other stolen lot is not among them: with the lock off, one cheat and the miners
 /// can steal one.
-fn rogue_seals(observation: &Observation) -> impl Iterator<Item = Txid> {
+fn rogue_seals(observation: &Observation, spent: &SpentLots) -> impl Iterator<Item = Txid> {
     let strange = lanes::strange_spends(observation.state, observation.view).into_iter();
-    let strange = strange.chain(redeems::strange_spends(observation.state, observation.view));
+    let strange =
+        strange.chain(redeems::strange_spends(observation.state, observation.view, spent));
     let mined = strange.filter(|spend| has_seen(observation.view, observation.state, spend.height));
     let buried = observation.state.alarms.iter().filter_map(|(_, alarm)| match alarm {
         Alarm::RogueSeal { by } => Some(*by),
