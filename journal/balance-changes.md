@@ -25,5 +25,5 @@ All reasoned.
 
 ## What is left
 
-- Blocks that the last release indexed have no adjustments ([N350](bugs/N350-old-adjustments.md)).
+- Blocks that the last release indexed have [one adjustment for all](bugs/N350-old-adjustments.md).
 - The first block gets an entry for every account of the genesis. That is none for a bridge from the ceremony, and was not measured for a large one.

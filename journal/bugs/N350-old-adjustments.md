@@ -1,7 +1,7 @@
 # N350: In blocks that the last release indexed, a member's history lacks its fees, bonds and bounties
 
-Status: open
-Tests: `an_index_of_the_last_release_lists_the_fees_that_sequencers_got` (expected to fail)
+Status: fixed
+Tests: `the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work`
 
 ## How it shows
 
@@ -12,6 +12,7 @@ Users' and lenders' accounts are whole.
 
 Adjustments come from comparing states as a block is executed. The old blocks can't be executed under the new rules.
 
-## What to try
+## Fix
 
-At the first block after the upgrade, write one adjustment for each member: its balance less the sum of its old rows. It is right only for an index with no gap.
+Once the index has no gap, the relay adds up every old entry, and compares each sum with the balance in the earlier release's final state. Each difference becomes one `before_upgrade` adjustment in that last block.
+We first meant to do it for members alone. But anyone can earn a bounty, so it visits every account, once.

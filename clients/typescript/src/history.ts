@@ -116,7 +116,7 @@ export interface RequestItem extends Listed<"request"> {
 /** A change of a balance that is no transfer, crossing or fee of the account's own. */
 export interface AdjustmentItem extends Listed<"adjustment"> {
   account: string;
-  reason: "genesis" | "fees" | "membership" | "fee_returned";
+  reason: "genesis" | "fees" | "membership" | "fee_returned" | "before_upgrade";
   direction: "in" | "out";
   amount: number;
 }

@@ -100,6 +100,7 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     for name in AT_THE_HALT.iter().chain(&AWAY) {
         town.until(name, "/health", is_well).await;
     }
+    check_sequencers_histories(&town).await;
     for name in ["o0", "o1"] {
         assert!(
             !town.party(name).read("log").contains("quay_untrusted"),
@@ -116,6 +117,24 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
     nodes.push(town.start("lender"));
     town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;
+}
+
+/// Each adds up to its balance, though the old index listed no fees.
+async fn check_sequencers_histories(town: &Town) {
+    let network = &town.stored["answers"]["/v1/bridge/parameters"]["network"];
+    let network: quay_state::Network = serde_json::from_value(network.clone()).unwrap();
+    let mut carried = 0;
+    for id in &network.sequencers {
+        let account = network.address_of(*id);
+        let path = format!("/v1/history/account/{account}?order=oldest&limit=100");
+        let balance = town.get("relay", &format!("/v1/accounts/{account}")).await["balance"].take();
+        let sum =
+            |page: &Value| items(page).iter().filter_map(|it| it["change"].as_i64()).sum::<i64>();
+        town.until("relay", &path, |page| balance == sum(page)).await;
+        let page = town.get("relay", &path).await;
+        carried += items(&page).iter().filter(|it| it["reason"] == "before_upgrade").count();
+    }
+    assert!(carried > 0, "no sequencer's old fees are listed");
 }
 
 /// Compares with what the old programs answered. No Keelchain block has come since.

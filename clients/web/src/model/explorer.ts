@@ -105,6 +105,7 @@ const ADJUSTMENTS = {
   genesis: "Opening balance",
   fees: "A sequencer's fees",
   fee_returned: "Sweep fee returned",
+  before_upgrade: "Fees, bonds and bounties before the upgrade",
   membership: "Bond, bounty or credit",
 };
 

@@ -8,6 +8,10 @@ CREATE TABLE proofs (
 CREATE TABLE unconverted (position BIGINT NOT NULL);
 INSERT INTO unconverted SELECT position FROM entries ORDER BY position DESC LIMIT 1;
 
+-- It has a row until what those entries leave out of each balance has been added.
+CREATE TABLE unbalanced (position BIGINT NOT NULL);
+INSERT INTO unbalanced SELECT position FROM unconverted;
+
 -- The copy of Quay is in the formats of an earlier release. The replica's state takes its place.
 DELETE FROM checkpoints;
 DELETE FROM blocks;

@@ -8,13 +8,16 @@ use follower::{Sources, keep_whole, read_genesis};
 use indexer::Index;
 use node_runtime::{Alarm, Certificate, Monitor, Shutdown, check_writable};
 use quay_client::Client;
-use replica::Replica;
+use quay_proof::Succession;
+use quay_state::Network;
+use replica::{FINAL_STATE_FILE, FinalState, Replica};
 
 use crate::{challenges, config::Config, webhooks};
 
 const INDEX_FILE: &str = "index.sqlite";
 const REPLAY_FOLDER: &str = "replay";
 const DISK_POLL: Duration = Duration::from_secs(1);
+const CARRYING_PAUSE: Duration = Duration::from_secs(10);
 
 /// Whether [`check_index`] has anything to check.
 pub fn has_index(config: &Config) -> bool {
@@ -27,7 +30,7 @@ fn index_file(config: &Config) -> Option<PathBuf> {
 }
 
 /// Fails if the index's database or a webhook's settings would keep a relay from starting.
-pub async fn check_index(config: &Config, network: &quay_state::Network) -> anyhow::Result<()> {
+pub async fn check_index(config: &Config, network: &Network) -> anyhow::Result<()> {
     if let Some(url) = &config.index_url {
         Index::probe(url).await.context("can't open `index_url`")?;
     } else if let Some(file) = index_file(config) {
@@ -96,6 +99,9 @@ pub(crate) async fn start(
     };
     let mending = keep_whole(index.clone(), replica.clone(), sources, monitor.clone());
     monitor.spawn("mending the index", shutdown.clone().run_until_cancelled_owned(mending));
+    let final_state = config.data_dir.join(FINAL_STATE_FILE);
+    let carrying = carry_balances(index.clone(), final_state, network.clone(), monitor.clone());
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(carrying));
     if let Some(url) = &config.keelchain_url {
         let keelchain = keel_client::Client::new(url);
         let scanning =
@@ -105,4 +111,28 @@ pub(crate) async fn start(
     let (routes, delivering) = webhooks::start(&config.webhooks, network, &index, monitor)?;
     monitor.spawn("webhooks", shutdown.clone().run_until_cancelled_owned(delivering));
     Ok(Some((index, routes)))
+}
+
+/// Completes the history that the earlier release indexed, as soon as it has no gap.
+async fn carry_balances(index: Index, final_state: PathBuf, network: Network, monitor: Monitor) {
+    loop {
+        let (file, mut succession) = (final_state.clone(), Succession::new(network.clone()));
+        let read = move || {
+            anyhow::Ok(FinalState::read(&file)?.map(|it| it.convert(&mut succession)).transpose()?)
+        };
+        let is_done = async {
+            if !index.lacks_old_adjustments().await? {
+                return anyhow::Ok(true);
+            }
+            let is_whole = index.coverage().await?.gaps.is_empty();
+            if is_whole && let Some(last) = tokio::task::spawn_blocking(read).await?? {
+                index.carry_balances(last.header(), last.state()).await?;
+            }
+            Ok(is_whole)
+        };
+        if monitor.note_round("completing the old history", is_done.await) == Some(true) {
+            return;
+        }
+        tokio::time::sleep(CARRYING_PAUSE).await;
+    }
 }

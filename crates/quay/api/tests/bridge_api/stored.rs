@@ -12,7 +12,6 @@ const ALL: Paging = Paging { cursor: None, limit: 100, order: Order::Newest };
 
 struct Stored {
     index: Index,
-    network: Network,
     /// What that release answered, by path.
     answers: Value,
     _folder: tempfile::TempDir,
@@ -31,7 +30,7 @@ impl Stored {
         let network: Network =
             serde_json::from_value(answers["/v1/bridge/parameters"]["network"].clone()).unwrap();
         let index = Index::open(&folder.path().join("relay/data/index.sqlite"), network.id).await;
-        Self { index: index.unwrap(), network, answers, _folder: folder }
+        Self { index: index.unwrap(), answers, _folder: folder }
     }
 
     async fn changes(&self, account: AccountId) -> Page {
@@ -61,15 +60,4 @@ async fn an_index_of_the_last_release_keeps_every_item_and_adds_up_to_each_users
         users += 1;
     }
     assert_eq!(users, 4);
-}
-
-#[tokio::test]
-#[should_panic(expected = "no sequencer's fees are listed")] // Known issue N350.
-async fn an_index_of_the_last_release_lists_the_fees_that_sequencers_got() {
-    let (stored, mut rows) = (Stored::open().await, 0);
-    for sequencer in &stored.network.sequencers {
-        let items = stored.changes(*sequencer).await.items;
-        rows += items.iter().filter(|it| it.record.kind() == Kind::Adjustment).count();
-    }
-    assert!(rows > 0, "no sequencer's fees are listed");
 }

@@ -3,9 +3,26 @@
 use std::collections::BTreeMap;
 
 use quay_state::bridge::BridgeEvent;
-use quay_state::{Account, AccountId, Event};
+use quay_state::{Account, AccountAddress, AccountId, Event};
 
 use super::{Adjustment, AdjustmentReason, Direction, Entry, Executed};
+
+impl Adjustment {
+    /// One that adds `units` to the balance, unless that is none.
+    pub(super) fn of(
+        account: AccountAddress,
+        reason: AdjustmentReason,
+        units: i128,
+    ) -> Option<Self> {
+        let direction = if units > 0 { Direction::In } else { Direction::Out };
+        (units != 0).then_some(Self {
+            account,
+            reason,
+            direction,
+            amount: units.unsigned_abs() as u64,
+        })
+    }
+}
 
 impl Executed<'_> {
     /// What `entries` leave out. The last of them come from comparing balances, so a rule that moves
@@ -15,9 +32,7 @@ impl Executed<'_> {
         let balance = |row: Option<&Account>| row.map_or(0, |it| i128::from(it.balance.to_sat()));
         let mut all = Vec::new();
         let mut add = |reason, account, units: i128| {
-            let direction = if units > 0 { Direction::In } else { Direction::Out };
-            let (account, amount) = (after.address_of(account), units.unsigned_abs() as u64);
-            all.extend((units != 0).then_some(Adjustment { account, reason, direction, amount }));
+            all.extend(Adjustment::of(after.address_of(account), reason, units));
         };
         if block.header.height.0 == 1 {
             for (id, row) in before.accounts.iter() {

@@ -88,7 +88,7 @@ impl Index {
     }
 
     /// What follows `place`, and the position up to which it looked.
-    async fn next_after(&self, place: Position) -> Result<(Next, Position), Error> {
+    pub(super) async fn next_after(&self, place: Position) -> Result<(Next, Position), Error> {
         let read = &mut *self.readers.acquire().await?;
         let coverage = coverage(read).await?;
         let next_height = Position(place.0.saturating_add(1)).height();

@@ -6,6 +6,7 @@
 //! folds them into one [`Item`].
 
 mod adjustments;
+mod carried;
 mod challenges;
 mod changes;
 mod conversion;

@@ -209,7 +209,8 @@ pub struct Adjustment {
 /// `genesis` is a balance that the account began with, and `fees` is a sequencer's share of its block's.
 /// `membership` is the sum of one block's bonds, bounties, credit that was cashed in, and key rotations.
 /// `fee_returned` goes from a lender to a depositor at the mint, if the Sweep cost less than the advance
-/// deducted. The deposit's `advanced` then rises by as much.
+/// deducted. The deposit's `advanced` then rises by as much. `before_upgrade` is the sum of all these in the
+/// blocks that the earlier release indexed.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AdjustmentReason {
@@ -217,6 +218,7 @@ pub enum AdjustmentReason {
     Fees,
     Membership,
     FeeReturned,
+    BeforeUpgrade,
 }
 
 /// A claim on one of the vault's lots.
