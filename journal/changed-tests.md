@@ -592,7 +592,7 @@ An independent review read the changes up to `6d241ae0`. It compiled nothing and
 
 ### Changed after that review
 
-No independent review has read these.
+[An independent review](runs/promise-check-2027-01-g.md#the-tests-that-changed-after-6d241ae0) has read these. It found the first looser, the third a little looser, the last rightly replaced but a little narrower, and the other two as strict.
 
 | test | change | why |
 | --- | --- | --- |
@@ -601,3 +601,16 @@ No independent review has read these.
 | `old_crossings_come_from_an_indexer_…` | It allows the warning `quay_behind`, and no other | That is true of a starved Quay |
 | Two TypeScript tests of a lost answer | The repeated call is lost too | [N381](bugs/N381-closed-connection-after-signing.md) |
 | `a deposit whose signed Sweep waits for fees to fall…` | It waits for every node to have each block, not the first alone | It failed in one of four runs, with the state of the block before. Its reader asks any node, so that is the likely cause (reasoned). Its assertions are the same |
+
+## Operators pay on a state that they couldn't check
+
+[The rule was reversed on purpose](unchecked-states.md).
+
+| test | change |
+| --- | --- |
+| `running_operators_front_no_balance_that_a_snapshot_forged` | Now `running_operators_front_a_forged_balance_in_quarantine_and_vouch_for_nobody`. Its old assertion is `a_forged_snapshot_costs_no_operator_its_own_coins`, which is expected to fail |
+| `a_restart_makes_no_operator_front_a_forged_balance` | Now `…_trust_a_forged_balance`: it offers, and is still in quarantine |
+| `in_quarantine_it_stops_at_a_snapshot_that_no_outage_explains` | Now `neither_a_second_snapshot_nor_a_restart_eases_quarantine` |
+| `one_that_starts_with_an_empty_disk_…` | It passes, asks for the ration's alarm and for no vouch, and no longer forbids the other operator's offer |
+| `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot` | It lost its lines on an operator that ran throughout. Those on lots are the same |
+| Tests whose operators begin from a snapshot that gives the user coins | Their owners consent to that first state |

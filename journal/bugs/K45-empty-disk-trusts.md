@@ -1,7 +1,7 @@
-# K45: With the veto off, 9 sequencers can drain the vault through an operator that starts with an empty disk
+# K45: With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
 
 Status: open
-Tests: `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it` (expected to fail), `one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot`
+Tests: `a_forged_snapshot_costs_no_operator_its_own_coins` (expected to fail), `on_a_ration_it_takes_only_the_lots_that_are_granted`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it`, `one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot`
 
 ## How it showed
 
@@ -14,8 +14,10 @@ It has nothing to compare a snapshot with, and the sequencers don't keep the blo
 
 ## Fix
 
-None yet. It vouches for nobody that remembers an earlier landmark, so the deception doesn't spread.
-It could start in quarantine, until any operator in good standing vouches or its owner consents. That is untried. A lone honest operator would then need more than its key and its configuration to be repaid.
+[A ration of one lot a day](../unchecked-states.md) now bounds it. What is left was chosen, since an operator that can't check a state must still keep promise 3.
+
+Before that there was none. It vouches for nobody that remembers an earlier landmark, so the deception doesn't spread.
+It could start in quarantine, until any operator in good standing vouches or its owner consents. A lone honest operator would then need more than its key and its configuration to be repaid.
 
 ## Changed tests
 

@@ -1,7 +1,9 @@
 # N42: An operator in quarantine fronts a forged snapshot that captors send whenever they like
 
 Status: fixed
-Tests: `in_quarantine_it_stops_at_a_snapshot_that_no_outage_explains`
+Tests: `neither_a_second_snapshot_nor_a_restart_eases_quarantine`
+
+The fix below was later [reversed on purpose](../unchecked-states.md), for the sake of promise 3. Its cost is now part of [K45](K45-empty-disk-trusts.md).
 
 ## How it showed
 

@@ -14,7 +14,7 @@ use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash, secp256k1::Keypair};
 use futures::future::BoxFuture;
 use harness::{
     bridge::{Blueprint, Bridge, GENESIS_FILE, OPERATOR, SEQUENCER},
-    cluster::{Cluster, Disk, KEY_FILE, NodeId},
+    cluster::{Cluster, DATA_FOLDER, Disk, KEY_FILE, NodeId},
 };
 use node_runtime::{Monitor, Secret, Shutdown};
 use quay_api::{Sink, TurnedAway};
@@ -128,6 +128,13 @@ impl Captors {
     /// Sequencers keep blocks that have left their log, up to a limit. These are at that limit.
     pub fn keep_no_old_blocks(&self) {
         self.replica.keep_blocks_after(quay_state::QuayHeight(u64::MAX));
+    }
+
+    /// Has the operator's owner accept the state that its next start catches up to.
+    pub fn consent(&self, node: NodeId) {
+        let folder = self.bridge.cluster.folder_of(node).join(DATA_FOLDER);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("accept-snapshot"), "").unwrap();
     }
 
     /// Starts the honest operator, and lets it settle in.

@@ -1,5 +1,5 @@
-//! With the veto off, a running operator fronts from a snapshot only if another executed the blocks
-//! that it skipped.
+//! With the veto off, an operator fronts from any snapshot, but takes lots freely only if another
+//! executed the blocks that it skipped.
 
 use std::{
     net::IpAddr,
@@ -11,7 +11,7 @@ use bitcoin::{Amount, BlockHash, ScriptBuf, WPubkeyHash, hashes::Hash};
 use futures::TryFutureExt;
 use harness::{
     bridge::OPERATOR,
-    cluster::{CONFIG_FILE, DATA_FOLDER, Disk, NodeId},
+    cluster::{CONFIG_FILE, Disk, NodeId},
 };
 use quay_state::{
     Account, AccountKey, Action, Forge, Nonce, Request,
@@ -90,32 +90,67 @@ fn has_offered(captors: &Captors, node: NodeId) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn running_operators_front_no_balance_that_a_snapshot_forged() {
+async fn running_operators_front_a_forged_balance_in_quarantine_and_vouch_for_nobody() {
     let mut captors = captors().await;
     start(&captors, OTHER).await;
     start(&captors, GUARD).await;
     play(&mut captors, 4).await;
+    assert!(vouches(&captors, GUARD).await, "the control");
     forge_a_balance(&mut captors);
     withdraw(&mut captors).await;
-    assert!(!has_offered(&captors, GUARD) && !has_offered(&captors, OTHER));
-    captors.until_alarm("quay_untrusted", "vouched").await;
+    until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;
+    for node in [GUARD, OTHER] {
+        assert!(distrust(&captors, node).await.contains("quarantine"));
+        assert!(!vouches(&captors, node).await);
+    }
+}
+
+async fn distrust(captors: &Captors, node: NodeId) -> String {
+    let mut alarms = captors.bridge.cluster.health(node).await.unwrap().alarms;
+    alarms.remove(UNTRUSTED).unwrap_or_default()
+}
+
+async fn vouches(captors: &Captors, node: NodeId) -> bool {
+    let url = format!("{}/v1/vouch/0", captors.bridge.cluster.url(node));
+    reqwest::get(url).await.unwrap().status().is_success()
 }
 
 /// The one with the empty disk has nothing to compare the snapshot with. It passes that on to nobody.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it trusts the forged state")] // Known issue K45. Known issue K69.
 async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it() {
     let mut captors = captors().await;
     start(&captors, GUARD).await;
     play(&mut captors, 4).await;
     forge_a_balance(&mut captors);
-    start(&captors, OTHER).await;
+    captors.bridge.cluster.start(&[OTHER], Disk::Kept).unwrap();
+    captors.until_heard_by(OTHER).await;
     withdraw(&mut captors).await;
     until("an offer", async || has_offered(&captors, OTHER)).await;
-    assert!(!has_offered(&captors, GUARD));
     captors.until_alarm("quay_untrusted", "vouched").await;
-    let alarms = captors.bridge.cluster.health(OTHER).await.unwrap().alarms;
-    assert!(alarms.contains_key(UNTRUSTED), "it trusts the forged state");
+    assert!(
+        distrust(&captors, OTHER).await.contains("one lot a day"),
+        "it trusts the forged state"
+    );
+    assert!(!vouches(&captors, OTHER).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ration_outlasts_a_restart_and_ends_with_a_vouch() {
+    let mut captors = captors().await;
+    start(&captors, OTHER).await;
+    while captors.replica.oldest().0 <= 1 {
+        captors.certify(None, 0);
+        captors.until_heard_by(OTHER).await;
+    }
+    captors.bridge.cluster.pause(&[OTHER]).unwrap();
+    for _ in 0..2 {
+        captors.bridge.cluster.kill(&[GUARD]);
+        captors.bridge.cluster.start(&[GUARD], Disk::Kept).unwrap();
+        play(&mut captors, 2).await;
+        captors.until_alarm(UNTRUSTED, "one lot a day").await;
+    }
+    captors.bridge.cluster.resume(&[OTHER]).unwrap();
+    until("a vouch", async || distrust(&captors, GUARD).await.is_empty()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -134,12 +169,14 @@ async fn one_that_was_only_cut_off_fronts_again_once_another_vouches() {
     assert_goes_on(&mut captors).await;
 }
 
-/// Both start from a state in which the user has coins, so both believe it.
+/// Both start from a state in which the user has coins, and which their owners accept.
 async fn both_running() -> Captors {
     let mut captors = captors().await;
     forge_a_balance(&mut captors);
-    start(&captors, OTHER).await;
-    start(&captors, GUARD).await;
+    for node in [OTHER, GUARD] {
+        captors.consent(node);
+        start(&captors, node).await;
+    }
     captors
 }
 
@@ -219,7 +256,6 @@ async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_acce
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "never saw an offer")] // Known issue H3.
 async fn they_do_after_the_shortest_pause_too() {
     front_in_quarantine_after(Duration::ZERO).await;
 }
@@ -242,9 +278,8 @@ async fn front_in_quarantine_after(pause: Duration) {
     play(&mut captors, 2).await;
     captors.until_alarm(UNTRUSTED, "quarantine").await;
 
-    let cluster = &captors.bridge.cluster;
-    cluster.kill(&[GUARD]);
-    std::fs::write(cluster.folder_of(GUARD).join(DATA_FOLDER).join("accept-snapshot"), "").unwrap();
+    captors.bridge.cluster.kill(&[GUARD]);
+    captors.consent(GUARD);
     start(&captors, GUARD).await;
     play(&mut captors, 2).await;
     let alarms = async |node| captors.bridge.cluster.health(node).await.unwrap().alarms;

@@ -17,8 +17,8 @@ mod process;
 pub use bookkeeping::Bookkeeper;
 pub use config::{Config, KEY_PURPOSE, account_key};
 pub use decide::{
-    Approvals, Breach, Briefing, Duty, FactChecker, Findings, Keys, Mempool, Mirrored,
-    OBJECTIONS_MAX, Observation, OpenBatch, Operator, Rival, Spending, StakeOutputStatus,
+    Approvals, Breach, Briefing, Draw, Duty, FactChecker, Findings, Keys, Mempool, Mirrored,
+    OBJECTIONS_MAX, Observation, OpenBatch, Operator, Rival, Spending, StakeOutputStatus, Trust,
     VetoShare, Vetoer, Wallet, open_batches,
 };
 pub use policy::Policy;

@@ -41,19 +41,23 @@ pub enum Breach {
     Unchecked,
     #[error("Quay skipped blocks that this operator never checked")]
     Skipped,
-    #[error(
-        "Quay skipped blocks, and no operator that executed them has vouched for its state yet"
-    )]
+    /// Only release bb0feab3 saved this. It is recalled as [`Self::Quarantined`].
+    #[error("Quay skipped blocks")]
     Unvouched,
     #[error("{0} carries a seal that this operator's copy of Quay never approved")]
     RogueSeal(Txid),
     #[error(
-        "Quay skipped blocks while this operator was away, and no operator has vouched for its \
-         state yet: it is in quarantine, so it fronts but claims nothing"
+        "Quay skipped blocks, and no operator that executed them has vouched for its state yet: \
+         this one is in quarantine, so it fronts but claims nothing"
     )]
     Quarantined,
     #[error("Quay took the Sweep {0} as buried, though a graph that it stored for it is false")]
     FalseGraph(Txid),
+    #[error(
+        "this operator began from a snapshot, and no other has vouched for its state yet: \
+         it fronts, but takes only one lot a day"
+    )]
+    Rationed,
 }
 
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
@@ -69,7 +73,7 @@ pub struct FactChecker {
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
     unguarded: HashSet<Txid>,
     breach: Option<Breach>,
-    /// [`Breach::Unvouched`] or [`Breach::Quarantined`], while blocks are missing.
+    /// [`Breach::Quarantined`] or [`Breach::Rationed`], while blocks are missing.
     gap: Option<Breach>,
     /// Whether Quay has buried a spend that the view doesn't show. That is no breach until the view
     /// is deep enough to be sure.
@@ -111,27 +115,23 @@ impl FactChecker {
     /// Notes that the operator skipped some of Quay's blocks, so any balance or approval may be
     /// forged. With the veto off, another operator can vouch for them. With it on, nobody can.
     pub fn miss_blocks(&mut self) {
-        self.note_gap(Breach::Unvouched);
-    }
-
-    /// As [`FactChecker::miss_blocks`], where an outage of the operator's own explains it. No
-    /// sequencer can choose that moment, so with the veto off it may go on fronting its own coins.
-    pub fn miss_blocks_while_away(&mut self) {
-        self.note_gap(Breach::Quarantined);
-    }
-
-    fn note_gap(&mut self, gap: Breach) {
         if self.checked.params().veto_is_on() {
             self.breach.get_or_insert(Breach::Skipped);
-        } else if self.gap != Some(Breach::Unvouched) {
-            self.gap = Some(gap);
+        } else {
+            self.gap = Some(Breach::Quarantined);
         }
+    }
+
+    /// Notes that the operator has checked no block, and that Quay's first are gone.
+    pub fn begin_from_snapshot(&mut self) {
+        self.gap.get_or_insert(Breach::Rationed);
     }
 
     /// Takes back the [`FactChecker::breach`] of an earlier run.
     pub fn recall(&mut self, breach: Option<Breach>) {
         match breach {
-            Some(Breach::Unvouched | Breach::Quarantined) => self.gap = breach,
+            Some(Breach::Unvouched) => self.miss_blocks(),
+            Some(Breach::Quarantined | Breach::Rationed) => self.gap = breach,
             _ => self.breach = breach,
         }
     }
@@ -351,7 +351,7 @@ impl FactChecker {
 
     /// Whether it must not front: for its breach, or for now, since a spend in doubt looks false.
     pub fn is_betrayed(&self) -> bool {
-        self.is_unsupported || self.breach().is_some_and(|breach| *breach != Breach::Quarantined)
+        self.is_unsupported || self.breach.is_some()
     }
 
     /// Whether it has missed blocks that nobody has vouched for.

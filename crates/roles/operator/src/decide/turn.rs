@@ -6,7 +6,7 @@ use quay_state::bridge::{Approval, BridgeAction};
 use tx_graph::{Bump, Coin, Context, Draft};
 
 use super::{
-    Duty, Keys, Mempool, Observation, Wallet,
+    Draw, Duty, Keys, Mempool, Observation, Trust, Wallet,
     fees::believed,
     funds::{Funds, funding_of},
 };
@@ -27,8 +27,9 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) mempool: &'a Mempool,
     /// The going rate has been this or more for some blocks.
     pub(super) lasting_rate: FeeRate,
-    /// See [`crate::Operator::quarantine`].
-    pub(super) is_quarantined: bool,
+    pub(super) trust: Trust,
+    /// The first draw that `trust` didn't allow.
+    pub(super) refused: Option<Draw>,
     pub(super) funds: Funds<'a>,
     pub(super) duties: Vec<Duty>,
     pub(super) unbuilt: Vec<(&'static str, String)>,
@@ -50,11 +51,18 @@ impl<'a> DecisionTurn<'a> {
             wallet,
             mempool,
             lasting_rate,
-            is_quarantined: false,
+            trust: Trust::Quarantined,
+            refused: None,
             funds,
             duties: Vec::new(),
             unbuilt: Vec::new(),
         }
+    }
+
+    pub(super) fn may_draw(&mut self, draw: Draw) -> bool {
+        let is_allowed = self.trust.allows(draw);
+        self.refused = self.refused.or((!is_allowed).then_some(draw));
+        is_allowed
     }
 
     pub(super) fn context(&self) -> &'a Context {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bitcoin::{Amount, FeeRate, Transaction};
 use crew::Crew;
 use keelchain::Reorg;
-use operator::Breach;
+use operator::{Breach, Trust};
 use quay_state::{
     Forge,
     bridge::{BridgeAction, LotId, REDEEMS_MAX, ReceiptSpend, StuckLots},
@@ -253,7 +253,9 @@ fn in_quarantine_it_signs_no_redeem() {
     let receipt = crew.world.earn(0, coins(101));
     crew.world.redeem(0, LOT, &[receipt]).unwrap();
     for is_on in [true, false] {
-        crew.operators.values_mut().for_each(|it| it.quarantine(is_on));
+        crew.operators
+            .values_mut()
+            .for_each(|it| it.set_trust(if is_on { Trust::Quarantined } else { Trust::Checked }));
         crew.run(3);
         assert_eq!(crew.mined_spender(outpoint).is_none(), is_on);
     }

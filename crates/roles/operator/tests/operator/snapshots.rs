@@ -7,7 +7,7 @@ use std::{
 
 use cosigner::{Call, Cosigner, Feed, Identity, Part};
 use crew::Crew;
-use operator::{Breach, FactChecker, Mirrored};
+use operator::{Breach, FactChecker, Mirrored, Trust};
 use quay_proof::{Certificate, Run};
 use quay_state::{
     Forge, Genesis, NetworkId, SequencerIndex, State,
@@ -128,36 +128,70 @@ fn veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot() {
     let honest = crew.world.state.clone();
     crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(202)).unwrap();
     assert!(installs(&honest, &crew.world.state));
-    let [mut running, mut away] = [(); 2].map(|()| FactChecker::new(honest.clone()));
-    running.miss_blocks();
-    running.miss_blocks_while_away();
-    assert_eq!((running.breach(), running.is_betrayed()), (Some(&Breach::Unvouched), true));
-    away.miss_blocks_while_away();
+    let mut away = FactChecker::new(honest.clone());
+    away.miss_blocks();
     assert!(away.is_unvouched() && !away.is_betrayed());
 
     let has_lost_a_lot = |crew: &Crew| {
         honest.lots.iter().any(|(_, lot)| crew.mined_spender(lot.output.outpoint).is_some())
     };
-    crew.operators.values_mut().for_each(|it| it.quarantine(true));
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
     crew.batch(coins(200));
     crew.run(60);
     assert!(crew.paid() >= coins(200) && !has_lost_a_lot(&crew));
     assert_eq!(crew.world.view.claims().count(), 0);
 
-    crew.operators.values_mut().for_each(|it| it.quarantine(false));
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Checked));
     crew.run(60);
     assert!(has_lost_a_lot(&crew), "the control");
 }
 
-/// Quarantine may last for days, and captors could choose any moment in it.
 #[test]
-fn in_quarantine_it_stops_at_a_snapshot_that_no_outage_explains() {
-    let mut fact_checker = FactChecker::new(World::new().state);
-    fact_checker.miss_blocks_while_away();
-    fact_checker.miss_blocks();
-    assert!(fact_checker.is_betrayed(), "it goes on fronting");
-    fact_checker.hear_vouched();
-    assert!(!fact_checker.is_betrayed() && !fact_checker.is_unvouched());
+#[should_panic(expected = "operators lost coins")] // Known issue K45. Known issue K69.
+fn a_forged_snapshot_costs_no_operator_its_own_coins() {
+    let mut crew = Crew::with_veto(0, 4);
+    (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
+    crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(3)).unwrap();
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.batch(coins(2));
+    crew.run(12);
+    assert!(crew.paid() < coins(2), "operators lost coins");
+}
+
+#[test]
+fn neither_a_second_snapshot_nor_a_restart_eases_quarantine() {
+    for saved in [Breach::Unvouched, Breach::Quarantined] {
+        let mut fact_checker = FactChecker::new(World::new().state);
+        fact_checker.recall(Some(saved));
+        fact_checker.begin_from_snapshot();
+        assert_eq!(fact_checker.breach(), Some(&Breach::Quarantined));
+        assert!(!fact_checker.is_betrayed());
+        fact_checker.hear_vouched();
+        assert_eq!(fact_checker.breach(), None);
+    }
+}
+
+#[test]
+fn on_a_ration_it_takes_only_the_lots_that_are_granted() {
+    let mut crew = Crew::with_veto(0, 4);
+    crew.operators.retain(|id, _| *id == 0);
+    (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
+    crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(404)).unwrap();
+    let vault = Vec::from_iter(crew.world.state.lots.iter().map(|(_, lot)| lot.output.outpoint));
+    let run = |crew: &mut Crew, trust, blocks| {
+        crew.operators.get_mut(&0).unwrap().set_trust(trust);
+        crew.run(blocks);
+        vault.iter().filter(|it| crew.mined_spender(**it).is_some()).count()
+    };
+    for _ in 0..2 {
+        crew.batch(coins(200));
+        assert_eq!(run(&mut crew, Trust::Rationed { granted: None, is_due: false }, 15), 0);
+    }
+    assert_eq!(run(&mut crew, Trust::Rationed { granted: None, is_due: true }, 3), 0);
+    assert_eq!(crew.world.view.claims().count(), 0);
+    let granted = crew.operators.get_mut(&0).unwrap().take_refused();
+    assert_eq!(run(&mut crew, Trust::Rationed { granted, is_due: false }, 60), 1);
+    assert!(run(&mut crew, Trust::Checked, 60) > 1, "the control");
 }
 
 /// A forged state could hold the same reservation.
@@ -177,10 +211,10 @@ fn in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it() {
         }
     }
     assert!(is_reserved(&crew));
-    crew.operators.values_mut().for_each(|it| it.quarantine(true));
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
     crew.run(8);
     assert_eq!(crew.world.view.claims().count(), 0);
-    crew.operators.values_mut().for_each(|it| it.quarantine(false));
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Checked));
     crew.run(8);
     assert!(crew.world.view.claims().count() > 0, "the control");
 }
