@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-/// These move bytes and mine; calls run on the threads below.
+/// These move bytes, answer glances and mine; other calls run on the threads below.
 const NETWORK_THREADS: usize = 4;
 const CALL_THREADS: usize = 32;
 /// A thousand followers reconnect at once after a restart.

@@ -92,6 +92,11 @@ struct Spending {
     blockhash: Option<BlockHash>,
 }
 
+pub(super) fn asks_for_whole_spenders(call: &Call) -> bool {
+    let options = call.optional::<SpenderOptions>(1, "options").ok().flatten();
+    options.is_some_and(|it| it.return_spending_tx == Some(true))
+}
+
 /// Answers from the mempool and then, as a node with `-txospenderindex` does, from the chain.
 pub(super) fn spenders(ledger: &Ledger, call: &Call, has_index: bool) -> Answer {
     let prevouts: Vec<Prevout> = call.required(0, "outputs")?;

@@ -4,6 +4,7 @@
 use super::{Port, controls, mempool, submit};
 use super::{
     call::{Answer, Call, Code},
+    reply::Reply,
     request::{Request, look_up, run_core, write_reply},
 };
 use crate::Ledger;
@@ -26,12 +27,13 @@ pub(super) struct Job {
     port: Port,
     request: Request,
     answered: usize,
-    reply: String,
+    reply: Reply,
 }
 
 impl Job {
     pub fn new(service: Arc<Service>, port: Port, request: Request) -> Self {
-        let reply = String::from(if request.is_batch { "[" } else { "" });
+        let mut reply = Reply::default();
+        reply.push(if request.is_batch { "[" } else { "" });
         Self { service, port, request, answered: 0, reply }
     }
 
@@ -39,8 +41,20 @@ impl Job {
         self.answered == self.request.calls.len()
     }
 
-    pub fn into_reply(self) -> String {
-        self.reply + if self.request.is_batch { "]" } else { "" }
+    pub fn into_reply(mut self) -> Reply {
+        self.reply.push(if self.request.is_batch { "]" } else { "" });
+        self.reply
+    }
+
+    /// Answers a [glance](Request::is_glance) on the calling thread, if that needs no wait for the
+    /// ledger. Handing it to another thread and back costs more than answering it.
+    pub fn try_glance(&mut self) {
+        let service = self.service.clone();
+        if self.request.is_glance()
+            && let Some(ledger) = service.ledger.try_read()
+        {
+            self.answer_look_ups(&ledger);
+        }
     }
 
     /// Returns what the turn added to the mempool's fees.
@@ -57,7 +71,7 @@ impl Job {
             if !payments.is_empty() {
                 self.write(mempool::prioritise_all(&self.service, &payments));
             } else if self.next_look_up().is_some() {
-                self.answer_look_ups();
+                self.answer_look_ups(&self.service.clone().ledger.read());
             } else {
                 self.write(vec![self.answer_next()]);
             }
@@ -83,7 +97,7 @@ impl Job {
 
     fn next_look_up(&self) -> Option<impl FnOnce(&Ledger) -> Answer> {
         let call = self.request.calls.get(self.answered)?.as_ref().ok()?;
-        let is_allowed = self.port == Port::Core && self.reply.len() <= MAX_REPLY_BYTES;
+        let is_allowed = self.port == Port::Core && self.reply.bytes() <= MAX_REPLY_BYTES;
         let answer = look_up(&call.method).filter(|_| is_allowed)?;
         let quirks = &self.service.quirks;
         Some(move |ledger: &Ledger| {
@@ -93,10 +107,9 @@ impl Job {
     }
 
     /// The wait for the lock isn't counted, or others' writing would cut every turn to one call.
-    fn answer_look_ups(&mut self) {
-        let service = self.service.clone();
-        let (ledger, locked) = (service.ledger.read(), Instant::now());
-        while let Some(answer) = self.next_look_up().map(|look_up| look_up(&ledger)) {
+    fn answer_look_ups(&mut self, ledger: &Ledger) {
+        let locked = Instant::now();
+        while let Some(answer) = self.next_look_up().map(|look_up| look_up(ledger)) {
             self.write(vec![answer]);
             if locked.elapsed() >= TURN {
                 break;
@@ -107,7 +120,7 @@ impl Job {
     fn answer_next(&self) -> Answer {
         match &self.request.calls[self.answered] {
             Err(reason) => Err(Code::InvalidRequest.because(reason)),
-            Ok(_) if self.reply.len() > MAX_REPLY_BYTES => {
+            Ok(_) if self.reply.bytes() > MAX_REPLY_BYTES => {
                 Err(Code::Miscellaneous.because("the reply is too large; ask for less"))
             }
             Ok(call) if self.port == Port::Controls => controls::run(&self.service, call),
@@ -120,7 +133,7 @@ impl Job {
         let unread = Call::default();
         for answer in answers {
             if self.answered > 0 {
-                self.reply.push(',');
+                self.reply.push(",");
             }
             let call = self.request.calls[self.answered].as_ref().unwrap_or(&unread);
             write_reply(&mut self.reply, call, &answer);

@@ -9,6 +9,7 @@ mod line;
 mod mempool;
 mod quirks;
 mod render;
+mod reply;
 mod request;
 mod scripts;
 mod small_sends;
@@ -27,6 +28,7 @@ use bitcoin::Amount;
 use bytes::Bytes;
 use call::{Call, Code};
 use job::Job;
+use reply::Reply;
 use request::{Request, write_reply};
 use small_sends::{SMALL_TURNS, SmallSends};
 use std::net::SocketAddr;
@@ -139,17 +141,21 @@ async fn handle(
         Err(fault) => Err(fault),
     };
     let reply = reply.unwrap_or_else(|fault| {
-        let mut reply = String::new();
+        let mut reply = Reply::default();
         write_reply(&mut reply, &Call::default(), &Err(fault));
         reply
     });
-    ([(header::CONTENT_TYPE, "application/json")], reply).into_response()
+    reply.into_response()
 }
 
-async fn work(mut job: Job, place: Place, favours_payers: bool) -> Result<String, JoinError> {
+async fn work(mut job: Job, place: Place, favours_payers: bool) -> Result<Reply, JoinError> {
     let mut brought = Amount::ZERO;
     while !job.is_done() {
         let turn = place.turn(if favours_payers { brought } else { Amount::ZERO }).await;
+        job.try_glance();
+        if job.is_done() {
+            break;
+        }
         (brought, job) = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             (job.take_turn(), job)
@@ -159,7 +165,7 @@ async fn work(mut job: Job, place: Place, favours_payers: bool) -> Result<String
     Ok(job.into_reply())
 }
 
-async fn send_small(server: Arc<Server>, request: Request, place: Place) -> String {
+async fn send_small(server: Arc<Server>, request: Request, place: Place) -> Reply {
     let call = request.calls.iter().flatten().next().expect("a small send has one call").clone();
     let answer = server.small_sends.send(call, place).await;
     let mut job = Job::new(server.service.clone(), server.port, request);

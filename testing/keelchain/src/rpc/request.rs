@@ -5,13 +5,17 @@ use serde_json::value::RawValue;
 use super::{
     blocks,
     call::{self, Answer, Call, Code, Fault},
-    coins, mempool, scripts,
+    coins, mempool,
+    reply::Reply,
+    scripts,
     small_sends::SmallSends,
     submit,
 };
 use crate::{Ledger, service::Service};
 
 const MAX_BATCH_CALLS: usize = 20_000;
+/// Room for an operator's coins and every lane's baton, which take a fraction of a millisecond.
+const GLANCE_BYTES_MAX: usize = 32 << 10;
 
 /// Which calls a port serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +38,17 @@ impl Request {
     pub(super) fn writes(&self) -> bool {
         const WRITERS: [&str; 3] = ["sendrawtransaction", "submitpackage", "prioritisetransaction"];
         self.calls.iter().flatten().any(|call| WRITERS.contains(&call.method.as_str()))
+    }
+
+    /// Whether it is a few look-ups, whose work is bounded by the length of their text.
+    pub(super) fn is_glance(&self) -> bool {
+        let is_bounded = |call: &Call| match call.method.as_str() {
+            "getrawmempool" | "getchaintips" | "getrawtransaction" => false,
+            "gettxspendingprevout" => !coins::asks_for_whole_spenders(call),
+            method => look_up(method).is_some(),
+        };
+        let calls = || self.calls.iter().flatten();
+        calls().map(|call| call.bytes).sum::<usize>() <= GLANCE_BYTES_MAX && calls().all(is_bounded)
     }
 
     /// Whether it would change what is mined, other than by sending a transaction.
@@ -96,29 +111,16 @@ pub(super) fn run_core(service: &Service, call: &Call) -> Answer {
 }
 
 /// Version 2.0 has a result or an error; the older form has both, one of them null.
-pub(super) fn write_reply(reply: &mut String, call: &Call, answer: &Answer) {
-    let fault;
-    let (present, text, absent) = match answer {
-        Ok(result) => ("result", result.get(), "error"),
-        Err(error) => {
-            fault = serde_json::json!(error).to_string();
-            ("error", fault.as_str(), "result")
-        }
-    };
-    let opening = match call.jsonrpc.as_deref() {
-        Some("2.0") => r#""jsonrpc":"2.0""#.to_owned(),
-        _ => format!(r#""{absent}":null"#),
-    };
-    reply.reserve(text.len() + 128);
-    reply.extend([
-        "{",
-        &opening,
-        ",\"",
-        present,
-        "\":",
-        text,
-        ",\"id\":",
-        &call.id.to_string(),
-        "}",
-    ]);
+pub(super) fn write_reply(reply: &mut Reply, call: &Call, answer: &Answer) {
+    reply.push(match (call.jsonrpc.as_deref(), answer) {
+        (Some("2.0"), Ok(_)) => r#"{"jsonrpc":"2.0","result":"#,
+        (Some("2.0"), Err(_)) => r#"{"jsonrpc":"2.0","error":"#,
+        (_, Ok(_)) => r#"{"error":null,"result":"#,
+        (_, Err(_)) => r#"{"result":null,"error":"#,
+    });
+    match answer {
+        Ok(result) => reply.push_answer(result),
+        Err(fault) => reply.push(&serde_json::json!(fault).to_string()),
+    }
+    reply.push(&format!(r#","id":{}}}"#, call.id));
 }

@@ -23,6 +23,9 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use tokio::sync::watch;
 
+/// Waking other threads for this few signatures costs about as much as checking them.
+const UNSHARED_INPUTS_MAX: usize = 16;
+
 pub(crate) struct Service {
     pub ledger: RwLock<Ledger>,
     pub tip: watch::Sender<Arc<Block>>,
@@ -78,9 +81,12 @@ impl Service {
 
     /// Checks signatures on every core, with no lock held. Later ones may spend from earlier ones.
     pub fn verify(&self, transactions: Vec<Transaction>) -> Vec<Submission> {
-        let candidates = transactions.into_par_iter().map(Candidate::new).collect();
+        let inputs: usize = transactions.iter().map(|it| it.input.len()).sum();
+        let per_task = if inputs <= UNSHARED_INPUTS_MAX { transactions.len() } else { 1 };
+        let candidates =
+            transactions.into_par_iter().with_min_len(per_task).map(Candidate::new).collect();
         let prepared = self.ledger.read().prepare(candidates);
-        prepared.into_par_iter().map(|prepared| prepared?.verify()).collect()
+        prepared.into_par_iter().with_min_len(per_task).map(|prepared| prepared?.verify()).collect()
     }
 
     /// Submits each transaction on its own, in order. Also returns how much the mempool's fees grew,
