@@ -6,10 +6,10 @@
 //! you made of the event, and either side can restart with nothing missed or seen twice.
 
 use crate::client::DOUBLINGS_MAX;
-use crate::{Activity, Client, Error, RpcBlockId};
+use crate::{Activity, BlockTaker, Client, Error, RpcBlockId};
 use backon::{ExponentialBuilder, Retryable, RetryableWithContext};
 use bitcoin::block::Header;
-use bitcoin::{BlockHash, ScriptBuf, Transaction, Txid};
+use bitcoin::{Block, BlockHash, ScriptBuf, Transaction, Txid};
 use futures::future::try_join_all;
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
@@ -102,6 +102,7 @@ pub struct Follower {
     failures: u32,
     /// Keelchain's tip, if a task of its own waits for that.
     tips: Option<watch::Receiver<RpcBlockId>>,
+    taker: Option<BlockTaker>,
 }
 
 impl Follower {
@@ -115,6 +116,7 @@ impl Follower {
             is_strained: false,
             failures: 0,
             tips: None,
+            taker: None,
         }
     }
 
@@ -125,6 +127,11 @@ impl Follower {
         let (sender, tips) = watch::channel(self.cursor);
         tokio::spawn(watch_tip(self.client.clone(), sender));
         Self { tips: Some(tips), ..self }
+    }
+
+    /// Fetches only the whole blocks that another follower doesn't give it in time.
+    pub fn taking_from(self, taker: BlockTaker) -> Self {
+        Self { taker: Some(taker), ..self }
     }
 
     /// The last block given out and not taken back.
@@ -226,22 +233,19 @@ impl Follower {
             self.client.blocks_at(&heights).await?
         };
         let hashes = Vec::from_iter(ids.iter().map(|id| id.hash));
-        let contents = async {
-            match &self.mode {
-                Mode::Headers => Ok(vec![Default::default(); hashes.len()]),
-                Mode::Activity(scripts) | Mode::Transactions(scripts) => {
-                    let groups = hashes.chunks(if self.is_strained { 1 } else { most });
-                    let read =
-                        try_join_all(groups.map(|it| self.filtered(&reader, it, scripts))).await?;
-                    Ok(read.into_iter().flatten().collect())
-                }
-                Mode::Full => {
-                    let whole = async |hash| Ok((reader.block(hash).await?.txdata, Vec::new()));
-                    try_join_all(hashes.iter().copied().map(whole)).await
-                }
+        let (headers, contents): (Vec<_>, Vec<_>) = match &self.mode {
+            Mode::Headers => (reader.headers(&hashes).await?, vec![Default::default(); ids.len()]),
+            Mode::Activity(scripts) | Mode::Transactions(scripts) => {
+                let groups = hashes.chunks(if self.is_strained { 1 } else { most });
+                let read = try_join_all(groups.map(|it| self.filtered(&reader, it, scripts)));
+                let (headers, read) = futures::try_join!(reader.headers(&hashes), read)?;
+                (headers, read.into_iter().flatten().collect())
+            }
+            Mode::Full => {
+                let read = try_join_all(hashes.iter().map(|it| self.whole(&reader, *it))).await?;
+                read.into_iter().map(|it| (it.header, (it.txdata, Vec::new()))).unzip()
             }
         };
-        let (headers, contents) = futures::try_join!(reader.headers(&hashes), contents)?;
         let blocks = ids.into_iter().zip(headers).zip(contents).map(
             |((id, header), (transactions, activity))| Connected {
                 id,
@@ -256,6 +260,15 @@ impl Follower {
             block.header.prev_blockhash == std::mem::replace(&mut parent, block.id).hash
         };
         Ok(blocks.take_while(follows).collect())
+    }
+
+    async fn whole(&self, reader: &Client, hash: BlockHash) -> Result<Block, Error> {
+        if let Some(taker) = &self.taker
+            && let Some(block) = taker.take(self.cursor.hash, hash).await
+        {
+            return Ok(block);
+        }
+        reader.block(hash).await
     }
 
     async fn filtered(

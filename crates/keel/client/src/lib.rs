@@ -7,6 +7,7 @@ mod client;
 mod controls;
 mod error;
 mod follower;
+mod handoff;
 mod login;
 mod mempool;
 mod submit;
@@ -17,6 +18,7 @@ pub use client::Client;
 pub use controls::{BestChainTimes, Controls, MiningPace, Quirks, Reorg, Reorged};
 pub use error::{Error, Refusal, faults};
 pub use follower::{Connected, Event, Follower, Mode};
+pub use handoff::{BlockGiver, BlockTaker};
 pub use login::Cookie;
 pub use mempool::Glance;
 pub use types::{

@@ -109,11 +109,11 @@ impl Transport {
                  set {COOKIE_VARIABLE}"
             )));
         }
-        let mut bytes = Vec::new();
+        let mut chunks = Vec::new();
         while let Some(chunk) = within(limit, response.chunk()).await? {
-            bytes.extend_from_slice(&chunk);
+            chunks.push(chunk);
         }
-        serde_json::from_slice(&bytes)
+        serde_json::from_slice(&chunks.concat())
             .map_err(|error| Error::Malformed(format!("{status}: {error}")))
     }
 }

@@ -142,7 +142,12 @@ pub(crate) fn to_hex(transaction: &Transaction) -> String {
 }
 
 fn from_hex<'de, D: Deserializer<'de>, T: Decodable>(from: D) -> Result<T, D::Error> {
-    decode(&String::deserialize(from)?).map_err(de::Error::custom)
+    /// Borrowed where it can be, since a block's text is megabytes.
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Text<'a>(#[serde(borrow)] std::borrow::Cow<'a, str>);
+
+    decode(&Text::deserialize(from)?.0).map_err(de::Error::custom)
 }
 
 fn decode<T: Decodable>(text: &str) -> Result<T, Unreadable> {

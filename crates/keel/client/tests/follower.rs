@@ -5,7 +5,7 @@ use bitcoin::Amount;
 use bitcoin::secp256k1::rand::rngs::StdRng;
 use bitcoin::secp256k1::rand::{Rng, SeedableRng};
 use futures::StreamExt;
-use keel_client::{Client, Connected, Error, Event, Follower, Mode, Reorg, RpcBlockId};
+use keel_client::{BlockGiver, Client, Connected, Error, Event, Follower, Mode, Reorg, RpcBlockId};
 use keelchain::{Config, Purse};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -44,6 +44,36 @@ async fn each_mode_takes_its_share_of_a_block() {
     );
     let transactions = vec![payment];
     assert_eq!(take(Mode::Transactions(scripts)).await, Connected { transactions, ..filtered });
+}
+
+#[tokio::test]
+async fn a_follower_takes_the_blocks_that_it_is_given_and_outlives_their_giver() {
+    let keel = FundedNode::start(Config::for_tests());
+    let (giver, cursor) = (BlockGiver::default(), keel.client.tip().await.unwrap());
+    let mut follower =
+        Follower::new(keel.client.clone(), cursor, Mode::Full).taking_from(giver.taker());
+    let mine = async || {
+        keel.controls.mine(1).await.unwrap();
+        keel.client.block(keel.client.tip().await.unwrap().hash).await.unwrap()
+    };
+    // A block with no coinbase can't have come from the node.
+    let emptied = |block: &bitcoin::Block| bitcoin::Block { txdata: Vec::new(), ..*block };
+
+    let first = mine().await;
+    giver.give(emptied(&first));
+    assert_eq!(connected(&mut follower).await.transactions, []);
+
+    let block = mine().await;
+    assert_eq!(connected(&mut follower).await.transactions, block.txdata, "the giver hangs");
+
+    let block = mine().await;
+    giver.give(emptied(&first));
+    assert_eq!(connected(&mut follower).await.transactions, block.txdata, "it gives another");
+
+    giver.give(block);
+    drop(giver);
+    let block = mine().await;
+    assert_eq!(connected(&mut follower).await.transactions, block.txdata, "it has crashed");
 }
 
 #[tokio::test]

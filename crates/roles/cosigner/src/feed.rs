@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use bitcoin::Block;
-use keel_client::{Client, Event, Follower, Mode};
+use keel_client::{BlockGiver, BlockTaker, Client, Event, Follower, Mode};
 use node_runtime::{Alarm, KeelchainKnown, Monitor, OUTAGE_MAX};
 use params::KeelHeight;
 use parking_lot::RwLock;
@@ -27,6 +27,7 @@ pub struct Feed {
     changes: watch::Sender<()>,
     keeps_to_the_tip: bool,
     height_elsewhere: Arc<AtomicU32>,
+    giver: BlockGiver,
 }
 
 impl Feed {
@@ -39,6 +40,7 @@ impl Feed {
             changes: watch::Sender::default(),
             keeps_to_the_tip: false,
             height_elsewhere: Arc::default(),
+            giver: BlockGiver::default(),
         }
     }
 
@@ -67,6 +69,11 @@ impl Feed {
     /// Changes when the view does.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
+    }
+
+    /// Its blocks, once the view has taken them, for another follower in this process.
+    pub fn spare_blocks(&self) -> BlockTaker {
+        self.giver.taker()
     }
 
     /// Changes the view, and wakes those who wait for that.
@@ -160,12 +167,12 @@ impl Feed {
     }
 
     fn apply(&self, state: &State, event: Event) {
-        self.update(|view| match event {
-            Event::Disconnected { .. } => view.disconnect(),
-            Event::Connected(block) => {
-                view.connect(&Block { header: block.header, txdata: block.transactions });
-                view.prune(self.first_block(state, KeelHeight(block.id.height)));
-            }
+        let Event::Connected(connected) = event else { return self.update(View::disconnect) };
+        let block = Block { header: connected.header, txdata: connected.transactions };
+        self.update(|view| {
+            view.connect(&block);
+            view.prune(self.first_block(state, KeelHeight(connected.id.height)));
         });
+        self.giver.give(block);
     }
 }

@@ -10,6 +10,7 @@ mod copying;
 mod found;
 mod gauges;
 mod guard;
+mod listing;
 mod mirror;
 mod reader;
 mod rules;
