@@ -48,3 +48,10 @@ impl ForgeCoins for State {
         State::debit(self, account, amount)
     }
 }
+
+impl crate::State {
+    /// How many rows this thread has read from any table, for tests that work doesn't grow with one.
+    pub fn rows_visited() -> u64 {
+        crate::table::ROWS_VISITED.get()
+    }
+}

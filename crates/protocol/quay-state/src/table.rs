@@ -109,7 +109,7 @@ impl<K, V, S> Default for Table<K, V, S> {
 impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     /// The value under `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.rows.get(key).map(S::borrow)
+        self.rows.get(key).inspect(count_visit).map(S::borrow)
     }
 
     /// Whether `key` has a value.
@@ -129,12 +129,12 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
 
     /// All rows, in the order of their keys.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.iter().map(|(key, held)| (key, held.borrow()))
+        self.rows.iter().inspect(count_visit).map(|(key, held)| (key, held.borrow()))
     }
 
     /// The rows whose keys are in `range`, in order.
     pub fn range(&self, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.range(range).map(|(key, held)| (key, held.borrow()))
+        self.rows.range(range).inspect(count_visit).map(|(key, held)| (key, held.borrow()))
     }
 
     /// Each key whose value differs in `earlier`, with its old value and its new. Rows that the two
@@ -146,7 +146,7 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     where
         S: PartialEq,
     {
-        earlier.rows.diff(&self.rows).map(|change| match change {
+        earlier.rows.diff(&self.rows).inspect(count_visit).map(|change| match change {
             DiffItem::Add(key, new) => (key, None, Some(new.borrow())),
             DiffItem::Update { old, new } => (new.0, Some(old.1.borrow()), Some(new.1.borrow())),
             DiffItem::Remove(key, old) => (key, Some(old.borrow()), None),
@@ -184,6 +184,16 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
             None => change(self.rows.entry(key).or_insert_with(|| V::default().into()).value_mut()),
         }
     }
+}
+
+#[cfg(feature = "forge")]
+thread_local! {
+    pub(crate) static ROWS_VISITED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+fn count_visit<Row>(_: &Row) {
+    #[cfg(feature = "forge")]
+    ROWS_VISITED.set(ROWS_VISITED.get() + 1);
 }
 
 /// A table seen as bytes. Keys going in have lost their prefix; keys coming out carry `prefix`.
