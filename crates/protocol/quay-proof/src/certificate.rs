@@ -3,11 +3,17 @@
 //! These are the consensus engine's own finalize votes. Their message is short enough to spell out
 //! here, so that a client needn't link the engine; the sequencer's tests check that the two agree.
 
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError};
+
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use quay_state::{AccountId, Digest, Network, QuayHeight, SequencerIndex, Signature, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Committees;
+
+/// More certificates than a follower's client reads ahead of its replica.
+const PASSED_KEPT: usize = 128;
 
 /// Proof that a block, and so every block before it, is confirmed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +56,29 @@ pub fn vote_namespace(network: &Network) -> Vec<u8> {
     [b"ferrybridge/quay/vote".as_slice(), &network.id.0].concat()
 }
 
+/// Whether each key signed `message`. A follower's client and its replica take nothing on trust, and
+/// so ask the same in turn. The answer depends on the arguments alone, so the last few are remembered.
+fn are_signed(message: &[u8], votes: &[(AccountId, Signature)]) -> bool {
+    static PASSED: Mutex<VecDeque<Digest>> = Mutex::new(VecDeque::new());
+    let passed = || PASSED.lock().unwrap_or_else(PoisonError::into_inner);
+    let question = Digest::of("quay/votes", &(message, votes));
+    if passed().contains(&question) {
+        return true;
+    }
+    let mut verifier = batch::Verifier::new();
+    for (key, signature) in votes {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        verifier.queue((key.0.into(), signature, message));
+    }
+    let are_signed = verifier.verify(rand::rng()).is_ok();
+    if are_signed {
+        let mut passed = passed();
+        passed.push_front(question);
+        passed.truncate(PASSED_KEPT);
+    }
+    are_signed
+}
+
 impl Certificate {
     /// Checks that a quorum of its epoch confirmed the header whose digest is `block`.
     pub fn verify(
@@ -67,14 +96,12 @@ impl Certificate {
             return Err(CertificateError::Unordered);
         }
         let message = self.message(network, block);
-        let mut verifier = batch::Verifier::new();
-        for &(index, signature) in &self.signatures {
+        let votes = self.signatures.iter().map(|&(index, signature)| {
             let key = keys.get(usize::from(index.0));
-            let key = key.ok_or(CertificateError::UnknownSequencer(index))?;
-            let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-            verifier.queue((key.0.into(), signature, &message));
-        }
-        verifier.verify(rand::rng()).map_err(|_| CertificateError::BadSignature)
+            Ok((*key.ok_or(CertificateError::UnknownSequencer(index))?, signature))
+        });
+        let are_signed = are_signed(&message, &votes.collect::<Result<Vec<_>, _>>()?);
+        are_signed.then_some(()).ok_or(CertificateError::BadSignature)
     }
 
     /// The votes of the newest committee's keys with these seeds, for tests and cheats that need a

@@ -45,3 +45,17 @@ fn votes_are_void_for_another_block_view_or_network() {
     assert_eq!(Certificate { view: 301, ..certificate.clone() }.verify(&network, &BLOCK), forged);
     assert_eq!(certificate.verify(&Network { id: NetworkId([2; 32]), ..network }, &BLOCK), forged);
 }
+
+#[test]
+fn one_that_has_passed_vouches_for_no_other_block_vote_or_key() {
+    let (mut network, certificate) = certified_by(9);
+    let (mut bent, forged) = (certificate.clone(), Err(CertificateError::BadSignature));
+    bent.signatures[8].1.0[0] ^= 1;
+    for _ in 0..2 {
+        assert_eq!(certificate.verify(&network, &BLOCK), Ok(()));
+        assert_eq!(certificate.verify(&network, &Digest([8; 32])), forged);
+        assert_eq!(bent.verify(&network, &BLOCK), forged);
+    }
+    network.sequencers.swap(0, 11);
+    assert_eq!(certificate.verify(&network, &BLOCK), forged);
+}
