@@ -9,16 +9,15 @@ use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::types::{Epoch, Round, TermLength, View};
 use commonware_consensus::{Reporter, Viewable};
 use commonware_parallel::Sequential;
-use commonware_runtime::Clock;
 use parking_lot::Mutex;
-use rand_core::CryptoRng;
 use tokio::sync::watch;
 
+use crate::certificate_gossip::CertificateGossip;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
 use crate::pace::{EnginePace, Pacer};
 use crate::rejoin::{Guard, LostDisks, RejoinStanding};
-use crate::{Activity, Certificate, Committee, Evidence, Scheme, Seat, Status};
+use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status};
 
 /// The most pieces of evidence that are kept against one sequencer. One is enough to convict, and a
 /// cheat could otherwise fill the disk with more.
@@ -29,6 +28,7 @@ pub(crate) struct Observer<R> {
     rotation: RoundRobinElector<Scheme>,
     views_a_turn: TermLength,
     cross_check: CrossCheck,
+    pub gossip: Arc<CertificateGossip>,
     context: R,
     pacer: Pacer,
     pace: EnginePace,
@@ -38,7 +38,7 @@ pub(crate) struct Observer<R> {
     status: watch::Sender<Status>,
 }
 
-impl<R: Clock + CryptoRng> Observer<R> {
+impl<R: Runtime> Observer<R> {
     pub fn new(
         context: R,
         epoch_context: EpochContext,
@@ -52,6 +52,7 @@ impl<R: Clock + CryptoRng> Observer<R> {
         let cross_check = CrossCheck::default();
         let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());
         Self {
+            gossip: CertificateGossip::new(context.child("gossip"), committee.seats().len()),
             committee,
             rotation,
             views_a_turn: timing.views_a_turn(),
@@ -72,7 +73,13 @@ impl<R: Clock + CryptoRng> Observer<R> {
         self.pace.set_stretch(self.pacer.stretch(), self.context.current());
     }
 
+    /// See [`Pacer::is_calm`].
+    pub fn is_calm(&self) -> bool {
+        self.pacer.is_calm(self.context.current())
+    }
+
     fn observe(&mut self, activity: Activity) {
+        self.gossip.hear(&activity);
         match activity {
             Activity::Notarize(vote) => {
                 self.cross_check.remember(&vote);
@@ -164,7 +171,7 @@ impl<R> Clone for Shared<R> {
     }
 }
 
-impl<R: Clock + CryptoRng> Reporter for Shared<R> {
+impl<R: Runtime> Reporter for Shared<R> {
     type Activity = Activity;
 
     fn report(&mut self, activity: Activity) -> Feedback {

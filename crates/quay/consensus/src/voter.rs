@@ -19,6 +19,7 @@ use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::certificate_gossip::Gossiping;
 use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
 use crate::links::{Subchannel, VotingChannels, by_seat};
@@ -112,10 +113,15 @@ impl Voter {
             lost_disks,
             self.status,
         );
+        let to_peers = Gossiping(to_peers, observer.gossip.clone());
+        let Gossiping(peers, gossip) = to_peers.clone();
+        let gossiping = context.child("gossip").spawn(|clock| gossip.run(clock, peers));
         let observer = Arc::new(Mutex::new(observer));
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
         let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
-        let measure = move |clock| measure_round_trips(clock, echoes, quorum, report);
+        let asked = observer.clone();
+        let is_calm = move || asked.lock().is_calm();
+        let measure = move |clock| measure_round_trips(clock, echoes, quorum, is_calm, report);
         let measuring = context.child("echoes").spawn(measure);
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);
@@ -154,7 +160,8 @@ impl Voter {
             (to_peers, Primed { me: member.key.public_key(), first, rest: from_peers });
         let paced = Paced::new(context.child("simplex"), pace);
         let engine = simplex::Engine::new(paced, voting).start(votes, certificates, repair);
-        let _first_to_stop = futures::future::select_all([serving, measuring, engine]).await;
+        let _first_to_stop =
+            futures::future::select_all([serving, measuring, gossiping, engine]).await;
         Ok(())
     }
 

@@ -16,6 +16,8 @@ const ECHO: u8 = 1;
 /// Echoes come as often as calls go out, however long they take. A peer that has sent none for this
 /// long is down or cut off.
 const REMEMBERED: Duration = Timing::RETRY.saturating_mul(4);
+/// The time between calls while views are on time, which itself shows that the links are quick.
+const CALM_GAP: Duration = Duration::from_secs(4);
 
 /// When each peer's newest echo came, and how long it took.
 #[derive(Default)]
@@ -41,18 +43,22 @@ pub(crate) async fn measure_round_trips(
     clock: impl Clock,
     (outbox, mut inbox): (Outbox, Inbox),
     quorum: usize,
+    is_calm: impl Fn() -> bool,
     mut report: impl FnMut(Duration),
 ) {
     let (started, mut echoes) = (clock.current(), Echoes::default());
     let age = |now: SystemTime| now.duration_since(started).unwrap_or_default();
     let message = |kind: u8, stamp: [u8; 8]| [&[kind], &stamp[..]].concat().into();
-    let mut call_at = started;
+    let (mut call_at, mut rests_until) = (started, started);
     loop {
         tokio::select! {
             biased;
             () = clock.sleep_until(call_at) => {
                 let now = clock.current();
-                outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
+                if now >= rests_until || !is_calm() {
+                    outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
+                    rests_until = now + CALM_GAP;
+                }
                 call_at = now + Timing::RETRY;
             }
             heard = inbox.next() => {

@@ -91,6 +91,14 @@ impl Pacer {
         self.round_trip
     }
 
+    /// Whether a quorum was last found close by, and this view has lasted little longer than an
+    /// idle leader takes.
+    pub fn is_calm(&self, now: SystemTime) -> bool {
+        let slack = self.timing.leader_timeout / 8;
+        let is_punctual = now < self.entered + self.timing.heartbeat() + slack;
+        is_punctual && self.stretch == 1 && self.round_trip < slack
+    }
+
     /// A block was confirmed.
     pub fn confirmed(&mut self) {
         self.failed_turns = 0;

@@ -91,3 +91,12 @@ fn timeouts_grow_to_fit_slow_blocks_unless_only_cheats_make_them() {
     };
     assert_eq!([3, 12].map(stretch_with), [1, 4]);
 }
+
+#[test]
+fn echoes_rest_only_while_views_are_on_time_and_a_quorum_is_near() {
+    let (mut pacer, at) = (pacer(), |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+    pacer.enter(View::new(1), Seat(1), false, at(1_000));
+    assert_eq!([1_200, 1_250].map(|ms| pacer.is_calm(at(ms))), [true, false]);
+    pacer.measured(Duration::from_millis(80));
+    assert!(!pacer.is_calm(at(1_200)));
+}
