@@ -125,7 +125,6 @@ fn a_deposit_that_cheats_can_spend_holds_up_no_other_of_its_own_roster() {
 }
 
 #[test]
-#[should_panic(expected = "it stays pooled with the cheats' deposit")] // Known issue K23.
 fn nor_a_small_one_of_its_own_roster() {
     is_minted_beside_a_parked_deposit_of_its_roster(coins(1) / 10);
 }

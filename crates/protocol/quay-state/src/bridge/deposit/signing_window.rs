@@ -4,15 +4,15 @@
 //! before its end, and is signed again. Deposits wait instead: a few in Quay's state, and the rest on
 //! Keelchain, where they cost no node anything. See `journal/no-cliff.md`.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
 use params::KeelHeight;
-use tx_graph::SweptDeposit;
+use tx_graph::{RosterId, SweptDeposit};
 
-use super::pooling::Pool;
+use super::pooling::{Pass, Pool};
 use crate::State;
-use crate::bridge::{Step, SweepPlanId};
+use crate::bridge::{Deposit, Step, SweepPlanId};
 
 /// While the window is full, Quay reads no more deposits once it has this many Sweeps' worth waiting.
 const QUEUED_SWEEPS: usize = 4;
@@ -24,6 +24,15 @@ const PAUSES_PER_TIMEOUT: u32 = 16;
 /// The most failed plans that such a pool's value can excuse: three that it shares with a cheat's
 /// deposit before it is split, and one for each cheating coordinator.
 const EXCUSED_PLANS_MAX: u64 = 6;
+
+/// A quarter of the window, for pools of old addresses that have failed before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Share {
+    /// For those with a deposit whose roster is not known to fail. It may only have had bad company.
+    Old,
+    /// For those whose rosters all keep failing, which anyone can keep full.
+    Failing,
+}
 
 impl State {
     fn signing_window(&self) -> usize {
@@ -51,43 +60,68 @@ impl State {
     ///
     /// An old address may be under cheats' keys alone, or under a seal that one absent sequencer
     /// denies. Its plans can then use all of their time with nobody to blame, and the oldest deposits
-    /// are served first. So such pools share half of the window, and pause twice as long each time.
-    ///
-    /// `are_old` remembers, for one block, which plans are of such pools.
-    pub(super) fn must_give_way(
-        &self,
-        pool: &Pool,
-        are_old: &mut BTreeMap<SweepPlanId, bool>,
-    ) -> bool {
-        let Some(first) = pool.deposits.first().filter(|_| self.are_all_old(&pool.deposits)) else {
+    /// are served first. So such pools have only a [`Share`] of the window, and pause twice as long
+    /// each time.
+    pub(super) fn must_give_way(&self, pool: &Pool, pass: &mut Pass) -> bool {
+        let Pass { failing, shares, .. } = pass;
+        let first = pool.deposits.first().map(|it| it.coin.outpoint);
+        let Some((first, share)) = first.zip(self.share_of(&pool.deposits, failing)) else {
             return false;
         };
-        let earlier = self.deposits.get(&first.coin.outpoint).map_or(&[][..], |it| &it.plans);
+        let earlier = self.deposits.get(&first).map_or(&[][..], |it| &it.plans);
         let Some(last) = earlier.last().and_then(|id| self.plans.get(id)) else { return false };
         let pause_max = u32::from(self.params().refund_blocks) / PAUSES_PER_TIMEOUT;
         let doublings = earlier.len().checked_sub(PROMPT_PLANS);
         let pause = doublings.map_or(0, |it| 2u32.saturating_pow(it as u32).min(pause_max));
-        let old = self.signing_plans().filter(|id| {
-            let is_old =
-                || self.plans.get(id).is_some_and(|it| self.are_all_old(&it.sweep.deposits));
-            *are_old.entry(*id).or_insert_with(is_old)
+        let rivals = self.signing_plans().filter(|id| {
+            let share_of = || self.share_of(&self.plans.get(id)?.sweep.deposits, failing);
+            *shares.entry(*id).or_insert_with(share_of) == Some(share)
         });
+        let excused = self.excused_plans(pool.value);
         self.tip() < last.ordered + pause
-            || (earlier.len() as u64 > self.excused_plans(pool.value)
-                && old.count() >= (self.signing_window() / 2).max(1))
+            || (earlier.len() as u64 > excused
+                && rivals.count() >= (self.signing_window() / 4).max(1))
+            || (share == Share::Failing
+                && excused == 0
+                && self.is_offshoot(first, earlier)
+                && self.has_planned_an_offshoot())
+    }
+
+    fn share_of(&self, deposits: &[SweptDeposit], failing: &BTreeSet<RosterId>) -> Option<Share> {
+        let is_failing = || deposits.iter().all(|it| failing.contains(&it.roster));
+        self.are_all_old(deposits).then(|| if is_failing() { Share::Failing } else { Share::Old })
+    }
+
+    /// Whether a pool that starts with `first` was split from the back of those `earlier` plans. It
+    /// then shares no stake outputs with them, but takes its own.
+    fn is_offshoot(&self, first: OutPoint, earlier: &[SweepPlanId]) -> bool {
+        let last = earlier.last().and_then(|id| self.plans.get(id));
+        last.is_some_and(|plan| plan.first_deposit() != Some(first))
+    }
+
+    /// Whether an offshoot has had a plan at this Keelchain height. A poor one then waits for the
+    /// next, or cheats could turn one Sweep of least deposits into hundreds of lots within hours.
+    fn has_planned_an_offshoot(&self) -> bool {
+        let mut plans = self.plans.iter().rev().take_while(|(_, plan)| plan.ordered >= self.tip());
+        plans.any(|(id, plan)| {
+            let first = plan.first_deposit().and_then(|it| Some((it, self.deposits.get(&it)?)));
+            first.is_some_and(|(first, Deposit { plans, .. })| {
+                self.is_offshoot(first, &plans[..plans.partition_point(|it| it < id)])
+            })
+        })
     }
 
     /// After how many failed plans a pool may still have any place in the window. A stream of least
-    /// deposits can keep the shared half full, so a pool earns one for each half of a full Sweep of
+    /// deposits can keep a share full, so a pool earns one for each half of a full Sweep of
     /// those that it is worth. Such Sweeps, which never give way, would cost an attacker no more.
-    pub(super) fn excused_plans(&self, value: Amount) -> u64 {
+    fn excused_plans(&self, value: Amount) -> u64 {
         let settings = self.settings();
         let leasts = value.to_sat() / settings.deposit_min.to_sat().max(1);
         (leasts / u64::from(settings.deposits_per_sweep).div_ceil(2)).min(EXCUSED_PLANS_MAX)
     }
 
     /// Whether none of these deposits is at an address that all the present members guard.
-    pub(super) fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
+    fn are_all_old(&self, deposits: &[SweptDeposit]) -> bool {
         tracing::trace!(deposits = deposits.len(), "looking for a present address");
         !deposits.iter().any(|it| self.needs_every_member(it.roster, self.roster_id()))
     }
