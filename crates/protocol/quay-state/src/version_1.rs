@@ -3,6 +3,8 @@
 //! Nothing else knows the old formats, and nothing executes the old rules. Whoever changes a row's
 //! encoding maps the old one to it here. A row that isn't named here is encoded as it was then.
 
+mod migrations;
+
 use bitcoin::Amount;
 
 use crate::{
@@ -37,6 +39,7 @@ pub fn state<'a>(
 fn row(key: &[u8], value: &[u8], time_ms: u64) -> Result<Vec<u8>, DecodeError> {
     match key.first() {
         Some(&ACCOUNTS) => Ok(account(codec::decode(value)?, time_ms)),
+        Some(&migrations::PLANS) => migrations::plan(value),
         _ => Ok(value.to_vec()),
     }
 }

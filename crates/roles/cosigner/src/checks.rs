@@ -57,7 +57,8 @@ pub fn roster_is_lawful(
     }
     let is_lawful = roster_chain.get(id).map(codec::encode)
         == Some(codec::encode(state.roster_version(id)?))
-        && plan.migration.as_ref().is_none_or(|migration| migration.signers.roster <= id);
+        && plan.migration.as_ref().is_none_or(|migration| migration.signers.roster <= id)
+        && plan.sweep.migrated.as_ref().is_none_or(|migrated| migrated.roster <= id);
     is_lawful.then_some(()).ok_or(Refusal::ForeignRoster)
 }
 

@@ -45,8 +45,9 @@ impl Part {
         let rosters: BTreeSet<_> = by_covenant.map(|deposit| deposit.roster).collect();
         let key_of = |id: &RosterId| state.context(*id).ok().map(|it| it.covenant().key());
         let rosters: BTreeMap<_, _> = rosters.into_iter().map(|id| (key_of(&id), id)).collect();
-        let migrated =
-            plan.sweep.migrated.as_ref().filter(|it| !rosters.contains_key(&Some(it.covenant)));
+        let migrated = (plan.sweep.migrated.as_ref()).filter(|it| {
+            it.path == SweepPath::Covenant && !rosters.contains_key(&Some(it.covenant))
+        });
         let migration = migrated.map(|_| Self::Migration(SweepPlanId(plan.sweep.plan)));
         let seals =
             plan.sealings.iter().enumerate().flat_map(|(sealing, Sealing { inputs, .. })| {

@@ -54,6 +54,8 @@ pub enum Refusal {
         "Keelchain shows no unreleased claim by operator {0}, whose ejection Quay takes as proven"
     )]
     UnprovenEjection(tx_graph::OperatorId),
+    #[error("this operator signs lots over alone only on a state of Quay's that it has checked")]
+    Unchecked,
 }
 
 impl From<Unknown> for Refusal {

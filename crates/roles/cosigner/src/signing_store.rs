@@ -20,4 +20,7 @@ pub trait SigningStore: Send + Sync + 'static {
 
     /// Saves the graphs of a plan's new lots, or refuses.
     fn keep_graphs(&self, state: &State, plan: &SweepPlan) -> Result<(), Refusal>;
+
+    /// Whether `plan` is in a state that this node has checked, back to its first, and still trusts.
+    fn has_checked(&self, plan: &SweepPlan) -> bool;
 }

@@ -67,6 +67,7 @@ impl Books {
             must_migrate
                 && it.operator_status == OperatorStatus::Leaving
                 && !awaits_withdrawals(&state, **id)
+                && !awaits_unsweeps(stage, **id)
         })?;
         Some(format!("operator {id} waits for {:?}", state.exit_blockers_of(*id)))
     }
@@ -118,6 +119,24 @@ fn unmerged_receipt(stage: &SimulationStage) -> Option<String> {
     let mut receipts = state.receipts.iter();
     let ((_, receipt), _) = receipts.find(|((id, _), it)| stage.is_honest(*id) && !it.is_free())?;
     Some(format!("receipt {receipt} is not merged or cashed"))
+}
+
+/// Whether all that holds an exiting operator is the lots of Sweeps that a reorg left without a
+/// deposit, and that will be overdue within a week. It stays to sign their Unsweeps, which the
+/// `unsweeps` tests wait for.
+fn awaits_unsweeps(stage: &SimulationStage, exiting_operator: OperatorId) -> bool {
+    let state = stage.quay.state();
+    let plans = state.lots_tying(exiting_operator).filter_map(|lot| state.plans.get(&lot.plan()?));
+    let unminable = plans.filter(|plan| {
+        plan.sweep.due().is_some_and(|due| state.keelchain().buried.height <= due)
+            && plan.sweep.deposits.iter().any(|it| stage.keel.depth_of(it.coin.outpoint.txid) == 0)
+    });
+    let lots = unminable.count();
+    lots > 0
+        && state.params().sealed_takes
+        && !state.params().veto_is_on()
+        && state.exit_blockers_of(exiting_operator)
+            == ExitBlockers { lots, ..ExitBlockers::default() }
 }
 
 /// Whether all that holds an exiting operator is lots that have lost a signer's key, and that no

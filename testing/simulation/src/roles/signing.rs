@@ -9,7 +9,7 @@ use quay_state::{
     bridge::{Approval, BridgeAction, LotId, Member, SweepPlan, SweepPlanId},
 };
 use signing::{AggregatedNonces, Signature};
-use tx_graph::{Draft, SweepPath};
+use tx_graph::Draft;
 
 use crate::{Cheat, cheats, stage::SimulationStage};
 
@@ -61,7 +61,7 @@ impl Signing {
             let (aggregator, round) = (Collector::new(task), SigningRound::new(members.clone()));
             (part, Session { members, aggregator, round, nonces: None, signatures: None })
         };
-        let rescues = plan.sweep.deposits.iter().any(|it| it.path != SweepPath::Covenant);
+        let rescues = plan.sweep.has_rescue();
         Self {
             sessions: parts.map(session).collect(),
             rescue: SigningRound::new(plan.sweepers().filter(|_| rescues).collect()),

@@ -179,7 +179,7 @@ fn control_one_lost_key_stops_no_claim() {
 }
 
 #[test]
-#[should_panic(expected = "three of four can't seal the Release")] // Known issue K62. Known issue K68.
+#[should_panic(expected = "three of four can't seal the Release")] // Known issue K68.
 fn one_lost_key_stops_no_claim_on_a_lot_from_before_a_replacement() {
     assert!(is_release_sealed_after_replacing(1), "three of four can't seal the Release");
 }

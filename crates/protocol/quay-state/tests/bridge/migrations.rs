@@ -114,8 +114,8 @@ fn a_roll_that_a_reorg_takes_changes_nothing_until_it_is_buried() {
 }
 
 #[test]
-fn a_lot_with_an_ejected_signer_is_not_rolled_and_its_fare_is_minted() {
-    let mut world = World::new();
+fn with_the_veto_on_a_lot_with_an_ejected_signer_stays_and_the_migration_fee_is_minted() {
+    let mut world = World::of(Cast::new(4, 4, 2).unwrap(), |_| {});
     let (_, claim) = world.claim(3, LotId(0));
     world.mine_alone(&claim);
     world.mine(6);
@@ -132,8 +132,8 @@ fn a_lot_with_an_ejected_signer_is_not_rolled_and_its_fare_is_minted() {
 }
 
 #[test]
-fn no_lot_is_rolled_until_the_newcomer_has_seeds() {
-    let mut world = World::new();
+fn with_the_veto_on_no_lot_is_migrated_until_the_newcomer_has_stake_outputs() {
+    let mut world = World::of(Cast::new(4, 4, 2).unwrap(), |_| {});
     let (id, newcomer) = world.newcomer();
     world.endow(id, coins(11));
     (0..3).for_each(|operator| _ = world.admit(operator, newcomer.key).unwrap());

@@ -22,6 +22,7 @@ mod known;
 mod migrations;
 mod old_addresses;
 mod redeems;
+mod rescued_lots;
 mod seats;
 mod splits;
 mod stocks;

@@ -268,6 +268,7 @@ fn a_redeem_that_a_take_or_a_migration_beats_costs_no_credit() {
     world.take(LOT, &graph);
     world.mine(6);
     world.redeem(0, OTHER_LOT, &[receipt]).unwrap();
+    world.join();
     let (_, migration) = world.signed_migration(1);
     bury(&mut world, &migration);
     assert!(!world.state.lots.contains(&OTHER_LOT) && world.state.redeems.is_empty());

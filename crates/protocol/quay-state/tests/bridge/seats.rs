@@ -208,7 +208,24 @@ fn a_payment_to_a_founders_address_is_minted_after_they_have_changed() {
 
 #[test]
 fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_deposits_timeout() {
-    let mut world = World::new();
+    // With unsealed Takes there is no Unsweep to stay for.
+    let cast = testkit::Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
+    let world = after_a_vanished_deposit_timed_out(World::of(cast, |_| {}));
+    assert_eq!(world.balance(By::Operator(3)), BOND);
+}
+
+#[test]
+fn or_until_its_unsweep_is_signed_which_the_leaver_can_do_alone() {
+    let mut world = after_a_vanished_deposit_timed_out(World::new());
+    world.mine(1_008);
+    assert_eq!(world.state.exit_blockers_of(OperatorId(3)).lots, 1);
+    world.store_unsweeps(3);
+    world.mine(1);
+    assert_eq!(world.balance(By::Operator(3)), BOND);
+}
+
+/// Operator 3 has left, and only that deposit's planned lot ties it.
+fn after_a_vanished_deposit_timed_out(mut world: World) -> World {
     world.open().unwrap();
     let [deposit] = world.deposit([coins(3)]);
     world.sign_plan(world.plan_of(deposit));
@@ -218,7 +235,7 @@ fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_dep
     world.mine(30);
     assert_eq!(world.state.exit_blockers_of(OperatorId(3)).lots, 1);
     world.mine(12);
-    assert_eq!(world.balance(By::Operator(3)), BOND);
+    world
 }
 
 #[test]

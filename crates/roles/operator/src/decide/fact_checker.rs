@@ -1,9 +1,9 @@
 //! Checking what Quay's blocks say about Keelchain against the operator's own view.
 //!
 //! Executing a block shows that it follows from its facts, but not that they are true. Only buried
-//! facts move money, so only those are checked, and it doesn't matter which tip Quay saw. With the
-//! veto on, ejections are checked too: after enough false ones, cheats alone would sign for new
-//! lots.
+//! facts move money, so only those are checked, and it doesn't matter which tip Quay saw.
+//! Ejections are checked too: after false ones, new and migrated lots would lack their honest
+//! guards.
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -104,7 +104,7 @@ impl FactChecker {
     pub fn hear(&mut self, facts: Facts) {
         let Facts { buried, mut spends, mut false_claims, .. } = facts;
         spends.retain(|spend| spend.by.height <= buried.height);
-        false_claims.retain(|it| it.height <= buried.height && self.checked.params().veto_is_on());
+        false_claims.retain(|it| it.height <= buried.height);
         if self.is_full() {
             self.breach.get_or_insert(Breach::Unchecked);
         } else if !spends.is_empty() || !false_claims.is_empty() {

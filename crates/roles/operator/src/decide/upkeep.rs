@@ -22,8 +22,8 @@ const TURN_BLOCKS: u32 = 4;
 /// The most migration fees in one payment. They are few, since one that no migration uses is minted
 /// as a small deposit.
 const MIGRATION_FEES_MAX: usize = 4;
-/// The size that a migration fee pays for: the largest migration, with room for its fee to be
-/// raised.
+/// The size that a migration fee pays for: the largest migration by key path, or about 30 lots by
+/// rescue, with room for its fee to be raised.
 const MIGRATION_FEE_VBYTES: u64 = 16_000;
 /// An upper bound on the size of a Refund.
 const REFUND_VBYTES: u64 = 200;

@@ -15,6 +15,7 @@ use bitcoin::OutPoint;
 use cosigner::{Refusal, SigningStore};
 use node_runtime::retry;
 use params::{KeelHeight, formats};
+use parking_lot::Mutex;
 use quay_state::{State, bridge::SweepPlan, codec};
 use signing::SigningBatchId;
 use store::{Store, Table};
@@ -35,6 +36,8 @@ pub struct SigningLog {
     /// Keelchain's height when this run began. The disk may lack what earlier runs signed, so a view
     /// must reach this far before it can show that a lot is not in the vault already.
     began_at: Arc<OnceLock<KeelHeight>>,
+    /// The plans that are being signed in the newest state that the operator has checked.
+    checked: Arc<Mutex<Vec<Arc<SweepPlan>>>>,
 }
 
 impl SigningLog {
@@ -46,7 +49,7 @@ impl SigningLog {
             store.write(|batch| batch.mark_lost())?;
         }
         let consent = folder.join("accept-logbook-loss");
-        Ok(Self { store, consent, mirror, began_at: Arc::default() })
+        Ok(Self { store, consent, mirror, began_at: Arc::default(), checked: Arc::default() })
     }
 
     /// Writes the log and the mirror back to the disk if they are only in memory. Fails if that
@@ -73,6 +76,13 @@ impl SigningLog {
     /// Records Keelchain's height at the start of this run. No graph may be signed until then.
     pub fn begin_at(&self, height: KeelHeight) {
         self.began_at.get_or_init(|| height);
+    }
+
+    /// Notes the newest state that the operator has checked, or that it trusts none just now.
+    pub fn trust(&self, checked: Option<&State>) {
+        let plans =
+            checked.iter().flat_map(|it| it.signing_plans().filter_map(|id| it.plans.get(&id)));
+        *self.checked.lock() = plans.cloned().collect();
     }
 
     pub(super) async fn begin(self, keelchain: keel_client::Client) {
@@ -112,5 +122,9 @@ impl SigningStore for SigningLog {
 
     fn keep_graphs(&self, state: &State, plan: &SweepPlan) -> Result<(), Refusal> {
         self.mirror.keep_graphs(state, plan).map_err(|error| Refusal::Unkept(error.to_string()))
+    }
+
+    fn has_checked(&self, plan: &SweepPlan) -> bool {
+        self.checked.lock().iter().any(|it| **it == *plan)
     }
 }

@@ -5,6 +5,7 @@
 mod escapes;
 mod forged_roster;
 mod left_out;
+mod refused_migrations;
 mod replacement;
 mod two_hours;
 mod voids;

@@ -52,6 +52,10 @@ pub fn production_world(lots: Vec<Amount>) -> World {
     world_of(production_cast(), lots)
 }
 
+pub fn production_world_with_veto(lots: Vec<Amount>) -> World {
+    world_of(production_cast_with_veto(2), lots)
+}
+
 fn world_of(cast: Cast, lots: Vec<Amount>) -> World {
     World::sized(cast, |_| {}, &Size { lots, lanes: 3, stake_outputs: 64 })
 }

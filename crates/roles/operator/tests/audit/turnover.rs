@@ -50,8 +50,19 @@ fn closed_to(world: &World, keys: [u16; 2]) -> Amount {
 }
 
 #[test]
-fn a_roll_takes_no_lot_from_an_honest_operator_that_has_just_rotated() {
+fn a_key_that_a_migration_left_without_a_claim_can_redeem_every_new_lot() {
     let mut world = production_world(vec![coins(500); 7]);
+    world.mine(20);
+    let rotated_to = rotate_honestly(&mut world);
+    assert!(migrate_without(&mut world, rotated_to));
+    let state = &world.state;
+    assert!(state.lots.iter().all(|(_, lot)| state.may_redeem(lot, OperatorId(rotated_to))));
+}
+
+/// With the veto on there is no Redeem.
+#[test]
+fn a_roll_takes_no_lot_from_an_honest_operator_that_has_just_rotated() {
+    let mut world = production_world_with_veto(vec![coins(500); 7]);
     world.mine(20);
     let rotated_to = rotate_honestly(&mut world);
     migrate_without(&mut world, rotated_to);
@@ -82,7 +93,7 @@ fn nor_does_one_whose_fee_changes_the_size_of_its_seeds() {
         *if params.stake_size_for(middle) == Some(stake_size) { &mut over } else { &mut under } =
             middle;
     }
-    let mut world = production_world(vec![over - MIGRATION_FEE]);
+    let mut world = production_world_with_veto(vec![over - MIGRATION_FEE]);
     world.mine(20);
     let rotated_to = rotate_honestly(&mut world);
     let (owner, root) = (Claimant::Operator(OperatorId(rotated_to)), bitcoin::OutPoint::null());

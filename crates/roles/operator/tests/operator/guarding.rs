@@ -629,8 +629,8 @@ fn a_true_ejection_is_no_breach_however_late_it_is_checked() {
 /// An operator that starts checks the facts of its absence against the newest state.
 #[test]
 fn nor_when_its_lot_is_gone_and_its_claim_is_older_than_the_view() {
-    for is_true in [true, false] {
-        let world = &mut Crew::with_veto(1, 0).world;
+    for (is_true, veto_operators) in [(true, 1), (false, 1), (true, 0), (false, 0)] {
+        let world = &mut Crew::with_veto(veto_operators, 0).world;
         world.played = Some(Vec::new());
         let (graph, claim) = world.claim(0, LOT);
         if is_true {

@@ -11,6 +11,7 @@ mod migrations;
 mod payouts;
 mod pieces;
 mod redeems;
+mod rescued_lots;
 mod rotations;
 mod second_graphs;
 mod snapshots;

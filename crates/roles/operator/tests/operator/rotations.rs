@@ -1,10 +1,11 @@
-//! Lots that no migration moves. Nobody signs a Sweep plan in these tests, as if one signer always
-//! refused.
+//! Lots that no migration moves.
+
+use std::sync::Arc;
 
 use bitcoin::Amount;
 use crew::Crew;
 use quay_state::{
-    ForgeCoins,
+    Forge, ForgeCoins,
     bridge::{BridgeAction, LotId, OperatorStatus},
 };
 use testkit::world::{By, coins};
@@ -13,13 +14,16 @@ use tx_graph::OperatorId;
 /// From a batch to its lot's burial as taken, by way of a Merge.
 const REPAID_BLOCKS: u32 = 64;
 
-/// Operator 3 is ejected, so no lot of the founders' can ever be migrated.
+/// Operator 3 is ejected, and the founders' lots rest for good, as if every rescue of them failed.
 fn after_an_ejection(lots: Vec<Amount>) -> Crew {
     let mut crew = Crew::new(4, 0, lots, coins(2_000));
     let (_, claim) = crew.world.claim(3, LotId(0));
     crew.world.mine_alone(&claim);
     crew.world.mine(6);
     assert!(crew.world.seat(3).ejected);
+    for id in Vec::from_iter(crew.world.state.lots.iter().map(|(id, _)| *id)) {
+        crew.world.state.lots.update(&id, |lot| Arc::make_mut(lot).cooldown_until.0 = u32::MAX);
+    }
     // Nobody could otherwise withdraw the share of the lots that backs the bonds.
     (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
     crew.world.state.credit(By::User.key().id(), coins(50));

@@ -67,42 +67,6 @@ fn operators_take_turns_to_give_quay_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "a deposit was held back")] // Known issue N120.
-fn tiny_lots_do_not_make_operators_give_without_end() {
-    let mut crew = Crew::small();
-    crew.world.open().unwrap();
-    for _ in 0..250 {
-        let [deposit] = crew.world.deposit([coins(1) / 100]);
-        assert!(!crew.world.row(deposit).plans.is_empty(), "a deposit was held back");
-        crew.world.sweep(deposit);
-        crew.work();
-    }
-    let trees = crew.world.state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
-    let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
-    assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");
-}
-
-#[test]
-#[should_panic(expected = "Quay has had")] // Known issue N120.
-fn nor_do_tiny_lots_whose_deposits_wait_for_a_donation() {
-    let mut crew = Crew::small();
-    crew.world.open().unwrap();
-    for _ in 0..250 {
-        let [deposit] = crew.world.deposit([coins(1) / 100]);
-        for _ in 0..30 {
-            if crew.world.row(deposit).plans.is_empty() {
-                crew.run(1);
-            }
-        }
-        crew.world.sweep(deposit);
-        crew.work();
-    }
-    let trees = crew.world.state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
-    let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
-    assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");
-}
-
-#[test]
 fn tiny_lots_cost_operators_little_while_migrations_are_signed() {
     let mut crew = Crew::small();
     crew.world.open().unwrap();

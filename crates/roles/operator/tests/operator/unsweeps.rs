@@ -11,7 +11,7 @@ use quay_state::{
 };
 use testkit::Cast;
 use testkit::world::{By, World, coins};
-use tx_graph::{Coin, MigratedLots, OperatorId, Sweep};
+use tx_graph::{Coin, MigratedLots, OperatorId, Sweep, SweepPath};
 
 struct Withheld<const N: usize> {
     crew: Crew,
@@ -133,8 +133,12 @@ fn sweeps_with_other_deadlines_have_other_ids() {
     let later = Sweep { day: description.day + 1, ..description.clone() };
     let mut migration = description.clone();
     let coins = vec![migration.deposits.pop().unwrap().coin];
-    migration.migrated =
-        Some(MigratedLots { covenant: covenant.key(), roster: migration.roster, coins });
+    migration.migrated = Some(MigratedLots {
+        covenant: covenant.key(),
+        roster: migration.roster,
+        coins,
+        path: SweepPath::Covenant,
+    });
     for other in [later, migration] {
         assert_ne!(other.due(), description.due());
         assert_ne!(txid(&other), txid(&description));
@@ -275,7 +279,6 @@ fn no_deposit_is_advanced_that_an_overdue_sweep_could_spend() {
 }
 
 #[test]
-#[should_panic(expected = "it may be gone")] // Known issue N79.
 fn a_key_that_has_rotated_stays_until_the_unsweep_is_signed() {
     let Withheld { mut crew, due, .. } = withheld([coins(1)]);
     let world = &mut crew.world;

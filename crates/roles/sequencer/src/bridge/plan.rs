@@ -26,7 +26,7 @@ use replica::Head;
 use signing::{AggregatedNonces, Signature};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tx_graph::{Draft, SweepPath};
+use tx_graph::Draft;
 
 use super::Bridge;
 use super::lateness::{RoundFacts, TimeLeft};
@@ -159,7 +159,7 @@ impl Signing {
     /// though most have nothing to sign: otherwise a lone rescuer's silence could not be told from
     /// the coordinator's own trouble.
     async fn rescue(&self) -> anyhow::Result<Vec<Signed>> {
-        if self.plan.sweep.deposits.iter().all(|deposit| deposit.path == SweepPath::Covenant) {
+        if !self.plan.sweep.has_rescue() {
             return Ok(Vec::new());
         }
         let members: Vec<_> = self.plan.sweepers().collect();

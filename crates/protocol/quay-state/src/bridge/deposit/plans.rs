@@ -44,23 +44,27 @@ impl State {
     }
 
     /// Whether Quay has given up on a plan, and its deposits have timed out with its Sweep unmined.
-    /// Its row may stay long after, since a deposit that a reorg took has no spend to bury.
+    /// Its row may stay long after, since a deposit that a reorg took has no spend to bury. One that
+    /// will need an Unsweep is not forlorn, since only its roster's operators can sign that.
     pub(crate) fn is_forlorn(&self, id: SweepPlanId) -> bool {
         self.plans.get(&id).is_some_and(|plan| {
             self.tip() > plan.ordered + self.params().refund_blocks
                 && !self.open_plans.contains(&id)
                 && !self.is_mined(plan)
+                && self.mint_deadline(plan).is_none()
         })
     }
 
     /// Whether the Sweep needs the members of `roster`, who check the stored graphs before they
     /// sign. An older address may be under keys that all belong to cheats by now, who could sign
     /// the Sweep alone. One deposit that needs those members is enough. With the veto on every
-    /// deposit must need them, since a captured Quay can make up all but one.
+    /// deposit must need them, since a captured Quay can make up all but one. A rescue of old lots
+    /// goes ahead without their own signers, so Quay relies on nobody's check of it.
     pub(crate) fn needs_an_honest_signer(&self, plan: &SweepPlan, roster: RosterId) -> bool {
         let mut guarded =
             plan.sweep.deposits.iter().map(|it| self.needs_every_member(it.roster, roster));
-        if self.params().veto_is_on() { guarded.all(|it| it) } else { guarded.any(|it| it) }
+        plan.sweep.rescuer_of_lots().is_none()
+            && if self.params().veto_is_on() { guarded.all(|it| it) } else { guarded.any(|it| it) }
     }
 
     /// Whether an address under the roster `then` is guarded by all the members of `now`.
@@ -257,18 +261,17 @@ impl Step<'_> {
         self.cooldowns.insert(coordinator, Cooldown { since_ms, until });
     }
 
-    fn lacks_signer(&self, plan: &SweepPlan) -> bool {
-        let of_old_lots = plan.migration.iter().flat_map(|migration| migration.signers.members());
+    pub(crate) fn lacks_signer(&self, plan: &SweepPlan) -> bool {
+        let by_covenant =
+            plan.migration.as_ref().filter(|_| plan.sweep.rescuer_of_lots().is_none());
+        let of_old_lots = by_covenant.iter().flat_map(|migration| migration.signers.members());
         let sealers = plan.sealings.iter().flat_map(|it| &it.sequencers);
         self.is_suspended(Member::Sequencer(plan.coordinator))
             || self.has_replaced_any(
                 plan.signers.substitutes.iter().chain(sealers),
                 plan.signers.roster,
             )
-            || plan
-                .migration
-                .as_ref()
-                .is_some_and(|migration| self.has_lost_a_substitute(&migration.signers))
+            || by_covenant.is_some_and(|migration| self.has_lost_a_substitute(&migration.signers))
             || plan
                 .depends_on()
                 .chain(plan.exiting_operators.iter().copied().map(Member::Operator))

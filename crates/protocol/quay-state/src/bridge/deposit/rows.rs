@@ -144,7 +144,7 @@ pub struct SweepPlan {
     pub ordered: KeelHeight,
     /// Quay's time when it ordered the plan.
     pub ordered_ms: u64,
-    /// Exiting operators without which some of its deposits can't be swept.
+    /// Exiting operators without which some of its inputs can't be spent.
     pub exiting_operators: BTreeSet<OperatorId>,
 }
 

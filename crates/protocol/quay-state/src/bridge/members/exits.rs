@@ -13,9 +13,9 @@ use crate::budget::READ;
 /// What an exiting operator waits for before it gets its bond back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct ExitBlockers {
-    /// Lots that it could claim, or that can't be migrated without it. Planned ones count until
-    /// their deposits have timed out, and those that another key claims until a week after its seat
-    /// was given up.
+    /// Lots that it could claim, or that may need its signature to move. Planned ones count until
+    /// their Unsweep is signed, or if they can have none, until their deposits have timed out. Those
+    /// that another key claims count until a week after its seat was given up.
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
@@ -33,12 +33,12 @@ pub struct ExitBlockers {
 }
 
 impl State {
-    /// Whether an exiting operator signed the lot or has a Claim on it. A key that has rotated also
-    /// stays for a lot that it could redeem, since its seat's later keys can't.
+    /// Whether an exiting operator signed the lot, has a Claim on it, or has a path to it with the
+    /// seal. It may be the only honest operator that has one.
     pub(crate) fn is_tied_to(&self, lot: &Lot, id: OperatorId) -> bool {
         lot.stake_outputs.contains_key(&Claimant::Operator(id))
             || lot.signers.operators.contains(&id)
-            || (self.rotated_to(id) != id && self.has_redeem_path(lot, id))
+            || self.has_redeem_path(lot, id)
     }
 
     /// The lots that [`ExitBlockers::lots`] counts.
@@ -66,8 +66,9 @@ impl State {
         let receipts = self.receipts_of(id).filter(|(_, it)| it.hold != Some(Hold::Frozen));
         let merges = (self.receipt_spends.iter())
             .filter(|(_, it)| matches!(it, ReceiptSpend::Merge { merge, .. } if merge.to == id));
+        let overdue_lots: usize = self.unsweeps_for(id).map(|(_, it)| it.unsweep.lot_count()).sum();
         ExitBlockers {
-            lots: self.lots_tying(id).count(),
+            lots: self.lots_tying(id).count() + overdue_lots,
             payouts: payouts.count(),
             receipts: receipts.count(),
             merges: merges.count(),

@@ -93,18 +93,25 @@ impl State {
         wanted: usize,
         coordinator: SequencerIndex,
     ) -> Option<Vec<SequencerIndex>> {
-        let record = |index: &SequencerIndex| {
-            let absence = self.absences.get(&Member::Sequencer(*index));
-            let accusers = &absence.filter(|it| !self.is_forgiven(it))?.past_accusers;
-            let has_failed = accusers.contains(&coordinator) || accusers.len() > self.cheats_max();
-            Some((has_failed, accusers.len()))
-        };
         let is_present = |index: &_| !self.is_suspended_by(Member::Sequencer(*index), coordinator);
         let mut chosen: Vec<_> = candidates.filter(is_present).collect();
-        chosen.sort_by_key(record);
+        chosen.sort_by_key(|index| self.track_record(Member::Sequencer(*index), coordinator));
         chosen.truncate(wanted);
         chosen.sort_unstable();
         (chosen.len() == wanted).then_some(chosen)
+    }
+
+    /// What `coordinator` holds against `member`, as a key that sorts the most reliable first:
+    /// whether it is known to have failed, and how many have accused it.
+    pub(crate) fn track_record(
+        &self,
+        member: Member,
+        coordinator: SequencerIndex,
+    ) -> Option<(bool, usize)> {
+        let accusers =
+            &self.absences.get(&member).filter(|it| !self.is_forgiven(it))?.past_accusers;
+        let has_failed = accusers.contains(&coordinator) || accusers.len() > self.cheats_max();
+        Some((has_failed, accusers.len()))
     }
 
     fn is_forgiven(&self, absence: &Absence) -> bool {

@@ -2,14 +2,15 @@
 //! outputs.
 //!
 //! A migration is a [`SweepPlan`](super::SweepPlan) whose Sweep also spends old lots
-//! (`migrations`). An operator's deposit to its own account pays its fee.
+//! (`migrations`). All of their signers sign it, or with the veto off, one operator and the seal. An
+//! operator's deposit to its own account pays its fee.
 //!
 //! ```text
 //! under old keys --- a fee deposit is planned ---> migrating --- the Sweep is buried ---> new lots
 //!    |     ^                                           |
 //!    |     +------ given up, and left alone a while ---+
 //!    |
-//!    +--- a signer is gone, or it failed or is overdue ---> stuck, and so due to be claimed
+//!    +--- nobody can sign, or it failed or is overdue ----> stuck, and so due to be claimed
 //! ```
 //!
 //! `stuck_lots` finds the stuck lots. `resealing` moves the rest when a sequencer is replaced: a
@@ -25,7 +26,9 @@
 //! - No sequencer is replaced if that would leave a lot, a baton or an escape output with too few
 //!   seated keys to seal it.
 //! - A migration mints only its fee deposit, less the fee.
-//! - Its new lots have an Escape if an old one had, and leave out no operator that isn't suspended.
+//! - With the veto off, its new lots have an Escape. With it on, they leave out no operator that
+//!   isn't suspended.
+//! - Quay has verified the new graphs of any lots that are moved without their own signers.
 
 mod migrations;
 mod resealing;

@@ -1,5 +1,7 @@
 //! Stuck lots: those that keep an old seal in use or an exiting operator waiting, and that no
-//! migration is likely to move, so that they must be claimed.
+//! migration is likely to move, so that they must be claimed. With the veto on, one missing signer
+//! is enough for that. With it off, the lot's migration must have failed with nobody to blame, or be
+//! a week late.
 
 use std::sync::Arc;
 
@@ -58,11 +60,12 @@ impl<'a> StuckLots<'a> {
                 || self.lacks_a_signer(lot))
     }
 
-    /// Whether one of `lot`'s signers is gone, ejected, suspended or replaced, so that it can't be
-    /// migrated now.
+    /// Whether `lot` can't be migrated now: it can't be rescued, and one of its signers is gone,
+    /// ejected, suspended or replaced.
     pub fn lacks_a_signer(&self, lot: &Lot) -> bool {
-        self.away.iter().any(|id| lot.signers.operators.contains(id))
-            || self.state.has_lost_a_substitute(&lot.signers)
+        (self.away.iter().any(|id| lot.signers.operators.contains(id))
+            || self.state.has_lost_a_substitute(&lot.signers))
+            && !self.state.can_rescue_lots(lot.signers.roster)
     }
 
     /// Whether there is a stuck lot that `operator` could claim or redeem now.
