@@ -92,6 +92,7 @@ async fn an_index_of_schema_5_lists_its_old_credits(engine: Engine) {
     for undoing in [
         "DROP TABLE proofs",
         "DROP TABLE unconverted",
+        "DROP TABLE unbalanced",
         "DELETE FROM _sqlx_migrations WHERE version = 6",
     ] {
         database.execute(undoing).await;
