@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use quay_state::{AccountKey, Network, Nonce, QuayHeight, Signer};
 use tokio::sync::mpsc;
 
+use crate::reader::{self, Wanted};
 use crate::shared::Core;
 use crate::submitter::{self, Pending};
 use crate::transport::Transport;
@@ -16,6 +17,7 @@ use crate::{Error, Options};
 pub struct Client {
     pub(crate) core: Arc<Core>,
     pub(crate) outbox: mpsc::Sender<Pending>,
+    pub(crate) wanted: mpsc::Sender<Wanted>,
 }
 
 impl Client {
@@ -50,7 +52,11 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         let core = Arc::new(Core::new(network, Transport::new(urls)?, options));
-        Ok(Self { outbox: submitter::spawn(core.clone()), core })
+        Ok(Self {
+            outbox: submitter::spawn(core.clone()),
+            wanted: reader::spawn(core.clone()),
+            core,
+        })
     }
 
     /// The network that the client believes in.

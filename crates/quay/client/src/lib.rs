@@ -27,6 +27,7 @@ mod nodes;
 mod options;
 mod patience;
 mod race;
+mod reader;
 mod reads;
 mod sealed;
 mod shared;

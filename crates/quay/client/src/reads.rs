@@ -4,16 +4,18 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use quay_state::{Account, AccountId, Blob, Header, Key, QuayHeight, codec, keys};
 use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Failure;
+use crate::reader::Wanted;
 use crate::shared::Core;
 use crate::tally::Tally;
 use crate::wire::{Code, Problem, Read};
 use crate::{Client, Error, Proven};
 
 /// Encoded values in the order of their keys; `None` where a row is proven absent.
-type Rows = Vec<Option<Blob>>;
+pub(crate) type Rows = Vec<Option<Blob>>;
 
 pub(crate) fn decode_row<V: DeserializeOwned>(row: &Option<Blob>) -> Result<Option<V>, Error> {
     row.as_deref().map(codec::decode).transpose().map_err(|error| {
@@ -51,8 +53,13 @@ impl Client {
 
     /// As [`Client::read_many`], for rows of different tables. [`codec::decode`] gives their values.
     pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
-        let (core, call) = (&self.core, Read { min_height: self.floor(), keys });
-        core.race_to_read(|node| core.read_at(node, &call)).await
+        let [key] = match keys.try_into() {
+            Ok(one) => one,
+            Err(keys) => return self.core.read(keys).await,
+        };
+        let (caller, rows) = oneshot::channel();
+        self.wanted.send(Wanted { key, caller }).await.map_err(|_| Error::stopped())?;
+        rows.await.map_err(|_| Error::stopped())?
     }
 
     /// One node's newest header, which is at the floor or above.
@@ -146,6 +153,11 @@ impl Client {
 }
 
 impl Core {
+    pub(crate) async fn read(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
+        let call = Read { min_height: self.heads.floor(), keys };
+        self.race_to_read(|node| self.read_at(node, &call)).await
+    }
+
     async fn read_at(&self, node: usize, call: &Read) -> Result<Proven<Rows>, Failure> {
         let asked = Instant::now();
         let answer = self.transport.call(node, call).await?.only().await?;

@@ -44,6 +44,22 @@ async fn a_resend_gets_the_first_outcome_and_a_rival_or_a_forgery_does_not() {
 }
 
 #[tokio::test]
+async fn reads_that_share_a_call_each_get_their_own_row_and_see_their_callers_payment() {
+    let chain = Chain::started();
+    let client = chain.client(&[chain.serve(), chain.serve()]);
+    let wallet = client.signer(payer());
+    let pay_and_look = async |nth: u8| {
+        let mut to = AccountId([0xee; 32]);
+        to.0[0] = nth;
+        client.transfer(&wallet, to, Amount::from_sat(nth.into())).await.unwrap();
+        // This caller leaves once its read is queued.
+        assert!(futures::FutureExt::now_or_never(client.account(&SHOP)).is_none());
+        assert_eq!(client.account(&to).await.unwrap().value.balance.to_sat(), u64::from(nth));
+    };
+    futures::future::join_all((1..=255).map(pay_and_look)).await;
+}
+
+#[tokio::test]
 async fn many_rows_and_absences_are_proved_in_one_call() {
     let chain = Chain::started();
     let client = chain.client(&[chain.serve()]);
