@@ -14,8 +14,8 @@ mod records;
 mod user_view;
 mod withdrawals;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use arrivals::{Random, draw_rank};
 use audit::record::Recorder;
@@ -26,7 +26,7 @@ use keelchain::Purse;
 use node_runtime::Shutdown;
 use parking_lot::{Mutex, RwLock};
 use quay_state::bridge::Settings;
-use quay_state::{AccountId, Blob, Request, Signer};
+use quay_state::{AccountId, AccountKey, Blob, Request, Signer};
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 pub(super) use user_view::OpenClaim;
@@ -38,6 +38,8 @@ use records::UserView;
 
 /// A wallet that is too poor is drawn again, up to this many times.
 const DRAWS_MAX: usize = 10_000;
+/// The richest wallets send nine requests in ten, so their keys are derived only once.
+const KEYS_KEPT: usize = 1 << 16;
 
 /// All the users of a run.
 pub(super) struct Users {
@@ -48,6 +50,7 @@ pub(super) struct Users {
     clock: Clock,
     scenario: Arc<Scenario>,
     accounts: Vec<AccountId>,
+    keys: Vec<OnceLock<AccountKey>>,
     balances: Balances,
     nonces: Vec<AtomicU64>,
     /// How many accounts hostile users have made up.
@@ -136,8 +139,9 @@ impl Users {
             Some(counter) => counter.fetch_add(1, Ordering::Relaxed),
             None => self.strangers.fetch_add(1, Ordering::Relaxed),
         };
+        let derive = || Wallets::key(rank);
         Signer::new(
-            Wallets::key(rank),
+            self.keys.get(rank).map_or_else(derive, |kept| kept.get_or_init(derive).clone()),
             self.client.quay.network().id,
             quay_state::Nonce(nonce),
             quay_client::wall_clock_ms,

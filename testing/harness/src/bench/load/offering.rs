@@ -12,7 +12,7 @@ use tokio_util::task::TaskTracker;
 use tx_graph::Coin;
 
 use super::{
-    Users,
+    KEYS_KEPT, Users,
     arrivals::{Arrival, Kind, Stream},
     balances::Balances,
     demand::{self, Demand},
@@ -37,6 +37,7 @@ impl Users {
             clock,
 
             accounts: accounts.clone(),
+            keys: vec![Default::default(); KEYS_KEPT],
             balances: Balances::new(balances),
             nonces: accounts.iter().map(|_| AtomicU64::new(0)).collect(),
             strangers: AtomicU64::new(0),

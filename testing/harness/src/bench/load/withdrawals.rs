@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, ScriptBuf};
-use node_runtime::Secret;
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::key::TapTweak;
+use bitcoin::{Amount, FeeRate, ScriptBuf, XOnlyPublicKey};
 use params::KeelHeight;
 use quay_state::bridge::{ReclaimForm, Traffic, WithdrawalId, WithdrawalStatus};
 use quay_state::{Outcome, OutputKey, keys};
 use rand::RngExt;
 use tokio::task::JoinHandle;
-use tx_graph::output::KeyOutput;
 
 use super::Users;
 use super::{
@@ -35,6 +35,16 @@ pub(super) struct Order {
     pub fee_max: Amount,
 }
 
+/// No payout is ever spent, so any point of the curve will do, and is much cheaper than a key pair.
+fn any_taproot_script(mut x: [u8; 32]) -> ScriptBuf {
+    loop {
+        match XOnlyPublicKey::from_slice(&x) {
+            Ok(key) => return ScriptBuf::new_p2tr_tweaked(key.dangerous_assume_tweaked()),
+            Err(_) => x = sha256::Hash::hash(&x).to_byte_array(),
+        }
+    }
+}
+
 impl Users {
     pub(super) async fn withdraw(&self, intent: Intent, phase: &Phase, random: &mut Random) {
         let least = self.settings().withdrawal_min;
@@ -48,8 +58,7 @@ impl Users {
 
     /// An order to pay `amount` to a taproot address of its own.
     pub(super) fn order(&self, amount: Amount, random: &mut Random) -> Order {
-        let key = cosigner::keypair(&Secret::from_bytes(random.random())).x_only_public_key().0;
-        let script: ScriptBuf = KeyOutput::wallet(key).script_pubkey().into();
+        let script = any_taproot_script(random.random());
         let jump = RATE_JUMP.max(self.scenario.fee_times_max()) * CAP_MARGIN;
         let quoted = self.user_view.read().quoted_rate.to_sat_per_kwu() as f64;
         let normal = self.settings().params.normal_fee_rate.to_sat_per_kwu() as f64;
