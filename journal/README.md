@@ -13,5 +13,5 @@ Tables of runs by commit are in [runs/](runs/README.md), and [bugs/](bugs/) has 
 | **Guarding the vault** | [A second lock on the Take](sealed-takes.md) · [The storm of false claims](claim-storm.md) · [A swamped node](swamped-node.md) · [Late Challenges](late-challenges.md) · [A captured Quay](captured-quay.md) · [One veto path](one-veto-path.md) · [Vouching for a snapshot](vouching.md) · [States that an operator couldn't check](unchecked-states.md) · [One graph for a lot](second-graphs.md) · [Signposts](signposts.md) · [Slow links](slow-links.md) · [The security review](security-review.md) · [What stops an operator](what-stops-an-operator.md) · [One rule for credit](credit.md) · [Forks](forks.md) · [Ejections and the veto](ejections.md) · [Announcing harbour payouts](announcements.md) · [Who pays for them](harbour-fees.md) · [Reviews of the cures](reviews-of-the-cures.md) · [Why signatures can't beat a captured Quay](signatures-alone.md) |
 | **Running it** | [Founding with no shared secret](ceremony.md) · [Status, doctor and alerts](running-a-node.md) · [TLS and the release](tls.md) · [Operators' and lenders' books](books.md) · [Failing disks](failing-disks.md) · [Clock steps](clock-steps.md) · [Changing the roster](changing-the-roster.md) · [Lots that never roll](lots-that-never-roll.md) · [Claims and Sweeps that never end](unfinished-claims.md) · [The web app](web-app.md) · [Moving coins](moving-coins.md) · [Users' mistakes](mistakes.md) · [The API and its client](bridge-api.md) · [An alarm for any failing duty](failing-duties.md) · [Replacing a payment](replacing-payments.md) · [The same in TypeScript](typescript-payments.md) · [Both wallets' vectors](wallet-vectors.md) · [Proven payments](proven-payments.md) · [A row for each change of a balance](balance-changes.md) |
 | **The code** | [The field's words](words.md) · [The tree, the binary and the checks](tree-and-binary.md) · [Folders, rows and circles](state-folders.md) · [Patches on patches](patches-on-patches.md) · [A new reader](a-new-reader.md) |
-| **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [Attestations](attestations.md) · [No trie](no-trie.md) · [Flat memory](memory.md) · [The archive](archive.md) · [The history](history.md) · [Faults at the peak](faults-at-peak.md) · [Five times the peak](five-times.md) |
+| **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [Reads that share a call](shared-reads.md) · [Attestations](attestations.md) · [No trie](no-trie.md) · [Flat memory](memory.md) · [The archive](archive.md) · [The history](history.md) · [Faults at the peak](faults-at-peak.md) · [Five times the peak](five-times.md) |
 | **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) · [At production's timing](production-timing.md) · [What new seeds found](new-seeds.md) · [Invariants](invariants.md) · [Searching the order of blocks](search.md) · [One set of cheats, one world](test-lab.md) · [Were the changed tests as strict?](changed-tests.md) · [The test loop](test-loop.md) · [The rig: shipped settings, slow syncs and pauses](test-rig.md) |
