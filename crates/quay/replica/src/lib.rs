@@ -40,3 +40,4 @@ pub use lazy_tree::TRIE_KEPT_BLOCKS;
 pub use options::{Flush, Options};
 pub use signatures::{all_signed, check_signatures};
 pub use snapshot::{Restore, Snapshot};
+pub use tree::{Row, Tree};

@@ -16,7 +16,7 @@ use nomt_core::{
 use quay_proof::{Hasher, Leaf, Proof};
 use quay_state::{Digest, Entry, State};
 
-pub(crate) use self::rows::Row;
+pub use self::rows::Row;
 use crate::hash_pool;
 use rows::{Hash, ROWS_AT_ONCE};
 
@@ -45,20 +45,21 @@ impl Default for Node {
 
 /// A trie that clones in constant time. The default is the empty one.
 #[derive(Clone, Default)]
-pub(crate) struct Tree {
+pub struct Tree {
     top: Subtrie,
     size_bytes: u64,
 }
 
 impl Tree {
     /// The trie of all of `state`'s rows.
-    pub(crate) fn of(state: &State) -> Self {
+    pub fn of(state: &State) -> Self {
         let mut tree = TreeBuilder::default();
         state.entries().for_each(|entry| tree.add(&entry));
         tree.finish()
     }
 
-    pub(crate) fn root(&self) -> Digest {
+    /// The hash that a header holds.
+    pub fn root(&self) -> Digest {
         Digest(self.top.hash)
     }
 
@@ -78,14 +79,14 @@ impl Tree {
     }
 
     /// This trie with `changes` made.
-    pub(crate) fn with(&self, changes: Vec<Row>) -> Self {
+    pub fn with(&self, changes: Vec<Row>) -> Self {
         let mut tree = self.clone();
         tree.absorb(changes);
         tree
     }
 
     /// Proves `key`'s value, or that it has none.
-    pub(crate) fn prove(&self, key: &[u8]) -> Proof {
+    pub fn prove(&self, key: &[u8]) -> Proof {
         let path = Leaf::path_of(key).0;
         let mut siblings = Vec::new();
         let mut subtrie = &self.top;

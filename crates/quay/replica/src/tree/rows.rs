@@ -10,7 +10,7 @@ use crate::hash_pool;
 
 /// One key's place in the trie and its new content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Row {
+pub struct Row {
     pub(super) path: KeyPath,
     pub(super) value_hash: [u8; 32],
     /// The size of the key and value. Zero marks a removal, and a key is never empty.
@@ -27,8 +27,8 @@ impl Row {
         }
     }
 
-    /// [`Row::new`] for each of `writes`, in another order. Hashing them together is quicker.
-    pub(crate) fn each(writes: &mut [Write]) -> Vec<Self> {
+    /// A row for each of `writes`, in another order. Hashing them together is quicker.
+    pub fn each(writes: &mut [Write]) -> Vec<Self> {
         let count = writes.len();
         if count > ROWS_AT_ONCE {
             let (left, right) = writes.split_at_mut(count / 2);
