@@ -53,7 +53,7 @@ pub fn prove_outcome(outcomes: &[(RequestId, Outcome)], id: RequestId) -> Option
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
     let mut writes = Writes::default();
     outcomes.iter().for_each(|(id, outcome)| writes.push(&id.0, Some(outcome)));
-    Tree::default().with(Row::each(&mut Vec::from_iter(writes.iter())))
+    Tree::default().with(&Row::each(&mut Vec::from_iter(writes.iter())))
 }
 
 /// A valid block's header with the state after it: something to build on.

@@ -58,7 +58,7 @@ impl FinalState {
 
         let rows = || self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
         let mut tree = TreeBuilder::default();
-        self.entries.iter().for_each(|entry| tree.add(entry));
+        tree.add(self.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
         // A matching root then accounts for every byte, so no key came twice with a false value.
         let size_bytes: usize = rows().map(|(key, value)| key.len() + value.len()).sum();
         if (tree.finish().root(), size_bytes as u64) != (header.state_root, header.state_bytes) {

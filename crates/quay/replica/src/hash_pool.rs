@@ -16,8 +16,8 @@ static HASH_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "hashing".into()).build().ok()
 });
 
-/// Runs both jobs, side by side if the `rows` that they cover are worth it. Neither may take a lock,
-/// because a thread that waits here takes on other callers' jobs meanwhile.
+/// Runs both jobs, side by side if the `rows` that they cover are worth it. Neither may take a lock
+/// that is held around a call of this, because a thread that waits here takes on other callers' jobs.
 pub(crate) fn both<A: Send, B: Send>(
     rows: usize,
     one: impl FnOnce() -> A + Send,
@@ -28,5 +28,15 @@ pub(crate) fn both<A: Send, B: Send>(
     match (rows >= rows_min).then(|| HASH_POOL.as_ref()).flatten() {
         Some(hash_pool) => hash_pool.join(one, other),
         None => (one(), other()),
+    }
+}
+
+/// Runs `job` on each of `items`, which cover `rows` in about equal parts.
+pub(crate) fn each<T: Send>(rows: usize, items: &mut [T], job: &(impl Fn(&mut T) + Sync)) {
+    if items.len() > 1 {
+        let (left, right) = items.split_at_mut(items.len() / 2);
+        both(rows, || each(rows / 2, left, job), || each(rows / 2, right, job));
+    } else {
+        items.iter_mut().for_each(job);
     }
 }

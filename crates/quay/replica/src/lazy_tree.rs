@@ -83,13 +83,14 @@ impl LazyTree {
                 Layer::Unbuilt(state) => break Tree::of(&state),
                 Layer::Unhashed { parent, changes } => {
                     newest_first.extend_from_slice(&changes);
-                    // A trie that nothing else holds is changed in place.
                     layer = Arc::try_unwrap(parent.layer)
                         .map_or_else(|shared| built(&shared), Mutex::into_inner);
                 }
             }
         };
-        tree.absorb(newest_first);
+        if !newest_first.is_empty() {
+            tree = tree.with(&newest_first);
+        }
         *own = Layer::Hashed(tree.clone());
         tree
     }

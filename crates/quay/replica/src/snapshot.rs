@@ -106,8 +106,8 @@ impl Restore {
         self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
         self.complete = chunk.last;
         let entries = chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value));
-        self.state.restore_more(entries)?;
-        chunk.entries.iter().for_each(|entry| self.tree.add(entry));
+        self.state.restore_more(entries.clone())?;
+        self.tree.add(entries);
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use nomt_core::{
 use quay_proof::{Hasher, Leaf, Proof};
 use quay_state::{Account, AccountId, Digest, Writes, codec, keys};
 
-use crate::{Rows, Store, UNCONFIRMED_BLOCKS};
+use crate::{Proven, Rows, Store, UNCONFIRMED_BLOCKS};
 
 type Hash = [u8; 32];
 /// Leaves' paths and hashes, by path.
@@ -132,7 +132,7 @@ impl Store for InPlace {
         Ok(Digest(self.nodes[1]))
     }
 
-    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<(Vec<u8>, Proof)>)> {
+    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)> {
         let prove = |id| {
             let path = Leaf::path_of(keys::accounts(id).bytes()).0;
             let sibling =

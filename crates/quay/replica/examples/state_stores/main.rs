@@ -26,6 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const UNCONFIRMED_BLOCKS: usize = 2;
 
 type Rows = Vec<(AccountId, Account)>;
+type Proven = (Vec<u8>, Proof);
 
 trait Store: Sized {
     /// Starts with the rows of `state`, unless `folder` already holds later ones.
@@ -35,7 +36,7 @@ trait Store: Sized {
     fn execute(&mut self, writes: &Rows) -> Result<Digest>;
 
     /// The confirmed root, with each account's value and proof under it.
-    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<(Vec<u8>, Proof)>)>;
+    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)>;
 }
 
 fn main() -> Result<()> {

@@ -7,7 +7,7 @@ use nomt::{KeyReadWrite, Nomt, Options, Overlay, Session, SessionParams};
 use quay_proof::{Hasher, Leaf, Proof};
 use quay_state::{AccountId, Digest, codec, keys};
 
-use crate::{Rows, Store, UNCONFIRMED_BLOCKS};
+use crate::{Proven, Rows, Store, UNCONFIRMED_BLOCKS};
 
 pub struct OnDisk {
     /// Newest first.
@@ -62,7 +62,7 @@ impl Store for OnDisk {
         Ok(root)
     }
 
-    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<(Vec<u8>, Proof)>)> {
+    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)> {
         let session = self.nomt.begin_session(SessionParams::default());
         let proofs = accounts.iter().map(path_of).map(|path| {
             let siblings = session.prove(path)?.siblings.into_iter().map(Digest).collect();

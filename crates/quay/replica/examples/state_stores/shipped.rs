@@ -3,11 +3,10 @@
 use std::{collections::VecDeque, path::Path};
 
 use anyhow::{Context, Result};
-use quay_proof::Proof;
 use quay_state::{AccountId, Digest, Forge, State, Writes, keys};
 use replica::{Row, Tree};
 
-use crate::{Rows, Store, UNCONFIRMED_BLOCKS};
+use crate::{Proven, Rows, Store, UNCONFIRMED_BLOCKS};
 
 /// The confirmed version, and then those above it.
 pub struct Shipped(VecDeque<(State, Tree)>);
@@ -31,7 +30,7 @@ impl Store for Shipped {
         for (id, account) in writes {
             state.accounts.update(id, |old| old.clone_from(account)).context("no such account")?;
         }
-        let tree = tree.with(Row::each(&mut Vec::from_iter(state.take_writes().iter())));
+        let tree = tree.with(&Row::each(&mut Vec::from_iter(state.take_writes().iter())));
         let root = tree.root();
         self.0.push_back((state, tree));
         if self.0.len() > UNCONFIRMED_BLOCKS + 1 {
@@ -40,7 +39,7 @@ impl Store for Shipped {
         Ok(root)
     }
 
-    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<(Vec<u8>, Proof)>)> {
+    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)> {
         let (state, tree) = &self.0[0];
         let proofs = accounts.iter().map(keys::accounts).map(|key| {
             (state.read(key.bytes()).unwrap_or_default().to_vec(), tree.prove(key.bytes()))

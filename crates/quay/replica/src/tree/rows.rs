@@ -4,7 +4,7 @@ use commonware_cryptography::{Hasher, Sha256};
 use commonware_parallel::Sequential;
 use nomt_core::trie::KeyPath;
 use quay_proof::Leaf;
-use quay_state::Write;
+use quay_state::{Digest, Write};
 
 use crate::hash_pool;
 
@@ -71,3 +71,26 @@ pub(super) fn hash_each<M: AsRef<[u8]> + Sync>(
 
 /// The changes that are hashed together: enough to fill a level, and few enough to stay in a cache.
 pub(super) const ROWS_AT_ONCE: usize = 512;
+
+/// The first of `rows` for each path, in the order of paths.
+pub(super) fn sorted(rows: &[Row]) -> Vec<Row> {
+    // Sorting by the paths' first bytes moves a quarter of the memory, and leaves next to nothing to do.
+    let start = |row: &Row| u64::from_be_bytes(row.path.as_chunks().0[0]);
+    let mut order =
+        Vec::from_iter(rows.iter().zip(0..).map(|(row, at)| u128::from(start(row)) << 64 | at));
+    order.sort_unstable();
+    let mut rows = Vec::from_iter(order.into_iter().map(|key| rows[key as u64 as usize]));
+    rows.sort_by_key(|row| Digest(row.path));
+    rows.dedup_by_key(|row| row.path);
+    rows
+}
+
+/// Which child `path` goes to at `depth`: 0 is left.
+pub(super) fn side(path: &KeyPath, depth: usize) -> usize {
+    usize::from(path[depth / 8] >> (7 - depth % 8) & 1)
+}
+
+/// The sorted `rows` of a subtrie at `depth`, by the child that each goes to.
+pub(super) fn split(rows: &[Row], depth: usize) -> [&[Row]; 2] {
+    rows.split_at(rows.partition_point(|row| side(&row.path, depth) == 0)).into()
+}

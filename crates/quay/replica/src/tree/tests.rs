@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use quay_state::{Write, Writes};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
@@ -30,7 +31,7 @@ proptest! {
         for batch in batches {
             let (tree, mut model) = versions[versions.len() - 1].clone();
             let rows = batch.iter().map(|(key, value)| Row::new(&[*key], value.as_deref()));
-            let tree = tree.with(rows.collect());
+            let tree = tree.with(&Vec::from_iter(rows));
             model.retain(|key, _| !batch.contains_key(key));
             model.extend(batch.into_iter().filter_map(|(key, value)| Some((key, value?))));
             versions.push((tree, model));
@@ -60,8 +61,8 @@ fn a_change_that_threads_share_gives_the_trie_that_one_thread_does() {
             Write { key: <[u8; 4]>::as_slice(key), value }
         };
         let mut writes = Vec::from_iter(keys.iter().enumerate().map(write));
-        writes.chunks_mut(100).for_each(|few| alone.absorb(Row::each(few)));
-        shared.absorb(Row::each(&mut writes));
+        writes.chunks_mut(100).for_each(|few| alone = alone.with(&Row::each(few)));
+        shared = shared.with(&Row::each(&mut writes));
         assert_eq!((shared.root(), shared.size_bytes()), (alone.root(), alone.size_bytes()));
 
         let kept = writes.iter().filter(|write| write.value.is_some());
@@ -93,5 +94,80 @@ fn values_of_every_length_hash_together_as_they_do_alone() {
         let values = Vec::from_iter((0..=length % 40).map(|start| &bytes[start..start + length]));
         let alone = values.iter().map(|value| quay_proof::Leaf::new(b"key", value).value_hash.0);
         assert!(super::rows::hash_each(&values).eq(alone), "{length} bytes");
+    }
+}
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Half of these keys are spread evenly, and half lie in runs under one prefix.
+fn key_of(number: u64) -> Vec<u8> {
+    match number % 2 {
+        0 => quay_state::keys::queued(&quay_state::bridge::WithdrawalId(number)).bytes().to_vec(),
+        _ => quay_state::codec::encode(&(1_u8, number)),
+    }
+}
+
+fn child_of((tree, model): &(Tree, Model), random: &mut StdRng, keys: u64) -> (Tree, Model) {
+    let (mut model, mut rows, kept) = (model.clone(), Vec::new(), random.random::<f64>());
+    for _ in 0..random.random_range(0..keys / 4) {
+        let key = key_of(random.random_range(0..keys));
+        let value =
+            random.random_bool(kept).then(|| vec![random.random(); random.random_range(0..4)]);
+        rows.push(Row::new(&key, value.as_deref()));
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+    }
+    rows.reverse();
+    (tree.with(&rows), model)
+}
+
+fn check((tree, model): &(Tree, Model), keys: impl Iterator<Item = u64>) {
+    assert_eq!(
+        tree.root(),
+        plain_root(model.iter().map(|(key, value)| Row::new(key, Some(value))))
+    );
+    let size_bytes: usize = model.iter().map(|(key, value)| key.len() + value.len()).sum();
+    assert_eq!(tree.size_bytes(), size_bytes as u64);
+    for key in keys.map(key_of) {
+        assert!(tree.prove(&key).shows(tree.root(), &key, model.get(&key).map(Vec::as_slice)));
+    }
+}
+
+#[test]
+fn no_version_changes_while_threads_fork_compact_and_drop_the_others() {
+    for keys in [8, 100, 2_000] {
+        let versions = parking_lot::Mutex::new(vec![(Tree::default(), Model::new()); 8]);
+        let fork_often = |seed| {
+            let (mut random, mut held) = (StdRng::seed_from_u64(seed), Vec::new());
+            for round in 0..100 {
+                let parent = versions.lock()[random.random_range(0..8)].clone();
+                let child = child_of(&parent, &mut random, keys);
+                check(&parent, (0..20).map(|_| random.random_range(0..keys)));
+                held.extend((round % 20 == 0).then(|| child.clone()));
+                versions.lock()[random.random_range(0..8)] = child;
+            }
+            held
+        };
+        let held = std::thread::scope(|scope| {
+            [1, 2, 3].map(|seed| scope.spawn(move || fork_often(seed))).map(|it| it.join().unwrap())
+        });
+        held.iter().flatten().chain(&*versions.lock()).for_each(|version| check(version, 0..keys));
+    }
+}
+
+#[test]
+fn neither_the_newest_version_nor_a_held_one_grows_with_the_blocks() {
+    let row =
+        |number: u64, block: u64| Row::new(&key_of(2 * number + 1), Some(&block.to_le_bytes()));
+    let held = Tree::default().with(&Vec::from_iter((0..20_000).map(|number| row(number, 0))));
+    let (mut tree, mut random) = (held.clone(), StdRng::seed_from_u64(1));
+    for block in 1..1_000 {
+        tree = tree
+            .with(&Vec::from_iter((0..100).map(|_| row(random.random_range(0..20_000), block))));
+        for version in [&tree, &held] {
+            assert!(version.0.shards.iter().map(Shard::arena_bytes).sum::<usize>() < 20_000 * 160);
+        }
     }
 }
