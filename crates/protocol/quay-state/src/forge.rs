@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 
-use crate::{AccountId, Holder, Refusal, State, Table};
+use crate::{AccountId, AccountTable, Holder, Refusal, State, Table};
 
 /// Edits a table's rows, with no regard for the rules.
 pub trait Forge<K, V> {
@@ -27,6 +27,20 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Forge<K, V> for Table<K, V, S> {
 
     fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
         Table::update(self, key, change)
+    }
+}
+
+impl<V: Clone> Forge<AccountId, V> for AccountTable<V> {
+    fn insert(&mut self, id: AccountId, value: V) -> Option<V> {
+        AccountTable::insert(self, id, value)
+    }
+
+    fn remove(&mut self, id: &AccountId) -> Option<V> {
+        AccountTable::remove(self, id)
+    }
+
+    fn update<T>(&mut self, id: &AccountId, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+        AccountTable::update(self, id, change)
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod account_address;
 mod account_key;
+mod account_table;
 mod accounts;
 mod admission;
 mod authorization;
@@ -38,6 +39,7 @@ mod writes;
 
 pub use account_address::{AccountAddress, BadAccount};
 pub use account_key::AccountKey;
+pub use account_table::AccountTable;
 pub use accounts::Account;
 pub use admission::Rejection;
 pub use authorization::Authorization;

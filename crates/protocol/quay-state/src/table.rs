@@ -22,6 +22,12 @@ pub struct Entry {
     pub value: Blob,
 }
 
+impl Entry {
+    pub(crate) fn of(prefix: u8, key: &impl Serialize, value: &impl Serialize) -> Self {
+        Self { key: stored_key(prefix, key), value: codec::encode(value).into() }
+    }
+}
+
 /// Why stored bytes are not a row of any table.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EntryError {
@@ -56,6 +62,11 @@ impl<V> Key<V> {
 
 fn stored_key<K: Serialize>(prefix: u8, key: &K) -> Blob {
     codec::encode(&(prefix, key)).into()
+}
+
+/// The key that `bytes` encode. A padded spelling of a key is another key as far as a proof is concerned.
+pub(crate) fn canonical<K: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<K> {
+    codec::decode(bytes).ok().filter(|key| codec::encode(key) == bytes)
 }
 
 /// How a table's tree holds a value: in its node, or behind an [`Arc`].
@@ -203,7 +214,13 @@ pub(crate) trait Stored {
     /// Adds a row without counting it as a change.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>;
 
+    fn is_best_restored_in_order(&self) -> bool {
+        false
+    }
+
     fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError>;
+
+    fn encode_all(&self, prefix: u8, take: &mut dyn FnMut(&Writes));
 
     fn take_writes(&mut self, prefix: u8, writes: &mut Writes);
 
@@ -218,10 +235,7 @@ where
     V: Clone + Serialize + DeserializeOwned,
 {
     fn read(&self, key: &[u8]) -> Option<Blob> {
-        let typed: K = codec::decode(key).ok()?;
-        // A padded spelling of a key is another key as far as a proof is concerned.
-        let canonical = codec::encode(&typed) == key;
-        self.get(&typed).filter(|_| canonical).map(|value| codec::encode(value).into())
+        self.get(&canonical(key)?).map(|value| codec::encode(value).into())
     }
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
@@ -232,10 +246,11 @@ where
     fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError> {
         let start = key.map(codec::decode::<K>).transpose()?;
         let rows = self.range((start.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        Ok(Box::new(rows.map(move |(key, value)| Entry {
-            key: stored_key(prefix, key),
-            value: codec::encode(value).into(),
-        })))
+        Ok(Box::new(rows.map(move |(key, value)| Entry::of(prefix, key, value))))
+    }
+
+    fn encode_all(&self, prefix: u8, take: &mut dyn FnMut(&Writes)) {
+        Writes::in_batches(prefix, self.iter(), take);
     }
 
     fn take_writes(&mut self, prefix: u8, writes: &mut Writes) {

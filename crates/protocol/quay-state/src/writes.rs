@@ -4,6 +4,9 @@ use serde::Serialize;
 
 use crate::codec;
 
+/// Few enough to stay in a cache.
+const BATCH_BYTES: usize = 64 << 10;
+
 /// A change to one row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Write<'a> {
@@ -38,6 +41,24 @@ impl Writes {
             self.bytes.len()
         });
         self.places.push(Place { key_start, key_end, value_end });
+    }
+
+    /// Encodes `rows` of the table `prefix`, and shows them to `take` a few at a time.
+    pub(crate) fn in_batches<'a, K: Serialize + 'a, V: Serialize + 'a>(
+        prefix: u8,
+        rows: impl Iterator<Item = (&'a K, &'a V)>,
+        take: &mut dyn FnMut(&Self),
+    ) {
+        let mut batch = Self::default();
+        rows.for_each(|(key, value)| {
+            batch.push(&(prefix, key), Some(value));
+            if batch.bytes.len() >= BATCH_BYTES {
+                take(&batch);
+                batch.bytes.clear();
+                batch.places.clear();
+            }
+        });
+        take(&batch);
     }
 
     /// In the order that they were added.

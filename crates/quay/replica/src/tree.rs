@@ -41,11 +41,8 @@ impl Tree {
     /// The trie of all of `state`'s rows.
     pub fn of(state: &State) -> Self {
         let mut tree = TreeBuilder::default();
-        let mut entries = state.entries().peekable();
-        while entries.peek().is_some() {
-            let few = Vec::from_iter(entries.by_ref().take(ROWS_AT_ONCE));
-            tree.add(few.iter().map(|entry| (&*entry.key, &*entry.value)));
-        }
+        state
+            .encode_all(|rows| tree.add(rows.iter().filter_map(|row| Some((row.key, row.value?)))));
         tree.finish()
     }
 
