@@ -27,7 +27,7 @@ pub use calls::{BODY_BYTES_MAX, decoding_bytes};
 use parking_lot::Mutex;
 pub use streams::StreamPlace;
 use time_slices::{TimeSlices, Work};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use workers::Workers;
 pub use workers::{Job, worker_place};
@@ -101,6 +101,7 @@ pub(crate) struct Limiter {
     refusals: Arc<Semaphore>,
     accepted: AtomicU64,
     refused: AtomicU64,
+    arrivals: Notify,
 }
 
 /// The connection that a call came on. [`serve`](crate::serve) puts it in each request's extensions.
@@ -145,12 +146,17 @@ impl Limiter {
             refusals: Arc::new(Semaphore::new(REFUSALS_MAX)),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
+            arrivals: Notify::new(),
         })
     }
 
-    /// Notes what each party holds, for ever.
+    /// Notes what each party holds, for ever. A server with no callers, as a console
+    /// mostly is, is not woken for that.
     pub(crate) async fn keep_sampling(self: Arc<Self>) {
         loop {
+            if self.accounts.lock().is_empty() {
+                self.arrivals.notified().await;
+            }
             tokio::time::sleep(Duration::from_millis(fastrand::u64(SAMPLE_GAP_MS))).await;
             self.sample();
         }
@@ -188,6 +194,7 @@ impl Limiter {
             hung_up: CancellationToken::new(),
         });
         account.lines.insert(line.serial, line.clone());
+        self.arrivals.notify_one();
         Caller { limiter: self.clone(), line }
     }
 }
