@@ -31,4 +31,5 @@ mod takes;
 mod traffic;
 mod turnover;
 mod upgrades;
+mod vault;
 mod withdrawals;

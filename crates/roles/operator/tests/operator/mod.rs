@@ -7,6 +7,7 @@ mod credit;
 mod decoys;
 mod going_on;
 mod guarding;
+mod large_vaults;
 mod migrations;
 mod payouts;
 mod pieces;

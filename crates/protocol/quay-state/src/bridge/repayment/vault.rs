@@ -8,6 +8,7 @@ use std::{borrow::Cow, cmp::Ordering, collections::BTreeSet, ops::RangeInclusive
 
 use bitcoin::{Amount, OutPoint, Txid};
 use imbl::{OrdMap, OrdSet};
+use tx_graph::Claimant;
 
 use crate::bridge::{Lot, LotId, LotStatus};
 use crate::{State, Table};
@@ -34,7 +35,8 @@ impl Ord for Kind {
     fn cmp(&self, other: &Self) -> Ordering {
         let [one, another] = [&self.0, &other.0].map(|lot| {
             let signers = (lot.signers.roster, &lot.signers.operators, &lot.signers.substitutes);
-            (lot.stake_roster, lot.cooldown_until, &lot.answered, signers)
+            let quays_tree = lot.stake_outputs.get(&Claimant::Quay).map(|it| it.tree);
+            (quays_tree, lot.stake_roster, lot.cooldown_until, &lot.answered, signers)
         });
         one.cmp(&another)
             .then_with(|| self.0.stake_outputs.keys().cmp(other.0.stake_outputs.keys()))
@@ -161,7 +163,8 @@ impl<'a> Vault<'a> {
     }
 }
 
-/// Free lots with the same `signers`, `stake_roster`, `cooldown_until`, `answered` and claimants.
+/// Free lots with the same `signers`, `stake_roster`, `cooldown_until`, `answered` and claimants,
+/// whose Escapes hang from the same stake tree.
 pub struct LotGroup<'v, 'a> {
     /// A lot that is alike in those. It may have left the vault.
     pub sample: &'v Lot,
