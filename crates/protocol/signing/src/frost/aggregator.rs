@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 
 use frost_core::{CheaterDetection, aggregate_custom};
-use frost_secp256k1_tr::{round1::SigningCommitments, round2::SignatureShare};
+use frost_secp256k1_tr::round2::SignatureShare;
 
-use super::{Batch, signer::parse_nonces};
+use super::{
+    Batch,
+    nonces::{COMPRESSED_BYTES, PublicNonce},
+};
 use crate::{AggregatedNonces, Error, Nonces, Shares, Signature, XOnlyPublicKey, wire};
 
 /// Gathers one session's nonces and shares, as [`crate::Aggregator`] does for MuSig2.
 #[derive(Debug)]
 pub struct Aggregator {
     batch: Batch,
-    nonces: BTreeMap<XOnlyPublicKey, (Nonces, Vec<SigningCommitments>)>,
+    nonces: BTreeMap<XOnlyPublicKey, (Nonces, Vec<PublicNonce>)>,
     joined: Option<AggregatedNonces>,
     shares: BTreeMap<XOnlyPublicKey, Vec<SignatureShare>>,
 }
@@ -40,7 +43,8 @@ impl Aggregator {
             let is_known = self.nonces.get(sender).is_some_and(|(known, _)| known == nonces);
             return is_known.then_some(()).ok_or(Error::NoncesChanged(*sender));
         }
-        let parsed = parse_nonces(&nonces.bytes, self.batch.sighashes.len());
+        let parsed =
+            PublicNonce::parse_all::<COMPRESSED_BYTES>(&nonces.bytes, self.batch.sighashes.len());
         self.nonces.insert(*sender, (nonces.clone(), parsed.ok_or(Error::BadNonces(*sender))?));
         Ok(())
     }
@@ -49,7 +53,8 @@ impl Aggregator {
     /// added up.
     pub fn aggregate_nonces(&mut self) -> Result<AggregatedNonces, Error> {
         self.wait_for(&self.nonces)?;
-        let bytes = self.nonces.values().flat_map(|(own, _)| own.bytes.iter().copied()).collect();
+        let bytes =
+            self.nonces.values().flat_map(|(_, own)| own).flat_map(PublicNonce::whole).collect();
         Ok(self.joined.insert(AggregatedNonces { batch: self.batch.id, bytes }).clone())
     }
 

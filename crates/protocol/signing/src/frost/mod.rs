@@ -13,7 +13,11 @@ mod aggregator;
 mod formation;
 mod group;
 mod members;
+mod nonces;
 mod signer;
+mod suite;
+#[cfg(test)]
+mod tests;
 mod transcript;
 
 pub use aggregator::Aggregator;

@@ -3,21 +3,23 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{TapSighash, hashes::Hash};
-use frost_secp256k1_tr::{
-    Identifier, SigningPackage,
-    round1::{self, NonceCommitment, SigningCommitments, SigningNonces},
+use frost_core::{
+    Ciphersuite, Element, SigningPackage,
+    round1::{self, SigningNonces},
     round2,
 };
+use frost_secp256k1_tr::Identifier;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use super::{Group, KeyShare};
+use super::{
+    Group, KeyShare,
+    nonces::{PublicNonce, WHOLE_BYTES},
+    suite::{Point, Suite},
+};
 use crate::{
     AggregatedNonces, Error, Nonces, Shares, SigningBatchId, XOnlyPublicKey, key_set::tagged_hash,
     wire,
 };
-
-const POINT_BYTES: usize = 33;
-const NONCE_BYTES: usize = 2 * POINT_BYTES;
 
 /// Sighashes that one quorum of a group signs in one session, for scripts that name the group's
 /// key. All of that quorum must answer both rounds. Cheap to clone.
@@ -34,7 +36,7 @@ pub struct Batch {
 pub struct SecretNonces {
     batch: Batch,
     share: Arc<KeyShare>,
-    secrets: Vec<SigningNonces>,
+    secrets: Vec<SigningNonces<Suite>>,
     public: Nonces,
 }
 
@@ -91,12 +93,20 @@ impl Batch {
     }
 
     /// What is signed for each sighash, given each signer's nonces in the order of their keys.
-    pub(super) fn packages<'a>(
+    pub(super) fn packages<'a, C: Ciphersuite>(
         &'a self,
-        nonces: &'a [&[SigningCommitments]],
-    ) -> impl Iterator<Item = SigningPackage> + 'a {
+        nonces: &'a [&[PublicNonce]],
+    ) -> impl Iterator<Item = SigningPackage<C>> + 'a
+    where
+        Element<C>: From<Point>,
+    {
+        let number = |it: &Identifier| {
+            frost_core::Identifier::deserialize(&it.serialize())
+                .expect("both ciphersuites encode scalars alike")
+        };
+        let numbers: Vec<_> = self.signers.values().map(number).collect();
         self.sighashes.iter().enumerate().map(move |(nth, sighash)| {
-            let each = self.signers.values().copied().zip(nonces.iter().map(|own| own[nth]));
+            let each = numbers.iter().copied().zip(nonces.iter().map(|own| own[nth].commitments()));
             SigningPackage::new(each.collect(), sighash.as_byte_array())
         })
     }
@@ -109,7 +119,8 @@ impl SecretNonces {
             return Err(Error::OtherBatch);
         }
         let (signers, count) = (self.batch.signers.len(), self.secrets.len());
-        let nonces = parse_nonces(&all.bytes, signers * count).ok_or(Error::BadAggregatedNonces)?;
+        let nonces = PublicNonce::parse_all::<WHOLE_BYTES>(&all.bytes, signers * count)
+            .ok_or(Error::BadAggregatedNonces)?;
         let nonces: Vec<_> = (0..signers).map(|nth| &nonces[nth * count..][..count]).collect();
         let mut bytes = Vec::new();
         for (package, secret) in self.batch.packages(&nonces).zip(&self.secrets) {
@@ -119,12 +130,4 @@ impl SecretNonces {
         let answers = wire::answers(&self.public, all);
         Ok(Shares { batch: self.batch.id, answers, bytes: bytes.into() })
     }
-}
-
-pub(super) fn parse_nonces(bytes: &[u8], count: usize) -> Option<Vec<SigningCommitments>> {
-    wire::parse_all(bytes, count, |nonce: &[u8; NONCE_BYTES]| {
-        let (hiding, binding) = nonce.split_at(POINT_BYTES);
-        let binding = NonceCommitment::deserialize(binding).ok()?;
-        Some(SigningCommitments::new(NonceCommitment::deserialize(hiding).ok()?, binding))
-    })
 }
