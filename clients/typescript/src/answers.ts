@@ -98,7 +98,7 @@ export function depositQuoteIn(
   demand(Math.max(told.fee, told.advance_fee) <= amount, "a fee is more than the deposit");
   return {
     ...told,
-    ...figuresOrNull(answer, ["blocks_since_sweep"], ["operators_signing"]),
+    ...figuresOrNull(answer, ["blocks_since_sweep", "fast_blocks"], ["operators_signing"]),
     minted: amount - told.fee,
     refund_blocks: settings.params.refund_blocks,
   };

@@ -84,6 +84,8 @@ export interface DepositQuote {
   advance_fee: number;
   fee_rate: number;
   expected_blocks: number;
+  /** The wait if the address is fast. Null if no fast deposit as large was made lately. */
+  fast_blocks: number | null;
   refund_blocks: number;
   /** If false, the deposit will probably have to be refunded. Null on an idle bridge. */
   operators_signing: boolean | null;

@@ -37,6 +37,8 @@ pub const NUMBERS: &[&str] = &[
     "deposit_spendable_wait_blocks_p99",
     "deposit_mining_wait_blocks_p99",
     "deposits_advanced",
+    "deposits_fast",
+    "deposit_fast_wait_blocks_mean",
     "lender_loss_coins",
     "lender_loss_over_limits_coins",
     "withdrawal_wait_blocks_p50",

@@ -14,6 +14,7 @@ async fn a_fast_deposit_is_spendable_after_one_block_at_the_quoted_fee_and_is_cr
     alice.run("deposit 2 --fast --no-wait").await;
     mine(1).await;
     alice.until("status", |status| states(&status["deposits"]) == ["advanced"]).await;
+    assert_eq!(alice.run("deposit 2 --quote").await["fast_blocks"], 1);
     let advanced = units(&alice.run("status").await["deposits"][0]["amount"]);
     assert!((200_000_000 - fee - 10_000..200_000_000 - fee).contains(&advanced));
     alice.run(&format!("send 1 {}", bob.account())).await;

@@ -54,12 +54,15 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       ["Network fee, on top", `about ${coins(feeMax)}`],
     ];
     if (quote) {
-      const { gets, warning, isAdvanced } = arrival(quote);
+      const { gets, warning, isAdvanced, blocks } = arrival(quote);
       rows.push(["Bridging fee", `about ${coins(quote.fee)}`]);
       if (isFast) rows.push(["Fast fee", `at most ${coins(quote.advance_fee)}`]);
       if (changeFee > 0) rows.push(["Changing speed", coins(changeFee)]);
       rows.push(["You get on Quay", `about ${coins(gets)}`]);
-      if (isAdvanced && !warning) rows.push(["Wait, at best", wait(1, blockMs)]);
+      if (isAdvanced && !warning) {
+        const name = quote.fast_blocks === null ? "Wait, at best" : "Expected wait";
+        rows.push([name, wait(blocks, blockMs)]);
+      }
       rows.push([
         isAdvanced ? "With no lender" : "Expected wait",
         warning ? "unknown" : wait(quote.expected_blocks, blockMs),
@@ -104,7 +107,8 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
 export function arrivalOf(quote: DepositQuote, isFast: boolean, quayFee: number) {
   const [warning, isAdvanced] = [warningIn(quote), isFast && quote.advance_fee >= quayFee];
   const gets = quote.minted - (isFast ? quote.advance_fee : 0);
-  return { gets, warning, isAdvanced, blocks: isAdvanced && !warning ? 1 : quote.expected_blocks };
+  const blocks = isAdvanced && !warning ? (quote.fast_blocks ?? 1) : quote.expected_blocks;
+  return { gets, warning, isAdvanced, blocks };
 }
 
 function warningIn(quote: DepositQuote): string | null {

@@ -52,6 +52,11 @@ test("a fast deposit that no lender would take is given the standard wait", () =
   assert.deepEqual([wait(99), wait(100)], [7, 1]);
 });
 
+test("a fast deposit is given the wait that the latest of its size had", () => {
+  const quote = { expected_blocks: 7, fast_blocks: 3, advance_fee: 100, following_keelchain: true };
+  assert.equal(arrivalOf(quote as DepositQuote, true, 100).blocks, 3);
+});
+
 test("an old withdrawal to a taproot address that is no point leaves the wallet usable", async () => {
   const address = addressOf(Uint8Array.of(0x51, 32, ...Array(32).fill(0xff)));
   assert.equal(address, "bcrt1plllllllllllllllllllllllllllllllllllllllllllllllllllse0lp4e");

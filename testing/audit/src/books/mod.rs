@@ -105,7 +105,7 @@ pub struct Books<'a> {
     lag: Lag,
     reporters: HashMap<OperatorId, AccountId>,
     /// The addresses whose owners have ever asked for advances.
-    fast: HashSet<DepositTerms>,
+    pub fast: HashSet<DepositTerms>,
     /// What was advanced on each Keelchain block's deposits.
     advanced: HashMap<BlockIndex, Amount>,
     settled: HashSet<TransactionIndex>,

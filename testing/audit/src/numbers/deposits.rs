@@ -49,7 +49,7 @@ impl Numbers {
         let (chain, notes) = (books.chain, books.notes);
         let (mut minted, mut refunded) = (Vec::new(), 0);
         let (mut waits, mut refund_waits) = (Vec::new(), Vec::new());
-        let mut spendable_waits = Vec::new();
+        let (mut spendable_waits, mut fast_waits) = (Vec::new(), Vec::new());
         for &(funding, mined) in payments {
             let Some((outpoint, height)) = mined else {
                 waits.push(f64::INFINITY);
@@ -65,7 +65,10 @@ impl Numbers {
                 let tip = tip_at(mint.at);
                 minted.push(tip);
                 waits.push(wait_blocks(height, Some(tip + 1)));
-                spendable_waits.push(wait_blocks(height, advanced.or(Some(tip + 1))));
+                let spendable = wait_blocks(height, advanced.or(Some(tip + 1)));
+                spendable_waits.push(spendable);
+                let is_fast = chain.deposit(&outpoint).is_some_and(|it| books.fast.contains(&it.0));
+                fast_waits.extend(is_fast.then_some(spendable));
             } else if let Some(spent) = spend.and_then(|it| returned_at(chain, it)) {
                 refunded += 1;
                 refund_waits.extend(refund_due.map(|due| wait_blocks(due, Some(spent))));
@@ -77,16 +80,20 @@ impl Numbers {
                 self.leave_unfinished(format!("deposit {outpoint}, in block {height}, is {state}"));
             }
         }
+        self.set_count("deposits_fast", fast_waits.len());
+        self.set("deposit_fast_wait_blocks_mean", mean(&fast_waits));
         self.set_count("deposits_minted", minted.len());
         self.set_count("deposits_refunded", refunded);
         self.set_waits("deposit_wait_blocks", waits, &[50, 99, 100]);
-        let mean = spendable_waits.iter().fold(0.0, |sum, it| sum + it)
-            / spendable_waits.len().max(1) as f64;
-        self.set("deposit_spendable_wait_blocks_mean", mean);
+        self.set("deposit_spendable_wait_blocks_mean", mean(&spendable_waits));
         self.set_waits("deposit_spendable_wait_blocks", spendable_waits, &[50, 99]);
         self.set_waits("refund_wait_blocks", refund_waits, &[100]);
         minted
     }
+}
+
+fn mean(waits: &[f64]) -> f64 {
+    waits.iter().fold(0.0, |sum, it| sum + it) / waits.len().max(1) as f64
 }
 
 /// When a deposit that was spent so went back to its depositor.

@@ -43,6 +43,8 @@ fn lost(value: Amount) -> Story {
 fn an_advance_ends_the_wait_to_spend_and_not_the_wait_for_the_mint() {
     let numbers = [
         ("deposits_advanced", 1.0),
+        ("deposits_fast", 1.0),
+        ("deposit_fast_wait_blocks_mean", 2.0),
         ("deposit_spendable_wait_blocks_mean", 2.0),
         ("deposit_wait_blocks_max", 7.0),
         ("lender_loss_coins", 0.0),

@@ -17,3 +17,4 @@ mod served;
 mod stored;
 mod stories;
 mod vectors;
+mod waits;

@@ -1,13 +1,13 @@
 //! `deposit` and `withdraw`.
 
-use std::cell::Cell;
+use std::{cell::Cell, time::Duration};
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, OutPoint};
 use params::fee_at;
 use quay_state::{
     Action,
-    bridge::{Withdrawal, WithdrawalId},
+    bridge::{FastWaits, SizeClass, Withdrawal, WithdrawalId},
     keys,
 };
 use serde_json::json;
@@ -19,6 +19,8 @@ use super::{
     record::{Made, Payment},
 };
 use crate::{Bridge, DepositAddress, DepositProgress, Link, Warning, WithdrawalProgress};
+
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Session {
     pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
@@ -37,7 +39,7 @@ impl Session {
         let fast = asked.fast || was_fast && !asked.slow;
         self.warn(self.bridge.deposit_warnings().await?);
         let Some(size) = asked.amount.filter(|_| !asked.uri) else {
-            let invitation = self.invite(&address.address(), asked.amount, fast)?;
+            let invitation = self.invite(&address.address(), asked.amount, fast).await?;
             self.change_speed(&address, was_fast, fast, false).await?;
             return Ok(invitation);
         };
@@ -84,11 +86,16 @@ impl Session {
     }
 
     /// What another wallet needs to make a deposit.
-    fn invite(&self, address: &Address, size: Option<Size>, fast: bool) -> anyhow::Result<Report> {
+    async fn invite(
+        &self,
+        address: &Address,
+        size: Option<Size>,
+        fast: bool,
+    ) -> anyhow::Result<Report> {
         ensure!(size != Some(Size::All), "a URI takes a number of coins");
         let amount = if let Some(Size::Coins(amount)) = size { Some(amount) } else { None };
         if fast {
-            eprintln!("{}", self.fast_terms(amount.unwrap_or(Amount::ONE_BTC)));
+            eprintln!("{}", self.fast_terms(amount.unwrap_or(Amount::ONE_BTC)).await);
         }
         let least = self.bridge.settings().deposit_min;
         let uri = Link { address: address.clone(), amount }.to_string();
@@ -114,7 +121,8 @@ impl Session {
                 false => DepositProgress::Unconfirmed,
             };
         let amount = draft.unsigned().output[0].value;
-        let terms = if fast { format!("\n{}", self.fast_terms(amount)) } else { String::new() };
+        let terms =
+            if fast { format!("\n{}", self.fast_terms(amount).await) } else { String::new() };
         Ok(format!(
             "Deposit {}, with {} on top for miners. It reaches Quay{}, less the miners' fee for moving \
              it into the vault.{terms}",
@@ -124,24 +132,44 @@ impl Session {
         ))
     }
 
-    fn fast_terms(&self, amount: Amount) -> String {
-        self.quote_advance(amount).text
+    async fn fast_terms(&self, amount: Amount) -> String {
+        self.quote_advance(amount).await.text
             + "\nDeposits to this address stay fast until you add --slow."
     }
 
     pub(super) async fn quote_deposit(&self, size: Size) -> anyhow::Result<Report> {
-        Ok(self.quote_advance(match size {
+        let amount = match size {
             Size::Coins(amount) => amount,
             // The wallet's own script gives the right fee, since it is as long as a deposit's.
             Size::All => self.draft(size, &self.keys.script()).await?.0.value,
-        }))
+        };
+        Ok(self.quote_advance(amount).await)
     }
 
-    fn quote_advance(&self, amount: Amount) -> Report {
+    /// After how many confirmations fast deposits of about this size have lately become spendable.
+    /// A deposit can be made while Quay is down, so this doesn't wait long for it.
+    async fn fast_wait_blocks(&self, amount: Amount) -> Option<u32> {
+        let keys = Vec::from_iter(SizeClass::upwards_from(amount).map(|it| keys::fast_waits(&it)));
+        let read = async {
+            let rows = self.bridge.quay.read_many(&keys).await.ok()?.value;
+            let tip = self.bridge.quay.read(&keys::keelchain(&())).await.ok()?.value?.tip;
+            FastWaits::expected_blocks(rows.into_iter().flatten(), tip.height)
+        };
+        tokio::time::timeout(QUOTE_TIMEOUT, read).await.ok()?
+    }
+
+    async fn quote_advance(&self, amount: Amount) -> Report {
         let settings = self.bridge.settings();
         let (fee, blocks) = (settings.advance_fee(amount, 1), settings.params.burial_blocks + 1);
         let is_too_small = fee < self.bridge.quay.network().fee;
-        let json = json!({ "amount": amount, "advance_fee": fee, "too_small": is_too_small });
+        let fast_blocks =
+            if is_too_small { Some(blocks.into()) } else { self.fast_wait_blocks(amount).await };
+        let json = json!({
+            "amount": amount,
+            "advance_fee": fee,
+            "too_small": is_too_small,
+            "fast_blocks": fast_blocks,
+        });
         if is_too_small {
             let text = format!(
                 "A deposit of {} would earn a lender less than Quay's fee, so expect it after \
@@ -151,11 +179,14 @@ impl Session {
             );
             return Report { text, json };
         }
+        let lately =
+            fast_blocks.map(|it| format!(" Lately, those of about this size have needed {it}."));
         let text = format!(
             "A fast deposit of {} costs up to {} more. A lender then pays you after 1 confirmation \
-             instead of {blocks}, or later and for less if it is large. If none does, it costs nothing more.",
+             instead of {blocks}, or later and for less if it is large.{} If none does, it costs nothing more.",
             coins(amount),
             coins(fee),
+            lately.unwrap_or_default(),
         );
         Report { text, json }
     }

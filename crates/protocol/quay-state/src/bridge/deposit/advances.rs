@@ -161,6 +161,7 @@ impl Step<'_> {
         self.add_to_tally(lender, Tallied::Advanced, total);
         let at = self.tip();
         for (&deposit, (paid, fee)) in offer.deposits.iter().zip(prices) {
+            self.note_fast_wait(&deposit);
             let account = self.change_deposit(deposit, |state| {
                 state.deposits.update(&deposit, |row| {
                     row.advance = Some(Advance { lender, paid, at });
@@ -179,6 +180,7 @@ impl Step<'_> {
     /// depositor.
     pub(super) fn mint(&mut self, swept: &SweptDeposit, amount: Amount, sweep: Txid) {
         let (deposit, owner) = (swept.coin.outpoint, AccountId(swept.terms.account));
+        self.note_fast_wait(&deposit);
         let advance = self.deposits.get(&deposit).and_then(|row| row.advance);
         let returned = advance.map_or(Amount::ZERO, |it| self.settle_advance(deposit, it, amount));
         let account = advance.map_or(owner, |it| it.lender);

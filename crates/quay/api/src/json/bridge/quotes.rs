@@ -46,6 +46,11 @@ pub(super) struct DepositQuote {
     fee_rate: u64,
     /// Keelchain blocks from sending the payment to the mint. It grows while deposits are held up.
     expected_blocks: u32,
+    /// Blocks until it can be spent if the address is `fast`, going by the latest fast deposits of
+    /// about its size. It is `expected_blocks` if no lender takes those. Null if there was none as
+    /// large in the last day: it is then 1 at best.
+    #[schema(required)]
+    fast_blocks: Option<u32>,
     /// Blocks until it can be refunded, if it is not minted.
     refund_blocks: u16,
     /// True if a Sweep was mined in the last 6 blocks. False while deposits wait and none has been
@@ -84,17 +89,22 @@ pub(super) async fn deposit_quote(
     let (state, params) = (head.state(), head.state().params());
     let unswept_blocks = state.delays().unswept_blocks;
     let stalled_blocks = if state.awaits_a_sweep() { unswept_blocks } else { 0 };
-    let fee = state.deposit_fee(Amount::from_sat(amount)).map_err(refused)?.to_sat();
+    let value = Amount::from_sat(amount);
+    let fee = state.deposit_fee(value).map_err(refused)?.to_sat();
+    let sweep_blocks = stalled_blocks.max(SWEEP_BLOCKS + state.sweep_queue_blocks());
+    let expected_blocks = until_buried(params, until_mined(state, sweep_blocks, 0));
+    let fast_blocks = match state.is_worth_advancing(value) {
+        true => state.fast_wait_blocks(value).map(|it| until_mined(state, it, stalled_blocks)),
+        false => Some(expected_blocks),
+    };
     Ok(Json(DepositQuote {
         amount,
         fee,
         minted: amount - fee,
-        advance_fee: state.settings().advance_fee(Amount::from_sat(amount), 1).to_sat(),
+        advance_fee: state.settings().advance_fee(value, 1).to_sat(),
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
-        expected_blocks: until_buried(
-            params,
-            until_mined(state, stalled_blocks.max(SWEEP_BLOCKS), 0),
-        ),
+        expected_blocks,
+        fast_blocks: fast_blocks.map(|blocks| blocks.min(expected_blocks)),
         refund_blocks: params.refund_blocks,
         operators_signing: state.are_operators_signing(),
         blocks_since_sweep: blocks_since(state, state.last_mined().sweep),
