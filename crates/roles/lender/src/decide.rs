@@ -128,7 +128,8 @@ fn wanting(state: &State) -> BTreeSet<(Amount, OutPoint, KeelHeight)> {
     let want = |outpoint| {
         let row = state.deposits.get(&outpoint)?;
         let is_waiting = row.fast && row.advance.is_none() && row.status == DepositStatus::Waiting;
-        Some((row.value, outpoint, row.mined.filter(|it| is_waiting && is_recent(*it))?))
+        let mined = row.mined.filter(|it| is_waiting && state.is_far_from_refund(&outpoint, *it));
+        Some((row.value, outpoint, mined?))
     };
     live.flat_map(|(_, plan)| &plan.sweep.deposits)
         .filter_map(|it| want(it.coin.outpoint))

@@ -76,6 +76,22 @@ fn a_deposit_whose_sweep_stays_unmined_gets_no_more_than_the_first_limit() {
 }
 
 #[test]
+fn deposits_that_queued_for_their_sweep_are_advanced_as_its_confirmations_raise_the_limit() {
+    let mut world = with_float(100);
+    let deposits = world.deposit([5, 50].map(coins));
+    world.mine(8);
+    world.sweep(deposits[0]);
+    for _ in 1..5 {
+        world.mine(1);
+        lend(&mut world, OWN);
+        assert_eq!(advanced(&world, deposits), [true, false]);
+    }
+    world.mine(1);
+    lend(&mut world, OWN);
+    assert_eq!(advanced(&world, deposits), [true, true]);
+}
+
+#[test]
 fn a_rivals_advances_count_against_its_limits_even_if_they_land_after_it_has_decided() {
     let mut world = with_float(100);
     let [rivals, other] = swept(&mut world, [3, 2]);

@@ -73,8 +73,13 @@ impl Books<'_> {
         let height = chain.find(&deposit.txid).and_then(|it| chain.height_under(tip, it));
         let block = height.and_then(|it| chain.ancestor(tip, it)).ok_or("which is not mined")?;
         let confirmations = chain[tip].height + 1 - chain[block].height;
-        let is_recent = confirmations <= self.founding.settings.params.burial_blocks.into();
-        is_recent.then_some((block, confirmations)).ok_or("which is too old")
+        let sweep = chain.find(&offer.sweep).and_then(|it| chain.height_under(tip, it));
+        let swept = sweep.map_or(0, |height| chain[tip].height + 1 - height);
+        let params = &self.founding.settings.params;
+        let is_recent = confirmations <= params.burial_blocks.into()
+            || (swept > 0 && confirmations <= u32::from(params.refund_blocks) / 3);
+        // Its fee and its limit go by the blocks that are left until its mint.
+        is_recent.then_some((block, confirmations.min(swept + 1))).ok_or("which is too old")
     }
 
     /// Gives a lender its part of a mint, and returns the depositor's. The Sweep now shows whether

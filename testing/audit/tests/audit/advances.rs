@@ -53,6 +53,20 @@ fn an_advance_ends_the_wait_to_spend_and_not_the_wait_for_the_mint() {
 }
 
 #[test]
+fn an_advance_on_a_deposit_whose_sweep_was_late_is_priced_by_that_sweep() {
+    let mut world = begin();
+    world.open_fast(coins(100));
+    let [deposit] = world.deposit([coins(2)]);
+    world.mine(7);
+    world.sweep(deposit);
+    world.mine(1);
+    world.advance(&[deposit]).unwrap();
+    world.mine(5);
+    let findings = Story::of(&world).with_deposit(&world, deposit).audit();
+    assert_clean(&findings, &[("deposit_fast_wait_blocks_mean", 9.0)]);
+}
+
+#[test]
 fn a_loss_breaks_no_promise_and_is_held_against_the_limit_for_its_depth() {
     let [within, beyond] = [30, 40].map(|value| lost(coins(value)).audit());
     assert_numbers(&within, &[("violations", 0.0), ("lender_loss_over_limits_coins", 0.0)]);

@@ -162,6 +162,23 @@ fn an_address_opened_so_late_that_a_refund_could_race_gets_no_advance() {
 }
 
 #[test]
+fn a_deposit_that_queued_for_its_sweep_is_advanced_once_that_is_mined_unless_its_refund_is_near() {
+    for (confirmations, verdict) in [(16, Ok(())), (17, Err(NotAdvanceable))] {
+        let mut world = fast();
+        let [deposit] = world.deposit([coins(2)]);
+        world.time_ms += 60_000;
+        world.mine(confirmations - 2);
+        world.sweep(deposit);
+        assert_eq!(world.advance(&[deposit]), Err(NotAdvanceable));
+        world.mine(1);
+        assert_eq!(world.advance(&[deposit]).map(drop), verdict);
+        world.mine(5);
+        let fee = world.row(deposit).advance.map(|it| minted(&world, deposit) - it.paid);
+        assert_eq!(fee, verdict.ok().map(|()| Amount::from_sat(20_000)), "it saves 5 blocks");
+    }
+}
+
+#[test]
 fn an_advance_outlives_a_sweep_that_a_neighbours_double_spend_voids() {
     let mut world = fast();
     let [deposit, neighbour] = world.deposit([coins(2), coins(1)]);

@@ -18,6 +18,9 @@ use crate::{AccountId, Refusal, State};
 
 /// The most deposits in one request.
 pub const ADVANCES_MAX: usize = 128;
+/// A swept deposit is advanced only in the first of this many parts of its timeout. The rest are
+/// for mining another Sweep, if a reorg takes this one.
+const TIMEOUT_PARTS: u16 = 3;
 
 /// The terms on which a deposit can be advanced now.
 #[derive(Debug, Clone, Copy)]
@@ -65,16 +68,32 @@ impl State {
         }
         let quote = || {
             let mined = deposit.mined.filter(|_| deposit.fast)?;
-            let confirmations = mined.depth_at(self.keelchain_height());
-            (confirmations <= self.params().burial_blocks.into()).then_some(())?;
+            self.is_far_from_refund(outpoint, mined).then_some(())?;
             self.needs_every_member(deposit.roster, self.roster_id()).then_some(())?;
             (!self.may_be_unswept(*outpoint, deposit)).then_some(())?;
             let plan = self.likeliest_plan(outpoint, deposit).filter(|it| self.is_stored(it))?;
-            let fee = self.settings().advance_fee(deposit.value, mined.depth_at(self.tip()));
+            let fee = self
+                .settings()
+                .advance_fee(deposit.value, self.confirmations_towards_mint(outpoint, mined));
             let paid = deposit.value.checked_sub(plan.fee_each)?.checked_sub(fee)?;
             (paid > Amount::ZERO).then_some(AdvanceQuote { mined, plan, paid, fee })
         };
         quote().ok_or(BridgeRefusal::NotAdvanceable)
+    }
+
+    /// Whether a deposit in the block `mined` is too new for its Refund to race its Sweep. One that
+    /// had to queue for its Sweep may be older, once that is mined.
+    pub fn is_far_from_refund(&self, deposit: &OutPoint, mined: KeelHeight) -> bool {
+        let (params, confirmations) = (self.params(), mined.depth_at(self.keelchain_height()));
+        confirmations <= params.burial_blocks.into()
+            || (confirmations <= (params.refund_blocks / TIMEOUT_PARTS).into()
+                && self.spender(deposit).is_some())
+    }
+
+    /// A deposit's confirmations, less the blocks by which its Sweep is late.
+    fn confirmations_towards_mint(&self, deposit: &OutPoint, mined: KeelHeight) -> u32 {
+        let swept = self.spender(deposit).map_or(0, |by| by.height.depth_at(self.tip()));
+        mined.depth_at(self.tip()).min(swept + 1)
     }
 
     /// What all lenders have advanced on the deposits in one block, and still wait for.
@@ -95,7 +114,7 @@ impl State {
             return Err(BridgeRefusal::TooMany);
         } else if self.has_rogue_seal() {
             return Err(BridgeRefusal::RogueSeal);
-        } else if offer.tip != self.keelchain().tip.hash {
+        } else if offer.tip != self.keelchain().tip.hash || self.has_partial_facts() {
             return Err(BridgeRefusal::Outdated);
         }
         let (mut named, mut totals) = (BTreeSet::new(), BTreeMap::new());
