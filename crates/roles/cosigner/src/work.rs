@@ -5,12 +5,13 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bitcoin::TxOut;
 use parking_lot::Mutex;
 use quay_state::{
     State,
     bridge::{KeelBlockId, SweepPlan},
 };
-use tx_graph::Draft;
+use tx_graph::{Coin, Draft};
 
 use crate::{Answer, Feed, Part, Refusal, Task, checks, session::Session};
 
@@ -28,6 +29,8 @@ pub(crate) struct Work {
     pub(crate) graphs_kept: Derived<()>,
     /// The result of [`checks::plan_fits_chain`], and the Keelchain tip at which it was last run.
     fit: Mutex<Option<(KeelBlockId, Result<(), Refusal>)>>,
+    /// A Keelchain tip at which the view showed every deposit.
+    all_seen_at: Mutex<Option<KeelBlockId>>,
     pub(crate) rescue: Derived<Answer>,
     pub(crate) seal: Derived<Answer>,
 }
@@ -47,8 +50,18 @@ impl Work {
         checks::lots_match(state, plan, &sweep)?;
         let parts = plan.lots.iter().copied().map(Part::Graph).chain(Part::of_sweep(state, plan));
         let parts = parts.map(|part| (part, Progress::default())).collect();
-        let (graphs_valid, graphs_kept, fit, rescue, seal) = Default::default();
-        Ok(Self { plan: plan.clone(), sweep, parts, graphs_valid, graphs_kept, fit, rescue, seal })
+        let (graphs_valid, graphs_kept, fit, all_seen_at, rescue, seal) = Default::default();
+        Ok(Self {
+            plan: plan.clone(),
+            sweep,
+            parts,
+            graphs_valid,
+            graphs_kept,
+            fit,
+            all_seen_at,
+            rescue,
+            seal,
+        })
     }
 
     pub(crate) fn progress(&self, part: Part) -> Result<&Progress, Refusal> {
@@ -59,6 +72,17 @@ impl Work {
         let task =
             self.progress(part)?.task.get_or_init(|| part.task(state, &self.plan, &self.sweep));
         task.as_ref().map_err(Clone::clone)
+    }
+
+    /// [`checks::unseen_deposits`], which each of a seal's many pieces asks for.
+    pub(crate) fn unseen_deposits(&self, feed: &Feed) -> Vec<(Coin, TxOut)> {
+        let (mut all_seen_at, view) = (self.all_seen_at.lock(), feed.view());
+        if all_seen_at.is_some() && *all_seen_at == view.tip() {
+            return Vec::new();
+        }
+        let unseen = checks::unseen_deposits(&view, &self.plan, &self.sweep);
+        *all_seen_at = view.tip().filter(|_| unseen.is_empty());
+        unseen
     }
 
     /// The checks that come before every signature on a Sweep, whichever path it is for: Quay holds
