@@ -59,6 +59,8 @@ pub enum Cheat {
     BadSignatures,
     /// Answers heartbeats and gives nonces, but signs nothing.
     WithholdSignatures,
+    /// Signs deposits, but withholds its last signature of every migration. No seed draws it.
+    RefuseMigrations,
     /// Proposes facts with one [`FalseFact`](crate::FalseFact) in them, and votes against honest leaders.
     FalseFacts,
     /// Proposes [a deposit that nobody made](crate::false_mint), and votes for anyone's facts.

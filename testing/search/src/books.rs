@@ -9,7 +9,7 @@ use quay_state::{
     bridge::{Alarm, BridgeAction, BridgeEvent, LotId, LotStatus, WithdrawalId, WithdrawalStatus},
 };
 use testkit::world::{By, RATE};
-use tx_graph::{Cash, ClaimTag, Coin, OperatorId};
+use tx_graph::{Cash, ClaimTag, Claimant, Coin, OperatorId};
 
 use crate::{
     game::Game,
@@ -161,12 +161,19 @@ impl Game {
         let stake = take_connectors
             .find(|take_connector| is_stake_due && chain.coin(take_connector).is_some());
         let receipt = state.receipts.iter().find(|(key, it)| is_honest(&key.0) && !it.is_free());
+        let unmigrated = state.lots.iter().find(|(_, lot)| {
+            self.rules.veto_operators == 0
+                && matches!(lot.status, LotStatus::Free | LotStatus::Migrating(_))
+                && (lot.answered.contains(&Claimant::Quay)
+                    || !state.sitting_operators().all(|id| state.has_redeem_path(lot, id)))
+        });
         (withdrawal.map(|(id, it)| format!("withdrawal {id} is {:?}", it.status)))
             .or_else(|| claim.map(|(id, _)| format!("an honest claim on lot {id} is still open")))
             .or_else(|| {
                 stake.map(|take_connector| format!("an honest stake is left in {take_connector}"))
             })
             .or_else(|| receipt.map(|(key, it)| format!("an honest receipt {key:?} is {it:?}")))
+            .or_else(|| unmigrated.map(|(id, _)| format!("lot {id} lacks a newcomer or an Escape")))
     }
 
     /// With the veto off, the honest operator that never leaves could be repaid from any free lot,

@@ -2,10 +2,10 @@
 //! all to the mempool, where the adversary sees it first.
 
 use bitcoin::Transaction;
-use quay_state::bridge::{Approval, BridgeAction};
-use tx_graph::Draft;
+use quay_state::bridge::{Approval, BridgeAction, Member};
+use tx_graph::{Draft, OperatorId};
 
-use crate::{game::Game, hoard::Kind};
+use crate::{game::Game, hoard::Kind, rules::CHEATS};
 
 /// A Payout or a Release takes two: one to ask for it and one to send it.
 const ROUNDS_MAX: usize = 4;
@@ -48,8 +48,20 @@ impl Game {
             let plan = world.state.plans.get(&id).unwrap().clone();
             let sweep = world.sign_plan(id);
             let coordinator = world.holder(plan.coordinator);
+            let cheats = CHEATS.map(|id| Member::Operator(OperatorId(id)));
+            let refuser = plan.awaits().find(|it| plan.migration.is_some() && cheats.contains(it));
+            if let Some(cheat) = refuser.filter(|_| self.rules.refuses_migrations) {
+                world.ask(coordinator, BridgeAction::Accuse { members: vec![cheat] }).unwrap();
+                self.hoard.keep("a migration that a cheat kept", sweep);
+                continue;
+            }
             world.ask(coordinator, BridgeAction::SweepSent { plan: id }).unwrap();
-            self.send(if plan.migration.is_some() { "a migration" } else { "a Sweep" }, sweep);
+            let kind = match (&plan.migration, plan.sweep.rescuer_of_lots()) {
+                (None, _) => "a Sweep",
+                (Some(_), None) => "a migration",
+                (Some(_), Some(_)) => "a migration by rescue",
+            };
+            self.send(kind, sweep);
         }
     }
 

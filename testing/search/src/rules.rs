@@ -12,6 +12,9 @@ pub(crate) const CHEATS: [u16; 2] = [2, 3];
 /// games stay as they are, since planted bugs are known to show in them.
 pub const FIRST_REDEEM_GAME: u64 = 1_000;
 
+/// From this game on, the cheats refuse migrations in those with the veto off.
+pub const FIRST_RESCUE_GAME: u64 = 3_000;
+
 /// How much of Keelchain the adversary owns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Miners {
@@ -37,6 +40,9 @@ pub struct Rules {
     pub is_forked: bool,
     /// Whether each operator lacks a Claim on half of the founding lots, and cheats ask for Redeems.
     pub has_redeems: bool,
+    /// Whether the cheats keep the last signature of each migration that needs one of theirs, so that
+    /// the adversary alone holds it, and it races the rescue that follows.
+    pub refuses_migrations: bool,
 }
 
 impl Rules {
@@ -52,6 +58,7 @@ impl Rules {
             miners: if is_forked || dice.u8(..3) > 0 { Miners::Owned } else { Miners::Shared },
             is_forked,
             has_redeems: veto_operators == 0 && seed >= FIRST_REDEEM_GAME && dice.bool(),
+            refuses_migrations: veto_operators == 0 && seed >= FIRST_RESCUE_GAME,
         }
     }
 

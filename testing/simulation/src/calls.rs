@@ -1,7 +1,7 @@
 //! Members' calls to one another's signers, and how cheats corrupt the answers.
 
 use adversary::Flaw;
-use cosigner::{Answer, Call, Refusal, checks};
+use cosigner::{Answer, Call, Part, Refusal, checks};
 use quay_state::bridge::{Approval, Member};
 use tx_graph::Draft;
 
@@ -89,6 +89,14 @@ fn spoil(
     }
     if stage.node(member).does(Cheat::WithholdSignatures) {
         stage.coverage.reach("cheat: withholds a share");
+        return None;
+    }
+    if stage.node(member).does(Cheat::RefuseMigrations)
+        && !matches!(call, Call::Shares { part: Part::Graph(_), .. })
+        && let Some(id) = call.plan()
+        && stage.state_of(member).plans.get(&id).is_some_and(|plan| plan.migration.is_some())
+    {
+        stage.coverage.reach("cheat: refuses a migration");
         return None;
     }
     if stage.node(member).does(Cheat::BadSignatures) {

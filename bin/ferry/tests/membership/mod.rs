@@ -1,6 +1,7 @@
 //! Operators that join, leave and rotate, and rules that change, on a running bridge of real processes.
 
 pub(crate) mod crew;
+mod rescue;
 mod upgrade;
 
 use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};

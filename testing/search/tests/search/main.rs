@@ -35,10 +35,23 @@ mod search {
     fn nor_does_any_order_of_redeems() {
         let games =
             (::search::FIRST_REDEEM_GAME..).filter(|it| ::search::Rules::draw(*it).has_redeems);
+        play_100(games, &["a cheat's Redeem", "an honest Redeem", "rules: Quay is forked"]);
+    }
+
+    #[test]
+    fn nor_of_migrations_that_cheats_refuse_and_keep() {
+        let games = ::search::FIRST_RESCUE_GAME..;
+        play_100(
+            games.filter(|it| ::search::Rules::draw(*it).refuses_migrations),
+            &["a migration by rescue", "a migration that a cheat kept", "rules: Quay is forked"],
+        );
+    }
+
+    fn play_100(games: impl Iterator<Item = u64>, paths: &[&str]) {
         let play =
             |game| ::search::play(game).unwrap_or_else(|fault| panic!("game {game}: {fault}"));
         let coverage: simulation::Coverage = games.take(100).map(play).sum();
-        for path in ["a cheat's Redeem", "an honest Redeem", "rules: Quay is forked"] {
+        for path in paths {
             assert!(coverage.times(path) > 0, "no game reached {path}:\n{coverage}");
         }
     }

@@ -34,6 +34,24 @@ pub(super) fn find_without_escape(stage: &SimulationStage) -> Option<LotId> {
     lots.find(|(_, lot)| state.escape_graph(lot).is_err()).map(|(id, _)| *id)
 }
 
+/// With the veto off, a free lot that has used an Escape or is closed to an honest newcomer, though
+/// an honest operator could sign it over. Somebody must have the coins for the migration's fee.
+pub(super) fn find_unmigrated(stage: &SimulationStage) -> Option<String> {
+    let state = stage.quay.state();
+    let is_honest = |id: &OperatorId| stage.is_honest(*id);
+    let mut movable = state.lots.iter().filter(|(_, lot)| {
+        lot.status == LotStatus::Free
+            && state.serving_operators().filter(is_honest).any(|id| state.has_redeem_path(lot, id))
+    });
+    movable.find_map(|(id, lot)| {
+        let mut honest = state.sitting_operators().filter(is_honest);
+        let shut_out = honest.find(|operator| !state.has_redeem_path(lot, *operator));
+        let is_vetoed = lot.answered.contains(&Claimant::Quay);
+        (shut_out.map(|operator| format!("lot {id} is still closed to operator {operator}")))
+            .or(is_vetoed.then(|| format!("lot {id} has no new Escape for its vetoed one")))
+    })
+}
+
 /// Whether Quay would let this key have the lot, and Keelchain has the outputs that that takes.
 fn can_repay(
     stage: &SimulationStage,

@@ -20,6 +20,7 @@ impl Books {
             .or_else(|| self.unchallenged_claim(stage))
             .or_else(|| self.waiting_exiting_operator(stage))
             .or_else(|| unmerged_receipt(stage))
+            .or_else(|| super::closed_lots::find_unmigrated(stage).filter(|_| self.is_liquid))
     }
 
     fn open_deposit(&self, stage: &SimulationStage, users: &Users) -> Option<String> {

@@ -71,6 +71,8 @@ pub(super) fn note_block(stage: &mut SimulationStage, height: usize) {
 }
 
 fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'static str> {
+    let is_rescue =
+        |id| parent.plans.get(&id).is_some_and(|it| it.sweep.rescuer_of_lots().is_some());
     match event {
         BridgeEvent::Planned { plan } => state.plans.get(plan).map(|plan| match () {
             () if plan.migration.is_some() => "quay: plans a migration",
@@ -97,6 +99,7 @@ fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'stat
         BridgeEvent::Rotated { .. } => Some("quay: rotates a key"),
         BridgeEvent::Retired { .. } => Some("quay: lets an operator go"),
         BridgeEvent::Migrated { lot, .. } => parent.lots.get(lot).map(|lot| match lot.status {
+            LotStatus::Migrating(id) if is_rescue(id) => "quay: a lot is migrated by rescue",
             LotStatus::Migrating(_) => "quay: a lot is migrated",
             _ => "quay: a lot is migrated by a plan that it had given up",
         }),

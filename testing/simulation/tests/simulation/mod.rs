@@ -2,6 +2,7 @@
 
 mod attacks;
 mod deadlines;
+mod migrations;
 mod seeds;
 mod thefts;
 mod unsweeps;

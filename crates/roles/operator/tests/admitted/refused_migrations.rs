@@ -20,12 +20,8 @@ fn sign_against_the_cheats(world: &mut World) {
     }
     while let Some(id) = { world.state.signing_plans().next() } {
         let plan = world.state.plans.get(&id).unwrap().clone();
-        let is_needed = |cheat: &Member| {
-            let Some(migration) = &plan.migration else { return false };
-            let by_covenant = plan.sweep.rescuer_of_lots().is_none();
-            let old = migration.signers.members().filter(|_| by_covenant);
-            plan.sweepers().chain(old).any(|it| it == *cheat)
-        };
+        let is_needed =
+            |cheat: &_| plan.migration.is_some() && plan.awaits().any(|it| it == *cheat);
         // The last round is the dearest to spoil, since the plan is then kept and must be outbid.
         let sweep = world.sign_plan(id);
         let report = match CHEATS.map(member).into_iter().find(is_needed) {

@@ -262,21 +262,14 @@ impl Step<'_> {
     }
 
     pub(crate) fn lacks_signer(&self, plan: &SweepPlan) -> bool {
-        let by_covenant =
-            plan.migration.as_ref().filter(|_| plan.sweep.rescuer_of_lots().is_none());
-        let of_old_lots = by_covenant.iter().flat_map(|migration| migration.signers.members());
         let sealers = plan.sealings.iter().flat_map(|it| &it.sequencers);
         self.is_suspended(Member::Sequencer(plan.coordinator))
             || self.has_replaced_any(
                 plan.signers.substitutes.iter().chain(sealers),
                 plan.signers.roster,
             )
-            || by_covenant.is_some_and(|migration| self.has_lost_a_substitute(&migration.signers))
-            || plan
-                .depends_on()
-                .chain(plan.exiting_operators.iter().copied().map(Member::Operator))
-                .chain(of_old_lots)
-                .any(|member| self.is_suspended_by(member, plan.coordinator))
+            || plan.old_covenant().is_some_and(|signers| self.has_lost_a_substitute(signers))
+            || plan.awaits().any(|member| self.is_suspended_by(member, plan.coordinator))
     }
 
     /// Whether one of a plan's deposits is spent, or no longer mined. No honest signer would sign

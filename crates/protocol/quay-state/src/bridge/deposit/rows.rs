@@ -159,6 +159,20 @@ impl SweepPlan {
         self.signers.members().chain(self.exiting_operators.iter().copied().map(Member::Operator))
     }
 
+    /// Everyone whose refusal would end it.
+    pub fn awaits(&self) -> impl Iterator<Item = Member> {
+        let exiting = self.exiting_operators.iter().copied().map(Member::Operator);
+        self.depends_on()
+            .chain(exiting)
+            .chain(self.old_covenant().into_iter().flat_map(Signers::members))
+    }
+
+    /// The signers of the lots that it migrates, unless it goes without them.
+    pub(crate) fn old_covenant(&self) -> Option<&Signers> {
+        let migration = self.migration.as_ref().filter(|_| self.sweep.rescuer_of_lots().is_none());
+        migration.map(|it| &it.signers)
+    }
+
     /// How many inputs its Sweep has.
     pub fn inputs(&self) -> usize {
         let migrated = self.migration.as_ref().map_or(0, |migration| migration.lots.len());
