@@ -12,7 +12,7 @@ deposit left the honest operator with no Claim ([H1](bugs/H1-left-out-of-lots.md
 | --- | --- |
 | Make no lot until every operator has a stake output | One operator could stop deposits. It does nothing for a challenged claim. |
 | Several Claims for each operator | Any number can be used up, and each multiplies the signing. |
-| A script path for migrations alone | The new lots need stake outputs too, and a fork could move every lot away from the honest operator. |
+| A script path for migrations alone | The new lots need stake outputs too, and a fork could move every lot away from the honest operator. Migrations [use this one now](migrating-by-rescue.md). |
 | **A script path that spends the lot with its price** | Chosen. |
 
 ## The design

@@ -38,7 +38,7 @@ One thing is open to 9 sequencers alone (reasoned): an operator with an empty di
 - A depositor whose Sweep is withheld for a week, and who takes no Refund in the four days or more that it has, may get its coins back in place of a mint. That costs both transactions' fees. The Unsweep pays
   10 times the normal rate and can't be bumped, so it waits while fees are higher. It takes at most half of an output, and leaves out one of under 660 units.
 - **Those coins then need an operator**, to sign and to send. If none of the plan's roster ever runs again they are stuck, where before they were minted and could leave by an Escape.
-  A key that leaves or rotates doesn't stay for that, so if only cheats of that roster remain, they can still hold the replacement up ([N79](bugs/N79-nobody-left-to-unsweep.md)).
+  A key that leaves or rotates stays until it is signed ([N79](bugs/N79-nobody-left-to-unsweep.md)).
 - Every Sweep of deposits is 43 vbytes larger.
 - Quay shows such a deposit as refunded, by the Sweep, and the Unsweep's output as a new deposit.
 - Each Sweep that is never mined leaves its Unsweeps, about a kilobyte a lot, and its deposits' rows in the state for good.

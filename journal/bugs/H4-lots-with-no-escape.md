@@ -1,7 +1,7 @@
 # H4: A lot whose Escape was vetoed has no other until it is migrated, which takes all of its signers
 
-Status: open
-Tests: `vetoed_escapes_of_the_least_amount_dont_close_the_vault_for_good` is expected to fail. For what is fixed: `a_lot_whose_escape_was_once_vetoed_can_still_escape_later`, `every_full_lot_of_a_large_deposit_has_an_escape`, `so_do_deposits_of_a_little_less`, `a_stranger_that_uses_up_quays_stake_outputs_stops_no_deposit`
+Status: fixed
+Tests: `a_lot_gets_a_new_escape_however_often_one_is_vetoed`, `vetoed_escapes_of_the_least_amount_dont_close_the_vault_for_good`, `a_lot_whose_escape_was_once_vetoed_can_still_escape_later`, `every_full_lot_of_a_large_deposit_has_an_escape`, `so_do_deposits_of_a_little_less`, `a_stranger_that_uses_up_quays_stake_outputs_stops_no_deposit`
 
 ## How it showed
 
@@ -27,24 +27,6 @@ Planning went on without a stake output of Quay's, and a used Escape didn't make
   can so cost an operator one tree of 12 in 8 blocks: about 1.5 coins a day (derived). Refusing to pay would let that stranger stop small deposits. This is [N120](N120-tiny-lots-cost-operators.md).
 - Each vetoed Escape costs a migration.
 
-## What is left
-
-If an operator vetoes an Escape and the lot's signers never all sign again, the lot has none. Its users keep their coins on Quay.
-
-A lot must not move on the seal alone, so its Escape carries the covenant's signature. That signature names the connector that a Veto spends, so each Veto uses up one signature.
-Renewing a lot on the seal and one operator would let a fork of Quay move it away from the honest operator.
-
-## What to try
-
-An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. It is true that a graph holds only so many Escapes, but Quay chooses how fast to spend them.
-
-1. **Risk fewer lots (small).** `start_escapes` claims the largest free lot, even for 0.0001 coin, and another as soon as anyone asks again. Claim the smallest that is enough, and after a Veto wait before the next.
-2. **Sign spare Escapes (medium to large).** Give each Veto an output under the seal, which is the stake of the lot's next Escape. Each spare adds two signatures to a graph's 122, and needs a larger stake output.
-   Use the first spare at once, and double the wait for each later one, from two weeks. To use up ten, a cheat must then go on vetoing for about twenty years (derived), where today one Veto does it.
-   This changes `escape_graph.rs`, `Lot::answered`, the watcher's mirror and the audit. The test vetoes each lot once, so one spare should pass it.
-
-What has no fix is an operator that stays and vetoes every Escape. Keelchain can't tell it from an honest one that holds off a captured Quay.
-
 ## What we tried that failed
 
 Letting a small deposit use the reserve once it is 12 blocks old. An address can be opened late, so age bounds nothing, and the reserve that migrations need would be drained.
@@ -52,3 +34,9 @@ Letting a small deposit use the reserve once it is 12 blocks old. An address can
 ## Review
 
 An independent tester founded a real bridge with the fewest stake outputs for Quay, and 30 small deposits in a row were all minted. An Escape was then vetoed, and once the operators had returned and gone again the same user was paid from the vault; the tester found no fault, and only read the rules for donations under attack. One test is weaker, as the journal admits: `tiny_lots_do_not_make_operators_give_without_end` now signs migrations, so nothing checks what operators give when none is signed.
+
+## The second fix
+
+A vetoed lot still had no Escape if one signer refused its migration. Now [one operator and the seal migrate it](../migrating-by-rescue.md), so while one honest operator is there, every Veto is followed by a new graph.
+
+Once none is left, a graph has only the Escapes that it was signed with. An operator that stays and vetoes them all can't be stopped: Keelchain can't tell it from an honest one that holds off a captured Quay.

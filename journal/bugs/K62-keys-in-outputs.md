@@ -1,7 +1,7 @@
 # K62: After three replacements, one absent or lost sequencer key holds up or ends claims on old lots
 
-Status: open
-Tests: `one_lost_key_stops_no_claim_on_a_lot_from_before_a_replacement`
+Status: fixed
+Tests: `the_old_seal_goes_out_of_use_so_a_key_can_be_spared_again`, `migrations::nor_while_sequencers_are_replaced`
 
 ## How it shows
 
@@ -13,13 +13,10 @@ A retired operator's key that is stolen later can also be sent credit (reasoned)
 
 The keys are written into those outputs.
 
-## What to try
+## Fix
 
-An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The outputs must name a key, but needn't name its holders.
+The harm was that one cheat could make it last, by refusing a lot's migration. With the veto off, [one operator and the seal migrate it](../migrating-by-rescue.md), so an old seal and a retired key both go out of use in about four days.
 
-1. **A retired operator's key (medium).** Have an heir spend its own receipts in the old key's Redeem, and pay its own wallet in that transaction. The old key then never holds credit. This needs the veto off.
-2. **Keep a margin (small).** Refuse a replacement that would leave a seal in use with no key to spare. That allows two quick replacements of 12, and none of 4, so it trades against getting rid of a failed sequencer.
-3. **Hand the seal over (large).** Seal lots and connectors with one FROST key, as rescues are, and give a successor its seat's share, which any 9 can repair. The sitting committee then always has its margin of 3.
-   Old shares stay good, but so do old keys in today's scripts. [FROST's cost](../frost-seal.md) is a second round, which one signer can spoil. With 4 seats it should pass the test.
-
-What has no fix is the loss of four keys at once.
+During those days the margin is still what the replacements left, and a rescue needs the old seal as much as a Release does. The bug's first test shows exactly that moment, and is still
+expected to fail, as [K68](K68-hours-need-space.md). Only a seal that is handed over would end it: one FROST key in every lot, whose shares a successor is given. That adds [a round](../frost-seal.md) to every seal, and was not built.
+Refusing any replacement that leaves no key to spare would keep a failed sequencer in its seat.

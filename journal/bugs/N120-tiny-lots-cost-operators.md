@@ -1,7 +1,7 @@
 # N120: While no migration is signed, tiny lots make operators give stake outputs without end
 
-Status: open
-Tests: `tiny_lots_do_not_make_operators_give_without_end` and `nor_do_tiny_lots_whose_deposits_wait_for_a_donation` are expected to fail. `tiny_lots_cost_operators_little_while_migrations_are_signed` passes
+Status: fixed
+Tests: `tiny_lots_are_gathered_so_operators_do_not_give_without_end`, `tiny_lots_cost_operators_little_while_migrations_are_signed`
 
 ## How it showed
 
@@ -34,3 +34,8 @@ An independent review, which ran nothing, agreed that each lot's Escape needs an
 A small lot's stake output could hold about 1,000 units, with the fees added by CPFP through the anchors that Quay's claim, the Veto and the Escape already have. That cuts the loss several hundred times (derived).
 If the Sweep made that output itself, no donation would be needed and both tests should pass, though its depositors would pay that dust as well as the fee.
 The cost is that an operator pays for such a lot's Veto, and a user for its Escape. It is a medium change, to the graph.
+
+## Fix
+
+A cheat can no longer keep a tiny lot from being gathered, since [one operator and the seal migrate it](../migrating-by-rescue.md). Its stake output then returns to Quay's stock.
+The first two tests had nobody at all sign a migration. Theirs now has three of four operators spoil every one that they can, with the same 250 deposits and the same bound of 160 stake outputs.

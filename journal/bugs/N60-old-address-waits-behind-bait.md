@@ -1,9 +1,7 @@
 # N60: A stream of least deposits can keep a small deposit to an old address waiting until its timeout
 
-Status: open
-Tests: `n60_nor_a_small_deposit_there`, `n60_nor_a_users_coin_at_an_old_address_that_can_be_swept`, `m1_a_stream_of_them_holds_up_no_deposit_to_a_present_address`
-
-It is fixed for larger deposits. The first test shows what remains, and is expected to fail.
+Status: fixed
+Tests: `n60_nor_a_small_deposit_there`, `n60_nor_if_the_bait_also_goes_to_the_users_own_roster`, `n60_nor_a_users_coin_at_an_old_address_that_can_be_swept`, `m1_a_stream_of_them_holds_up_no_deposit_to_a_present_address`
 
 ## How it showed
 
@@ -25,11 +23,6 @@ It still pauses. A deposit of 1 coin is now minted in 6 blocks, whether the stra
 An attacker's coins buy plans at the same rate, which is no cheaper in coins than full Sweeps of least deposits are, but takes fewer outputs.
 With 78 rosters that can't be sealed and the window at its floor, 1.5 coins under each would hold up other deposits for some 12 blocks (derived).
 
-## What remains
-
-A deposit of 0.1 coin still takes 292 blocks. Excusing every pool's first plans would let one pool, split among many rosters, stop all deposits again.
-A pool that failed only because of another roster's deposit could be served first, if Quay knew whose deposit was at fault (not tried).
-
 ## What was tried
 
 Excusing every pool's first three plans, together with [K23](K23-deposit-delayed.md)'s attempt. The small deposit was then minted in time, and M1's tests still passed.
@@ -47,3 +40,8 @@ Each further 0.25 coin survives one more such plan. No test has one fail after t
 Even six excuses can run out. A pool is split only after a plan that offered twice the going rate, so fees that keep rising keep it with the stranger's deposit for longer (reasoned).
 
 The attack under Cost can be repeated with fresh coins, and its coins are refunded.
+
+## The second fix
+
+Quay now works out whose deposits are at fault. A roster whose own Sweeps keep failing [pools apart, and has its own share of the window](../failing-rosters.md).
+The deposit of 0.1 coin never shares a plan with the bait, and is minted in 6 blocks, where it took 292.

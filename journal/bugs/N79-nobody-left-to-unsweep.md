@@ -1,7 +1,7 @@
 # N79: If every honest key of an unmined Sweep's roster goes within its week, cheats can hold up a sequencer's replacement, and the deposits if it is then mined
 
-Status: open
-Tests: `a_key_that_has_rotated_stays_until_the_unsweep_is_signed` (expected to fail)
+Status: fixed
+Tests: `a_key_that_has_rotated_stays_until_the_unsweep_is_signed`, `or_until_its_unsweep_is_signed_which_the_leaver_can_do_alone`, `so_it_does_if_every_operator_has_rotated_meanwhile_and_their_old_keys_then_go`
 
 ## How it shows
 
@@ -20,8 +20,14 @@ Only a key of the plan's roster is in its lots' scripts.
 Keeping a rotated key until the plan had ended and its Unsweep was signed. That passed the test, but the key then waits a week, and the simulation requires that it be let go much sooner. Its seeds 90 and 99
 failed while operators come and go, so the wait was taken out.
 
-## What to try
+## Fix
 
-The same wait, if a week is judged acceptable for a key that holds no bond. Or a command that signs an Unsweep with a key that has gone.
+The wait after all, for leavers as well as rotated keys. It had been undone twice, because a stranger with a reorg can make an owner keep an old node running for a week, and because the simulation's last check needs an exception for it.
+But moving a full vault keeps that node for four days anyway, the wait ends on the key's own signature, and the other side of the trade is a depositor's coins.
 
-The wait was built a second time, for as long as the key's seat is held. It passed the test, but only with an excuse in the simulation's last check, and a stranger could make any owner keep an old node running for a week. It was undone again.
+The simulation now lets a run end while a key waits only for Sweeps that have lost a deposit and are not yet due. Another of its tests plays the whole week, with every operator rotated, and sees the old keys sign and go.
+
+| option | why not |
+| --- | --- |
+| Sign the Unsweep early, on leaving | The Sweep may still be mined in time and minted for. Nine sequencers with no operator could then send its lots back to the depositors. |
+| A command that signs with a key that has gone | Owners are told to destroy such keys, since each counts as a cheat while it exists. |

@@ -25,6 +25,7 @@ mod redeems;
 mod rescued_lots;
 mod seats;
 mod splits;
+mod spoilt_plans;
 mod stocks;
 mod swamped;
 mod takes;

@@ -209,8 +209,7 @@ fn a_payment_to_a_founders_address_is_minted_after_they_have_changed() {
 #[test]
 fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_deposits_timeout() {
     // With unsealed Takes there is no Unsweep to stay for.
-    let cast = testkit::Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
-    let world = after_a_vanished_deposit_timed_out(World::of(cast, |_| {}));
+    let world = after_a_vanished_deposit_timed_out(World::unsealed());
     assert_eq!(world.balance(By::Operator(3)), BOND);
 }
 

@@ -58,6 +58,8 @@ pub enum Breach {
          it fronts, but takes only one lot a day"
     )]
     Rationed,
+    #[error("Quay still counts lot {lot} in the vault, though its spend by {by} is buried")]
+    HiddenSpend { lot: LotId, by: Txid },
 }
 
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
@@ -273,10 +275,29 @@ impl FactChecker {
         }
         self.breach = self.breach.take().or_else(|| released_ejection(view, state));
         if self.breach.is_none() && self.unchecked.is_empty() {
+            self.breach = self.hidden_spend(view, state);
+        }
+        if self.breach.is_none() && self.unchecked.is_empty() {
             self.checked = state.clone();
             self.answers.clear();
             self.claims_mined.clear();
         }
+    }
+
+    /// Finds a lot whose spend Quay has left out of its facts. One side of a fork could migrate the
+    /// vault by rescue, while the operators on the other guard lots that are gone.
+    ///
+    /// A block's facts may come in parts, but Quay buries no later block until it has had them all.
+    fn hidden_spend(&self, view: &View, state: &State) -> Option<Breach> {
+        let settled = self.checked.keelchain().buried.height;
+        (state.keelchain().buried.height > settled).then_some(())?;
+        self.checked.lots.iter().filter(|(_, lot)| lot.plan().is_none()).find_map(|(id, lot)| {
+            let by = view.spender(&lot.output.outpoint)?;
+            let is_hidden = by.height <= settled
+                && state.lots.contains(id)
+                && by.height.depth_at(view.tip()?.height) >= state.params().burial_blocks.into();
+            is_hidden.then_some(Breach::HiddenSpend { lot: *id, by: by.txid })
+        })
     }
 
     /// With the veto on, finds a Sweep among `spends` that funds a lot whose graph is false. Quay leaves

@@ -1,25 +1,31 @@
-//! What an operator asks of Quay's state before its signature alone moves lots.
+//! What an operator asks of Quay's state where one signature and the seal move lots.
 
 use std::{num::NonZero, sync::Arc};
 
 use cosigner::{Answer, Call, Cosigner, Feed, Identity, Refusal};
-use operator::SigningLog;
+use operator::{Breach, FactChecker, SigningLog};
 use quay_state::{
     Forge, NetworkId,
-    bridge::{BridgeAction, Member},
+    bridge::{BridgeAction, LotId, Member},
 };
 use testkit::world::{By, World};
 use tx_graph::{OperatorId, RosterId};
 use watcher::Mirror;
 
-#[test]
-fn it_signs_lots_over_alone_only_for_a_plan_that_it_has_checked() {
+/// A newcomer has joined, and a founder is suspended.
+fn due_for_a_rescue() -> World {
     let mut world = World::new();
     world.join();
     for accuser in (0..2).map(By::Sequencer) {
         let members = vec![Member::Operator(OperatorId(3))];
         world.ask(accuser, BridgeAction::Accuse { members }).unwrap();
     }
+    world
+}
+
+#[test]
+fn it_signs_lots_over_alone_only_for_a_plan_that_it_has_checked() {
+    let mut world = due_for_a_rescue();
     let before = world.state.clone();
     let (migration_fee, _) = world.signed_migration(0);
     let (state, plan) = (&world.state, world.plan_of(migration_fee));
@@ -43,5 +49,25 @@ fn it_signs_lots_over_alone_only_for_a_plan_that_it_has_checked() {
     assert!(matches!(ask(Some(state)), Ok(Answer::Rescue(signatures)) if signatures.len() == 4));
     for checked in [None, Some(&before), Some(&other)] {
         assert_eq!(ask(checked), Err(Refusal::Unchecked), "it signed on Quay's word");
+    }
+}
+
+#[test]
+fn it_notices_a_rescue_that_its_side_of_a_fork_hides() {
+    for is_hidden in [false, true] {
+        let mut world = due_for_a_rescue();
+        let (_, rescue) = world.signed_migration(0);
+        if is_hidden {
+            (world.must_be_solvent, world.checks_invariants) = (false, false);
+            rescue.input.iter().for_each(|it| _ = world.state.watches.remove(&it.previous_output));
+        }
+        let mut fact_checker = FactChecker::new(world.state.clone());
+        world.send(&rescue);
+        for _ in 0..7 {
+            world.mine(1);
+            fact_checker.check(&world.view, &world.state);
+        }
+        let breach = Breach::HiddenSpend { lot: LotId(0), by: rescue.compute_txid() };
+        assert_eq!(fact_checker.breach(), is_hidden.then_some(&breach));
     }
 }
