@@ -266,7 +266,7 @@ fn an_operator_that_is_short_of_coins_claims_small_lots_when_there_are_no_others
 #[test]
 fn a_lot_that_is_left_under_an_old_seal_is_claimed_though_it_is_small() {
     for is_replaced in [false, true] {
-        let mut crew = Crew::new(4, 0, vec![coins(2), coins(400)], coins(1_000));
+        let mut crew = Crew::new(4, 2, vec![coins(2), coins(400)], coins(1_000));
         crew.keep_only(|id| id == 0);
         for accuser in 0..2 {
             let members = vec![Member::Operator(OperatorId(3))];
