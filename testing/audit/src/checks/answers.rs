@@ -28,6 +28,9 @@ pub struct Crossing {
 #[derive(Default)]
 pub struct Answers {
     pub confirm_waits_ms: Vec<f64>,
+    /// Until each request was confirmed or rejected. For one that expired, it runs from its expiry.
+    pub verdict_waits_ms: Vec<f64>,
+    pub expired: usize,
     pub read_waits_ms: Vec<f64>,
     /// From when each request was due to when its block was confirmed.
     pub waiting_ms: Vec<(u64, u64)>,
@@ -115,6 +118,15 @@ impl Answers {
 
     fn count_honest(&mut self, books: &Books, sent: &Submission, landed: Option<Landed>) {
         let wait_ms = books.notes.pauses.running_ms(sent.due_ms, sent.ended_ms) as f64;
+        self.verdict_waits_ms.push(match &sent.answer {
+            Answer::Rejected(Rejection::Expired { expiry_s }) => {
+                self.expired += 1;
+                books.notes.pauses.running_ms(expiry_s.time_ms().min(sent.ended_ms), sent.ended_ms)
+                    as f64
+            }
+            Answer::Confirmed { .. } | Answer::Rejected(_) => wait_ms,
+            Answer::Failed(_) => f64::INFINITY,
+        });
         match &sent.answer {
             Answer::Confirmed { outcome, .. } => {
                 self.confirm_waits_ms.push(wait_ms);

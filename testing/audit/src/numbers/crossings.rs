@@ -8,7 +8,8 @@ use crate::checks::Answers;
 impl Numbers {
     pub(super) fn add_crossings(&mut self, books: &Books, answers: &Answers) {
         let chain = books.chain;
-        let crossed = [self.add_deposits(books), self.add_withdrawals(books, answers)].concat();
+        let by_kind = [self.add_deposits(books), self.add_withdrawals(books, answers)];
+        let crossed = by_kind.concat();
         self.set_count("crossings", crossed.len());
 
         let founded = books.founding.keelchain.tip.height.0;
@@ -22,13 +23,18 @@ impl Numbers {
         self.set("vbytes_per_crossing", vbytes as f64 / crossed.len().max(1) as f64);
 
         let (half, last) = second_half(books);
-        let count = crossed.iter().filter(|height| (half + 1..=last).contains(height)).count();
+        let [deposits, withdrawals] =
+            by_kind.map(|it| it.iter().filter(|height| (half + 1..=last).contains(height)).count());
+        let count = deposits + withdrawals;
         // A reorg mines a height again, so the first block to reach it gives the time.
         let reached_ms = |height| {
             chain.blocks.iter().find(|it| it.height == height).map_or(0, |it| it.connected_ms)
         };
         let seconds = reached_ms(last).saturating_sub(reached_ms(half)).max(1) as f64 / 1_000.0;
-        self.set("crossings_per_block", count as f64 / f64::from((last - half).max(1)));
+        let per_block = |count: usize| count as f64 / f64::from((last - half).max(1));
+        self.set("crossings_per_block", per_block(count));
+        self.set("deposits_per_block", per_block(deposits));
+        self.set("withdrawals_per_block", per_block(withdrawals));
         self.set("crossings_per_second", count as f64 / seconds);
     }
 }

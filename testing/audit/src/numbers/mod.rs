@@ -36,6 +36,8 @@ impl Numbers {
         numbers.set("machine_paused_ms", pauses.total_ms() as f64);
         numbers.set("machine_clock_stepped_ms", books.notes.clock_stepped_ms as f64);
         numbers.set_waits("quay_confirm_ms", answers.confirm_waits_ms, &[50, 99, 100]);
+        numbers.set_waits("quay_verdict_ms", answers.verdict_waits_ms, &[99, 100]);
+        numbers.set_count("requests_expired", answers.expired);
         numbers.set_waits("quay_read_ms", answers.read_waits_ms, &[99]);
         numbers
     }
