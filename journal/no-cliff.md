@@ -1,5 +1,7 @@
 # Why more load gave less work
 
+[One budget of work](one-budget.md) has replaced this door.
+
 ## The problem
 
 Offered twice what it could carry, one 8-core machine finished 540 crossings a block where it could do about 1,800, and broke promise 3 53,121 times. At three times it ran out of memory.

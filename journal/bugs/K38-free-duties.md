@@ -1,9 +1,7 @@
 # K38: Cheating members that still serve can fill most of Quay's blocks with free duties
 
-Status: open
-Tests: `sitting_cheats_get_little_of_a_block_for_nothing` (expected to fail), `a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block`, `a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block`
-
-It is fixed for the largest requests, and for keys that have gone.
+Status: fixed
+Tests: `sitting_cheats_get_little_of_a_block_for_nothing`, `nor_do_39_of_them_and_the_honest_operator_has_as_much_work_done_as_each`, `a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block`, `a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block`
 
 ## How it showed
 
@@ -21,13 +19,16 @@ An honest sequencer pools and proposes a graph or an Unsweep only while Quay wai
 
 A key that has gone, or was ejected, has 64 KiB of a pool, and 2 places in a block. It keeps a queue of its own, since it may have credit to cash and a shared one could be flooded.
 
+All other duties have a price, and [a share of the budget of work](../one-budget.md#duties). A block's duties share 400 ms of it at most, equally among the members that want it, so a lone honest operator has all of it and 39 cheats have no more.
+Duties of 4.7 KiB from three cheats took 880 KiB of a block, and from 39 they took 1.5 MiB (derived). Both now take under 512 KiB, of 4 MiB.
+
 ## Cost
 
 A graph that comes too late is rejected, with no outcome in a block. A sequencer that has yet to see a plan drops its graph, until that is forwarded again.
 
 ## What remains
 
-Duties of up to 5 KiB, some of which are never refused, still fill three quarters of a block. So can Unsweeps with bad signatures, while one is due. Users keep the other quarter, and each honest member its turn.
+Each member has one duty in every block whatever it costs. So while an Unsweep is due, cheats' copies with bad signatures can still take three quarters of a block's requests' bytes, until the honest one lands beside them.
 A cheating leader can fill its own blocks with anything that is admitted.
 
 A fee would stop the duties of an operator that has no coins on Quay. A quota for each Keelchain block would have to allow what a lone honest operator needs at the peak, for each of 39 cheats. Neither was tried.

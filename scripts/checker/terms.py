@@ -193,12 +193,12 @@ def shed(run):
 
 
 def shed_fairly(run):
-    """Only transfers and withdrawals are shed, with a time to try again. Only a faulty node keeps a copy."""
+    """Only transfers, withdrawals and new addresses are shed, with a time to try again. Only a faulty node keeps a copy."""
     is_sound = all(it["role"] != "sequencer" for it in run.lines["fault"])
     for entry, seconds in shed(run):
         kind, fields = variant(entry["sent"]["request"]["action"])
         kind = variant(fields)[0] if kind == "bridge" else kind
-        holds = kind in ("transfer", "withdraw") and 1 <= seconds <= RETRY_SECONDS_MAX
+        holds = kind in ("transfer", "withdraw", "open_address") and 1 <= seconds <= RETRY_SECONDS_MAX
         run.expect("shed", holds, f"a request to {kind} was shed for {seconds} s")
         if is_sound and entry["id"] in run.landed and entry["id"] not in run.confirmed:
             run.expect("shed", False, f"{entry['id']} was shed, and landed")
@@ -419,11 +419,12 @@ def withdrawal_never_shown(run):
     return lambda: [it() for it in undo]
 
 
-def address_shed(run):
+def reclaim_shed(run):
     for entry in run.lines["submission"]:
         if "open_address" in entry["sent"]["request"]["action"].get("bridge", ()):
             answer = {"Rejected": {"overloaded": {"retry_seconds": 1}}}
-            return swap(entry, "sent", {**entry["sent"], "answer": answer})
+            request = {**entry["sent"]["request"], "action": {"bridge": {"reclaim": {}}}}
+            return swap(entry, "sent", {**entry["sent"], "request": request, "answer": answer})
 
 
 def gone_while_open(run):
@@ -504,7 +505,7 @@ SPOILERS = (
     (told, mint_never_shown),
     (told, withdrawal_never_shown),
     (fresh_timeouts, timed_from_long_ago),
-    (shed_fairly, address_shed),
+    (shed_fairly, reclaim_shed),
     (stays_then_goes, gone_while_open),
     (stays_then_goes, never_leaves),
     (bounded, stuffed_block),

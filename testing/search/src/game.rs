@@ -28,6 +28,8 @@ pub(crate) struct Game {
     pub(crate) reorged_at: u32,
     /// The adversary's blocks since the last honest one.
     pub(crate) own_blocks: u32,
+    /// Whether Quay falls behind whenever the adversary mines a run of empty blocks.
+    pub(crate) is_quay_overloaded: bool,
     pub(crate) tastes: BTreeMap<&'static str, u8>,
 }
 

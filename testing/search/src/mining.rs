@@ -3,6 +3,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use keelchain::Verified;
+use quay_state::{WorkBudget, bridge::BridgeAction};
 
 use crate::{
     game::Game,
@@ -68,7 +69,32 @@ impl Game {
 
     pub(crate) fn mine_empty(&mut self, blocks: u32) {
         tracing::info!("{blocks} empty blocks");
+        if self.is_quay_overloaded {
+            return self.outrun_quay(blocks);
+        }
         (0..blocks).for_each(|_| self.extend(&[Vec::new()]));
+    }
+
+    /// Mines empty blocks before Quay hears of any. Quay then catches up with blocks as slow as
+    /// Keelchain's, and on the least budget of work.
+    fn outrun_quay(&mut self, blocks: u32) {
+        let world = &mut self.crew.world;
+        for _ in 0..blocks {
+            world.time_ms += BLOCK_MS;
+            world.keelchain.mine_branch(&[Vec::new()], world.time_ms);
+        }
+        world.follow();
+        for seat in Vec::from_iter(world.state.sequencers()) {
+            let report = BridgeAction::ReportWorkBudget(Some(WorkBudget(0)));
+            world.ask(world.holder(seat), report).unwrap();
+        }
+        while let Ok(Some(facts)) = world.view.news(&world.state) {
+            if facts.tip.height.since(world.state.tip()) > 1 {
+                self.coverage.reach("Quay: learns of several blocks at once");
+            }
+            world.time_ms += BLOCK_MS;
+            world.pass();
+        }
     }
 
     /// Everyone works, and a miner takes what pays best.

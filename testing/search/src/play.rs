@@ -42,6 +42,7 @@ impl Game {
             harvested: HashSet::new(),
             reorged_at: 0,
             own_blocks: 0,
+            is_quay_overloaded: seed.is_multiple_of(3),
             tastes: BTreeMap::new(),
         }
     }

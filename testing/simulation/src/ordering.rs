@@ -104,6 +104,12 @@ impl Ordering {
         {
             stage.coverage.reach("reorg: learnt at a handoff");
         }
+        if facts.as_ref().is_some_and(|it| it.tip.height.since(state.tip()) > 1) {
+            stage.coverage.reach("quay: learns of several blocks at once");
+        }
+        if state.work_budget().is_some() {
+            stage.coverage.reach("quay: has a budget of work");
+        }
         stage.quay.confirm((leader, stage.now_ms()), facts, taking_until);
         (self.made_tick, self.is_due) = (stage.tick, false);
         if is_news(stage) {

@@ -193,3 +193,16 @@ impl SimulationStage {
         (node.feed, node.cosigner) = (feed, cosigner);
     }
 }
+
+impl SimulationStage {
+    /// Puts a sequencer's budget straight into the pool. That draws no dice, so a seed's faults and
+    /// delays are the same with these reports as without.
+    pub(crate) fn report_work_budget(
+        &mut self,
+        by: Member,
+        budget: Option<quay_state::WorkBudget>,
+    ) {
+        let report = quay_state::bridge::BridgeAction::ReportWorkBudget(budget);
+        self.quay.post(self.tick, self.account(by.into()), report);
+    }
+}

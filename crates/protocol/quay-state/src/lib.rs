@@ -35,6 +35,7 @@ mod signing;
 mod state;
 mod table;
 pub mod version_1;
+mod work;
 mod writes;
 
 pub use account_address::{AccountAddress, BadAccount};
@@ -63,4 +64,5 @@ pub use rules::Rules;
 pub use signing::{REQUEST_NAMESPACE, Signer, all_signed};
 pub use state::{State, keys, neighbourhood};
 pub use table::{Entry, EntryError, Holder, Key, Table};
+pub use work::{Share, WorkBudget};
 pub use writes::{Write, Writes};

@@ -19,12 +19,12 @@ pub trait Sink: Send + Sync {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>>;
 
     /// The same for requests that another node may have taken: see
-    /// [`Urgency::Repeat`](quay_client::wire::Urgency::Repeat).
+    /// [`quay_state::Share::Repeats`].
     fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
         self.submit(requests)
     }
 
-    /// Whether Quay's blocks are so slow that transfers are being turned away here.
+    /// Whether requests are being turned away here, so that heavy readers should be too.
     fn is_starved(&self) -> bool {
         false
     }

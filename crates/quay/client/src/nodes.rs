@@ -18,6 +18,17 @@ struct NodeStanding {
     shunned_until: Instant,
     /// The node has said that it is overloaded, so it is sent no reads until then.
     resting_until: Instant,
+    /// How many batches of requests it has yet to say anything about.
+    unanswered: usize,
+}
+
+/// Counts a batch against its node until it is dropped.
+pub(crate) struct Unanswered<'a>(&'a Nodes, usize);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock()[self.1].unanswered -= 1;
+    }
 }
 
 pub(crate) struct Nodes(Mutex<Vec<NodeStanding>>);
@@ -30,6 +41,7 @@ impl Nodes {
             lapses: 0,
             shunned_until: now,
             resting_until: now,
+            unanswered: 0,
         };
         Self(Mutex::new((0..count).map(standing).collect()))
     }
@@ -39,9 +51,16 @@ impl Nodes {
     pub(crate) fn pick(&self, eligible: impl Fn(usize) -> bool) -> Option<usize> {
         let (standings, now) = (self.0.lock(), Instant::now());
         (0..standings.len()).filter(|&node| eligible(node)).min_by_key(|&node| {
-            let NodeStanding { shunned_until, is_reserve, .. } = standings[node];
-            (shunned_until.max(now), is_reserve, fastrand::u32(..))
+            let NodeStanding { shunned_until, is_reserve, unanswered, .. } = standings[node];
+            (shunned_until.max(now), is_reserve, unanswered, fastrand::u32(..))
         })
+    }
+
+    /// Notes a batch on its way to `node`. Nodes with the fewest are picked first, so one that swallows
+    /// requests gets a batch at a time, and not its part of all that are sent before it is shunned.
+    pub(crate) fn sent_batch(&self, node: usize) -> Unanswered<'_> {
+        self.0.lock()[node].unanswered += 1;
+        Unanswered(self, node)
     }
 
     pub(crate) fn answered(&self, node: usize) {
@@ -85,5 +104,17 @@ impl Nodes {
 
     pub(crate) fn lied(&self, node: usize) {
         self.0.lock()[node].shunned_until = Instant::now() + LIAR_SHUNNING;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_that_sits_on_a_batch_is_not_given_the_next() {
+        let nodes = super::Nodes::new(3, 2);
+        let held = nodes.sent_batch(0);
+        assert!((0..64).all(|_| nodes.pick(|_| true) == Some(1)));
+        drop(held);
+        assert!((0..64).any(|_| nodes.pick(|_| true) == Some(0)));
     }
 }

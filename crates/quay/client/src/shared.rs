@@ -26,8 +26,8 @@ pub(crate) struct Core {
     pub(crate) heads: Heads,
     pub(crate) reads: Patience,
     pub(crate) submissions: Patience,
-    /// When a node last said that it is overloaded.
-    pub(crate) overloaded_at: Mutex<Option<Instant>>,
+    /// When each node last said that it is overloaded.
+    pub(crate) overloaded_at: Mutex<std::collections::BTreeMap<usize, Instant>>,
 }
 
 impl Core {

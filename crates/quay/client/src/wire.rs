@@ -8,7 +8,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
 use quay_state::bridge::{Approval, Archived, CrossingId, Cursor, Finished, Stretch};
-use quay_state::{AccountId, Action, Blob, QuayHeight, Rejection, Request, RequestId, codec, keys};
+use quay_state::{AccountId, Blob, QuayHeight, Rejection, Request, RequestId, codec, keys};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -43,7 +43,7 @@ pub struct Submit {
     pub min_height: QuayHeight,
     /// Any of them may have been sent before.
     pub requests: Vec<Request>,
-    /// Whether another node may have taken them: see [`Urgency::Repeat`].
+    /// Whether another node may have taken them: see [`quay_state::Share::Repeats`].
     pub is_repeat: bool,
 }
 
@@ -51,26 +51,6 @@ impl Submit {
     /// Requests that no other node has.
     pub fn new(min_height: QuayHeight, requests: Vec<Request>) -> Self {
         Self { min_height, requests, is_repeat: false }
-    }
-}
-
-/// The order in which an overloaded sequencer turns paying requests away.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    /// A payment inside Quay.
-    Transfer,
-    /// A withdrawal, or anything else to do with Keelchain.
-    Crossing,
-    /// One that its sender has handed to a node that is now silent. That node could still get it
-    /// confirmed, so turning it away would leave the sender in doubt. Anyone can claim this, and so
-    /// it is bounded too.
-    Repeat,
-}
-
-impl Urgency {
-    /// That of a request which is sent for the first time.
-    pub fn of(request: &Request) -> Self {
-        if let Action::Transfer { .. } = request.action { Self::Transfer } else { Self::Crossing }
     }
 }
 

@@ -186,6 +186,7 @@ impl<E: Runtime> Sequencer<E> {
             block_time: self.block_time.clone(),
             fact_source,
             last_facts: Default::default(),
+            tried_facts: Default::default(),
             unsent: Arc::default(),
         })
     }

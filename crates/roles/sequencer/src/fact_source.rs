@@ -1,7 +1,7 @@
 //! The trait through which consensus learns what has happened on Keelchain.
 
 use parking_lot::Mutex;
-use quay_state::{Blob, State};
+use quay_state::{Blob, Digest, State};
 use tokio::sync::watch;
 
 /// A sequencer's own view of Keelchain. Calls must answer from memory, without waiting.
@@ -30,6 +30,21 @@ impl LastFacts {
         let mut last = self.0.lock();
         *last = facts.filter(|it| parent.upgrades().next.is_none() || last.as_ref() != Some(it));
         last.clone()
+    }
+}
+
+/// The parent of the last block with facts that this node made or voted for.
+///
+/// If Quay is still at that parent when this node leads, the block found no quorum. A swamped Keelchain
+/// node does that, by keeping some voters' views behind. Were every leader that is ahead to try the same
+/// facts, each would time out in turn, with the timeouts doubling, and no request would be confirmed.
+#[derive(Default)]
+pub(crate) struct TriedFacts(Mutex<Option<Digest>>);
+
+impl TriedFacts {
+    /// Notes facts on top of `parent`, and says whether they are the first.
+    pub(crate) fn note(&self, parent: Digest) -> bool {
+        self.0.lock().replace(parent) != Some(parent)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use consensus::{Seat, Status};
@@ -11,12 +11,12 @@ use futures::future::BoxFuture;
 use node_runtime::{Gauge, Metrics};
 use parking_lot::{Mutex, MutexGuard};
 use quay_api::{Sink, TurnedAway};
-use quay_client::wire::{RETRY_SECONDS_MAX, Urgency};
-use quay_state::{Rejection, Request, State};
+use quay_client::wire::RETRY_SECONDS_MAX;
+use quay_state::{Rejection, Request, Share, State};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
-use crate::pool::{Admitted, Ask, Pool, Unpooled};
+use crate::pool::{Pool, Unpooled};
 
 /// Up to this many requests are checked on the caller's thread, which is quicker than moving to
 /// another.
@@ -38,6 +38,17 @@ struct Shared {
     /// [`Pool::is_starved`] as of the last block. It is cached because API reads ask, and must not
     /// wait for the pool's lock.
     is_starved: AtomicBool,
+    /// The view at the last sweep.
+    swept_view: AtomicU64,
+}
+
+/// Who hands requests to the pool.
+#[derive(Clone, Copy)]
+enum Sender {
+    /// Another sequencer, whose budget has covered them.
+    Peer,
+    /// `is_repeat` says that a node which is now silent may hold them.
+    Client { is_repeat: bool },
 }
 
 impl Intake {
@@ -56,6 +67,7 @@ impl Intake {
             arrivals: watch::Sender::default(),
             submitted: Notify::new(),
             is_starved: AtomicBool::new(false),
+            swept_view: AtomicU64::new(0),
             pooled: metrics.gauge("pooled_requests", "Requests waiting for a block"),
         }))
     }
@@ -63,16 +75,12 @@ impl Intake {
     /// Checks `requests` on the calling thread, and takes those that pass. One that is already
     /// waiting passes again. Being taken is no promise: only a confirmed block is.
     pub fn take(&self, requests: Vec<Request>) -> Vec<Result<(), TurnedAway>> {
-        self.take_as(requests, Urgency::of)
+        self.take_as(requests, false)
     }
 
-    fn take_as(
-        &self,
-        requests: Vec<Request>,
-        urgency_of: fn(&Request) -> Urgency,
-    ) -> Vec<Result<(), TurnedAway>> {
+    fn take_as(&self, requests: Vec<Request>, is_repeat: bool) -> Vec<Result<(), TurnedAway>> {
         let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
-        let results = self.check_and_pool(requests, State::screen, Some(urgency_of));
+        let results = self.check_and_pool(requests, State::screen, Sender::Client { is_repeat });
         self.0.submitted.notify_one();
         results
     }
@@ -82,46 +90,42 @@ impl Intake {
     /// or an Unsweep is the exception: it is dropped unless this state is waiting for it.
     pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
         let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
-        let results = self.check_and_pool(requests, State::admit_to_pool, None);
+        let results = self.check_and_pool(requests, State::admit_to_pool, Sender::Peer);
         let is_forged = |result: &_| *result == Err(TurnedAway::Rejected(Rejection::BadSignature));
         origins.into_iter().zip(results).filter(|(_, r)| is_forged(r)).map(|(o, _)| o).collect()
     }
 
     /// Checks `requests`, and pools those that pass. The cheap checks come first, so that only a
-    /// request that would be taken costs a signature check. With `urgency_of`, an overload turns
-    /// some away. That is decided again as they are pooled, since other calls may have come between.
+    /// request that would be taken costs a signature check. The budget of work turns some of a
+    /// client's away. That is decided again as they are pooled, since other calls may have come between.
     fn check_and_pool(
         &self,
         requests: Vec<(Seat, Request)>,
         check: impl Fn(&State, &Request) -> Result<(), Rejection>,
-        urgency_of: Option<fn(&Request) -> Urgency>,
+        sender: Sender,
     ) -> Vec<Result<(), TurnedAway>> {
         let head = self.0.replica.head();
-        let are_timeouts_stretched = self.0.status.borrow().backoff > 0;
-        let door_at = |now| Door {
-            state: head.state(),
-            urgency_of,
-            now,
-            are_timeouts_stretched,
-            verdicts: BTreeMap::new(),
-        };
+        let door_at = |now| Door { state: head.state(), sender, now, ahead_us: BTreeMap::new() };
         let mut door = door_at((self.0.clock)());
         let mut results = vec![Ok(()); requests.len()];
         let (mut places, mut unchecked) = (Vec::new(), Vec::new());
-        for (position, (origin, request)) in requests.into_iter().enumerate() {
-            if self.pool().holds(&request) {
+        let checks = Vec::from_iter(requests.iter().map(|(_, it)| check(head.state(), it)));
+        let mut pool = self.pool();
+        for (position, ((origin, request), checked)) in requests.into_iter().zip(checks).enumerate()
+        {
+            if pool.holds(&request) {
                 continue;
             }
-            let checked = check(head.state(), &request);
-            if let Err(rejection) = checked.and_then(|()| door.admit(&mut self.pool(), &request)) {
+            if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request)) {
                 results[position] = Err(TurnedAway::Rejected(rejection));
-            } else if !self.pool().has_room(origin, &request, head.state()) {
+            } else if !pool.has_room(origin, &request, head.state()) {
                 results[position] = Err(TurnedAway::Busy);
             } else {
                 places.push((position, origin));
                 unchecked.push(request);
             }
         }
+        drop(pool);
         if unchecked.is_empty() {
             return results;
         }
@@ -130,7 +134,7 @@ impl Intake {
         // is too late for that block to drop them from the pool. So check them again.
         let (now, latest) = ((self.0.clock)(), self.0.replica.head());
         let is_stale = latest.executed.header().height != head.executed.header().height;
-        let mut door = door_at(now);
+        let door = door_at(now);
         self.change(|pool| {
             for ((request, is_signed), (position, origin)) in
                 unchecked.into_iter().zip(signed).zip(places)
@@ -158,10 +162,18 @@ impl Intake {
         self.0.is_starved.store(self.pool().is_starved(), Ordering::Relaxed);
     }
 
-    /// See [`Pool::sweep`].
+    /// See [`Pool::sweep`]. It also notes views that ended with no block, as a flood can make them all do,
+    /// and times a view that began with requests late already.
     pub(crate) fn sweep(&self, cutoff: SystemTime, checks: usize) {
         let head = self.0.replica.head();
-        self.change(|pool| pool.sweep(head.state(), cutoff, checks));
+        let (now, Status { view, round_trip, .. }) =
+            ((self.0.clock)(), self.0.status.borrow().clone());
+        self.change(|pool| {
+            pool.sweep(head.state(), cutoff, checks);
+            if self.0.swept_view.swap(view, Ordering::Relaxed) != view || pool.was_late() {
+                pool.note_view((now, round_trip), head.state());
+            }
+        });
     }
 
     /// Whether the newest confirmed block had [`BUSY_REQUESTS`].
@@ -196,16 +208,16 @@ impl Intake {
     async fn take_aside(
         &self,
         requests: Vec<Request>,
-        urgency_of: fn(&Request) -> Urgency,
+        is_repeat: bool,
     ) -> Vec<Result<(), TurnedAway>> {
         if requests.len() <= CHECKED_IN_PLACE_MAX {
-            return self.take_as(requests, urgency_of);
+            return self.take_as(requests, is_repeat);
         }
         let (intake, count) = (self.clone(), requests.len());
         let place = node_runtime::worker_place().await;
         let take = move || {
             let _place = place;
-            intake.take_as(requests, urgency_of)
+            intake.take_as(requests, is_repeat)
         };
         let taken = tokio::task::spawn_blocking(take).await;
         taken.unwrap_or_else(|_| vec![Err(TurnedAway::Busy); count])
@@ -214,11 +226,11 @@ impl Intake {
 
 impl Sink for Intake {
     fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
-        self.take_aside(requests, Urgency::of).boxed()
+        self.take_aside(requests, false).boxed()
     }
 
     fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
-        self.take_aside(requests, |_| Urgency::Repeat).boxed()
+        self.take_aside(requests, true).boxed()
     }
 
     fn is_starved(&self) -> bool {
@@ -229,35 +241,35 @@ impl Sink for Intake {
 /// Load shedding for one call.
 struct Door<'a> {
     state: &'a State,
-    /// `None` if nothing is shed.
-    urgency_of: Option<fn(&Request) -> Urgency>,
+    sender: Sender,
     now: SystemTime,
-    are_timeouts_stretched: bool,
-    /// One for each urgency, so that a caller's requests of one kind are all taken or all turned away.
-    verdicts: BTreeMap<Urgency, Result<Admitted, Duration>>,
+    /// The call's work that has been let through to have its signatures checked.
+    ahead_us: BTreeMap<Share, u64>,
 }
 
 impl Door<'_> {
-    /// Whether `request` may come in, and which trickle it would use. Asking uses up nothing.
-    fn admit(&mut self, pool: &mut Pool, request: &Request) -> Result<Option<Urgency>, Rejection> {
-        let Self { state, urgency_of, now, are_timeouts_stretched, .. } = *self;
-        let Some(urgency_of) = urgency_of.filter(|_| pool.is_sheddable(request, state)) else {
-            return Ok(None);
-        };
-        let (urgency, is_behind_keelchain) = (urgency_of(request), state.is_behind_keelchain());
-        let ask = Ask { urgency, now, are_timeouts_stretched, is_behind_keelchain };
-        let verdict = *self.verdicts.entry(urgency).or_insert_with(|| pool.admit_paying(ask));
-        Ok((verdict.map_err(overloaded)? == Admitted::ByTrickle).then_some(urgency))
+    /// Whether `request` may come in, and the share that it would hold part of.
+    fn admit(&self, pool: &mut Pool, request: &Request) -> Result<Option<Share>, Rejection> {
+        let Sender::Client { is_repeat } = self.sender else { return Ok(None) };
+        let Some(share) = pool.share_for(request, is_repeat, self.state) else { return Ok(None) };
+        let ahead_us = self.ahead_us.get(&share).copied().unwrap_or_default();
+        pool.admit((share, ahead_us), self.now, self.state).map_err(overloaded)?;
+        Ok(Some(share))
     }
 
-    /// Pools a signed request. Only one that takes a place, and so will pay its fee, uses the trickle.
-    fn enter(&mut self, pool: &mut Pool, origin: Seat, request: Request) -> Result<(), TurnedAway> {
-        let trickle = self.admit(pool, &request).map_err(TurnedAway::Rejected)?;
-        let is_new = pool.insert((origin, self.now), request, self.state).map_err(busy)?;
-        if let Some(urgency) = trickle.filter(|_| is_new) {
-            pool.charge_trickle(urgency, self.now);
+    /// Keeps room for a request from the rest of its call. Other calls don't see that, so a forgery
+    /// takes nothing from them.
+    fn reserve(&mut self, pool: &mut Pool, request: &Request) -> Result<(), Rejection> {
+        if let Some(share) = self.admit(pool, request)? {
+            *self.ahead_us.entry(share).or_default() += request.work_us().1;
         }
         Ok(())
+    }
+
+    /// Pools a signed request.
+    fn enter(&self, pool: &mut Pool, origin: Seat, request: Request) -> Result<(), TurnedAway> {
+        let share = self.admit(pool, &request).map_err(TurnedAway::Rejected)?;
+        pool.insert_under(share, (origin, self.now), request, self.state).map(drop).map_err(busy)
     }
 }
 
@@ -284,6 +296,9 @@ mod tests {
 
     use super::*;
 
+    /// The transfers that the least budget lets wait.
+    const ROOM: u64 = 45;
+
     /// An overloaded sequencer whose clock stands still, and an honest transfer for each nonce. Those
     /// from 1,000 to 5,999 are taken.
     fn overloaded_intake() -> (Intake, impl Fn(u64) -> Request, tempfile::TempDir) {
@@ -303,6 +318,10 @@ mod tests {
         for nonce in 1_000..6_000 {
             pool.insert((Seat(0), now), forged(nonce), head.state()).unwrap();
         }
+        for seconds in [2, 3] {
+            pool.note_view((now + Duration::from_secs(seconds), Duration::ZERO), head.state());
+        }
+        assert_eq!(pool.own_budget(), Some(quay_state::WorkBudget::MIN));
         let ((_sender, status), monitor) =
             (watch::channel(Status::default()), node_runtime::Monitor::new("test"));
         let intake = Intake::new((Seat(0), replica, status), pool, move || now, monitor.metrics());
@@ -322,15 +341,15 @@ mod tests {
     #[test]
     fn in_an_overload_a_forged_request_takes_no_honest_ones_place() {
         assert_eq!(answer_after(0), Ok(()), "a few get in at any load");
-        assert_eq!(answer_after(1), Ok(()), "a forgery has taken its place");
+        assert_eq!(answer_after(ROOM), Ok(()), "a forgery has taken its place");
     }
 
     #[test]
     fn nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does() {
         let (intake, sign, _folder) = overloaded_intake();
         assert_eq!(intake.take(vec![sign(1_000)]), [Err(TurnedAway::Busy)], "its nonce is taken");
-        assert_eq!(intake.take(vec![sign(0), sign(1)]), [Ok(()), Ok(())]);
-        let third = intake.take(vec![sign(2)]).remove(0);
-        assert!(matches!(third, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));
+        assert!(intake.take((0..ROOM).map(&sign).collect()).iter().all(Result::is_ok));
+        let next = intake.take(vec![sign(ROOM)]).remove(0);
+        assert!(matches!(next, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));
     }
 }

@@ -13,13 +13,14 @@ use parking_lot::Mutex;
 use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Request, State};
 use replica::{Executed, Replica};
 
+use crate::fact_source::TriedFacts;
 use crate::pool::{Budget, Filling};
 use crate::{FactSource, Intake, LastFacts, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
 const BLOCK: Budget = Budget { requests: 16_384, bytes: MAX_BODY_BYTES / 2 };
-/// A block takes requests for only this long, which leaves most of the shortest leader's timeout for
+/// A prompt block takes requests for this long, which leaves most of the shortest leader's timeout for
 /// its facts and for hashing and sending it. Otherwise a backlog would make every leader's block
 /// late, and never shrink. On a starved machine it keeps facts and duties from waiting behind long blocks.
 const FILLING_TIME: Duration = Duration::from_millis(100);
@@ -56,6 +57,7 @@ pub(crate) struct Proposer<E> {
     pub block_time: BlockTime,
     pub fact_source: Arc<dyn FactSource>,
     pub last_facts: LastFacts,
+    pub tried_facts: TriedFacts,
     /// A block that was finished after its view had ended. If Quay is no further at this node's
     /// next turn, it is ready at once, so no block takes too long to make for Quay to go on.
     pub unsent: Arc<Mutex<Option<consensus::Block>>>,
@@ -129,11 +131,14 @@ impl<E: Runtime> Proposer<E> {
         let has_room = unconfirmed_bytes <= UNCONFIRMED_BYTES_BUILT_ON;
         let (facts, requests) = if has_room { (facts, requests) } else { (None, Vec::new()) };
         let facts = self.last_facts.offer(parent.state(), facts);
+        let facts = facts.filter(|_| self.tried_facts.note(parent.digest()));
         let clock = self.context.child("filling");
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
+        let age = Duration::from_millis(time_ms.saturating_sub(parent.header().time_ms));
+        let filling_time = filling_time(age, self.chain.status().borrow().backoff);
         let build = move || {
-            let timely = || timely(&requests, FILLING_TIME, || clock.current());
+            let timely = || timely(&requests, filling_time, || clock.current());
             let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {
@@ -203,6 +208,9 @@ impl<E: Runtime> Proposer<E> {
             && !self.agrees(parent.state(), facts).await?
         {
             return Some(Err("its facts are not what this node saw on Keelchain".to_owned()));
+        }
+        if block.body.facts.is_some() {
+            self.tried_facts.note(parent.digest());
         }
         let filling = filling(&block.body.requests);
         let (replica, intake) = (self.replica.clone(), self.intake.clone());
@@ -296,6 +304,14 @@ fn filling(requests: &[Request]) -> Filling {
     let is_short = requests.len() < REQUESTS_MIN
         && requests.iter().map(Request::size_bytes).sum::<usize>() < SHORT_BYTES;
     if is_short { Filling::Short(requests.len()) } else { Filling::Full }
+}
+
+/// How long to take requests for, on a parent of this `age`.
+///
+/// On a starved machine the votes, flushes and lost turns of any block take most of a second, and
+/// [`FILLING_TIME`] is a few hundred requests. Blocks that small would carry a third of what they could.
+fn filling_time(age: Duration, backoff: u32) -> Duration {
+    (age / 3).clamp(FILLING_TIME, FILLING_TIME * (2 << backoff))
 }
 
 /// The requests that there is time for, if each is executed before the next is taken.

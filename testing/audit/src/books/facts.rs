@@ -15,7 +15,7 @@ const BOND_PER_BOUNTY: u64 = 10;
 impl Books<'_> {
     pub(super) fn enter_facts(&mut self, facts: &Facts, found: &mut Violations) {
         let (chain, height) = (self.chain, self.height);
-        if facts.tip.height > self.tip.height {
+        for _ in self.tip.height.0..facts.tip.height.0 {
             self.tariff.enter_keelchain_block();
         }
         let is_new_tip = std::mem::replace(&mut self.tip, facts.tip) != facts.tip;

@@ -27,6 +27,7 @@ const METRICS: [(&str, &[&str]); 2] = [
             "view",
             "backoff",
             "pooled_requests",
+            "work_budget",
             "api_calls_total",
             "api_errors_total",
             "api_requests_total",

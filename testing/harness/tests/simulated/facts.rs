@@ -1,6 +1,7 @@
 //! A Keelchain block enters Quay only when a quorum of sequencers has seen it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::key::{Keypair, Secp256k1};
@@ -29,6 +30,10 @@ fn tip_and_buried(height: u32) -> [KeelBlockId; 2] {
 
 /// A bridge with nothing in its vault.
 pub fn bridge() -> State {
+    bridge_of(4)
+}
+
+fn bridge_of(sequencers: u8) -> State {
     let key = |seed| {
         Keypair::from_seckey_slice(&Secp256k1::new(), &[seed; 32]).unwrap().x_only_public_key().0
     };
@@ -38,8 +43,8 @@ pub fn bridge() -> State {
     let founding = Founding {
         settings: Settings::new(Params::test()),
         roster: Roster {
-            operators: [(OperatorId(0), key(9))].into(),
-            sequencers: (1..=4).map(key).collect(),
+            operators: [(OperatorId(0), key(sequencers + 5))].into(),
+            sequencers: (1..=sequencers).map(key).collect(),
             veto_key: None,
             seal_key: None,
         },
@@ -134,6 +139,32 @@ fn a_leader_with_facts_that_nobody_else_sees_costs_little() {
         println!("{blocks} blocks in 20 s");
         assert!(blocks >= 240, "{blocks} of at most 400 blocks");
         quay.settle(&[]).await;
+    });
+}
+
+/// A storm of false claims swamps Keelchain's node, which then serves a block to some long before others.
+#[test]
+fn requests_are_confirmed_promptly_while_just_too_few_sequencers_have_seen_a_block() {
+    simulate_from(bridge_of(12), 12, SHORT_TURN_MS, async |mut quay| {
+        let onlookers = [(); 12].map(|()| Arc::new(Onlooker(Default::default(), false.into())));
+        for (machine, onlooker) in onlookers.clone().into_iter().enumerate() {
+            quay.conduct
+                .insert(machine, Arc::new(move |node, _, _| node.proposer(onlooker.clone())));
+        }
+        quay.launch().await;
+        quay.progress(1).await;
+        for onlooker in &onlookers[..8] {
+            *onlooker.1.lock() = true;
+            onlooker.0.send_replace(());
+        }
+        let mut longest = Duration::ZERO;
+        for _ in 0..24 {
+            let since = quay.now();
+            quay.progress(1).await;
+            longest = longest.max(quay.now().duration_since(since).unwrap());
+        }
+        println!("the longest wait for a block was {longest:?}");
+        assert!(longest < Duration::from_secs(4), "no block came for {longest:?}");
     });
 }
 

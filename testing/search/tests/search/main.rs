@@ -4,7 +4,7 @@ mod search {
     const GAMES: u64 = 1_000;
 
     /// A check proves nothing about a path that no game takes.
-    const PATHS: [&str; 15] = [
+    const PATHS: [&str; 16] = [
         "rules: Quay is forked",
         "rules: lock off",
         "rules: some miners are honest",
@@ -13,6 +13,7 @@ mod search {
         "Quay: a lot was migrated",
         "Quay: a lot went to the other side",
         "Quay: credit was forfeited",
+        "Quay: learns of several blocks at once",
         "a Challenge of an honest claim",
         "a Veto of an honest claim",
         "a cheat's Take",

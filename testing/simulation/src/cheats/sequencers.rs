@@ -5,7 +5,7 @@ use adversary::FalseFact;
 use bitcoin::FeeRate;
 use cosigner::{Call, Part};
 use quay_state::{
-    State,
+    State, WorkBudget,
     bridge::{BridgeAction, Facts, Member, SweepPlanId},
 };
 use signing::{AggregatedNonces, NONCE_BYTES};
@@ -30,6 +30,11 @@ pub(crate) fn slander(stage: &mut SimulationStage, state: &State, me: Member) {
         stage.request(me, BridgeAction::Accuse { members });
         let rate = if stage.dice.bool() { FeeRate::MAX } else { FeeRate::ZERO };
         stage.request(me, BridgeAction::ReportFeeRate(rate));
+        if let Member::Sequencer(seat) = me
+            && !state.work_budgets.contains(&seat)
+        {
+            stage.report_work_budget(me, Some(WorkBudget(0)));
+        }
         stage.coverage.reach("cheat: slanders");
     }
 }

@@ -194,6 +194,11 @@ impl SequencerRole {
         if duties::fee_rate_moved(state, self.index, seen) && stage.reaches_keelchain(me) {
             stage.request(me, BridgeAction::ReportFeeRate(seen));
         }
+        // Work takes no time here, so a Quay that is behind stands for one that is overloaded.
+        let budget = state.is_behind_keelchain().then_some(quay_state::WorkBudget::MIN);
+        if state.work_budgets.get(&self.index) != budget.as_ref() {
+            stage.report_work_budget(me, budget);
+        }
         super::early::send_due(stage, state, self.index);
         self.seal_takes(stage, state);
         let own = duties::own_to_send(state, &stage.node(me).feed.view(), self.index);

@@ -25,6 +25,8 @@ fn a_slice_of_seeds_keeps_every_promise() {
             "cheat: pins a baton",
             "cheat: proposes false facts",
             "cheat: stores a false graph",
+            "quay: has a budget of work",
+            "quay: learns of several blocks at once",
             "quay: plans a pooled Sweep",
             "quay: slashes",
             "reorg: double-spends a deposit",

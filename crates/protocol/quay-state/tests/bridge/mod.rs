@@ -21,6 +21,7 @@ mod invariants;
 mod known;
 mod migrations;
 mod old_addresses;
+mod overload;
 mod redeems;
 mod rescued_lots;
 mod seats;

@@ -326,7 +326,7 @@ fn lags_of_withdrawals(world: &mut World, gap_ms: u64, count: u64) -> (Vec<u32>,
 #[test]
 fn a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up() {
     let mut world = World::new();
-    let (confirmed, refused) = lags_of_withdrawals(&mut world, 3_000, 12);
+    let (confirmed, refused) = lags_of_withdrawals(&mut world, 12_000, 12);
     assert!(confirmed.len() <= 3, "confirmed at {confirmed:?} behind, and refused at {refused:?}");
     world.learn();
     world.withdraw(coins(1));

@@ -4,22 +4,20 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use quay_state::{Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
+use quay_state::{MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::Failure;
 use crate::shared::Core;
 use crate::tally::{Jury, Tally};
-use crate::wire::{
-    Code, MAX_BATCH, MAX_CALL_BYTES, RETRY_SECONDS_MAX, Submit, SubmitNews, Urgency,
-};
+use crate::wire::{Code, MAX_BATCH, MAX_CALL_BYTES, RETRY_SECONDS_MAX, Submit, SubmitNews};
 use crate::{Error, Proven};
 
 /// The pause after a batch leaves, in which the next one gathers. A lone request never waits.
@@ -34,11 +32,8 @@ const FULL_BATCH_BYTES: usize = MAX_CALL_BYTES - 2 * MAX_REQUEST_BYTES;
 /// Nodes drop what they no longer admit in under a second, once it is at the front of its queue.
 const COPIES_LAST: Duration = Duration::from_secs(3);
 const LOOKUPS_AT_ONCE: usize = 64;
-/// For this long after a node said that it is overloaded, each batch holds only one kind of
-/// request.
-const SORTED_FOR: Duration = Duration::from_secs(10);
-/// The most requests in such a batch, since a node that has any room takes them all.
-const SORTED_BATCH_MAX: usize = 128;
+/// A node's word that Quay is overloaded counts for this long.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(3);
 
 pub(crate) type Answer = Result<Proven<Outcome>, Error>;
 
@@ -78,10 +73,19 @@ impl Hearing {
         }
     }
 
-    /// Counts a rejection, and returns the verdict if the caller can now rely on one.
-    fn rejected(&mut self, jury: Jury, node: usize, rejection: Rejection) -> Option<Rejection> {
+    /// Counts a rejection, and returns the verdict if the caller can now rely on one. With no `jury`,
+    /// this node's word is enough.
+    fn rejected(
+        &mut self,
+        jury: Option<Jury>,
+        node: usize,
+        rejection: Rejection,
+    ) -> Option<Rejection> {
         self.not_taken_by(node);
-        let mut verdict = self.rejections.add(jury, node, rejection)?;
+        let mut verdict = match jury {
+            Some(jury) => self.rejections.add(jury, node, rejection)?,
+            None => rejection,
+        };
         if let Rejection::Overloaded { retry_seconds } = &mut verdict {
             // The figure may be a cheat's.
             *retry_seconds = (*retry_seconds).clamp(1, RETRY_SECONDS_MAX);
@@ -102,31 +106,24 @@ impl Hearing {
 pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Pending> {
     let (outbox, queue) = mpsc::channel(MAX_BATCH);
     tokio::spawn(async move {
-        let deliver = |batch| {
-            let met_overload =
-                core.overloaded_at.lock().is_some_and(|at| at.elapsed() < SORTED_FOR);
-            for batch in if met_overload { by_kind(batch) } else { vec![batch] } {
-                tokio::spawn(Delivery::new(core.clone(), batch).run());
-            }
-        };
+        let deliver = |batch| _ = tokio::spawn(Delivery::new(core.clone(), batch).run());
         gather(queue, || core.submissions.usual(), deliver).await
     });
     outbox
 }
 
-/// Splits a batch into parts that an overloaded node takes or turns away whole. What it turns away
-/// can then go to the next node at once, and not when the rest is confirmed.
-fn by_kind(batch: Vec<Pending>) -> Vec<Vec<Pending>> {
-    let mut parts = BTreeMap::<_, Vec<Vec<_>>>::new();
-    for pending in batch {
-        let is_paying = pending.request.fee > Amount::ZERO;
-        let parts = parts.entry(is_paying.then(|| Urgency::of(&pending.request))).or_default();
-        match parts.last_mut().filter(|part| part.len() < SORTED_BATCH_MAX) {
-            Some(part) => part.push(pending),
-            None => parts.push(vec![pending]),
-        }
+impl Core {
+    /// Notes that `node` has said that Quay is overloaded, and returns whether that is now known.
+    ///
+    /// Once so many have lately said so that one of them is honest, one node's word is the verdict.
+    /// Asking more would multiply the work of refusing, and would hand most requests to a cheat that
+    /// sits on them, after which they can no longer be refused at all.
+    fn hear_of_overload(&self, node: usize) -> bool {
+        let mut said = self.overloaded_at.lock();
+        said.insert(node, Instant::now());
+        said.retain(|node, at| *node < self.jury.nodes && at.elapsed() < OVERLOAD_LASTS);
+        said.len() >= self.jury.one_honest()
     }
-    parts.into_values().flatten().collect()
 }
 
 /// Cuts `queue` into batches, given how long one usually takes. A full batch leaves at once, or the
@@ -231,18 +228,20 @@ impl Delivery {
             return Ok(());
         }
         let call = Submit { min_height: self.core.heads.floor(), requests, is_repeat };
+        let mut unanswered = Some(self.core.nodes.sent_batch(node));
         let news = self.core.transport.call(node, &call).await;
         let mut news = news.inspect_err(|failure| self.take_back(node, &sent, failure))?;
         let mut is_overloaded = false;
         // One frame of rejections and one for each request is the most that a node has to say.
         for _ in 0..=sent.len() + 1 {
-            match news.next().await? {
+            let frame = news.next().await?;
+            drop(unanswered.take());
+            match frame {
                 Some(SubmitNews::Rejected(rejected)) => {
-                    if rejected.iter().any(|(_, why)| matches!(why, Rejection::Overloaded { .. })) {
-                        is_overloaded = true;
-                        *self.core.overloaded_at.lock() = Some(Instant::now());
-                    }
-                    self.count_rejections(node, &sent, rejected)?
+                    let says_overloaded = rejected.iter().any(|(_, why)| is_overload(why));
+                    is_overloaded |= says_overloaded;
+                    let is_known = says_overloaded && self.core.hear_of_overload(node);
+                    self.count_rejections((node, is_known), &sent, rejected)?
                 }
                 Some(SubmitNews::Confirmed(proof)) => {
                     self.confirm(self.core.check_outcomes(node, &proof).await?)
@@ -285,7 +284,7 @@ impl Delivery {
 
     fn count_rejections(
         &self,
-        node: usize,
+        (node, is_overload_known): (usize, bool),
         sent: &[usize],
         rejected: Vec<(usize, Rejection)>,
     ) -> Result<(), Failure> {
@@ -294,8 +293,9 @@ impl Delivery {
             let position =
                 sent.get(index).ok_or_else(|| Failure::lied("an unsent request was rejected"))?;
             let place = &mut waiting[*position];
+            let jury = (!is_overload_known || !is_overload(&rejection)).then_some(self.core.jury);
             if let Some(pending) = place
-                && let Some(verdict) = pending.hearing.rejected(self.core.jury, node, rejection)
+                && let Some(verdict) = pending.hearing.rejected(jury, node, rejection)
             {
                 answer(place, Err(Error::Rejected(verdict)));
             }
@@ -312,6 +312,10 @@ impl Delivery {
             }
         }
     }
+}
+
+fn is_overload(rejection: &Rejection) -> bool {
+    matches!(rejection, Rejection::Overloaded { .. })
 }
 
 fn may_be_held() -> Error {

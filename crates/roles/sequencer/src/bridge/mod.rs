@@ -28,6 +28,7 @@ mod round;
 mod start;
 mod takes;
 mod tips;
+mod work_budget;
 
 use std::sync::Arc;
 use std::time::Duration;

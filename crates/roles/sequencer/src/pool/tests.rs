@@ -1,26 +1,24 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use consensus::Seat;
-use quay_client::wire::Urgency;
 use quay_state::{
-    AccountKey, Action, Amount, Body, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight,
-    Request, Rules, SequencerIndex, Slot, State,
+    AccountKey, Action, Amount, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight, Request,
+    Rules, SequencerIndex, Slot, State,
     bridge::{LotId, OperatorStatus},
 };
-use testkit::world::{By, World};
+use testkit::world::{By, Size, World, coins};
 use tx_graph::OperatorId;
 
-use super::pace::WAIT;
 use super::{
-    Admitted, Ask, BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling,
-    Pool, Source, Unpooled, cost_bytes,
+    BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling, Pool, Source,
+    Unpooled, cost_bytes,
 };
 
-const FEE: Amount = Amount::from_sat(10);
-const NOW: SystemTime = SystemTime::UNIX_EPOCH;
+pub(super) const FEE: Amount = Amount::from_sat(10);
+pub(super) const NOW: SystemTime = SystemTime::UNIX_EPOCH;
 
-fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
+pub(super) fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
     let key = AccountKey::from_seed([wallet; 32]);
     let action = Action::transfer(key.id(), Amount::from_sat(units));
     key.sign(NetworkId([0; 32]), Nonce(nonce), FEE, action)
@@ -32,11 +30,11 @@ fn state_funding(wallets: &[u8], balance: Amount) -> State {
     Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), balance))).state().unwrap()
 }
 
-fn rich() -> State {
+pub(super) fn rich() -> State {
     state_funding(&[1, 2], Amount::ONE_BTC)
 }
 
-fn pool_of(requests_an_origin: usize) -> Pool {
+pub(super) fn pool_of(requests_an_origin: usize) -> Pool {
     Pool::new(Seat(0), requests_an_origin * cost_bytes(&transfer(1, 0, 1)))
 }
 
@@ -199,261 +197,6 @@ fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
     );
 }
 
-const BLOCK_GAP: Duration = Duration::from_millis(250);
-
-/// A pool that is offered requests at its door, and whose blocks take at most `capacity` of them.
-struct Door {
-    pool: Pool,
-    state: State,
-    sample: Request,
-    now: SystemTime,
-    round_trip: Duration,
-    is_stretched: bool,
-    is_behind: bool,
-    capacity: usize,
-    offered: u64,
-    turned_away: BTreeMap<Urgency, usize>,
-}
-
-impl Door {
-    fn new(capacity: usize) -> Self {
-        let (pool, state, sample) = (pool_of(1 << 20), rich(), transfer(1, 0, 1));
-        let (round_trip, is_stretched, is_behind, offered, turned_away) = Default::default();
-        Self {
-            pool,
-            state,
-            sample,
-            now: NOW,
-            round_trip,
-            is_stretched,
-            is_behind,
-            capacity,
-            offered,
-            turned_away,
-        }
-    }
-
-    fn ask(&mut self, urgency: Urgency, count: usize) -> Result<(), Duration> {
-        let admitted = self.pool.admit_paying(Ask {
-            urgency,
-            now: self.now,
-            are_timeouts_stretched: self.is_stretched,
-            is_behind_keelchain: self.is_behind,
-        })?;
-        if admitted == Admitted::ByTrickle {
-            (0..count).for_each(|_| self.pool.charge_trickle(urgency, self.now));
-        }
-        Ok(())
-    }
-
-    fn offer(&mut self, urgency: Urgency, count: usize) {
-        if self.ask(urgency, count).is_err() {
-            *self.turned_away.entry(urgency).or_default() += count;
-            return;
-        }
-        for _ in 0..count {
-            self.offered += 1;
-            // A pool leaves signatures to its caller.
-            let request = Request { nonce: Nonce(self.offered), ..self.sample.clone() };
-            self.pool.insert((Seat(0), self.now), request, &self.state).unwrap();
-        }
-    }
-
-    /// Confirms a block that took `gap`, and says how many requests it held.
-    fn confirm(&mut self, gap: Duration) -> usize {
-        self.now += gap;
-        let budget = Budget { requests: self.capacity, bytes: usize::MAX / 100 };
-        let block = self.pool.select(&self.state, budget);
-        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
-        block.len()
-    }
-
-    /// Confirms a block of the requests that the ledger admits when their turn comes.
-    fn execute(&mut self, height: QuayHeight) {
-        self.now += BLOCK_GAP;
-        let budget = Budget { requests: self.capacity, bytes: usize::MAX / 100 };
-        let mut block = self.pool.select(&self.state, budget);
-        block.retain(|request| {
-            let slot = Slot { height, time_ms: 0, proposer: SequencerIndex(0) };
-            let body = Body { facts: None, requests: vec![request.clone()] };
-            Execution::run(&self.state, slot, &body).map(|it| self.state = it.state).is_ok()
-        });
-        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
-    }
-
-    fn wait(&self) -> Duration {
-        BLOCK_GAP * (self.pool.len() / self.capacity) as u32
-    }
-}
-
-#[test]
-fn under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full() {
-    for (urgency, most) in [(Urgency::Transfer, WAIT), (Urgency::Repeat, 4 * WAIT)] {
-        for (capacity, offered) in [(100, 120), (100, 300), (500, 1500)] {
-            let mut door = Door::new(capacity);
-            for block in 0..200 {
-                door.offer(urgency, offered);
-                assert_eq!(door.confirm(BLOCK_GAP), capacity);
-                let most = if block < 30 { 4 * WAIT } else { most } + Duration::from_secs(1);
-                assert!(door.wait() <= most, "{:?} at {offered} a block", door.wait());
-            }
-        }
-    }
-}
-
-#[test]
-fn transfers_make_way_for_crossings_and_are_let_in_again_soon_after_the_burst() {
-    let mut door = Door::new(300);
-    let mut play = |blocks, each| {
-        door.turned_away.clear();
-        for _ in 0..blocks {
-            door.offer(Urgency::Transfer, each);
-            door.offer(Urgency::Crossing, each);
-            door.confirm(BLOCK_GAP);
-        }
-        Vec::from_iter(door.turned_away.keys().copied())
-    };
-    play(40, 250);
-    assert_eq!(play(100, 250), [Urgency::Transfer]);
-    play(4, 100);
-    assert_eq!(play(100, 100), []);
-}
-
-/// Each block takes all that waits, so transfers come to an empty queue.
-#[test]
-fn while_crossings_keep_blocks_slow_only_a_few_transfers_get_in() {
-    let mut door = Door { is_stretched: true, ..Door::new(usize::MAX) };
-    for count in [100, 100, 100, 100, 600] {
-        door.confirm(WAIT * 3 / 2);
-        door.offer(Urgency::Crossing, count);
-    }
-    door.offer(Urgency::Transfer, 1);
-    door.offer(Urgency::Transfer, 1);
-    door.confirm(WAIT * 3 / 2);
-    let mut play = |blocks, gap| {
-        door.turned_away.clear();
-        for _ in 0..blocks {
-            door.offer(Urgency::Transfer, 50);
-            door.offer(Urgency::Crossing, 100);
-            door.confirm(gap);
-        }
-        door.turned_away.clone()
-    };
-    assert_eq!(play(45, WAIT * 3 / 2), [(Urgency::Transfer, 36 * 50)].into());
-    play(3, BLOCK_GAP);
-    assert!(play(20, BLOCK_GAP).is_empty());
-}
-
-#[test]
-fn an_overloaded_quay_that_is_behind_keelchain_takes_few_withdrawals_until_it_has_caught_up() {
-    let mut door = Door { is_stretched: true, is_behind: true, ..Door::new(usize::MAX) };
-    (0..3).for_each(|_| door.offer(Urgency::Crossing, 600));
-    door.confirm(WAIT);
-    let play = |door: &mut Door| {
-        let blocks = (0..10).map(|_| {
-            door.offer(Urgency::Crossing, 100);
-            door.confirm(WAIT)
-        });
-        blocks.sum::<usize>()
-    };
-    assert_eq!(play(&mut door), 0);
-    door.is_behind = false;
-    assert_eq!(play(&mut door), 1000);
-}
-
-/// A starved machine leaves no queue behind: each block takes all that waits, and is the slower for it.
-#[test]
-fn blocks_that_slow_down_with_their_size_are_an_overload_too() {
-    let (mut door, mut gap) = (Door::new(usize::MAX), BLOCK_GAP);
-    for block in 0..100 {
-        for _ in 0..gap.as_millis() / 10 {
-            door.offer(Urgency::Transfer, 15);
-        }
-        gap = BLOCK_GAP + Duration::from_millis(door.pool.len() as u64);
-        door.confirm(gap);
-        assert!(block < 30 || gap < WAIT * 5 / 4, "block {block} took {gap:?}");
-    }
-}
-
-#[test]
-fn neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away() {
-    let mut door = Door::new(400);
-    for (blocks, offered, is_stalled) in
-        [(20, 1, false), (1, 3000, false), (20, 50, false), (80, 50, true), (20, 50, false)]
-    {
-        for _ in 0..blocks {
-            door.offer(Urgency::Transfer, offered);
-            if is_stalled { door.now += BLOCK_GAP } else { _ = door.confirm(BLOCK_GAP) }
-        }
-    }
-    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
-}
-
-/// The first request of each batch moves all of its sender's coins to the next sender. So the rest can
-/// never land, and cost nothing.
-#[test]
-fn requests_that_can_never_land_keep_no_withdrawal_out() {
-    for (opening, batch) in [(4200, 60), (4200, 1000)] {
-        let mut door = Door::new(4096);
-        let id = |wallet| AccountKey::from_seed([wallet; 32]).id();
-        let mut wallet = 2;
-        for height in 1..=200 {
-            let count = if height == 1 { opening } else { batch };
-            if door.ask(Urgency::Repeat, count).is_ok() {
-                let sample = transfer(wallet, 0, 1);
-                let action =
-                    Action::transfer(id(wallet + 1), door.state.balance(&id(wallet)) - FEE);
-                let rest =
-                    (1..count as u64).map(|it| Request { nonce: Nonce(it), ..sample.clone() });
-                for request in [Request { action, ..sample.clone() }].into_iter().chain(rest) {
-                    door.pool.insert((Seat(0), door.now), request, &door.state).unwrap();
-                }
-                wallet += 1;
-            }
-            // Any transfer that is turned away, even a forged one, prolongs an overload.
-            _ = door.ask(Urgency::Transfer, 1);
-            // The queue is longest just before a block, and it takes two blocks to know a pace.
-            if height > 2 {
-                door.offer(Urgency::Crossing, 1);
-            }
-            door.execute(QuayHeight(height));
-            door.pool.sweep(&door.state, door.now - 2 * BLOCK_GAP, 512);
-            door.offer(Urgency::Crossing, 1);
-        }
-        assert_eq!(door.turned_away.get(&Urgency::Crossing), None, "for {} fees", wallet - 2);
-    }
-}
-
-#[test]
-fn distance_turns_nobody_away() {
-    let mut door = Door { round_trip: Duration::from_millis(600), ..Door::new(4096) };
-    for _ in 0..50 {
-        (0..10).for_each(|_| door.offer(Urgency::Transfer, 50));
-        door.confirm(3 * door.round_trip);
-    }
-    assert!(door.turned_away.is_empty());
-}
-
-#[test]
-fn a_flood_that_lets_no_block_be_confirmed_in_time_is_stopped_without_one() {
-    let mut door = Door { is_stretched: true, ..Door::new(400) };
-    for _ in 0..100 {
-        door.offer(Urgency::Crossing, 100);
-        door.now += BLOCK_GAP;
-    }
-    assert_eq!(door.pool.len(), 600);
-}
-
-#[test]
-fn a_light_load_is_never_turned_away_however_slow_quay_is() {
-    let mut door = Door { is_stretched: true, ..Door::new(400) };
-    for seconds in 1..10 {
-        (0..25).for_each(|_| door.offer(Urgency::Transfer, 10));
-        door.confirm(Duration::from_secs(seconds));
-    }
-    assert!(door.turned_away.is_empty());
-}
-
 /// The state after a block that holds just `requests`.
 fn after_a_block_of(requests: &[Request], parent: &State) -> State {
     let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
@@ -550,9 +293,24 @@ fn a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block() {
 }
 
 #[test]
-#[should_panic(expected = "free duties fill most of a block")] // Known issue K38.
 fn sitting_cheats_get_little_of_a_block_for_nothing() {
     let (_, block) = after_duties_of(&[1, 2, 3], 64, &World::new().state);
     let bytes: usize = block.iter().map(Request::size_bytes).sum();
     assert!(bytes < 1 << 19, "free duties fill most of a block");
+}
+
+#[test]
+fn nor_do_39_of_them_and_the_honest_operator_has_as_much_work_done_as_each() {
+    let size = Size { lots: vec![coins(500)], lanes: 3, stake_outputs: 4 };
+    let state = World::sized(testkit::Cast::new(40, 4, 0).unwrap(), |_| {}, &size).state;
+    let (mut pool, _) = after_duties_of(&Vec::from_iter(1..40), 64, &state);
+    let honest = By::Operator(0).key();
+    for nth in 0..64 {
+        let duty = BridgeAction::SetAside(Vec::new()).into();
+        let request = honest.sign(NetworkId([0; 32]), Nonce((1 << 40) + nth), Amount::ZERO, duty);
+        pool.insert((Seat(0), NOW), request, &state).unwrap();
+    }
+    let block = pool.select(&state, Budget { requests: 4_096, bytes: 2 << 20 });
+    assert!(block.iter().map(Request::size_bytes).sum::<usize>() < 1 << 19);
+    assert!(block.iter().filter(|it| it.account == honest.id()).count() >= 8);
 }

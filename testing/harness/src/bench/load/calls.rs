@@ -1,9 +1,11 @@
 //! Calls to Quay that are tried until the run ends, and written to the record.
 
+use std::time::Duration;
+
 use audit::record::{Answer, Entry, Proof, Read, Submission};
 use quay_client::wire::{Code, MAX_BATCH};
 use quay_client::{Error, Evidence};
-use quay_state::{Blob, Fate, Key, Outcome, Rejection, Request, codec};
+use quay_state::{Action, Amount, Blob, Fate, Key, Outcome, Rejection, Request, codec};
 use serde::de::DeserializeOwned;
 
 use super::{Users, records::Intent};
@@ -15,6 +17,24 @@ const ROWS_A_READ: usize = MAX_BATCH / 4;
 impl Users {
     /// The request's outcome, or nothing if it is in no block that the user knows of.
     pub(super) async fn submit(&self, intent: Intent, request: Request) -> Option<Outcome> {
+        self.submit_once(intent, request).await.ok()
+    }
+
+    /// Opens an address that has been paid, so its owner tries again whenever Quay says to.
+    pub(super) async fn open_address(&self, mut intent: Intent, rank: usize, opening: Action) {
+        let sign = || self.signer(rank).sign(Amount::ZERO, opening.clone());
+        while let Err(Some(pause)) = self.submit_once(intent, sign()).await {
+            tokio::time::sleep(pause).await;
+            intent.due_ms = now_ms();
+        }
+    }
+
+    /// The request's outcome, or else when to try again if Quay was overloaded.
+    async fn submit_once(
+        &self,
+        intent: Intent,
+        request: Request,
+    ) -> Result<Outcome, Option<Duration>> {
         let answer = match self.insist(|| self.client.quay.submit(request.clone())).await {
             Ok(proven) => Answer::Confirmed {
                 outcome: proven.value,
@@ -31,11 +51,14 @@ impl Users {
             Err(error) => Answer::Failed(error.to_string()),
         };
         let outcome = match &answer {
-            Answer::Confirmed { outcome, .. } => Some(outcome.clone()),
-            Answer::Rejected(_) | Answer::Failed(_) => None,
+            Answer::Confirmed { outcome, .. } => Ok(outcome.clone()),
+            Answer::Rejected(Rejection::Overloaded { retry_seconds }) => {
+                Err(Some(Duration::from_secs((*retry_seconds).into())))
+            }
+            Answer::Rejected(_) | Answer::Failed(_) => Err(None),
         };
         let Intent { due_ms, hostile } = intent;
-        if outcome.is_some() && !hostile {
+        if outcome.is_ok() && !hostile {
             self.confirmed.add(request.clone());
             self.lateness.confirming.note(now_ms().saturating_sub(due_ms) as f64);
         }

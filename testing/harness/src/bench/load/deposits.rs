@@ -88,7 +88,7 @@ impl Users {
         let is_open = self.book_deposit(open);
         let opening = async {
             if !is_open && open_at_depth.is_none() {
-                self.submit(intent, self.signer(rank).sign(Amount::ZERO, opening)).await;
+                self.open_address(intent, rank, opening).await;
             }
         };
         tokio::join!(self.send(Vec::from_iter(payment)), opening);
@@ -132,9 +132,8 @@ impl Users {
                 book.open.retain(|_, open| self.review(open, &user_view, &mut tasks));
             }
             for (intent, rank, opening) in tasks.open {
-                let (users, request) =
-                    (self.clone(), self.signer(rank).sign(Amount::ZERO, opening));
-                self.errands.spawn(async move { users.submit(intent, request).await });
+                let users = self.clone();
+                self.errands.spawn(async move { users.open_address(intent, rank, opening).await });
             }
             self.errands.spawn(self.clone().await_mints(tasks.swept));
             self.send(tasks.send).await;

@@ -57,7 +57,7 @@ pub struct FalseClaim {
 /// sequencer votes for it only if its own [`super::View`] gives the very same.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
-    /// The newest block: at the height of the last one, or the next.
+    /// The newest block: at the height of the last one, or a stride above it at most.
     pub tip: KeelBlockId,
     /// The block that `tip` buries.
     pub buried: KeelBlockId,
@@ -73,7 +73,7 @@ pub struct Facts {
     pub false_claims: Vec<FalseClaim>,
     /// Operators that double-spent a UTXO under a funding lock.
     pub double_spenders: Vec<OperatorId>,
-    /// New roots of stake trees for Quay, in the block that is newly buried.
+    /// New roots of stake trees for Quay, in the blocks that are newly buried.
     pub stake_donations: Vec<Coin>,
     /// Whether there were more spends, or more deposits that a reorg touched, than one block may
     /// act on. The next facts have the rest.
@@ -156,12 +156,6 @@ impl State {
             && facts.false_claims.iter().all(is_unapproved)
     }
 
-    /// The highest tip that the next facts may bring. Quay stays at a block until it has acted on all of
-    /// its spends, or a backlog could outlast the blocks that a view keeps, and they would be missed.
-    pub(super) fn next_tip(&self) -> KeelHeight {
-        self.tip() + u32::from(!self.has_partial_facts())
-    }
-
     /// The height that Quay takes as buried once it has seen `tip`.
     pub(super) fn buried_by(&self, tip: KeelHeight) -> KeelHeight {
         let buried = KeelHeight((tip + 1u32).0.saturating_sub(self.params().burial_blocks.into()));
@@ -187,7 +181,7 @@ impl Step<'_> {
     /// the newest spends, and cheats can make any block's first facts partial.
     pub(crate) fn learn(&mut self, facts: &Facts) -> bool {
         let new_tip = facts.tip != self.keelchain().tip;
-        let is_higher = facts.tip.height > self.tip();
+        let risen_blocks = facts.tip.height.since(self.tip());
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
         self.forget_deep_reorg();
         self.note_arrivals(facts);
@@ -195,7 +189,7 @@ impl Step<'_> {
         if new_tip {
             self.tip_time_s.insert((), facts.time_s);
         }
-        if is_higher {
+        for _ in 0..risen_blocks {
             self.set_stake_targets();
             self.age_traffic();
             self.schedule(Task::NotePace);
@@ -205,6 +199,9 @@ impl Step<'_> {
             true => self.keelchain_reached.insert((), reached),
             false => self.keelchain_reached.remove(&()),
         };
+        if risen_blocks > 0 {
+            self.note_stride(risen_blocks);
+        }
         match facts.is_partial {
             true => self.schedule(Task::LearnSpends),
             false => _ = self.agenda.remove(&Task::LearnSpends),

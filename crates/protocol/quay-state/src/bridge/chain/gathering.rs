@@ -54,11 +54,12 @@ impl View {
         }
     }
 
-    /// What a proposer should put in a block on top of `state`, if anything. Quay moves one
-    /// Keelchain block at a time, so that facts stay small however far behind it is.
+    /// What a proposer should put in a block on top of `state`, if anything. Quay moves a few
+    /// Keelchain blocks at most, so that facts stay small however far behind it is.
     pub fn news(&self, state: &State) -> Result<Option<Facts>, Unknown> {
         self.check(state)?;
-        let tip = self.block_id(state.next_tip()).or_else(|| self.block_id(state.tip()));
+        let mut heights = (state.tip().0..=state.next_tip().0).rev();
+        let tip = heights.find_map(|height| self.block_id(KeelHeight(height)));
         let mut facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
         // Voters may not have the newest block yet.
         let reached = self.tip().map(|own| KeelHeight(own.height.0.saturating_sub(1)));
@@ -114,11 +115,7 @@ impl View {
             spends: Vec::new(),
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
-            stake_donations: if buried == known.buried {
-                Vec::new()
-            } else {
-                survey.stake_donations()
-            },
+            stake_donations: survey.stake_donations(),
             is_partial,
             reached: None,
             time_s: self.block(tip.height).ok_or(Unknown::Behind)?.time_s,
@@ -230,12 +227,12 @@ impl Survey<'_> {
     }
 
     fn stake_donations(&self) -> Vec<Coin> {
-        let paid = self
-            .state
-            .stake_donation_key()
-            .into_iter()
-            .flat_map(|key| self.view.payments(self.buried, key));
-        let prices = self.state.donated_trees();
+        let newly_buried = self.state.keelchain().buried.height.0 + 1..=self.buried.0;
+        let paid = newly_buried.map(KeelHeight).flat_map(|height| {
+            let key = self.state.stake_donation_key().into_iter();
+            key.flat_map(move |key| self.view.payments(height, key))
+        });
+        let prices = std::cell::LazyCell::new(|| self.state.donated_trees());
         let priced = paid.filter(|coin| prices.iter().any(|(_, price)| *price == coin.value));
         priced
             .filter(|coin| self.state.stake_donation_at(*coin).is_some())
@@ -295,7 +292,7 @@ impl Survey<'_> {
     /// Each serving operator's oldest Claim that Quay approved no Release for. Anyone can write a
     /// Claim's tag, so only a transaction with the derived Claim's txid counts.
     ///
-    /// The block that is newly buried is examined whole. The later ones give only hints, so they get
+    /// The blocks that are newly buried are examined whole. The later ones give only hints, so they get
     /// what is left of the budget, and are examined again with each block until they are buried.
     fn false_claims(&self) -> Vec<FalseClaim> {
         let mut unaccused: BTreeSet<_> = self.state.serving_operators().collect();

@@ -15,7 +15,8 @@
 //! - Every watch has the row that its spend would settle.
 //!
 //! Kept by the transitions:
-//! - The tip rises by at most one Keelchain block in each of Quay's, and the buried height never falls.
+//! - The tip rises by too little in one of Quay's blocks to bury a block that Quay hasn't seen (`stride`),
+//!   and the buried height never falls.
 //! - A spend is settled once, because settling removes its watch.
 //! - Facts depend only on Quay's state and on the chain up to their tip, so every honest voter works
 //!   out the same ones. The exception is [`Facts::reached`], which need only be true.
@@ -25,9 +26,10 @@ mod facts;
 mod gathering;
 mod invariants;
 mod rows;
+mod stride;
 mod view;
 
 pub use facts::{Arrival, Facts, FalseClaim, Spend};
 pub use gathering::Unknown;
-pub use rows::{KeelBlockId, Keelchain, Mined, Subject, Watch};
+pub use rows::{KeelBlockId, Keelchain, Mined, Stride, Subject, Watch};
 pub use view::View;

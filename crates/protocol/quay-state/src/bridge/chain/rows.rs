@@ -31,6 +31,15 @@ pub struct Keelchain {
     pub fee_reports: Vec<FeeRate>,
 }
 
+/// How many Keelchain blocks Quay learns of in one of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stride {
+    /// How many the tip last rose by.
+    pub last: u32,
+    /// The most that it may rise by next.
+    pub next: u32,
+}
+
 /// A transaction in a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mined {

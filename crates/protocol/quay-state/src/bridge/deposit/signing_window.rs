@@ -132,12 +132,14 @@ impl State {
         first.max(self.first_needed_block())
     }
 
-    /// What [`Self::first_unread`] will be after facts that end at `tip`: a block further, unless
-    /// signers have enough to go on with.
+    /// What [`Self::first_unread`] will be after facts that end at `tip`: as many blocks further as they
+    /// bring, and at least one, unless signers have enough to go on with.
     pub(crate) fn next_unread(&self, tip: KeelHeight) -> KeelHeight {
         let enough = QUEUED_SWEEPS * self.settings().deposits_per_sweep as usize;
-        let is_swamped = self.unplanned.len() >= enough && !self.has_room_to_sign();
-        (self.first_unread() + u32::from(!is_swamped)).min(tip + 1u32)
+        let is_swamped = self.unplanned.len() >= enough
+            && (!self.has_room_to_sign() || self.work_budget().is_some());
+        let blocks = if is_swamped { 0 } else { tip.since(self.tip()).max(1) };
+        (self.first_unread() + blocks).min(tip + 1u32)
     }
 }
 

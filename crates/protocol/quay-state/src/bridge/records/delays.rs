@@ -133,7 +133,7 @@ impl Step<'_> {
     /// Updates the delays when Keelchain's tip rises.
     pub(crate) fn note_delays(&mut self) {
         let (mut delays, tip, now_ms) = (self.delays(), self.tip(), self.slot.time_ms);
-        let absent_blocks = self.absent_blocks();
+        let (absent_blocks, risen) = (self.absent_blocks(), self.stride().last);
         delays.absent_blocks = absent_blocks.unwrap_or(0);
         // A return takes back only the wait that the absence explains, and only once nobody waits.
         // An operator that was there and did nothing gains nothing by going and coming.
@@ -141,16 +141,17 @@ impl Step<'_> {
             let is_absent = absent_blocks.is_some();
             match (has_moved, is_awaited) {
                 (true, _) => (0, 0),
-                (_, true) => {
-                    (blocks.saturating_add(1), in_absence.saturating_add(is_absent.into()))
-                }
+                (_, true) => (
+                    blocks.saturating_add(risen),
+                    in_absence.saturating_add(risen * u32::from(is_absent)),
+                ),
                 _ if is_absent => (blocks, in_absence),
                 _ => (blocks.saturating_sub(in_absence), 0),
             }
         };
 
         let is_paid = self.batches.iter().any(|(id, batch)| {
-            let mined = batch.mined.filter(|by| by.height == tip);
+            let mined = batch.mined.filter(|by| self.is_in_last_stride(by.height));
             let attempt = mined.and_then(|by| self.attempts.get(&(*id, by.txid)));
             attempt.is_some_and(|it| matches!(it.payer, Payer::Operator(..)))
         });
@@ -158,7 +159,7 @@ impl Step<'_> {
         (delays.unpaid_blocks, delays.unpaid_in_absence) =
             count((delays.unpaid_blocks, delays.unpaid_in_absence), is_paid, is_owed);
 
-        let is_swept = self.open_sweeps().flatten().any(|by| by.height == tip);
+        let is_swept = self.open_sweeps().flatten().any(|by| self.is_in_last_stride(by.height));
         let is_awaited = self.awaits_a_sweep();
         (delays.unswept_blocks, delays.unswept_in_absence) =
             count((delays.unswept_blocks, delays.unswept_in_absence), is_swept, is_awaited);

@@ -1,0 +1,134 @@
+//! The budget of work: what Quay takes on in a second while it is offered more than it can carry.
+//!
+//! Each kind of work has a price, which is the CPU time that it costs all nodes together, and a
+//! [`Share`]. Sequencers raise the budget for as long as requests are confirmed in time, so what one
+//! kind leaves unused goes to the others, by their weights (weighted max-min fairness). Only the
+//! ratios of the prices matter. See `journal/one-budget.md`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bridge::{BridgeAction, SweepPlan};
+use crate::{Action, Request, SequencerIndex, State};
+
+const TRANSFER_US: u64 = 800;
+const ADDRESS_US: u64 = 2_000;
+/// With its part of a Payout, and of the claim that repays that.
+const WITHDRAWAL_US: u64 = 3_000;
+const ADVANCE_US: u64 = 300;
+/// Any other request costs this, and a microsecond for each byte.
+const DUTY_US: u64 = 1_000;
+/// A deposit, apart from its signature.
+const DEPOSIT_US: u64 = 2_500;
+/// One signer's part in one signature.
+const SIGNING_US: u64 = 110;
+/// One signer's part in a lot's graph, for each operator that could claim the lot.
+const CLAIMANT_US: u64 = 500;
+/// Sweep plans may run this far ahead of their share, since deposits come a block at a time.
+const PLANNED_AHEAD_MS: u64 = 1_000;
+
+/// Microseconds of CPU time in each millisecond, if every share were used in full.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkBudget(pub u32);
+
+/// A part of the [`WorkBudget`] that no other kind of work can take.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Share {
+    /// Signing Sweep plans.
+    Deposits,
+    /// Opening deposit addresses. That is free, so a flood of them must not use up `Deposits`.
+    Addresses,
+    /// Withdrawals and advances.
+    Withdrawals,
+    /// Payments inside Quay.
+    Transfers,
+    /// Members' duties, reclaims and reports of false claims.
+    Duties,
+    /// Requests that a silent node may hold. Their senders have no verdict until they land or expire.
+    Repeats,
+}
+
+impl Share {
+    /// Every share, in the order of their discriminants.
+    pub const ALL: [Self; 6] = {
+        use Share::*;
+        [Deposits, Addresses, Withdrawals, Transfers, Duties, Repeats]
+    };
+
+    /// Deposits and withdrawals are weighted as at the peak, and transfers give way to both.
+    fn weight(self) -> u64 {
+        match self {
+            Self::Deposits => 22,
+            Self::Addresses => 6,
+            Self::Withdrawals => 16,
+            Self::Transfers => 1,
+            Self::Duties => 4,
+            Self::Repeats => 14,
+        }
+    }
+}
+
+impl WorkBudget {
+    /// The least budget. It carries 60 deposits and 120 withdrawals a second, which is more than
+    /// ten-minute Keelchain blocks can hold.
+    pub const MIN: Self = Self(1_500);
+
+    /// The work that `share` gets in `time`.
+    pub fn allowance_us(self, share: Share, time: Duration) -> u64 {
+        let weights: u64 = Share::ALL.map(Share::weight).iter().sum();
+        u64::from(self.0) * time.as_millis() as u64 * share.weight() / weights
+    }
+}
+
+impl Request {
+    /// The share that it is charged to, and its price.
+    pub fn work_us(&self) -> (Share, u64) {
+        match &self.action {
+            Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
+            Action::Bridge(BridgeAction::OpenAddress { .. }) => (Share::Addresses, ADDRESS_US),
+            Action::Bridge(BridgeAction::Withdraw { .. }) => (Share::Withdrawals, WITHDRAWAL_US),
+            Action::Bridge(BridgeAction::Advance(offer)) => {
+                (Share::Withdrawals, DUTY_US + ADVANCE_US * offer.deposits.len() as u64)
+            }
+            _ => (Share::Duties, DUTY_US + self.size_bytes() as u64),
+        }
+    }
+}
+
+impl SweepPlan {
+    fn work_us(&self) -> u64 {
+        let signers = self.sweepers().count() as u64;
+        (DEPOSIT_US + SIGNING_US * signers) * self.inputs() as u64
+            + CLAIMANT_US * signers * signers * self.lots.len() as u64
+    }
+}
+
+impl State {
+    /// The median of the sequencers' budgets, which cheats can't move past an honest one's. There is
+    /// none while Quay keeps up.
+    pub fn work_budget(&self) -> Option<WorkBudget> {
+        let mut budgets = Vec::from_iter(self.work_budgets.iter().map(|(_, budget)| *budget));
+        budgets.sort_unstable();
+        budgets.get(self.rules().sequencers.len().saturating_sub(1) / 2).copied()
+    }
+
+    pub(crate) fn report_work_budget(&mut self, by: SequencerIndex, budget: Option<WorkBudget>) {
+        match budget {
+            Some(budget) => self.work_budgets.insert(by, budget.max(WorkBudget::MIN)),
+            None => self.work_budgets.remove(&by),
+        };
+    }
+
+    /// Whether the deposits' share has covered the open Sweep plans by `now_ms`, so that another may
+    /// be ordered. It is a leaky bucket, worked out from the plans' own dates.
+    pub(crate) fn has_work_for_a_plan(&self, now_ms: u64) -> bool {
+        let Some(budget) = self.work_budget() else { return true };
+        let us_a_ms = budget.allowance_us(Share::Deposits, Duration::from_millis(1)).max(1);
+        let plans = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
+        let covered_ms = plans.filter(|plan| plan.migration.is_none()).fold(0, |from_ms, plan| {
+            plan.ordered_ms.max(from_ms).saturating_add(plan.work_us() / us_a_ms)
+        });
+        covered_ms <= now_ms.saturating_add(PLANNED_AHEAD_MS)
+    }
+}

@@ -1,0 +1,188 @@
+//! Finds the [`WorkBudget`] that Quay can carry. No I/O.
+//!
+//! It goes by one sign: how long the oldest request that users gave this sequencer has waited. As in
+//! CoDel, only a wait that stays long counts, since a burst or a lost leader leaves a queue that drains.
+//! As in TCP, the budget is then cut once for each round of requests, and grows again while they are
+//! prompt. `journal/one-budget.md` has the measurements.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use quay_state::{Share, WorkBudget};
+
+/// The wait that a budget aims to stay under.
+pub(super) const WAIT: Duration = Duration::from_secs(1);
+/// The aim is this many round trips to a quorum instead, if that is longer, so that distance isn't
+/// taken for overload.
+const ROUND_TRIPS: u32 = 6;
+/// A wait of this many times the aim is late.
+const LATE: f64 = 1.5;
+/// If a period had this many blocks, it was no lost leader that kept requests waiting.
+const STEADY_BLOCKS: usize = 3;
+/// A queue is draining if it would be gone in this many periods.
+const DRAINING_PERIODS: usize = 10;
+/// No budget is set for a queue as short as this, which any stall can leave.
+const BACKLOG_MIN: usize = 512;
+/// The budget is reviewed this often.
+const PERIOD: Duration = Duration::from_secs(1);
+/// The first budget is this much of the work that blocks have lately held, over [`PACE_SPAN`] at most.
+const FIRST_PERCENT: u64 = 70;
+const PACE_SPAN: Duration = Duration::from_secs(4);
+/// The least and the most that a review multiplies the budget by.
+const CUT: (f64, f64) = (0.6, 0.85);
+const GROWTH: (f64, f64) = (1.05, 2.0);
+/// The budget is lifted after this long with nobody turned away.
+const CALM: Duration = Duration::from_secs(8);
+const STARVED_BLOCKS: usize = 8;
+
+/// Microseconds of work, by [`Share`].
+pub(super) type Work = [u64; Share::ALL.len()];
+
+/// A look at the requests that users gave this sequencer. Take one only when a view has ended, or if
+/// [`Governor::was_late`]: a Quay with no quorum is not overloaded, and refusing work wouldn't help it.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub at: SystemTime,
+    pub waiting: usize,
+    pub oldest_wait: Duration,
+    pub round_trip: Duration,
+}
+
+/// The samples since the last review. Waits are in multiples of the aim.
+#[derive(Clone, Copy)]
+struct Period {
+    began: SystemTime,
+    first_waiting: usize,
+    least: f64,
+    most: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Governor {
+    budget: Option<WorkBudget>,
+    period: Option<Period>,
+    /// The blocks of the last [`PACE_SPAN`], oldest first.
+    blocks: VecDeque<(SystemTime, Work)>,
+    /// When the last [`STARVED_BLOCKS`] came.
+    block_times: VecDeque<SystemTime>,
+    round_trip: Option<Duration>,
+    last_cut: Option<SystemTime>,
+    last_refusal: Option<SystemTime>,
+}
+
+impl Governor {
+    /// This sequencer's own budget.
+    pub(super) fn budget(&self) -> Option<WorkBudget> {
+        self.budget
+    }
+
+    pub(super) fn note_block(&mut self, now: SystemTime, work: Work) {
+        self.block_times.push_back(now);
+        self.block_times.drain(..self.block_times.len().saturating_sub(STARVED_BLOCKS));
+        self.blocks.push_back((now, work));
+        self.blocks.retain(|(at, _)| is_within(Some(*at), PACE_SPAN, now));
+    }
+
+    /// Notes that `budget` turned a request away. If it was the other sequencers', it is now this one's.
+    pub(super) fn note_refusal(&mut self, now: SystemTime, budget: WorkBudget) {
+        (self.budget, self.last_refusal) = (Some(budget), Some(now));
+    }
+
+    /// Whether, in the last few blocks, a request was turned away and a block was slow.
+    pub(super) fn is_starved(&self) -> bool {
+        let mut gaps = self.block_times.iter().zip(self.block_times.iter().skip(1));
+        self.last_refusal >= self.block_times.front().copied()
+            && gaps.any(|(before, after)| !is_within(Some(*before), WAIT / 2, *after))
+    }
+
+    /// Whether there is no budget yet, though the last sample's wait was over the aim.
+    pub(super) fn was_late(&self) -> bool {
+        self.budget.is_none() && self.period.is_some()
+    }
+
+    /// Takes a sample into account. `agreed` is the median of the sequencers' budgets.
+    pub(super) fn observe(&mut self, sample: Sample, agreed: Option<WorkBudget>) {
+        // A starved machine is slow to answer pings too, so a longer round trip is believed slowly.
+        let believed = self.round_trip.map_or(Duration::MAX, |it| it + sample.round_trip / 64);
+        self.round_trip = Some(sample.round_trip.min(believed));
+        let aim = WAIT.max(sample.round_trip.min(believed) * ROUND_TRIPS);
+        let wait = sample.oldest_wait.div_duration_f64(aim);
+        let says_nothing = match self.budget {
+            None => wait < 1.0,
+            // A request that was let in before the last cut can't show whether that was enough.
+            Some(_) => is_within(self.last_cut, sample.oldest_wait, sample.at),
+        };
+        if says_nothing {
+            self.period = None;
+            return;
+        }
+        let next =
+            Period { began: sample.at, first_waiting: sample.waiting, least: wait, most: wait };
+        let period = self.period.get_or_insert(next);
+        (period.least, period.most) = (period.least.min(wait), period.most.max(wait));
+        if !is_within(Some(period.began), PERIOD, sample.at) {
+            let ended = std::mem::replace(period, next);
+            match self.budget {
+                Some(own) => self.review(ended, sample.at, (own, agreed)),
+                None if self.is_overload(ended, sample) => {
+                    self.cut_to(self.first_budget(sample), sample.at)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Whether a period in which no wait was under the aim shows more load than Quay can carry.
+    fn is_overload(&self, period: Period, last: Sample) -> bool {
+        let drained = period.first_waiting.saturating_sub(last.waiting);
+        let is_new = |(at, work): &&(_, Work)| *at > period.began && *work != Work::default();
+        last.waiting > BACKLOG_MIN.max(drained * DRAINING_PERIODS)
+            && (period.least > LATE || self.blocks.iter().filter(is_new).count() >= STEADY_BLOCKS)
+    }
+
+    fn review(
+        &mut self,
+        period: Period,
+        now: SystemTime,
+        (own, agreed): (WorkBudget, Option<WorkBudget>),
+    ) {
+        // Starting halfway to the median keeps the sequencers' budgets from drifting apart.
+        let base = (f64::from(own.0) * f64::from(agreed.unwrap_or(own).0)).sqrt();
+        let times = |factor: f64| WorkBudget((base * factor) as u32);
+        let headroom = LATE.midpoint(1.0) / period.most;
+        if !is_within(self.last_refusal.max(self.last_cut), CALM, now) {
+            (self.budget, self.period) = (None, None);
+        } else if period.most > LATE {
+            self.cut_to(times(headroom.clamp(CUT.0, CUT.1)), now);
+        } else {
+            self.budget = Some(times(headroom.sqrt().clamp(GROWTH.0, GROWTH.1)));
+        }
+    }
+
+    fn cut_to(&mut self, budget: WorkBudget, now: SystemTime) {
+        self.budget = Some(budget.max(WorkBudget::MIN));
+        (self.last_cut, self.period) = (Some(now), None);
+    }
+
+    /// The least budget whose shares would have let in [`FIRST_PERCENT`] of what blocks lately held.
+    fn first_budget(&self, last: Sample) -> WorkBudget {
+        // Blocks from before the queue began weren't full.
+        let span = PACE_SPAN.min(last.oldest_wait + PERIOD);
+        let blocks = || self.blocks.iter().filter(|(at, _)| is_within(Some(*at), span, last.at));
+        let done = Share::ALL.map(|it| (it, blocks().map(|(_, work)| work[it as usize]).sum()));
+        let let_in = |budget: WorkBudget| -> u64 {
+            done.iter().map(|&(share, us)| budget.allowance_us(share, span).min(us)).sum()
+        };
+        let wanted = let_in(WorkBudget(u32::MAX)) * FIRST_PERCENT / 100;
+        let mut budget = WorkBudget::MIN;
+        while let_in(budget) < wanted {
+            budget.0 = budget.0.saturating_add(budget.0 / 16);
+        }
+        budget
+    }
+}
+
+/// Whether `then` is less than `span` before `now`. After the clock is set back, nothing is.
+fn is_within(then: Option<SystemTime>, span: Duration, now: SystemTime) -> bool {
+    then.is_some_and(|then| now.duration_since(then).is_ok_and(|since| since < span))
+}

@@ -1,0 +1,302 @@
+//! The budget of work at one sequencer's door, against blocks of a known size and pace.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use consensus::Seat;
+use quay_state::Share::{self, Addresses, Repeats, Transfers, Withdrawals};
+use quay_state::{
+    AccountKey, Action, Amount, Body, Execution, Forge, NetworkId, Nonce, QuayHeight, Request,
+    SequencerIndex, Slot, State, WorkBudget, bridge::BridgeAction,
+};
+use testkit::world::{By, World, coins};
+
+use super::governor::WAIT;
+use super::tests::{FEE, NOW, pool_of, rich, transfer};
+use super::{Budget, Pool};
+
+const BLOCK_GAP: Duration = Duration::from_millis(250);
+
+/// A pool that is offered requests at its door, and whose blocks take at most `capacity` of them.
+struct Door {
+    pool: Pool,
+    state: State,
+    samples: BTreeMap<Share, Request>,
+    now: SystemTime,
+    round_trip: Duration,
+    capacity: usize,
+    offered: u64,
+    taken: BTreeMap<Share, usize>,
+    turned_away: BTreeMap<Share, usize>,
+}
+
+impl Door {
+    fn new(capacity: usize) -> Self {
+        let world = World::new();
+        let (fee, user, amount) = (world.state.rules().fee, By::User.key(), coins(1));
+        let sign = |fee, action| user.sign(NetworkId([0; 32]), Nonce(0), fee, action);
+        let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+        let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
+        let withdrawal =
+            BridgeAction::Withdraw { script: world.user_script(), amount, fee_max: amount };
+        let payment = sign(fee, Action::transfer(user.id(), fee));
+        let samples = BTreeMap::from([
+            (Transfers, payment.clone()),
+            (Repeats, payment),
+            (Withdrawals, sign(fee, withdrawal.into())),
+            (Addresses, sign(Amount::ZERO, opening.into())),
+        ]);
+        let (round_trip, taken, turned_away) = Default::default();
+        let (pool, state, offered) = (pool_of(1 << 20), world.state, 1 << 40);
+        Self { pool, state, samples, now: NOW, round_trip, capacity, offered, taken, turned_away }
+    }
+
+    fn has_room(&mut self, share: Share) -> bool {
+        self.pool.admit((share, 0), self.now, &self.state).is_ok()
+    }
+
+    fn offer(&mut self, share: Share, count: usize) {
+        for _ in 0..count {
+            if !self.has_room(share) {
+                *self.turned_away.entry(share).or_default() += 1;
+                continue;
+            }
+            self.offered += 1;
+            *self.taken.entry(share).or_default() += 1;
+            // A pool leaves signatures to its caller.
+            let request = Request { nonce: Nonce(self.offered), ..self.samples[&share].clone() };
+            self.pool.insert_under(Some(share), (Seat(0), self.now), request, &self.state).unwrap();
+        }
+    }
+
+    fn select(&self) -> Vec<Request> {
+        self.pool.select(&self.state, Budget { requests: self.capacity, bytes: usize::MAX / 100 })
+    }
+
+    /// Confirms a block that took `gap`, and says how many requests it held.
+    fn confirm(&mut self, gap: Duration) -> usize {
+        self.now += gap;
+        let block = self.select();
+        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
+        block.len()
+    }
+
+    /// Ends a view with no block.
+    fn skip(&mut self) {
+        self.now += BLOCK_GAP;
+        self.pool.note_view((self.now, self.round_trip), &self.state);
+    }
+
+    /// Confirms a block of the requests that the ledger admits when their turn comes.
+    fn execute(&mut self, height: QuayHeight) {
+        self.now += BLOCK_GAP;
+        let mut block = self.select();
+        block.retain(|request| {
+            let slot = Slot { height, time_ms: 0, proposer: SequencerIndex(0) };
+            let body = Body { facts: None, requests: vec![request.clone()] };
+            Execution::run(&self.state, slot, &body).map(|it| self.state = it.state).is_ok()
+        });
+        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
+    }
+
+    /// Starts the counts afresh, and offers `load` before each of so many blocks.
+    fn play(&mut self, blocks: usize, load: &[(Share, usize)]) {
+        (self.taken, self.turned_away) = Default::default();
+        for _ in 0..blocks {
+            load.iter().for_each(|&(share, count)| self.offer(share, count));
+            self.confirm(BLOCK_GAP);
+        }
+    }
+
+    fn wait(&self) -> Duration {
+        BLOCK_GAP * (self.pool.len() / self.capacity) as u32
+    }
+}
+
+#[test]
+fn under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full() {
+    for share in [Transfers, Repeats, Addresses] {
+        for (capacity, offered) in [(100, 120), (100, 300), (500, 1500)] {
+            let mut door = Door::new(capacity);
+            for block in 0..200 {
+                door.offer(share, offered);
+                assert_eq!(door.confirm(BLOCK_GAP), capacity, "{share:?} {offered} {block}");
+                let most = if block < 30 || share == Repeats { 4 * WAIT } else { WAIT };
+                let (wait, most) = (door.wait(), most + Duration::from_secs(1));
+                assert!(wait <= most, "{wait:?} at {offered} of {share:?} in block {block}");
+            }
+        }
+    }
+}
+
+#[test]
+fn transfers_make_way_for_crossings_and_are_let_in_again_soon_after_the_burst() {
+    let mut door = Door::new(300);
+    let mut play = |blocks, transfers, withdrawals| {
+        door.play(blocks, &[(Transfers, transfers), (Withdrawals, withdrawals)]);
+        Vec::from_iter(door.turned_away.keys().copied())
+    };
+    play(40, 350, 150);
+    assert_eq!(play(100, 350, 150), [Transfers]);
+    play(4, 100, 100);
+    assert_eq!(play(100, 100, 100), []);
+}
+
+#[test]
+fn no_flood_of_one_kind_keeps_out_another() {
+    let shares = [Addresses, Withdrawals, Transfers, Repeats];
+    for flood in shares {
+        let mut door = Door::new(1_000);
+        let load = shares.map(|share| (share, if share == flood { 3_000 } else { 20 }));
+        door.play(60, &load);
+        door.play(60, &load);
+        assert_eq!(Vec::from_iter(door.turned_away.into_keys()), [flood]);
+        assert!(door.taken[&flood] > 60 * 850, "{flood:?} got only {}", door.taken[&flood]);
+    }
+}
+
+#[test]
+fn the_budget_is_lifted_once_the_overload_is_over() {
+    let mut door = Door::new(300);
+    door.play(60, &[(Withdrawals, 900)]);
+    assert!(door.pool.own_budget().is_some());
+    assert!(!door.pool.is_starved(), "readers are served while blocks are quick");
+    door.confirm(WAIT);
+    assert!(door.pool.is_starved());
+    door.play(60, &[(Withdrawals, 10)]);
+    assert!(door.pool.own_budget().is_none() && !door.pool.is_starved());
+}
+
+#[test]
+fn a_sequencer_that_has_just_started_goes_by_the_others_budget() {
+    let mut door = Door::new(300);
+    for seat in Vec::from_iter(door.state.sequencers()) {
+        door.state.work_budgets.insert(seat, WorkBudget::MIN);
+    }
+    door.offer(Withdrawals, 4_000);
+    assert!((1..200).contains(&door.pool.len()), "it took {}", door.pool.len());
+}
+
+/// Each block takes all that waits, so transfers come to an empty queue.
+#[test]
+fn while_crossings_keep_blocks_slow_only_a_few_transfers_get_in() {
+    let mut door = Door::new(usize::MAX);
+    for block in 0..50 {
+        if block == 5 {
+            door.taken.clear();
+        }
+        door.offer(Transfers, 50);
+        door.offer(Withdrawals, 600);
+        (0..12).for_each(|_| door.skip());
+        door.confirm(BLOCK_GAP);
+    }
+    assert!((45..=45 * 20).contains(&door.taken[&Transfers]), "{:?}", door.taken);
+    assert!(door.taken[&Withdrawals] > 45 * 32, "{:?}", door.taken);
+}
+
+/// A starved machine leaves no queue behind: each block takes all that waits, and is the slower for it.
+#[test]
+fn blocks_that_slow_down_with_their_size_are_an_overload_too() {
+    let (mut door, mut last_gap) = (Door::new(usize::MAX), BLOCK_GAP);
+    for nth in 0..100 {
+        let block = door.select();
+        let gap = BLOCK_GAP + Duration::from_millis(block.len() as u64);
+        for _ in 0..gap.as_millis() / 10 {
+            door.now += Duration::from_millis(10);
+            door.offer(Transfers, 15);
+        }
+        door.pool.retire_block((door.now, Duration::ZERO), block.iter(), &door.state);
+        let wait = std::mem::replace(&mut last_gap, gap) + gap;
+        assert!(nth < 30 || wait < WAIT * 5 / 2, "blocks {nth} and the one before took {wait:?}");
+    }
+}
+
+#[test]
+fn neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away() {
+    let mut door = Door::new(400);
+    for (blocks, offered, is_stalled) in
+        [(20, 1, false), (1, 3000, false), (20, 50, false), (80, 50, true), (20, 50, false)]
+    {
+        for _ in 0..blocks {
+            door.offer(Transfers, offered);
+            if is_stalled { door.now += BLOCK_GAP } else { _ = door.confirm(BLOCK_GAP) }
+        }
+    }
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+#[test]
+fn nor_does_the_loss_of_leaders_for_two_seconds_under_a_heavy_load() {
+    let mut door = Door::new(1_400);
+    for view in 0..60 {
+        door.offer(Transfers, 700);
+        if (20..28).contains(&view) { door.skip() } else { _ = door.confirm(BLOCK_GAP) }
+    }
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+/// The first request of each batch moves all of its sender's coins to the next sender. So the rest can
+/// never land, and cost nothing.
+#[test]
+fn requests_that_can_never_land_keep_no_withdrawal_out() {
+    for (opening, batch) in [(4200, 60), (4200, 1000)] {
+        let samples = [(Withdrawals, transfer(1, 0, 1))].into();
+        let mut door = Door { state: rich(), samples, ..Door::new(4096) };
+        let id = |wallet| AccountKey::from_seed([wallet; 32]).id();
+        let mut wallet = 2;
+        for height in 1..=200 {
+            let count = if height == 1 { opening } else { batch };
+            if door.has_room(Repeats) {
+                let sample = transfer(wallet, 0, 1);
+                let action =
+                    Action::transfer(id(wallet + 1), door.state.balance(&id(wallet)) - FEE);
+                let rest = (1..count).map(|it| Request { nonce: Nonce(it), ..sample.clone() });
+                for request in [Request { action, ..sample.clone() }].into_iter().chain(rest) {
+                    let from = (Seat(0), door.now);
+                    door.pool.insert_under(Some(Repeats), from, request, &door.state).unwrap();
+                }
+                wallet += 1;
+            }
+            // Any transfer that is turned away, even a forged one, prolongs an overload.
+            door.has_room(Transfers);
+            door.offer(Withdrawals, 1);
+            door.execute(QuayHeight(height));
+            door.pool.sweep(&door.state, door.now - 2 * BLOCK_GAP, 512);
+            door.offer(Withdrawals, 1);
+        }
+        assert_eq!(door.turned_away.get(&Withdrawals), None, "for {} fees", wallet - 2);
+    }
+}
+
+#[test]
+fn distance_turns_nobody_away() {
+    let mut door = Door { round_trip: Duration::from_millis(600), ..Door::new(4096) };
+    for _ in 0..50 {
+        let block = door.select();
+        door.offer(Transfers, 600);
+        door.now += 3 * door.round_trip;
+        door.pool.retire_block((door.now, door.round_trip), block.iter(), &door.state);
+    }
+    assert!(door.turned_away.is_empty());
+}
+
+#[test]
+fn a_flood_that_lets_no_block_be_confirmed_in_time_is_stopped_without_one() {
+    let mut door = Door::new(400);
+    for _ in 0..100 {
+        door.offer(Withdrawals, 100);
+        door.skip();
+    }
+    assert_eq!(door.pool.len(), 1_200);
+}
+
+#[test]
+fn a_light_load_is_never_turned_away_however_slow_quay_is() {
+    let mut door = Door::new(400);
+    for seconds in 1..10 {
+        door.offer(Transfers, 250);
+        (0..4 * seconds).for_each(|_| door.skip());
+        door.confirm(BLOCK_GAP);
+    }
+    assert!(door.turned_away.is_empty());
+}
