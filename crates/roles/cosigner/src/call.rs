@@ -38,6 +38,8 @@ pub enum Call {
     EarlyNonces(LotId),
     /// From the same sequencer: the second round.
     EarlyShares { lot: LotId, nonces: AggregatedNonces },
+    /// From a sequencer, to another: a member is late with a heartbeat, so call the roll yourself.
+    Alert,
 }
 
 impl Call {
@@ -48,9 +50,11 @@ impl Call {
             | Self::Shares { plan, .. }
             | Self::Rescue { plan }
             | Self::Seal(Approval::Sweep { plan }) => Some(plan),
-            Self::Heartbeat | Self::Seal(_) | Self::EarlyNonces(_) | Self::EarlyShares { .. } => {
-                None
-            }
+            Self::Heartbeat
+            | Self::Alert
+            | Self::Seal(_)
+            | Self::EarlyNonces(_)
+            | Self::EarlyShares { .. } => None,
         }
     }
 }

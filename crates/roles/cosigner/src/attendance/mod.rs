@@ -1,4 +1,4 @@
-//! Whom to accuse for missing heartbeats. No I/O.
+//! When to send heartbeats, and whom to accuse for missing them. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +20,14 @@ const MISSES_AT_START_MAX: u32 = 12;
 pub struct Attendance {
     misses: BTreeMap<Member, u32>,
     ever_heard: BTreeSet<Member>,
+}
+
+/// The time from `now_ms` to the next roll call of `seat`, while all is well. Sequencers take turns,
+/// so that a member is called three times in each `patience`, however many of them there are.
+pub fn until_roll_call(seat: u8, seats: usize, now_ms: u64, patience: Duration) -> Duration {
+    let gap_ms = (patience.as_millis() as u64).div_ceil(3);
+    let round_ms = gap_ms * seats as u64;
+    Duration::from_millis(round_ms - (now_ms + gap_ms * u64::from(seat)) % round_ms)
 }
 
 /// Whether those who answered include a quorum of sequencers. A node that can't hear one is cut

@@ -51,3 +51,14 @@ fn one_miss_is_enough_for_a_needed_member_only_if_a_quorum_and_all_others_were_p
     assert_eq!(accused(&[5, 10]), []);
     assert_eq!(accused(&[5, 10, 20, 600]), []);
 }
+
+#[test]
+fn sequencers_spread_their_roll_calls_evenly_whenever_each_asks() {
+    let at_ms = |seat: u8| {
+        let now_ms = 1_200_000 + u64::from(seat) * 7;
+        let wait = super::until_roll_call(seat, 12, now_ms, Duration::from_millis(300));
+        now_ms + wait.as_millis() as u64
+    };
+    let expected = BTreeSet::from_iter((1..=12).map(|nth| 1_200_000 + nth * 100));
+    assert_eq!(BTreeSet::from_iter((0..12).map(at_ms)), expected);
+}

@@ -1,19 +1,24 @@
 //! Finding out who is down between Sweep plans, so that a deposit doesn't have to wait to find out.
+//!
+//! While all is well the sequencers take turns to call the roll. One that finds a member late alerts
+//! the others, who then call it too: each accuses only on what it has seen for itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cosigner::{Answer, Call, CallError};
+use cosigner::{Answer, Call, CallError, Envelope, Refusal, Respond};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use quay_state::QuayHeight;
 use quay_state::bridge::Member;
 use replica::Head;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::attendance::{Attendance, holding_up, is_in_touch};
+use super::attendance::{Attendance, holding_up, is_in_touch, until_roll_call};
 use super::{Bridge, duties};
 
 /// How far behind this node a member may be. It is counted in Quay's blocks because those slow down
@@ -31,24 +36,41 @@ struct RollCall {
     answered: BTreeMap<Member, Duration>,
 }
 
+/// A responder that also notes other sequencers' alerts.
+pub(super) struct Alertable(pub Arc<dyn Respond>, pub Arc<Notify>);
+
+impl Respond for Alertable {
+    fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
+        let Self(responder, alerts) = self;
+        if let (Member::Sequencer(_), Call::Alert) = (envelope.caller, &envelope.call) {
+            alerts.notify_one();
+        }
+        responder.respond(envelope)
+    }
+}
+
 pub(super) async fn run(bridge: Arc<Bridge>) {
     let (mut attendance, mut counted_until) = (Attendance::default(), Instant::now());
     let mut roll_calls = FuturesOrdered::new();
-    // Sequencers call at different moments, so that enough of them soon notice a failure.
-    let period = bridge.patience / 2;
-    let seats = bridge.signer_service.replica.network().sequencers.len() as u32;
-    let offset = period * u32::from(bridge.index.0) / seats;
-    let mut ticks = interval_at(Instant::now() + period + offset, period);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let (mut all_answered, mut has_rested) = (false, false);
+    let (patience, seat) = (bridge.patience, bridge.index.0);
+    let seats = bridge.signer_service.replica.network().sequencers.len();
+    // While a member is missing, the roll is called this often.
+    let period = patience / 2;
+    let (mut last_began, mut is_alerted) = (Instant::now(), false);
+    let mut due = last_began + period + period * u32::from(seat) / seats as u32;
     loop {
         let RollCall { began, asked, answered } = tokio::select! {
-            _ = ticks.tick() => {
-                // Every sequencer calls every member, so while all is well half as often will do.
-                has_rested = all_answered && roll_calls.is_empty() && !has_rested;
-                if !has_rested && let Ok(head) = bridge.signer_service.fit_head() {
+            // However many alerts come, from cheats or a starved cluster, `patience` spaces them out.
+            () = sleep_until(if is_alerted { due.min(last_began + patience) } else { due }) => {
+                (last_began, is_alerted) = (Instant::now(), false);
+                due = last_began + period;
+                if let Ok(head) = bridge.signer_service.fit_head() {
                     roll_calls.push_back(bridge.call_roll(head));
                 }
+                continue;
+            }
+            () = bridge.alerts.notified() => {
+                is_alerted = true;
                 continue;
             }
             Some(ended) = roll_calls.next() => ended,
@@ -56,7 +78,10 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let head = bridge.signer_service.replica.head();
         let state = head.state();
         let expected = asked.into_iter().filter(|it| !state.is_suspended_by(*it, bridge.index));
-        all_answered = expected.clone().all(|member| answered.contains_key(&member));
+        if roll_calls.is_empty() && expected.clone().all(|member| answered.contains_key(&member)) {
+            let now_ms = bridge.block_time.now_ms();
+            due = due.max(Instant::now() + until_roll_call(seat, seats, now_ms, patience));
+        }
         let awaited = duties::awaited_signers(state);
         let needed = expected.clone().filter(|member| awaited.contains(member));
         let late = holding_up(needed, &answered, state.quorum(), bridge.patience);
@@ -108,14 +133,31 @@ impl Bridge {
             matches!(member, Member::Sequencer(_)) || !state.is_suspended_by(*member, self.index)
         };
         let mut asked: Vec<_> = state.members().filter(is_asked).collect();
-        let answers = join_all(asked.iter().map(|member| self.heartbeat(&head, *member))).await;
+        let alert = Once::new();
+        let call = async |member: Member| {
+            let mut heartbeat = pin!(self.heartbeat(&head, member));
+            let early = timeout(self.patience * self.stretch() / 3, &mut heartbeat).await;
+            if !matches!(early, Ok(Some(_))) && !state.is_suspended_by(member, self.index) {
+                alert.call_once(|| self.alert_the_others(&head));
+            }
+            if let Ok(answer) = early { answer } else { heartbeat.await }
+        };
+        let answers = join_all(asked.iter().map(|member| call(*member))).await;
         // A member that was suspended at the start was right to be silent, even if it is back now.
         asked.retain(|member| !state.is_suspended_by(*member, self.index));
         RollCall { began, asked, answered: answers.into_iter().flatten().collect() }
     }
 
+    fn alert_the_others(&self, head: &Head) {
+        for other in head.state().sequencers().filter(|seat| *seat != self.index) {
+            let (peers, height) = (self.peers.clone(), least_height(head));
+            let other = Member::Sequencer(other);
+            tokio::spawn(async move { peers.call(other, height, Call::Alert).await });
+        }
+    }
+
     async fn heartbeat(&self, head: &Head, member: Member) -> Option<(Member, Duration)> {
-        let height = QuayHeight(head.height().0.saturating_sub(LAG_BLOCKS_MAX));
+        let height = least_height(head);
         let (call, began) = (|| self.peers.call(member, height, Call::Heartbeat), Instant::now());
         let call_twice = async {
             match call().await {
@@ -132,4 +174,9 @@ impl Bridge {
             }
         }
     }
+}
+
+/// The height that a member must have reached to count as present.
+fn least_height(head: &Head) -> QuayHeight {
+    QuayHeight(head.height().0.saturating_sub(LAG_BLOCKS_MAX))
 }

@@ -64,6 +64,8 @@ pub struct Bridge {
     pub me: Identity,
     index: SequencerIndex,
     patience: Duration,
+    /// Notified when another sequencer has found a member late with a heartbeat.
+    alerts: Arc<tokio::sync::Notify>,
     block_time: BlockTime,
     strain: Mutex<Strain>,
     status: watch::Receiver<consensus::Status>,
@@ -91,7 +93,7 @@ impl Bridge {
         node.routes().route(ListSealed::PATH, list_sealed).merge(addresses).merge(cosigner::routes(
             self.me.clone(),
             self.signer_service.replica.clone(),
-            responder,
+            Arc::new(heartbeats::Alertable(responder, self.alerts.clone())),
         ))
     }
 
@@ -136,6 +138,7 @@ impl Bridge {
             me,
             index,
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
+            alerts: Arc::default(),
             block_time: node.sequencer.block_time.clone(),
             strain: Mutex::default(),
             status: node.sequencer.chain.status(),
