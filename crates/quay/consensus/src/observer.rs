@@ -8,6 +8,8 @@ use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector}
 use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::types::{Epoch, Round, TermLength, View};
 use commonware_consensus::{Reporter, Viewable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_parallel::Sequential;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -29,6 +31,8 @@ pub(crate) struct Observer<R> {
     views_a_turn: TermLength,
     cross_check: CrossCheck,
     pub gossip: Arc<CertificateGossip>,
+    /// Lists the peers that this node has a link to.
+    linked: Box<dyn FnMut() -> Vec<PublicKey> + Send>,
     context: R,
     pacer: Pacer,
     pace: EnginePace,
@@ -44,6 +48,7 @@ impl<R: Runtime> Observer<R> {
         epoch_context: EpochContext,
         standing: Arc<Mutex<RejoinStanding>>,
         lost_disks: LostDisks,
+        mut peers: impl LimitedSender<PublicKey = PublicKey>,
         status: watch::Sender<Status>,
     ) -> Self {
         let EpochContext { member, timing, guard, pace, .. } = epoch_context;
@@ -53,6 +58,9 @@ impl<R: Runtime> Observer<R> {
         let pacer = Pacer::new(timing, member.seat, committee.seats().len(), committee.quorum());
         Self {
             gossip: CertificateGossip::new(context.child("gossip"), committee.seats().len()),
+            linked: Box::new(move || {
+                peers.check(Recipients::All).map(|it| it.recipients()).unwrap_or_default()
+            }),
             committee,
             rotation,
             views_a_turn: timing.views_a_turn(),
@@ -73,9 +81,17 @@ impl<R: Runtime> Observer<R> {
         self.pace.set_stretch(self.pacer.stretch(), self.context.current());
     }
 
-    /// See [`Pacer::is_calm`].
-    pub fn is_calm(&self) -> bool {
+    /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
+    pub fn look_around(&mut self) -> bool {
+        self.check_link_to_leader();
         self.pacer.is_calm(self.context.current())
+    }
+
+    fn check_link_to_leader(&mut self) {
+        let linked = (self.linked)().into_iter().filter_map(|key| self.committee.seat(&key));
+        if self.pacer.linked_to(&Vec::from_iter(linked)) {
+            self.pace.set_hurried(true);
+        }
     }
 
     fn observe(&mut self, activity: Activity) {
@@ -119,12 +135,14 @@ impl<R: Runtime> Observer<R> {
         let mut standing = self.standing.lock();
         standing.learn(certificate);
         let view = standing.view();
+        drop(standing);
         let leader = self.leader_of(view);
         if self.status.borrow().view == view.get() {
             return;
         }
         let now = self.context.current();
         self.pace.set_hurried(self.pacer.enter(view, leader, by_block, now));
+        self.check_link_to_leader();
         self.pace.set_stretch(self.pacer.stretch(), now);
         self.status.send_modify(|status| {
             (status.view, status.leader) = (view.get(), Some(leader));

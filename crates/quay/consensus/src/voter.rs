@@ -111,6 +111,7 @@ impl Voter {
             epoch_context,
             standing,
             lost_disks,
+            votes.0.clone(),
             self.status,
         );
         let to_peers = Gossiping(to_peers, observer.gossip.clone());
@@ -120,7 +121,7 @@ impl Voter {
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
         let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
         let asked = observer.clone();
-        let is_calm = move || asked.lock().is_calm();
+        let is_calm = move || asked.lock().look_around();
         let measure = move |clock| measure_round_trips(clock, echoes, quorum, is_calm, report);
         let measuring = context.child("echoes").spawn(measure);
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.

@@ -39,6 +39,8 @@ pub(crate) struct Pacer {
     entered: SystemTime,
     /// Whether this node leads the view and has yet to propose.
     owes_block: bool,
+    /// The last view that was given up for want of a link to its leader.
+    unlinked_in: View,
     turn: Option<LeaderTurn>,
     /// For each seat: one more for a turn that it wasted, and one less for a good one.
     strikes: Vec<usize>,
@@ -64,6 +66,7 @@ impl Pacer {
             view: View::zero(),
             entered: SystemTime::UNIX_EPOCH,
             owes_block: false,
+            unlinked_in: View::zero(),
             turn: None,
             strikes: vec![0; sequencers],
             skips: BTreeMap::new(),
@@ -122,6 +125,16 @@ impl Pacer {
             self.judge(&ended, now.duration_since(ended.began).unwrap_or_default());
         }
         self.passes_over(leader) || self.is_lost()
+    }
+
+    /// This node has links to `linked` alone. Returns whether to give the view up now: a leader that
+    /// has crashed closes its links, and no proposal can come. A node that lacks links to a quorum
+    /// is more likely at fault itself, and waits.
+    pub fn linked_to(&mut self, linked: &[Seat]) -> bool {
+        let is_missing = |seat| seat != self.me && !linked.contains(&seat);
+        self.turn.as_ref().is_some_and(|turn| is_missing(turn.leader))
+            && linked.len() + 1 + self.spare >= self.strikes.len()
+            && std::mem::replace(&mut self.unlinked_in, self.view) != self.view
     }
 
     /// `voter` has voted to skip `view`. Returns whether that is what loses the current view.

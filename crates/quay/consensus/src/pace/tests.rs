@@ -100,3 +100,14 @@ fn echoes_rest_only_while_views_are_on_time_and_a_quorum_is_near() {
     pacer.measured(Duration::from_millis(80));
     assert!(!pacer.is_calm(at(1_200)));
 }
+
+#[test]
+fn a_leader_with_no_link_is_given_up_once_and_only_by_a_node_that_has_a_quorum() {
+    let linked = |seats: std::ops::Range<u16>| Vec::from_iter(seats.map(Seat));
+    let mut pacer = pacer();
+    pacer.enter(View::new(1), Seat(0), true, SystemTime::UNIX_EPOCH);
+    let verdicts = [0..11, 4..11, 3..11, 3..11].map(|seats| pacer.linked_to(&linked(seats)));
+    assert_eq!(verdicts, [false, false, true, false]);
+    pacer.enter(View::new(2), Seat(11), false, SystemTime::UNIX_EPOCH);
+    assert!(!pacer.linked_to(&linked(0..11)), "it has no link to itself");
+}
