@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use quay_state::{NetworkId, Request};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+mod known_keys;
 #[cfg(any(test, feature = "avx512-signatures"))]
 mod lanes;
 #[cfg(test)]
@@ -53,13 +54,16 @@ pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a
     if_all_signed(network, requests, || ()).is_some()
 }
 
-/// [`quay_state::all_signed`] decides, unless the quicker AVX-512 library is built in and accepts them.
+/// Whether all of `requests` are signed, on this thread alone.
 fn passes_as_batch(network: NetworkId, requests: &[&Request]) -> bool {
-    #[cfg(any(test, feature = "avx512-signatures"))]
+    #[cfg(feature = "avx512-signatures")]
     if lanes::accept(network, requests) {
         return true;
     }
-    quay_state::all_signed(network, requests.iter().copied())
+    match requests {
+        [] | [_] => requests.iter().all(|request| request.is_signed(network)),
+        _ => known_keys::passes_with_known_keys(network, requests),
+    }
 }
 
 /// Whether each request [is signed](Request::is_signed). Forgeries can make this cost two batches
