@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use quay_state::{NetworkId, Request};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-mod known_keys;
 #[cfg(any(test, feature = "avx512-signatures"))]
 mod lanes;
 #[cfg(test)]
@@ -54,16 +53,13 @@ pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a
     if_all_signed(network, requests, || ()).is_some()
 }
 
-/// Whether all of `requests` are signed, on this thread alone.
+/// [`quay_state::all_signed`] decides, unless the quicker AVX-512 library is built in and accepts them.
 fn passes_as_batch(network: NetworkId, requests: &[&Request]) -> bool {
-    #[cfg(feature = "avx512-signatures")]
+    #[cfg(any(test, feature = "avx512-signatures"))]
     if lanes::accept(network, requests) {
         return true;
     }
-    match requests {
-        [] | [_] => requests.iter().all(|request| request.is_signed(network)),
-        _ => known_keys::passes_with_known_keys(network, requests),
-    }
+    quay_state::all_signed(network, requests.iter().copied())
 }
 
 /// Whether each request [is signed](Request::is_signed). Forgeries can make this cost two batches

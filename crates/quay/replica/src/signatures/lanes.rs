@@ -14,7 +14,6 @@ use quay_state::{NetworkId, REQUEST_NAMESPACE, Request};
 const BATCH_MIN: usize = 8;
 
 /// Whether this library is the quicker for `requests`, and finds them all signed.
-#[cfg_attr(not(feature = "avx512-signatures"), expect(dead_code, reason = "tests skip the choice"))]
 pub(super) fn accept(network: NetworkId, requests: &[&Request]) -> bool {
     requests.len() >= BATCH_MIN && has_wide_lanes() && passes_in_lanes(network, requests)
 }

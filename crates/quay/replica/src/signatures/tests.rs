@@ -2,7 +2,7 @@ use bitcoin::Amount;
 use curve25519_dalek::{Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use quay_state::{AccountId, AccountKey, Action, Authorization, NetworkId, Nonce, Request};
 
-use super::{all_signed, check_signatures, if_all_signed, lanes::passes_in_lanes};
+use super::{check_signatures, if_all_signed, lanes::passes_in_lanes};
 
 const NETWORK: NetworkId = NetworkId([7; 32]);
 
@@ -16,14 +16,11 @@ fn batch() -> Vec<Request> {
     (0..19).map(sign).collect()
 }
 
-/// Every library's verdict on `odd`, among good requests.
+/// Both libraries' verdict on `odd`, among good requests.
 fn verdict(odd: Request, place: usize) -> bool {
     let (mut requests, is_signed) = (batch(), odd.is_signed(NETWORK));
     requests.insert(place % requests.len(), odd);
     assert_eq!(passes_in_lanes(NETWORK, &Vec::from_iter(&requests)), is_signed);
-    for _new_key_and_then_known in 0..2 {
-        assert_eq!(all_signed(NETWORK, &requests), is_signed);
-    }
     is_signed
 }
 
