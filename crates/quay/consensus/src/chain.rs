@@ -24,7 +24,7 @@ pub struct Status {
     pub view: u64,
     /// Who leads that view.
     pub leader: Option<Seat>,
-    /// Whose turn comes after that leader's.
+    /// Whose turn comes after that leader's, apart from those that will be passed over.
     pub next_leader: Option<Seat>,
     /// The view that peers and witnesses proved the network had reached when this node entered the
     /// epoch, once they have answered.

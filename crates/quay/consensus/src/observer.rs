@@ -146,10 +146,18 @@ impl<R: Runtime> Observer<R> {
         self.pace.set_stretch(self.pacer.stretch(), now);
         self.status.send_modify(|status| {
             (status.view, status.leader) = (view.get(), Some(leader));
-            status.next_leader = Some(self.leader_of(view.next_term_start(self.views_a_turn)));
+            status.next_leader = self.next_leader(view);
             status.backoff = self.pacer.stretch().ilog2();
             status.round_trip = self.pacer.round_trip();
         });
+    }
+
+    /// Who leads the first turn after that of `view` that won't be passed over.
+    fn next_leader(&self, mut view: View) -> Option<Seat> {
+        self.committee.seats().find_map(|_| {
+            view = view.next_term_start(self.views_a_turn);
+            Some(self.leader_of(view)).filter(|leader| !self.pacer.passes_over(*leader, view))
+        })
     }
 
     fn leader_of(&self, view: View) -> Seat {

@@ -124,17 +124,24 @@ impl Pacer {
         if let Some(ended) = self.turn.replace(begun).filter(|_| turns_passed == 1) {
             self.judge(&ended, now.duration_since(ended.began).unwrap_or_default());
         }
-        self.passes_over(leader) || self.is_lost()
+        self.passes_over(leader, view) || self.is_lost()
     }
 
     /// This node has links to `linked` alone. Returns whether to give the view up now: a leader that
     /// has crashed closes its links, and no proposal can come. A node that lacks links to a quorum
     /// is more likely at fault itself, and waits.
     pub fn linked_to(&mut self, linked: &[Seat]) -> bool {
-        let is_missing = |seat| seat != self.me && !linked.contains(&seat);
-        self.turn.as_ref().is_some_and(|turn| is_missing(turn.leader))
+        let Some(LeaderTurn { leader, .. }) = self.turn else { return false };
+        let gives_up = leader != self.me
+            && !linked.contains(&leader)
             && linked.len() + 1 + self.spare >= self.strikes.len()
-            && std::mem::replace(&mut self.unlinked_in, self.view) != self.view
+            && std::mem::replace(&mut self.unlinked_in, self.view) != self.view;
+        if gives_up {
+            // The strike that waiting would have given it. It will be linked again before it can lead.
+            let strikes = &mut self.strikes[usize::from(leader.0)];
+            *strikes = (*strikes).max(1);
+        }
+        gives_up
     }
 
     /// `voter` has voted to skip `view`. Returns whether that is what loses the current view.
@@ -205,7 +212,8 @@ impl Pacer {
         }
     }
 
-    fn passes_over(&self, leader: Seat) -> bool {
+    /// Whether `leader` gets no chance in the turn of `view`.
+    pub fn passes_over(&self, leader: Seat, view: View) -> bool {
         let strikes = self.strikes[usize::from(leader.0)];
         let sequencers = self.strikes.len() as u32;
         let rounds = CYCLES_A_CHANCE[strikes];
@@ -213,7 +221,7 @@ impl Pacer {
         // skipped.
         let stands_out = self.strikes.iter().filter(|&&its| its >= strikes).count() <= self.spare;
         let is_brief = self.timing.turn * sequencers <= PASSED_OVER_MAX / rounds as u32;
-        let round = self.view.term_index(self.timing.views_a_turn()) / u64::from(sequencers);
+        let round = view.term_index(self.timing.views_a_turn()) / u64::from(sequencers);
         // Adding the seat keeps the chances of several cheats apart.
         stands_out && is_brief && !(round + u64::from(leader.0)).is_multiple_of(rounds)
     }

@@ -110,4 +110,5 @@ fn a_leader_with_no_link_is_given_up_once_and_only_by_a_node_that_has_a_quorum()
     assert_eq!(verdicts, [false, false, true, false]);
     pacer.enter(View::new(2), Seat(11), false, SystemTime::UNIX_EPOCH);
     assert!(!pacer.linked_to(&linked(0..11)), "it has no link to itself");
+    assert!(pacer.passes_over(Seat(0), View::new(13)), "it may be back, and not yet fit to lead");
 }
