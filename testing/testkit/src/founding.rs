@@ -23,6 +23,7 @@ pub struct Endowment {
     pub operators: BTreeMap<OperatorId, (AccountId, Amount)>,
     pub lots: Vec<Coin>,
     pub batons: Vec<Coin>,
+    pub adds_lanes: bool,
     pub stake_trees: Vec<StakeTree>,
 }
 
@@ -34,11 +35,12 @@ impl Endowment {
         keelchain: &mut Ledger,
         builder: &mut GenesisBuilder,
     ) -> Result<(), BridgeRefusal> {
-        let Self { settings, operators, lots, batons, stake_trees } = self;
+        let Self { settings, operators, lots, batons, adds_lanes, stake_trees } = self;
         let burial_blocks = settings.params.burial_blocks;
         let buried = tip(keelchain);
         (1..burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
         builder.found_bridge(Founding {
+            adds_lanes,
             settings,
             roster: cast.context.roster().clone(),
             seal_group: cast.seal_group.clone(),

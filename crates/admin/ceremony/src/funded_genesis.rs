@@ -60,6 +60,7 @@ impl FundedGenesis {
             self.genesis_spec.operators().map(|(id, party)| (id, (party.account, Amount::ZERO)));
         let mut builder = GenesisBuilder::default();
         let founded = builder.found_bridge(Founding {
+            adds_lanes: true,
             settings: terms.settings.clone(),
             roster: context.roster().clone(),
             seal_group: None,

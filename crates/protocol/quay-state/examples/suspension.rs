@@ -95,6 +95,7 @@ fn found(cast: &Cast) -> Outcome<State> {
     let baton = |lane| Coin { outpoint: outpoint(lane), value: settings.baton_value };
     let mut builder = GenesisBuilder::default();
     builder.found_bridge(Founding {
+        adds_lanes: false,
         roster: cast.context.roster().clone(),
         seal_group: None,
         operators: ids().map(|id| (id, (key(Member::Operator(id)).id(), Amount::ZERO))).collect(),

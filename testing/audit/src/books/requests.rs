@@ -127,7 +127,7 @@ impl Books<'_> {
         let median = rates.len() / 2;
         let rate = *rates.select_nth_unstable(median).1;
         let vbytes = TxOut { value: amount, script_pubkey: script.into() }.size() as u64;
-        let for_bytes = self.tariff.fee(rate, vbytes, self.founding.batons.len() as u64 - 1);
+        let for_bytes = self.tariff.fee(rate, vbytes, self.operators_lanes());
         let mut left = amount;
         let part = |parts_left| {
             let part = Amount::from_sat(left.to_sat().div_ceil(parts_left));

@@ -63,6 +63,10 @@ impl Books<'_> {
         let batches = (waiting + parts.len() as u64) / BATCH_WITHDRAWALS
             + 2 * amount.to_sat() / settings.batch_max.to_sat()
             + waiting.min(settings.params.burial_blocks.into());
-        batches >= (self.founding.batons.len() as u64 - 1) / 2
+        batches >= self.operators_lanes() / 2
+    }
+
+    pub(super) fn operators_lanes(&self) -> u64 {
+        self.founding.batons.len() as u64 - 1 + self.tariff.added_lanes
     }
 }

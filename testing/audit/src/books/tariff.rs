@@ -22,6 +22,8 @@ pub struct Tariff {
     recent: u64,
     /// Blocks since the first withdrawal after the last buried Payout.
     pub unpaid_blocks: u64,
+    /// The batons that buried Payouts have added to the founders'.
+    pub added_lanes: u64,
 }
 
 impl Tariff {

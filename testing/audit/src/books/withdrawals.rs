@@ -66,6 +66,10 @@ impl Books<'_> {
             Kind::Payout(id) => self.creditor(id),
             _ => None,
         };
+        if self.chain[payout].stated_credit == Some(Amount::ZERO) {
+            let batons = self.chain[payout].outputs.iter().filter(|it| it.role == Role::Baton);
+            self.tariff.added_lanes += batons.skip(1).count() as u64;
+        }
         for id in self.match_outputs(payout, found) {
             let part = &mut self.withdrawals.parts[id.0 as usize];
             part.settled_at = Some(self.height);

@@ -30,6 +30,8 @@ pub struct Blueprint {
     pub settings: Settings,
     /// How many lanes payouts queue in, the escape lane included.
     pub lanes: usize,
+    /// Whether operators add the lanes that it lacks, as they do on every real bridge.
+    pub adds_lanes: bool,
     /// The least fee for a request on Quay.
     pub quay_fee: Amount,
     /// Each operator's own coins on Keelchain, besides its bond and its stake outputs.
@@ -65,7 +67,8 @@ impl Blueprint {
                 ..Default::default()
             },
             settings: Settings::new(Params::test()),
-            lanes: 32,
+            lanes: quay_state::bridge::LANES,
+            adds_lanes: true,
             quay_fee: Amount::from_sat(100),
             operator_coins: Amount::from_int_btc(1_000),
             stake_outputs: None,

@@ -29,6 +29,7 @@ impl Makings<'_> {
         let seat = |(id, secret)| (id, (operator::account_key(secret).id(), blueprint.bond));
         let mut builder = GenesisBuilder::default();
         let founded = builder.found_bridge(Founding {
+            adds_lanes: blueprint.adds_lanes,
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
             seal_group: members.seal_group.clone(),

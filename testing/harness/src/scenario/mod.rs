@@ -133,6 +133,8 @@ pub struct Nodes {
     pub veto_operators: u16,
     /// Whether a Take needs Quay's seal.
     pub sealed_takes: bool,
+    /// Whether operators add lanes to a bridge that was founded with few.
+    pub adds_lanes: bool,
     /// A sequencer's turn, if not a twentieth of a block.
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
@@ -199,6 +201,7 @@ impl Default for Nodes {
             lender_coins: 2_500.0,
             veto_operators: 0,
             sealed_takes: true,
+            adds_lanes: true,
             turn_ms: None,
             operator_coins: 25_000.0,
             stake_outputs: None,
@@ -288,6 +291,7 @@ impl Scenario {
             seed: self.seed,
             ..blueprint.keelchain
         };
+        blueprint.adds_lanes = cluster.adds_lanes;
         blueprint.settings = Settings::new(match cluster.timeouts {
             Timeouts::Test => Params::test(),
             Timeouts::Production => Params::production(),

@@ -41,6 +41,7 @@ fn bridge_of(sequencers: u8) -> State {
         |vout| Coin { outpoint: OutPoint::new(Txid::all_zeros(), vout), value: Amount::ONE_BTC };
     let [tip, buried] = tip_and_buried(TIP);
     let founding = Founding {
+        adds_lanes: false,
         settings: Settings::new(Params::test()),
         roster: Roster {
             operators: [(OperatorId(0), key(sequencers + 5))].into(),

@@ -339,7 +339,7 @@ fn found(cast: &Cast, settings: Settings, size: &Size, keelchain: &mut Ledger) -
     let mut builder = GenesisBuilder::default();
     let in_vault: Amount = size.lots.iter().copied().sum();
     builder.fund(By::User.key().id(), in_vault - BOND * seats.into());
-    let endowment = Endowment { settings, operators, lots, batons, stake_trees };
+    let endowment = Endowment { settings, operators, lots, batons, adds_lanes: false, stake_trees };
     endowment.found(cast, keelchain, &mut builder).unwrap();
     let sequencers = (0..4).map(|index| By::Sequencer(index).key().id()).collect();
     let rules = Rules { sequencers, turn_ms: 100, fee: Amount::from_sat(10), devnet: true };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use bitcoin::Amount;
 use params::Params;
-use quay_state::bridge::{RULES_VERSION, Settings};
+use quay_state::bridge::{LANES, RULES_VERSION, Settings};
 use wallet::{cli::WalletFile, coins};
 
 use super::burial::bury;
@@ -13,7 +13,6 @@ use super::files;
 use crate::member_keys::{MemberKeys, Seat};
 use crate::{FundedGenesis, GenesisSpec, Override, Terms};
 
-const LANES: usize = 32;
 const QUAY_FEE: Amount = Amount::from_sat(100);
 
 #[derive(clap::Args)]

@@ -7,8 +7,8 @@ use params::Params;
 use tx_graph::{Coin, OperatorId, Roster, RosterId, StakeTree};
 
 use super::{
-    BridgeRefusal, KeelBlockId, Keelchain, Lane, LaneId, LotStatus, Operator, RULES_VERSION,
-    RosterVersion, Settings, Signers, Subject, Traffic, Upgrades,
+    BridgeRefusal, KeelBlockId, Keelchain, LotStatus, Operator, RULES_VERSION, RosterVersion,
+    Settings, Signers, Upgrades,
 };
 use crate::{AccountId, State};
 
@@ -29,6 +29,9 @@ pub struct Founding {
     pub buried: KeelBlockId,
     /// One for each lane. The first lane is kept for escape payouts, so there are at least two.
     pub batons: Vec<Coin>,
+    /// Whether operators add lanes until there are [`super::LANES`]. Only a test turns it off, so
+    /// that little traffic fills every lane.
+    pub adds_lanes: bool,
     /// The operators' stake outputs, and Quay's.
     pub stake_trees: Vec<StakeTree>,
     /// Outputs of the whole roster's covenant, which back the opening balances and the bonds.
@@ -62,10 +65,9 @@ impl State {
         for (id, (account, bond)) in operators {
             self.operators.insert(id, Operator::new(account, bond));
         }
-        self.traffic.insert((), Traffic::with_lanes(founding.batons.len() - 1));
-        for (id, baton) in (0..).map(LaneId).zip(founding.batons) {
-            self.lanes.insert(id, Lane { baton, batches: Vec::new(), roster });
-            self.watch(baton.outpoint, Subject::Baton(id));
+        founding.batons.into_iter().for_each(|baton| self.add_lane(baton, roster));
+        if !founding.adds_lanes {
+            self.fixed_lanes.insert((), ());
         }
         founding.stake_trees.into_iter().try_for_each(|tree| self.add_stake_outputs(tree))?;
         let operators = self.sitting_operators().collect();

@@ -24,7 +24,7 @@ pub struct Payout {
     pub receipt_value: Amount,
     /// Confirmed coins of the operator's wallet.
     pub funding: Vec<Coin>,
-    /// The batch. With none, the Payout only refills the baton.
+    /// The batch. A Payout that earns no credit has only new lanes' batons here, if anything.
     pub users: Vec<TxOut>,
     /// What the receipt is worth on Quay: the batch's amounts and fees. It is written in nLockTime
     /// and the baton's nSequence. Otherwise two sides of a fork could approve one Payout at two

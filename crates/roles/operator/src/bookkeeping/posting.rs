@@ -160,10 +160,12 @@ impl<'a> Rules<'a> {
         Payout::credit_stated_by(transaction).filter(|_| is_payout)
     }
 
-    /// Posts a Payout. Whatever the operator adds to the baton is counted with the miner's fee.
+    /// Posts a Payout. Whatever the operator puts into batons is counted with the miner's fee.
     fn post_payout(&self, posting: &mut Posting, payout: &Transaction, credit: Amount) {
         let mut users = &payout.output[Payout::FIRST_USER_VOUT as usize..];
-        if let [before @ .., last] = users
+        if credit == Amount::ZERO {
+            users = &[];
+        } else if let [before @ .., last] = users
             && self.holding(last) == Some(Item::Wallet)
             && !self.could_be_users(users, credit)
         {

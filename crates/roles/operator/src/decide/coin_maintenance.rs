@@ -289,9 +289,14 @@ fn plan(
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     // A fee-reserve coin's worth is left over, for higher fees later.
     let amount = outputs.iter().map(|it| it.value).sum::<Amount>() + fee_reserve_value(params);
-    let mut funding = if let Some((coin, pieces)) = split(turn, float, amount) {
-        outputs.extend(vec![own.holding((coin.value - amount) / pieces); pieces as usize - 1]);
-        vec![coin]
+    let splits = splits(turn, float, amount);
+    let mut funding = if !splits.is_empty() {
+        let pieces = |&(coin, count): &(Coin, u64)| {
+            vec![own.holding((coin.value - amount) / count); count as usize]
+        };
+        // One piece is the change.
+        outputs.extend(splits.iter().flat_map(pieces).skip(1));
+        splits.into_iter().map(|(coin, _)| coin).collect()
     } else if SMALL_COINS.contains(&small_coins.len())
         && small_coins.iter().map(|it| it.value).sum::<Amount>() > amount
     {
@@ -319,12 +324,26 @@ fn reserve_lacking(turn: &DecisionTurn) -> usize {
     if held <= wanted / 2 { wanted - held } else { 0 }
 }
 
-/// The coin to split once it has paid `amount`, and into how many, if the wallet has too few.
-fn split(turn: &DecisionTurn, idle_float: &[Coin], amount: Amount) -> Option<(Coin, u64)> {
-    let (state, wanted) = (turn.observation.state, turn.policy.coins.max(1));
+/// The coins to split once they have paid `amount`, and each into how many, if the wallet has too few.
+fn splits(turn: &DecisionTurn, idle_float: &[Coin], amount: Amount) -> Vec<(Coin, u64)> {
+    let state = turn.observation.state;
+    // A rich operator may be left to pay in every lane, and each Payout needs a coin of its own.
+    let for_lanes = 2 * state.lanes.len() as u64;
+    let is_rich = for_lanes > turn.policy.coins
+        && turn.wallet.balance() >= state.settings().batch_max * for_lanes;
+    let (wanted, at_once) = if is_rich {
+        (for_lanes, idle_float.len().div_ceil(2))
+    } else {
+        (turn.policy.coins.max(1), 1)
+    };
     let piece = (turn.wallet.balance() / wanted).max(state.settings().batch_max / 2);
-    let useful = turn.wallet.coins().filter(|coin| coin.value >= piece / 2).count() as u64;
-    let largest = *idle_float.iter().max_by_key(|coin| coin.value)?;
-    let pieces = largest.value.checked_sub(amount)?.to_sat() / piece.to_sat();
-    (useful < wanted / 2 && pieces >= 2).then_some((largest, pieces))
+    if turn.wallet.coins().filter(|coin| coin.value >= piece / 2).count() as u64 >= wanted / 2 {
+        return Vec::new();
+    }
+    let mut coins = idle_float.to_vec();
+    coins.sort_by_key(|coin| coin.value);
+    let largest = coins.into_iter().rev().take(at_once);
+    let splits = largest
+        .filter_map(|coin| Some((coin, coin.value.checked_sub(amount)?.to_sat() / piece.to_sat())));
+    splits.filter(|(_, pieces)| *pieces >= 2).collect()
 }

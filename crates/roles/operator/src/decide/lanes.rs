@@ -19,7 +19,8 @@ pub struct OpenBatch<'a> {
 
 /// The batches that could be paid in the next block: one a lane at most.
 pub fn open_batches<'a>(state: &'a State, view: &View) -> Vec<OpenBatch<'a>> {
-    state.lanes.iter().filter_map(|(_, lane)| front(state, view, lane).ok()?).collect()
+    let busy = state.lanes.iter().filter(|(_, lane)| !lane.batches.is_empty());
+    busy.filter_map(|(_, lane)| front(state, view, lane).ok()?).collect()
 }
 
 /// Mined transactions that spend a baton, and that `state` has no approval for.

@@ -9,6 +9,7 @@ mod going_on;
 mod guarding;
 mod large_vaults;
 mod migrations;
+mod new_lanes;
 mod payouts;
 mod pieces;
 mod redeems;

@@ -62,8 +62,9 @@ impl State {
             let rows = batch.withdrawals.iter().filter_map(|it| self.withdrawals.get(it));
             let rows = Vec::from_iter(rows.filter(|it| it.status == WithdrawalStatus::Batched(id)));
             let escrow = (sum(rows.iter().map(|it| it.amount)), sum(rows.iter().map(|it| it.fee)));
-            let is_whole =
-                rows.len() == batch.withdrawals.len() && escrow == (batch.amount, batch.fees);
+            let batons = self.settings().baton_value * self.lanes_opened_by(batch) as u64;
+            let is_whole = rows.len() == batch.withdrawals.len()
+                && escrow == (batch.amount - batons, batch.fees);
             agrees(is_whole && lane.batches.contains(&id), Row::Batch(id))?;
             for outpoint in batch.escape_outputs.iter().map(|coin| coin.outpoint) {
                 self.unless_stolen(

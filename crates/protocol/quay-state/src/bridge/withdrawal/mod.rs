@@ -25,7 +25,8 @@
 //!   +---------> Reclaimed
 //! ```
 //!
-//! A [`Batch`] queues in a [`Lane`] (`lanes`, `splits`) and is assigned to an operator (`turns`).
+//! A [`Batch`] queues in a [`Lane`] (`lanes`, `new_lanes`, `splits`) and is assigned to an operator
+//! (`turns`).
 //! Quay may approve many rival [`Attempt`]s at it (`payouts`, `funding_locks`), and all spend the
 //! lane's baton.
 //!
@@ -59,6 +60,7 @@ mod funding_locks;
 mod invariants;
 mod lanes;
 mod load;
+mod new_lanes;
 mod payouts;
 mod reclaims;
 mod rows;
@@ -68,6 +70,7 @@ mod turns;
 mod withdrawals;
 
 pub use backlog::{Backlog, LanePace};
+pub use new_lanes::LANES;
 pub use payouts::FUNDING_COINS_MAX;
 pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{

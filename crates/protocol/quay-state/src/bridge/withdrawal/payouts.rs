@@ -49,9 +49,11 @@ impl State {
             }
             Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate, .. }) => {
                 let lacking = self.settings().baton_value.checked_sub(baton.value);
-                let refill = match batch.withdrawals.is_empty() {
-                    true => Amount::MAX_MONEY,
-                    false => fee_at(self.params().normal_fee_rate, REFILL_VBYTES),
+                let (users, credit, refill) = if batch.withdrawals.is_empty() {
+                    let baton = context.baton().holding(self.settings().baton_value);
+                    (vec![baton; self.lanes_opened_by(batch)], Amount::ZERO, Amount::MAX_MONEY)
+                } else {
+                    (users, batch.escrow(), fee_at(self.params().normal_fee_rate, REFILL_VBYTES))
                 };
                 let next_baton_value = baton.value + refill.min(lacking.unwrap_or_default());
                 Payout {
@@ -61,7 +63,7 @@ impl State {
                     receipt_value,
                     funding,
                     users,
-                    credit: batch.amount + batch.fees,
+                    credit,
                     fee_rate,
                 }
                 .moving(old, context, self.latest_context())
@@ -189,7 +191,7 @@ impl Step<'_> {
         self.empty_unpayable_batches(lane);
         match winner.payer {
             Payer::Nobody(_) => return self.void_batch(&batch, was_offered),
-            Payer::Operator(..) if batch.withdrawals.is_empty() => {}
+            Payer::Operator(..) if batch.withdrawals.is_empty() => self.open_lanes(&batch, by.txid),
             Payer::EscapeOutput(..) => self.settle_escape_batch(&batch, by.txid),
             Payer::Operator(operator, offer) => {
                 let outpoint = OutPoint::new(by.txid, Payout::RECEIPT_VOUT);

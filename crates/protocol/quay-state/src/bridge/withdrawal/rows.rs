@@ -117,14 +117,15 @@ pub struct Lane {
     pub roster: RosterId,
 }
 
-/// Withdrawals that are paid together. A batch of none asks an operator to refill its lane's baton.
+/// Withdrawals that are paid together. A batch of none asks an operator to refill its lane's baton,
+/// and perhaps to add lanes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Its lane.
     pub lane: LaneId,
     /// In the order of their outputs.
     pub withdrawals: Arc<[WithdrawalId]>,
-    /// The sum of its withdrawals' amounts.
+    /// What its Payout pays out: its withdrawals' amounts, or the batons of the lanes that it adds.
     pub amount: Amount,
     /// The sum of their fees.
     pub fees: Amount,

@@ -59,7 +59,7 @@ impl State {
     }
 
     /// The next operator after `after` that is likely to pay.
-    fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
+    pub(super) fn next_payer(&self, after: Option<OperatorId>) -> Option<OperatorId> {
         self.likely_payers().min_by_key(|id| (Some(*id) <= after, *id))
     }
 
