@@ -96,7 +96,7 @@ def had_no_room(run):
         sent = entry["sent"]
         own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
-        holds = ahead + own >= (run.founding["lanes"] - 1) / 2 or was_behind(sent)
+        holds = ahead + own >= min(run.founding["lanes"] - 1, 31) / 2 or was_behind(sent)
         run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
 
 

@@ -19,8 +19,8 @@ use crate::{
 
 /// Room for one coordinator to run every open plan, several lots at a time.
 const COORDINATOR_CALLS_MAX: usize = 512;
-/// An operator asks only for seals, two for each lane.
-const OPERATOR_CALLS_MAX: usize = 2 * quay_state::bridge::LANES;
+/// An operator asks only for seals, and may pay in every lane at once.
+const OPERATOR_CALLS_MAX: usize = quay_state::bridge::LANES;
 /// How many of each key's calls are remembered, so that a replay is known for one.
 const CALLS_REMEMBERED: usize = 256;
 /// A call from further behind than this proves nothing: it may be from before this node started.

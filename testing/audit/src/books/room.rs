@@ -9,6 +9,8 @@ use quay_state::{AccountId, RequestId};
 use super::{Books, tariff::BATCH_WITHDRAWALS};
 use crate::findings::{Promise, Violations};
 
+/// Lanes past this many add nothing to the room that there always is.
+const ROUND_MAX: u64 = 31;
 /// Quay may refuse every withdrawal once it has been this many Keelchain blocks behind,
 const FAR_BEHIND_BLOCKS: u32 = 2;
 /// for this long by its own clock.
@@ -63,7 +65,7 @@ impl Books<'_> {
         let batches = (waiting + parts.len() as u64) / BATCH_WITHDRAWALS
             + 2 * amount.to_sat() / settings.batch_max.to_sat()
             + waiting.min(settings.params.burial_blocks.into());
-        batches >= self.operators_lanes() / 2
+        batches >= self.operators_lanes().min(ROUND_MAX) / 2
     }
 
     pub(super) fn operators_lanes(&self) -> u64 {

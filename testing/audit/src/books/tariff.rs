@@ -8,6 +8,8 @@ const PAYOUT_VBYTES: u64 = 500;
 const PAYOUTS_A_BLOCK: u64 = 6;
 /// A usual block is the mean of about this many.
 const BLOCKS_AVERAGED: u64 = 8;
+/// The most full batches that Quay cuts in a block.
+const BLOCK_BATCHES: u64 = 95;
 /// After this many blocks with no Payout buried, each withdrawal pays for a whole escape batch.
 const UNPAID_BLOCKS_MAX: u64 = 12;
 /// What such a batch has beside its users.
@@ -38,7 +40,7 @@ impl Tariff {
         let shared = (PAYOUT_VBYTES * PAYOUTS_A_BLOCK * BLOCKS_AVERAGED)
             .div_ceil(self.recent.max(1))
             .max(PAYOUT_VBYTES.div_ceil(BATCH_WITHDRAWALS));
-        let half_a_round = lanes * BATCH_WITHDRAWALS / 2;
+        let half_a_round = lanes.min(BLOCK_BATCHES) * BATCH_WITHDRAWALS / 2;
         let load = self.so_far.max(self.recent.div_ceil(BLOCKS_AVERAGED));
         let crowded = PAYOUT_VBYTES * load.saturating_sub(half_a_round) / half_a_round;
         let rate = FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu() * 5 / 4);

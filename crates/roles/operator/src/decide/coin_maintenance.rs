@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, TxOut};
 use params::KeelHeight;
-use quay_state::bridge::BridgeAction;
+use quay_state::bridge::{BLOCK_BATCHES, BridgeAction};
 use tx_graph::{Coin, Payment};
 
 use super::{
@@ -327,12 +327,12 @@ fn reserve_lacking(turn: &DecisionTurn) -> usize {
 /// The coins to split once they have paid `amount`, and each into how many, if the wallet has too few.
 fn splits(turn: &DecisionTurn, idle_float: &[Coin], amount: Amount) -> Vec<(Coin, u64)> {
     let state = turn.observation.state;
-    // A rich operator may be left to pay in every lane, and each Payout needs a coin of its own.
-    let for_lanes = 2 * state.lanes.len() as u64;
-    let is_rich = for_lanes > turn.policy.coins
-        && turn.wallet.balance() >= state.settings().batch_max * for_lanes;
+    // A rich operator may be left to pay the whole backlog, and each Payout needs a coin of its own.
+    let most = state.waiting().withdrawal_max(state.settings());
+    let for_lanes = most.to_sat() / state.settings().batch_max.to_sat();
+    let is_rich = state.lanes.len() > BLOCK_BATCHES && turn.wallet.balance() >= most;
     let (wanted, at_once) = if is_rich {
-        (for_lanes, idle_float.len().div_ceil(2))
+        (for_lanes.max(1), idle_float.len().div_ceil(2))
     } else {
         (turn.policy.coins.max(1), 1)
     };

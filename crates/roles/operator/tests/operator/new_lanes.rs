@@ -3,7 +3,10 @@
 use bitcoin::Amount;
 use crew::Crew;
 use keelchain::Reorg;
-use quay_state::{Forge, bridge::LANES};
+use quay_state::{
+    Forge,
+    bridge::{BLOCK_BATCHES, LANES},
+};
 use testkit::world::coins;
 
 use crate::operator::payouts::{open, rival};
@@ -26,7 +29,7 @@ fn batons(crew: &Crew) -> (usize, Amount) {
 #[test]
 fn an_idle_bridge_gets_all_of_its_lanes_and_then_sends_nothing_more() {
     let mut crew = growing();
-    crew.run(16);
+    crew.run(24);
     assert_eq!(crew.world.state.lanes.len(), LANES);
     assert_eq!(batons(&crew), (LANES, crew.world.state.settings().baton_value * LANES as u64));
     let offers = crew.offers();
@@ -37,11 +40,11 @@ fn an_idle_bridge_gets_all_of_its_lanes_and_then_sends_nothing_more() {
 }
 
 #[test]
-fn one_operator_then_pays_a_batch_in_every_lane_within_two_blocks() {
+fn one_operator_then_pays_a_blocks_worth_of_batches_within_two_blocks() {
     let mut crew = growing();
     crew.keep_only(|id| id == 0);
-    crew.run(24);
-    let ids = crew.world.withdraw_together(&[coins(130); LANES - 1]);
+    crew.run(32);
+    let ids = crew.world.withdraw_together(&[coins(130); BLOCK_BATCHES]);
     crew.run(8);
     assert_eq!(ids.iter().map(|id| crew.wait_blocks(*id)).max(), Some(2));
 }
@@ -50,7 +53,7 @@ fn one_operator_then_pays_a_batch_in_every_lane_within_two_blocks() {
 fn unsent_rivals_and_reorgs_make_nobody_pay_for_a_baton_twice() {
     let mut crew = growing();
     crew.keep_only(|id| id == 0);
-    for block in 0..40 {
+    for block in 0..60 {
         crew.world.mine(1);
         for (batch, _) in open(&crew) {
             rival(&mut crew, 3, batch, 10);
@@ -63,6 +66,22 @@ fn unsent_rivals_and_reorgs_make_nobody_pay_for_a_baton_twice() {
     }
     assert_eq!((crew.world.state.lanes.len(), batons(&crew).0), (LANES, LANES));
     crew.assert_in_good_standing();
+}
+
+#[test]
+fn spare_lanes_let_no_more_wait_once_operators_fall_behind() {
+    let mut crew = growing();
+    crew.run(32);
+    let room =
+        |crew: &Crew| crew.world.state.waiting().withdrawal_room(crew.world.state.settings());
+    assert_eq!(room(&crew), coins(250) * 285);
+    crew.keep_only(|_| false);
+    crew.world.withdraw_together(&[coins(250); 3]);
+    crew.run(3);
+    assert_eq!(room(&crew), coins(250) * 90);
+    crew.restart(0);
+    crew.run(1);
+    assert_eq!(room(&crew), coins(250) * 285);
 }
 
 #[test]

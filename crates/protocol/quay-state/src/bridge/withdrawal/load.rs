@@ -4,7 +4,8 @@ use bitcoin::{Amount, Script};
 use tx_graph::OperatorId;
 
 use super::{
-    backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, clearing_blocks},
+    BLOCK_BATCHES,
+    backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks},
     rows::ESCAPE_LANE,
     traffic::BLOCKS_AVERAGED,
 };
@@ -70,11 +71,14 @@ impl State {
     pub(crate) fn count_backlog(&mut self) {
         let round = self.operators_lanes().count();
         let blocks = clearing_blocks(self.params());
-        let ceiling = round * usize::from(blocks / LONE_BLOCKS_A_ROUND);
+        let rounds = usize::from(blocks / LONE_BLOCKS_A_ROUND);
+        let ceiling = round.min(BLOCK_BATCHES) * rounds;
         let unrecorded = LanePace::default();
         let pace = self.pace.get(&()).unwrap_or(&unrecorded);
         let (cleared, offered) =
             (pace.cleared(round, blocks.into()), pace.offered(round, self.tip()));
+        let proven = self.paid_while_behind().map(|paid| paid.max(UNPROVEN_LANES * rounds));
+        let cleared = cleared.map(|cleared| cleared.min(proven.unwrap_or(usize::MAX)));
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
         let (batches, is_lagging) = (unmined.count(), self.is_lagging());
@@ -87,6 +91,16 @@ impl State {
             backlog = backlog.with(self.settings(), &withdrawal.script, withdrawal.amount);
         }
         self.backlog.insert((), backlog);
+    }
+
+    /// How many batches were paid in the blocks that aren't buried, if more are overdue than one of
+    /// those blocks paid. Operators then lack coins or time, so idle lanes say nothing of the pace.
+    fn paid_while_behind(&self) -> Option<usize> {
+        let paid = self.batches.iter().filter(|(id, _)| self.mined_payout(**id).is_some()).count();
+        let overdue = self.batches.iter().filter(|(_, it)| {
+            it.mined.is_none() && self.tip().since(it.made) > LONE_BLOCKS_A_ROUND.into()
+        });
+        (overdue.count() * usize::from(self.params().burial_blocks) > paid).then_some(paid)
     }
 
     pub(super) fn operators_lanes(&self) -> impl Iterator<Item = &Lane> {

@@ -70,7 +70,7 @@ mod turns;
 mod withdrawals;
 
 pub use backlog::{Backlog, LanePace};
-pub use new_lanes::LANES;
+pub use new_lanes::{BLOCK_BATCHES, LANES};
 pub use payouts::FUNDING_COINS_MAX;
 pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{

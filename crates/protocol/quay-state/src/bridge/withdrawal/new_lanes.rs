@@ -7,12 +7,15 @@
 use bitcoin::{OutPoint, Txid};
 use tx_graph::{Coin, Payout, RosterId};
 
+use super::backlog::LONE_BLOCKS_A_ROUND;
 use crate::State;
 use crate::bridge::{Batch, Lane, LaneId, Step, Subject};
 
-/// How many lanes a bridge keeps, the escape lane included. Their full Payouts take nine tenths of
-/// a Keelchain block. With more they would only outbid each other.
-pub const LANES: usize = 96;
+/// The most full batches that are cut in a Keelchain block. Their Payouts take nine tenths of it,
+/// and more would only outbid each other.
+pub const BLOCK_BATCHES: usize = 95;
+/// How many lanes a bridge keeps: the escape lane, and enough for one operator alone to fill blocks.
+pub const LANES: usize = 1 + BLOCK_BATCHES * LONE_BLOCKS_A_ROUND as usize;
 /// The most lanes that one opening adds, so that operators share the price of the batons.
 const OPENED_MAX: usize = 8;
 /// One lane in this many may hold an opening, so that withdrawals keep the rest.
@@ -29,7 +32,7 @@ impl State {
         let (id, round) = (LaneId(self.lanes.len() as u64), self.lanes.len());
         self.lanes.insert(id, Lane { baton, batches: Vec::new(), roster });
         self.watch(baton.outpoint, Subject::Baton(id));
-        self.traffic.upsert((), |traffic| traffic.set_lanes(round));
+        self.traffic.upsert((), |traffic| traffic.set_lanes(round.min(BLOCK_BATCHES)));
     }
 
     /// How many lanes the next opening should add, if one is due.
