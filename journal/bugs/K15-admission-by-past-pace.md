@@ -1,7 +1,7 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
-Status: open
-Tests: `a_burst_just_after_an_outage_is_accepted_only_as_far_as_it_is_paid_in_time`, `so_is_one_after_a_second_outage_with_nothing_paid_between`, `unpaid_offers_leave_the_timeout_path_open_in_ten_blocks_of_twelve`, `and_one_after_a_third_outage_soon_after` (expected to fail)
+Status: fixed
+Tests: `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
 
 ## How it showed
 
@@ -11,16 +11,16 @@ In a test by the first reviews, the one operator is back after 8 blocks away, an
 
 While nobody pays, Quay sets no limit, since a withdrawal is the only way onto the timeout path. It learnt that an operator was back only from mined Payouts.
 
-## Fix
+## The first fix
 
 In part. While nobody counts as paying, an operator's first offer brings back the least limit, a round and a half, for 12 blocks. That covers a return from an outage, a handover and bribes.
 Each operator is believed that long once, until operators count as paying again. After that its offer brings the limit back for 2 blocks, in which an honest one's Payouts are mined. Such a retry happens once in 12 blocks, whoever offers.
 
-## Cost
+## What that cost
 
 Offers are free. So with no honest operator, each cheat can keep the queue short for 12 blocks: 39 of them for 468 blocks in all (derived). After that they can keep it short in 2 blocks of 12, for good. Withdrawals that fit are still confirmed, and reclaims make room.
 
-## What is left
+## What that left
 
 An operator that offered, got next to nothing mined, and is back within 12 blocks of a retry, its own or a cheat's, isn't believed until its Payouts are mined. A burst in that block is accepted and late. So is one while operators pay under half a round in 6 blocks for over 2 hours.
 
@@ -35,3 +35,7 @@ Keep the least limit for withdrawals at all times, and add a request that goes s
 It is a medium change, to the rules, the API and the wallets. During an outage a user past the limit would be refused, and have to choose that request. The limit would still be too high while operators pay less than it in 2 hours.
 
 An independent tester read the retry, and ran nothing against it. Nothing was found beyond the costs above.
+
+## Fix
+
+As that review proposed: the least limit always applies, and [a request with no deadline](../partial-payouts.md#a-request-with-no-deadline) keeps the timeout path open. Admission no longer looks at offers.

@@ -38,3 +38,8 @@ while the race lasts. Whatever replaces the honest Payout pays the same users.
 
 It needs the output in `tx-graph`, a rule beside `may_fund`, an operator that keeps a batch's worth locked and renews it, and the audit. Each such input costs a seal's bytes.
 Cheats could still send Payouts that were sealed before the rule took hold. So it must apply to every Payout, or Quay must approve only a few with free funding for each batch.
+
+## The price
+
+`cycling_a_payout_for_2_hours_costs_the_cheats_over_half_a_coin` adds up the fees of the honest Payouts that the twelve displace, since each eviction that is mined must pay more.
+[The limits](../../docs/limits.md) have the sum. It is less than the ceiling of a coin that we had reasoned for the last block alone: the highest rate leaves room for eight funding coins, and a small Payout with one pays under half of that ceiling.

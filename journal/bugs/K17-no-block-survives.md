@@ -48,3 +48,7 @@ No bridge can keep a deadline on links of any slowness, but these links are not 
 
 A second independent review, which ran nothing, tried again, and the argument stood for reorgs that leave no block standing: a payment needs a block that takes it.
 The bug stays open, because the reorg of 5 on slow links has a fix to try.
+
+## The price
+
+In the test the attacker mines all 12 blocks of the final chain, orphans 6, and takes no fee from anyone. It could have had this one Payout's fee alone, which had climbed to 0.13 coin by the last of those 6.

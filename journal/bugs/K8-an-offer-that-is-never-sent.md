@@ -1,7 +1,7 @@
 # K8: While no honest operator can afford a whole batch, a cheat's unsent offer makes its small withdrawals late
 
-Status: open
-Tests: `nor_from_being_paid_in_time`, `one_unsent_offer_doesnt_keep_a_small_withdrawal_from_being_paid`, `a_cheat_can_have_an_offered_batch_voided_only_once_all_of_its_users_are_late`
+Status: fixed
+Tests: `nor_from_being_paid_in_time`, `nor_do_a_cheats_own_withdrawals_in_the_batch`, `the_small_ones_are_paid_in_time_through_a_reorg_and_the_large_one_is_reclaimed`
 
 ## How it showed
 
@@ -12,13 +12,13 @@ The small withdrawal was never paid.
 
 A batch with an approved offer can't be split, since the cheat may hold a sealed Payout of it. Only a spend of the baton ends that risk.
 
-## Fix
+## The first fix
 
 In part. Once all of a batch's users are past their 2 hours, an operator that can afford some of them has it voided. When the Void is buried, Quay puts them into
 batches by size, so no cheat chooses the parts. The small withdrawal is now paid after 20 blocks, with nothing asked of its user. **That is still late**, and
 `nor_from_being_paid_in_time` shows it. Cheats that fill every lane with such batches can also keep a small withdrawal in the queue, where it can be reclaimed (reasoned).
 
-## Cost
+## What that cost
 
 A cheat can have a batch voided that is already late, which delays it by 6 blocks more unless an operator outbids the Void. The baton pays for the Void.
 
@@ -43,3 +43,7 @@ Its users waited 13 blocks, where they wait 6 today. That makes users late who a
 
 An independent review kept the small withdrawal unpaid by having the cheat reclaim one of its own (N58, fixed). It also read the split that runs while a block's facts are applied: spends that are yet to be applied can only
 make a lane look busy, or do what a reorg could, and a batch still leaves its lane only by a buried spend.
+
+## Fix
+
+[Partial Payouts](../partial-payouts.md) replace the Void and the split by size. The small withdrawal is paid within its 2 hours. The case of a small one that is still in the queue is [N540](N540-offers-in-every-lane.md).

@@ -1,7 +1,7 @@
 # N29: An operator keeps about 0.2 coin for fees, and a fiftieth of a large wallet for bumps, so it leaves unpaid a withdrawal that is that near to all that it holds
 
-Status: open
-Tests: `so_does_one_that_holds_a_tenth_of_a_coin_more` is expected to fail. For what is fixed: `an_operator_that_holds_more_than_a_withdrawal_pays_it`, `and_can_still_claim_a_lot_for_it`
+Status: fixed
+Tests: `so_does_one_that_holds_a_tenth_of_a_coin_more`, `an_operator_that_holds_more_than_a_withdrawal_pays_it`, `and_can_still_claim_a_lot_for_it`
 
 ## How it showed
 
@@ -17,18 +17,18 @@ A smaller reserve would pass this test, and fail one with a smaller margin. The 
 Nor can a fee-reserve coin fund a Payout as it is, since a stranger may hold a signed Bump that spends it, and get the operator barred (as in [O6](O6-kept-child.md)).
 So for any operator there is a withdrawal just under its balance that it can't safely pay.
 
-## Fix
+## The first fix
 
 An independent review refuted the claim that nothing can fix this: some margin is needed, but not half a coin.
 
 When a batch is 4 blocks old and only the fee reserve is lacking, the operator joins all but two of those coins into one of float (`last_resort.rs`). No kept Bump can spend that.
 It doesn't refill the reserve while the batch needs the coins. It does this only with sealed Takes and the veto off, where no lot hangs on a bump.
 
-## Cost
+## What that cost
 
 The operator has only two coins for fees until it is repaid. A withdrawal of just the right amount can bring that about, and costs it one payment's fee.
 
-## What is left
+## What that left
 
 The two coins, and what the Payout may need for its fee and its baton: about 0.2 coin in all. A wallet of over 100 coins also has a bump reserve, of up to a fiftieth, which is never fronted.
 
@@ -44,3 +44,11 @@ That is stricter than at 776e2693, where a scenario with thin wallets had no che
 It goes by the seed's number, so the shifting and replacing scenarios of seed 174 get it too.
 
 An independent tester ran this on real processes, with one operator and a withdrawal 0.3 coin under its float and fee reserve. It was paid in 6 blocks, where the old code left it unpaid. At 10 times normal fees the two coins that were kept paid for three claims, and the Takes refilled the reserve. At 100 times they paid for one, as a full reserve did; that run ended before its Take was due.
+
+## Fix
+
+The margin had three needless parts. It allowed 0.05 coin for the baton, though a Payout to users puts back 1,000 units at most. It kept two coins for fees, though one is enough now that a Redeem pays
+its own. And it never fronted the bump reserve, though no lot hangs on a bump where this applies.
+
+An operator now keeps one coin of 0.05, and 0.036 for the Payout's fee at the top of its ladder, whatever its wallet holds. The simulation now counts the whole wallet in seed 174 too, with default settings.
+With the veto on or Takes unsealed the reserves stay, since a lot can hang on them.

@@ -20,3 +20,8 @@ A miner could have had that at will. Coins come before time, so the limit stays.
 
 The limit was raised to a quarter of the ceiling for a batch that had itself missed one block, so that no bid was dear before its batch had been left out. Of the test's 33 withdrawals, 29 were then in time, and 4 still waited 21 blocks.
 Each round needs a block to miss and may be another operator's for one more, and the first round isn't mined until block 7. A miner would also get up to 0.275 coin for leaving a later batch out once. So it was undone.
+
+## The price
+
+`two_hours_of_those_bribes_cost_over_half_a_coin_a_lane` adds up the bribes of 12 blocks, one for each Payout that Quay approves, on 11 lanes. [The limits](../../docs/limits.md) have the sum.
+Bribes of a quarter of that size make nobody late. Nothing queues until all 190 of a real bridge's lanes are held.

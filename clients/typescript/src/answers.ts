@@ -109,7 +109,7 @@ export function withdrawalQuoteIn(
   amount: number,
   { network, settings }: Public,
 ): WithdrawalQuote {
-  const waits = ["expected_blocks", "final_blocks", "promised_blocks"] as const;
+  const waits = ["expected_blocks", "final_blocks"] as const;
   const told = figures(
     answer,
     ["amount", "fee", "fee_rate", "keelchain_height", "unpaid_blocks", ...waits],
@@ -119,7 +119,7 @@ export function withdrawalQuoteIn(
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
   return {
     ...told,
-    ...figuresOrNull(answer, ["blocks_since_payout"], ["operators_paying"]),
+    ...figuresOrNull(answer, ["blocks_since_payout", "promised_blocks"], ["operators_paying"]),
     request_fee: network.fee,
     total: amount + told.fee + network.fee,
     parts: Math.ceil(amount / settings.batch_max),

@@ -96,7 +96,9 @@ export function checkWithdrawal(
   if (status.is === "batched") {
     const found = proven.get(rows.batch(status.batch));
     const pays = found?.mined && proven.get(rows.attemptPays(status.batch, found.mined.txid));
-    [batch, payout] = [found, pays ? found.mined : null];
+    const parts = proven.get(rows.minedParts(status.batch));
+    const part = parts?.find(({ withdrawals }) => withdrawals.includes(told.id));
+    [batch, payout] = [found, part?.by ?? (pays ? found.mined : null)];
   }
   const progress = (): [WithdrawalState, number] => {
     if (status.is === "paid") return ["paid", status.by.height + params.burial_blocks - 1];

@@ -26,7 +26,13 @@ export { type Payee, payeeIn, uriOf } from "./keelchain/uris.ts";
 export { Keys, newMnemonic } from "./keys.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";
 export type { Fate } from "./quay/fate.ts";
-export { requestId, transferFee, type Action, type SignedRequest } from "./quay/requests.ts";
+export {
+  requestId,
+  transferFee,
+  withdrawalIn,
+  type Action,
+  type SignedRequest,
+} from "./quay/requests.ts";
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
 export type { Update } from "./updates.ts";

@@ -101,9 +101,17 @@ export class Reader {
   }
 
   /** On one node's word. Quay sets the fee by its own rule, so a false quote can't raise it. */
-  quoteWithdrawal(amount: number, address: string): Promise<api.WithdrawalQuote> {
+  quoteWithdrawal(
+    amount: number,
+    address: string,
+    { noDeadline = false } = {},
+  ): Promise<api.WithdrawalQuote> {
     const check = (answer: unknown) => withdrawalQuoteIn(answer, amount, this.published);
-    return this.#advice("quotes/withdrawal", { amount, address }, check);
+    return this.#advice(
+      "quotes/withdrawal",
+      { amount, address, no_deadline: noDeadline || null },
+      check,
+    );
   }
 
   /** Throws unless Quay proves the network file's founders and timeouts, which make every address. */

@@ -108,7 +108,8 @@ export interface WithdrawalQuote {
   fee_rate: number;
   expected_blocks: number;
   final_blocks: number;
-  promised_blocks: number;
+  /** Null for a withdrawal with no deadline. */
+  promised_blocks: number | null;
   /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */
   operators_paying: boolean | null;
   /** Null if Quay has seen no Payout mined. */

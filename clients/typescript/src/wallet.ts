@@ -61,6 +61,11 @@ export interface Withdrawing {
   amount: number;
   /** The most to pay on top. The fee is Quay's price when the request lands, not this. */
   feeMax: number;
+  /**
+   * Gives up the promise of a payout within 2 hours, so Quay takes it even with no room. It waits
+   * behind all others, and can be reclaimed as they can. Set it only for a user who was refused.
+   */
+  noDeadline?: boolean;
 }
 
 /** One user on one bridge. Keep it: each new one begins a run in the account's nonces. */
@@ -559,7 +564,9 @@ function signedAs(txid: Hex, psbt: string | Uint8Array) {
   throw new FerryError("that PSBT is of another transaction");
 }
 
-function withdrawalAction({ address, amount, feeMax }: Withdrawing): Action {
-  const script = scriptHexOf(address);
-  return { bridge: { withdraw: { script, amount, fee_max: feeMax } } };
+function withdrawalAction({ address, amount, feeMax, noDeadline }: Withdrawing): Action {
+  const terms = { script: scriptHexOf(address), amount, fee_max: feeMax };
+  return noDeadline
+    ? { bridge: { withdraw_without_deadline: terms } }
+    : { bridge: { withdraw: terms } };
 }

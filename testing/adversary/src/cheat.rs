@@ -88,6 +88,11 @@ pub enum Cheat {
     /// Seals no operator's Payout, so that withdrawals time out. It takes a quorum to have effect,
     /// which is outside the trust assumptions, so no seed draws it.
     StarvePayouts,
+    /// Pays a late batch one withdrawal at a time, with a bribe, and offers for the batch behind it
+    /// with the baton of such a part.
+    PayParts,
+    /// Offers to pay every batch with a coin that doesn't exist.
+    OfferInVain,
 }
 
 impl Cheat {

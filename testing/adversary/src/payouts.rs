@@ -150,3 +150,15 @@ pub fn paid_batches(state: &State) -> Vec<OpenBatch<'_>> {
     });
     paid.collect()
 }
+
+/// `pay_parts`: each batch behind one that is partly paid, as if it were open on the baton that the
+/// partial Payout made.
+pub fn batches_behind_parts(state: &State) -> Vec<OpenBatch<'_>> {
+    let neighbours = state.lanes.iter().flat_map(|(_, lane)| lane.batches.windows(2));
+    let behind = neighbours.filter_map(|pair| {
+        let baton = state.baton_for(pair[0])?;
+        state.remainders.get(&(pair[0], baton.outpoint.txid))?;
+        Some(OpenBatch { id: pair[1], batch: state.batches.get(&pair[1])?, baton })
+    });
+    behind.collect()
+}

@@ -41,9 +41,9 @@ pub fn payouts_to_keep_out(state: &State, gang: &Gang) -> Vec<Bribe> {
         Payer::EscapeOutput(..) | Payer::Nobody(_) => true,
     };
     let mut bribes = Vec::new();
-    for (id, batch) in own.filter(|(_, batch)| batch.mined.is_none()) {
-        for (txid, attempt) in state.attempts_at(*id).filter(|(_, it)| is_outsiders(&it.payer)) {
-            let draft = state.attempt_draft(batch, &attempt.payer);
+    for (id, _) in own.filter(|(_, batch)| batch.mined.is_none()) {
+        for (txid, _) in state.attempts_at(*id).filter(|(_, it)| is_outsiders(&it.payer)) {
+            let draft = state.approved_attempt(*id, txid);
             bribes.extend(draft.map(|draft| gang.against(txid, draft.vbytes())));
         }
     }

@@ -61,6 +61,9 @@ impl Game {
                 self.enter(event)?;
             }
         }
+        if !self.world().state.mined_parts.is_empty() {
+            self.coverage.reach("Quay: a batch is partly paid");
+        }
         // A fork's sides are held against the vault together, when they have both caught up.
         if self.other_side.is_some() {
             return Ok(());

@@ -46,11 +46,20 @@ const RARE: [(&str, Move); 9] = [
         Some(())
     }),
 ];
+/// Half of the moves in a game with parts.
+const PARTS: [(&str, Move); 4] = [
+    ("a cheat has a partial Payout approved", Game::pay_part),
+    ("a cheat has a partial Payout approved", Game::pay_part),
+    ("a cheat has a partial Payout approved", Game::pay_part),
+    ("users withdraw with no deadline", Game::withdraw_in_a_crowd),
+];
 
 impl Game {
     pub(crate) fn request(&mut self) {
         let (cheat, rare) = (self.pick(CHEATS).unwrap(), self.pick(RARE).unwrap());
         let (name, make) = if self.fancies(rare.0) { rare } else { self.pick(COMMON).unwrap() };
+        let is_of_parts = self.rules.has_parts && self.dice.bool();
+        let (name, make) = if is_of_parts { self.pick(PARTS).unwrap() } else { (name, make) };
         if make(self, cheat).is_some() {
             self.note(name, cheat);
         }
@@ -145,16 +154,37 @@ impl Game {
         FeeRate::from_sat_per_vb_u32(self.dice.u32(1..=4))
     }
 
+    /// They wait for the next block, and so share a batch.
+    fn withdraw_in_a_crowd(&mut self, _: u16) -> Option<()> {
+        (self.world().balance(By::User) > coins(30)).then_some(())?;
+        for _ in 0..4 {
+            self.crew.world.withdraw_without_deadline(coins(self.dice.u64(1..=4)));
+        }
+        Some(())
+    }
+
+    fn pay_part(&mut self, cheat: u16) -> Option<()> {
+        let count = self.dice.u16(1..=2);
+        self.offer(cheat, Some(count))
+    }
+
     fn pay(&mut self, cheat: u16) -> Option<()> {
+        self.offer(cheat, None)
+    }
+
+    fn offer(&mut self, cheat: u16, count: Option<u16>) -> Option<()> {
         let state = self.world().state.clone();
-        let payable =
-            state.batches.iter().map(|(id, _)| *id).filter(|id| state.baton_for(*id).is_some());
+        let payable = state.batches.iter().map(|(id, _)| *id).filter(|id| {
+            state
+                .baton_for(*id)
+                .is_some_and(|baton| count.is_none_or(|it| state.divide(*id, baton, it).is_ok()))
+        });
         let batch = self.pick(payable)?;
         let wallet = state.latest_context().wallet(OperatorId(cheat)).unwrap();
         let own = self.world().keelchain.chain().coins_of(wallet.script_pubkey());
         let own = Vec::from_iter(own.map(|(outpoint, it, _)| Coin { outpoint, value: it.value }));
         let funding = self.pick(own)?;
-        let payout = self.crew.world.payout(cheat, batch, funding).ok()?;
+        let payout = self.crew.world.payout_to(cheat, batch, funding, count).ok()?;
         self.hoard.keep(PAYOUT, payout);
         Some(())
     }

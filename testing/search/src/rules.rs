@@ -11,6 +11,8 @@ pub(crate) const CHEATS: [u16; 2] = [2, 3];
 /// From this game on, half of those with the veto off have lots that must be redeemed. The earlier
 /// games stay as they are, since planted bugs are known to show in them.
 pub const FIRST_REDEEM_GAME: u64 = 1_000;
+/// Half of the thousand games from this one have partial Payouts and withdrawals with no deadline.
+pub const FIRST_PART_GAME: u64 = 2_000;
 
 /// From this game on, the cheats refuse migrations in those with the veto off.
 pub const FIRST_RESCUE_GAME: u64 = 3_000;
@@ -43,6 +45,8 @@ pub struct Rules {
     /// Whether the cheats keep the last signature of each migration that needs one of theirs, so that
     /// the adversary alone holds it, and it races the rescue that follows.
     pub refuses_migrations: bool,
+    /// Whether withdrawals come in crowds, some with no deadline, and cheats pay parts of batches.
+    pub has_parts: bool,
 }
 
 impl Rules {
@@ -59,6 +63,7 @@ impl Rules {
             is_forked,
             has_redeems: veto_operators == 0 && seed >= FIRST_REDEEM_GAME && dice.bool(),
             refuses_migrations: veto_operators == 0 && seed >= FIRST_RESCUE_GAME,
+            has_parts: (FIRST_PART_GAME..FIRST_RESCUE_GAME).contains(&seed) && dice.bool(),
         }
     }
 

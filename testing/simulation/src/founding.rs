@@ -89,7 +89,14 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     (0..).zip(&scenario.lenders).for_each(|(nth, it)| builder.fund(lender_account(nth), *it));
     (0..USERS).for_each(|user| builder.fund(user_account(user), free / USERS as u64));
     let operators = ids().map(|id| (id, (account(Member::Operator(id).into()), bond))).collect();
-    let endowment = Endowment { settings, operators, lots, batons, adds_lanes: false, stake_trees };
+    let endowment = Endowment {
+        settings,
+        operators,
+        lots,
+        batons,
+        adds_lanes: scenario.adds_lanes,
+        stake_trees,
+    };
     endowment.found(&cast, &mut keelchain, &mut builder)?;
     let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
     let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: FEE, devnet: true };

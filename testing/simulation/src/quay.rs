@@ -65,7 +65,9 @@ impl Quay {
         let usual = self.state().rules().fee;
         let fee = match &action {
             Action::Bridge(
-                BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)),
+                BridgeAction::Withdraw { .. }
+                | BridgeAction::WithdrawWithoutDeadline { .. }
+                | BridgeAction::Seat(SeatAction::Join(_)),
             ) => usual,
             Action::Bridge(BridgeAction::Advance(offer)) => offer.request_fee(usual),
             _ => Amount::ZERO,

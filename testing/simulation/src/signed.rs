@@ -75,7 +75,7 @@ impl Signed {
         let Approval::Attempt { batch, txid } = approval else { return };
         let attempt = state.attempts.get(&(batch, txid));
         if attempt.is_some_and(|it| !matches!(it.payer, Payer::Nobody(_))) {
-            for id in state.batches.get(&batch).iter().flat_map(|it| it.withdrawals.iter()) {
+            for id in state.settled_by(batch, txid).iter().flat_map(|it| it.withdrawals.iter()) {
                 let batons = drafts.iter().map(|it| it.unsigned().input[0].previous_output);
                 self.batons.entry(*id).or_default().extend(batons);
             }

@@ -211,7 +211,12 @@ impl Devnet {
         println!("\nThen 2 more, in a hurry:\n\n$ ferry wallet deposit 2 --fast --yes");
         self.as_alice(Command::Deposit(Deposit { fast: true, ..two() })).await?;
         println!("\nAnd takes 1 out again:\n\n$ ferry wallet withdraw 1 --yes");
-        let withdraw = Withdraw { payee: Payee::own(Amount::ONE_BTC), max_fee: None, quote: false };
+        let withdraw = Withdraw {
+            payee: Payee::own(Amount::ONE_BTC),
+            max_fee: None,
+            no_deadline: false,
+            quote: false,
+        };
         self.as_alice(Command::Withdraw(withdraw)).await
     }
 

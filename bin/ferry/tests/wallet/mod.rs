@@ -7,6 +7,7 @@ mod expiry;
 mod lagging_indexer;
 mod loose_ends;
 mod mistakes;
+mod no_deadline;
 mod overlaps;
 mod roster_announcements;
 mod truths;

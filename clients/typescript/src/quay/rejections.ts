@@ -3,7 +3,7 @@
 
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
-import { type Action, payeeOf, type SignedRequest } from "./requests.ts";
+import { type Action, payeeOf, withdrawalIn, type SignedRequest } from "./requests.ts";
 
 /** A signed payment that could still land, or that may have. Several may share a nonce. */
 interface Rejection {
@@ -17,7 +17,7 @@ interface Rejection {
 /** What tells one payment to a payee from another. Fees may differ from one try to the next. */
 function termsOf(action: Action): string {
   if ("transfer" in action) return `${action.transfer.amount} ${action.transfer.memo ?? ""}`;
-  return "withdraw" in action.bridge ? `${action.bridge.withdraw.amount}` : "";
+  return `${withdrawalIn(action)?.amount ?? ""}`;
 }
 
 /** Each is kept until it or its nonce has a proven ending, or until it is dismissed by name. */

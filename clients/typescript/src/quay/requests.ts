@@ -9,8 +9,24 @@ import { blob, byte, digest, id32, join, raw32, varint } from "./codec.ts";
 export type Action =
   | { transfer: { to: Hex; amount: number; memo?: string } }
   | { bridge: { open_address: { roster: number; refund_key: Hex; fast?: boolean } } }
-  | { bridge: { withdraw: { script: Hex; amount: number; fee_max: number } } }
+  | { bridge: { withdraw: WithdrawalTerms } }
+  | { bridge: { withdraw_without_deadline: WithdrawalTerms } }
   | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } };
+
+interface WithdrawalTerms {
+  script: Hex;
+  amount: number;
+  fee_max: number;
+}
+
+/** The terms of an action that asks for a withdrawal, of either kind. */
+export function withdrawalIn(action: Action): WithdrawalTerms | null {
+  if ("transfer" in action) return null;
+  if ("withdraw" in action.bridge) return action.bridge.withdraw;
+  return "withdraw_without_deadline" in action.bridge
+    ? action.bridge.withdraw_without_deadline
+    : null;
+}
 
 /** Plain JSON, so it can be stored. However often it is sent, it lands once at most. */
 export interface SignedRequest {
@@ -29,7 +45,7 @@ export const USUAL_LIFETIME_S = 120;
 /** The account or script that an action pays, or null if it moves no coins. */
 export function payeeOf(action: Action): Hex | null {
   if ("transfer" in action) return action.transfer.to.toLowerCase();
-  return "withdraw" in action.bridge ? action.bridge.withdraw.script : null;
+  return withdrawalIn(action)?.script ?? null;
 }
 
 /** A free opening of an address leaves no trace in its account. */
@@ -51,12 +67,18 @@ function encode(action: Action): Uint8Array {
     const { roster, refund_key, fast } = action.bridge.open_address;
     return join(byte(1), byte(0), varint(roster), raw32(refund_key), byte(fast ? 1 : 0));
   }
-  if ("withdraw" in action.bridge) {
-    const { script, amount, fee_max } = action.bridge.withdraw;
-    return join(byte(1), byte(1), blob(hex.decode(script)), varint(amount), varint(fee_max));
+  if ("reclaim" in action.bridge) {
+    const { withdrawal, form } = action.bridge.reclaim;
+    return join(
+      byte(1),
+      byte(2),
+      varint(withdrawal),
+      byte(["on_quay", "from_vault"].indexOf(form)),
+    );
   }
-  const { withdrawal, form } = action.bridge.reclaim;
-  return join(byte(1), byte(2), varint(withdrawal), byte(["on_quay", "from_vault"].indexOf(form)));
+  const { script, amount, fee_max } = withdrawalIn(action)!;
+  const kind = "withdraw" in action.bridge ? 1 : 26;
+  return join(byte(1), byte(kind), blob(hex.decode(script)), varint(amount), varint(fee_max));
 }
 
 export function requestId(request: Omit<SignedRequest, "signature"> & { salt?: number }): Hex {

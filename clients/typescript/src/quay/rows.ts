@@ -195,6 +195,12 @@ export const batch = (id: number) =>
 export const attemptPays = (batch: number, id: Hex) =>
   row(55, [varint(batch), txid(id)], (from) => from.number() !== 2);
 
+/** The mined Payouts that each pay a part of a batch. */
+export const minedParts = (batch: number) =>
+  row(167, [varint(batch)], (from) =>
+    from.list(() => ({ by: mined(from), withdrawals: from.list(() => from.number()) })),
+  );
+
 export const archive = row(80, [], (from) => ({
   leaves: from.number(),
   peaks: from.list(() => from.id32()),

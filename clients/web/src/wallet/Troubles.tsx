@@ -1,4 +1,4 @@
-import { accountOf, type Network, type SignedRequest } from "@ferrybridge/client";
+import { accountOf, withdrawalIn, type Network, type SignedRequest } from "@ferrybridge/client";
 import { explain, isLie, NOT_FINAL } from "../model/errors.ts";
 import { coins, shorten } from "../model/format.ts";
 import { useSite } from "../site.ts";
@@ -51,7 +51,8 @@ function describe({ action }: SignedRequest, network: Network): string {
     const { amount, to } = action.transfer;
     return `payment of ${coins(amount)} to ${shorten(accountOf(to, network))}`;
   }
-  if ("withdraw" in action.bridge) return `withdrawal of ${coins(action.bridge.withdraw.amount)}`;
+  const withdrawal = withdrawalIn(action);
+  if (withdrawal) return `withdrawal of ${coins(withdrawal.amount)}`;
   return "request to take a withdrawal back";
 }
 

@@ -1,4 +1,5 @@
-import { payeeIn, type WithdrawalQuote } from "@ferrybridge/client";
+import { payeeIn, RejectedError, type WithdrawalQuote } from "@ferrybridge/client";
+import { useState } from "preact/hooks";
 import { toBeShown } from "../model/errors.ts";
 import { about, coins, wait } from "../model/format.ts";
 import { useSite } from "../site.ts";
@@ -8,15 +9,31 @@ import { type Direction, QUAY_BEHIND } from "./direction.ts";
 import { checkAffordable, checkCanCross, checkQuayIsUp, takingUris } from "./inputs.ts";
 import type { Proposal } from "./Review.tsx";
 
+const NO_DEADLINE =
+  "This is outside the promise of a payout within 2 hours. It waits behind all others, and you can reclaim it if nobody pays.";
+
 export function useWithdrawing(account: Account, amount: Input<number>): Direction {
   const { bridge, parameters, blockMs } = useSite();
   // A quote is a node's word, so the cost that is shown comes from what will be signed.
   const requestFee = parameters.network.fee;
   const recipient = useInput((text) => (text ? payeeIn(text).address : account.keys.address));
   const likelyAddress = recipient.value ?? account.keys.address;
+  // The choice is offered only once Quay has had no room, and lasts for one withdrawal.
+  const [choice, setChoice] = useState<"hidden" | "offered" | "made">("hidden");
+  const quoteFor = async (units: number, address: string) => {
+    try {
+      return { ...(await bridge.quoteWithdrawal(units, address)), noDeadline: false };
+    } catch (refusal) {
+      if (!(refusal instanceof RejectedError)) throw refusal;
+      const quote = await bridge.quoteWithdrawal(units, address, { noDeadline: true });
+      if (choice === "made") return { ...quote, noDeadline: true };
+      setChoice((now) => (now === "hidden" ? "offered" : now));
+      throw refusal;
+    }
+  };
 
   const preview: Direction["preview"] = async (units) => {
-    const quote = await bridge.quoteWithdrawal(units, likelyAddress);
+    const quote = await quoteFor(units, likelyAddress);
     const fees = `${coins(quote.fee + requestFee)} in fees come on top.`;
     return {
       gets: units,
@@ -30,13 +47,17 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
     if (address === null) return null;
     checkQuayIsUp(account);
     checkCanCross(address, units, account, parameters.settings.deposit_min);
-    const quote = await bridge.quoteWithdrawal(units, address);
+    const quote = await quoteFor(units, address);
+    const { noDeadline } = quote;
     checkAffordable(units + quote.fee + requestFee, account);
     // The same room for a rise in fees as the command line leaves, if the balance has it.
     const spare = (balanceOn(account, "Quay") ?? Infinity) - units - requestFee;
     const feeMax = Math.min(quote.fee + Math.floor(quote.fee / 4), spare);
     const carryOut = async () => {
-      await account.wallet.withdraw({ address, amount: units, feeMax }).catch(toBeShown);
+      await account.wallet
+        .withdraw({ address, amount: units, feeMax, noDeadline })
+        .catch(toBeShown);
+      setChoice("hidden");
       return `Your withdrawal of ${coins(units)} was accepted.`;
     };
     const warning = warningIn(quote);
@@ -46,7 +67,12 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
       ["Fee", coins(quote.fee + requestFee)],
       ["Fee at most, if rates rise", coins(feeMax + requestFee)],
       ["Expected wait", warning ? "unknown" : wait(quote.expected_blocks, blockMs)],
-      ["Promised within", wait(quote.promised_blocks, blockMs)],
+      [
+        "Promised within",
+        noDeadline || quote.promised_blocks === null
+          ? "no deadline"
+          : wait(quote.promised_blocks, blockMs),
+      ],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];
     if (address === account.address.value) {
@@ -60,22 +86,38 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
     from: "Quay",
     to: "Keelchain",
     usualWait: about(1, blockMs),
-    terms: likelyAddress,
+    terms: [likelyAddress, choice === "made"].join(),
     max: () => account.wallet.withdrawalMax(likelyAddress),
     preview,
     propose,
     options: (
-      <Field
-        label="To Keelchain address"
-        input={takingUris(recipient, amount)}
-        placeholder="This wallet's own"
-        hint="Or paste another address, or a bitcoin: link."
-      />
+      <>
+        <Field
+          label="To Keelchain address"
+          input={takingUris(recipient, amount)}
+          placeholder="This wallet's own"
+          hint="Or paste another address, or a bitcoin: link."
+        />
+        {choice !== "hidden" && (
+          <label class="tick">
+            <input
+              type="checkbox"
+              checked={choice === "made"}
+              onChange={() => setChoice(choice === "made" ? "offered" : "made")}
+            />
+            <span>
+              If there is no room, withdraw with no deadline
+              <span class="hint">{NO_DEADLINE}</span>
+            </span>
+          </label>
+        )}
+      </>
     ),
   };
 }
 
-function warningIn(quote: WithdrawalQuote): string | null {
+function warningIn(quote: WithdrawalQuote & { noDeadline: boolean }): string | null {
+  if (quote.noDeadline) return NO_DEADLINE;
   if (!quote.following_keelchain) return QUAY_BEHIND;
   return quote.operators_paying !== false
     ? null

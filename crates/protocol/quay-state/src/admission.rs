@@ -157,8 +157,8 @@ impl State {
         let balance = self.balance(&request.account) - request.fee;
         let amount = match &request.action {
             Action::Transfer { amount, .. } => *amount,
-            Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
-                self.escrow_for(script, *amount, *fee_max)?.0
+            Action::Bridge(action) if let Some(asked) = action.withdrawing() => {
+                self.escrow_for(asked)?.0
             }
             Action::Bridge(_) | Action::Endorse(_) => Amount::ZERO,
         };

@@ -139,6 +139,7 @@ impl Execution {
             let budget = match action {
                 BridgeAction::OpenAddress { .. }
                 | BridgeAction::Withdraw { .. }
+                | BridgeAction::WithdrawWithoutDeadline { .. }
                 | BridgeAction::Advance(_) => &mut self.users_budget,
                 _ => &mut self.duties_budget,
             };

@@ -5,6 +5,8 @@
 
 mod migrations;
 
+mod lanes;
+
 use bitcoin::Amount;
 
 use crate::{
@@ -40,6 +42,8 @@ fn row(key: &[u8], value: &[u8], time_ms: u64) -> Result<Vec<u8>, DecodeError> {
     match key.first() {
         Some(&ACCOUNTS) => Ok(account(codec::decode(value)?, time_ms)),
         Some(&migrations::PLANS) => migrations::plan(value),
+        Some(&lanes::BACKLOG) => lanes::backlog(value),
+        Some(&lanes::PACE) => lanes::pace(value),
         _ => Ok(value.to_vec()),
     }
 }

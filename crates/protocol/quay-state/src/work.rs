@@ -87,7 +87,9 @@ impl Request {
         match &self.action {
             Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
             Action::Bridge(BridgeAction::OpenAddress { .. }) => (Share::Addresses, ADDRESS_US),
-            Action::Bridge(BridgeAction::Withdraw { .. }) => (Share::Withdrawals, WITHDRAWAL_US),
+            Action::Bridge(
+                BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },
+            ) => (Share::Withdrawals, WITHDRAWAL_US),
             Action::Bridge(BridgeAction::Advance(offer)) => {
                 (Share::Withdrawals, DUTY_US + ADVANCE_US * offer.deposits.len() as u64)
             }

@@ -44,6 +44,9 @@ pub(crate) enum BridgeAction {
     },
     /// Pays `amount` to `script` on Keelchain, for at most `fee_max` on top.
     Withdraw { script: Hex, amount: u64, fee_max: u64 },
+    /// The same, for a user who was refused for want of room and chooses to go without the promise of
+    /// a payout within 2 hours. It waits behind all that have that promise, and can be reclaimed as they can.
+    WithdrawWithoutDeadline { script: Hex, amount: u64, fee_max: u64 },
     /// Free: takes the timeout path.
     Reclaim { withdrawal: u64, form: ReclaimForm },
 }

@@ -73,7 +73,7 @@ impl Load {
 pub fn signed_payout(state: &State, batch: BatchId, txid: Txid) -> Option<Draft> {
     let payer = &state.attempts.get(&(batch, txid))?.payer;
     let Payer::Operator(operator, Offer { signatures, .. }) = payer else { return None };
-    let draft = state.attempt_draft(state.batches.get(&batch)?, payer).ok()?;
+    let draft = state.approved_attempt(batch, txid).ok()?;
     let key = state.key_of(Member::Operator(*operator))?;
     signing::verify(&key, &draft.messages(&key), signatures).ok()?;
     draft.attach(&key, signatures).ok()

@@ -70,19 +70,36 @@ impl Bridge {
     /// What a withdrawal would cost now, on top of its amount and Quay's fee for any request.
     /// It fails if the lanes couldn't pay it in time.
     pub async fn quote(&self, script: &Script, amount: Amount) -> Result<Amount, Error> {
+        let fee = self.quote_without_deadline(script, amount).await?;
+        self.room_for(script, amount).await??;
+        Ok(fee)
+    }
+
+    /// Quay's answer to whether the lanes could pay a withdrawal in time.
+    pub(crate) async fn room_for(
+        &self,
+        script: &Script,
+        amount: Amount,
+    ) -> Result<Result<(), BridgeRefusal>, Error> {
+        let backlog = self.row(&keys::backlog(&()), "backlog").await?;
+        Ok(backlog.check_room(self.settings(), script, amount))
+    }
+
+    /// A withdrawal's fee, whether or not the lanes have room.
+    pub async fn quote_without_deadline(
+        &self,
+        script: &Script,
+        amount: Amount,
+    ) -> Result<Amount, Error> {
         if self.has_deep_reorg().await? {
             return Err(BridgeRefusal::DeepReorg.into());
         }
-        self.row(&keys::backlog(&()), "backlog").await?.check_room(
-            self.settings(),
-            script,
-            amount,
-        )?;
         let traffic = self.row(&keys::traffic(&()), "traffic").await?;
         Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, traffic, script, amount)?)
     }
 
-    /// The largest withdrawal that `budget` covers with its fee, and that fee.
+    /// The largest withdrawal that `budget` covers with its fee, and that fee. The lanes may have
+    /// no room for it.
     pub async fn quote_within(
         &self,
         script: &Script,
@@ -99,7 +116,7 @@ impl Bridge {
             }
             amount = budget.checked_sub(fee).unwrap_or_default();
         }
-        Ok((best, self.quote(script, best).await?))
+        Ok((best, self.quote_without_deadline(script, best).await?))
     }
 
     /// The request for a withdrawal. Its outcome's number is the [`WithdrawalId`].
@@ -114,6 +131,19 @@ impl Bridge {
             self.quay.network().fee,
             BridgeAction::Withdraw { script, amount, fee_max }.into(),
         )
+    }
+
+    /// The request for a withdrawal that is outside the promise of a payout within 2 hours, for a
+    /// user who was refused for want of room and chooses it.
+    pub fn withdrawal_without_deadline(
+        &self,
+        signer: &Signer,
+        script: ScriptBuf,
+        amount: Amount,
+        fee_max: Amount,
+    ) -> Request {
+        let action = BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max };
+        signer.sign(self.quay.network().fee, action.into())
     }
 
     /// The free request that takes the timeout path.
@@ -160,18 +190,15 @@ impl Bridge {
     /// How far a withdrawal has come. It goes by the batch, so it survives fee bumps and rivals.
     pub async fn withdrawal_progress(
         &self,
+        id: WithdrawalId,
         withdrawal: &Withdrawal,
     ) -> Result<WithdrawalProgress, Error> {
-        let batch = match withdrawal.status {
-            WithdrawalStatus::Batched(id) => self.quay.read(&keys::batches(&id)).await?.value,
-            _ => None,
-        };
-        if let Some(by) = batch.and_then(|batch| batch.mined)
-            && let Some(found) = self.keelchain.transaction(by.txid).await?
+        if let Some(payout) = self.mined_in_batch(id, withdrawal).await?
+            && let Some(found) = self.keelchain.transaction(payout).await?
             && found.confirmations > 0
             && found.transaction.output.contains(&withdrawal.output())
         {
-            return Ok(WithdrawalProgress::Mined { payout: by.txid, depth: found.confirmations });
+            return Ok(WithdrawalProgress::Mined { payout, depth: found.confirmations });
         }
         let progress = self.progress_on_quay(withdrawal).await?;
         if let WithdrawalProgress::Waiting { .. } = progress
@@ -183,13 +210,28 @@ impl Bridge {
         Ok(progress)
     }
 
+    /// The mined transaction that Quay says may pay a withdrawal: the partial Payout that names it,
+    /// or else the one that ends its batch.
+    async fn mined_in_batch(
+        &self,
+        id: WithdrawalId,
+        withdrawal: &Withdrawal,
+    ) -> Result<Option<Txid>, Error> {
+        let WithdrawalStatus::Batched(batch) = withdrawal.status else { return Ok(None) };
+        let last = self.quay.read(&keys::batches(&batch)).await?.value.and_then(|it| it.mined);
+        let parts = self.quay.read(&keys::mined_parts(&batch)).await?.value.unwrap_or_default();
+        let own = parts.iter().find(|part| part.withdrawals.contains(&id));
+        Ok(own.map(|part| part.by).or(last).map(|by| by.txid))
+    }
+
     /// As [`Bridge::withdrawal_progress`], but by Quay alone if Keelchain is down. A payout is then
     /// not seen until it is buried.
     pub(crate) async fn progress_as_far_as_known(
         &self,
+        id: WithdrawalId,
         withdrawal: &Withdrawal,
     ) -> Result<WithdrawalProgress, Error> {
-        match self.withdrawal_progress(withdrawal).await {
+        match self.withdrawal_progress(id, withdrawal).await {
             Err(Error::Keelchain(_)) => self.progress_on_quay(withdrawal).await,
             progress => progress,
         }

@@ -57,16 +57,20 @@ impl Books<'_> {
                 Verdict::Transferred
             }
             Action::Transfer { .. } => Verdict::Refused,
-            Action::Bridge(BridgeAction::Withdraw { script, amount, fee_max }) => {
+            Action::Bridge(
+                action @ (BridgeAction::Withdraw { script, amount, fee_max }
+                | BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max }),
+            ) => {
+                let has_deadline = matches!(action, BridgeAction::Withdraw { .. });
                 let parts = self.price(script, *amount);
                 let fee = parts.iter().map(|(_, fee)| *fee).sum();
                 if !parts.is_empty()
-                    && !self.had_no_room((id, request.account), &parts, found)
+                    && (!has_deadline || !self.had_no_room((id, request.account), &parts, found))
                     && fee <= *fee_max
                     && self.debit(id, payer, *amount + fee)
                 {
-                    self.tariff.so_far += parts.len() as u64;
-                    self.escrow(payer, script, &parts)
+                    self.tariff.so_far += if has_deadline { parts.len() as u64 } else { 0 };
+                    self.escrow(payer, script, &parts, has_deadline)
                 } else {
                     Verdict::Refused
                 }

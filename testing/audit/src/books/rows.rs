@@ -90,6 +90,8 @@ pub struct Part {
     pub script: Option<ScriptIndex>,
     pub amount: Amount,
     pub fee: Amount,
+    /// False only if its owner signed the kind of request that gives up the two hours.
+    pub has_deadline: bool,
     pub escrowed_at: QuayHeight,
     /// When its owner took the timeout path.
     pub asked_back_at: Option<QuayHeight>,

@@ -14,6 +14,7 @@ impl Books<'_> {
         account: AccountIndex,
         script: &Script,
         parts: &[(Amount, Amount)],
+        has_deadline: bool,
     ) -> Verdict {
         let (script, all) = (self.chain.script(script), &mut self.withdrawals);
         let first = WithdrawalId(all.parts.len() as u64);
@@ -25,6 +26,7 @@ impl Books<'_> {
                 script,
                 amount,
                 fee,
+                has_deadline,
                 escrowed_at: self.height,
                 asked_back_at: None,
                 payout: None,

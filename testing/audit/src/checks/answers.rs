@@ -149,7 +149,9 @@ impl Answers {
             self.waiting_ms.push((sent.due_ms, landed_ms.min(sent.ended_ms)));
         }
         match sent.request.action {
-            Action::Bridge(BridgeAction::Withdraw { .. }) => {
+            Action::Bridge(
+                BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },
+            ) => {
                 let verdict =
                     landed.map(|it| it.verdict).or(is_rejected.then_some(Verdict::Refused));
                 self.withdrawals.push(Crossing { due_ms: sent.due_ms, verdict });

@@ -28,7 +28,10 @@ pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) -
             report("was both paid and reclaimed");
         }
         let (from_ms, deadline) = deadline_of(books, part);
-        if deadline > chain.height() || paid.is_some_and(|height| height <= deadline) {
+        if !part.has_deadline
+            || deadline > chain.height()
+            || paid.is_some_and(|height| height <= deadline)
+        {
             continue;
         }
         if was_promised(books, vault, (from_ms, deadline), part.amount) {

@@ -205,6 +205,21 @@ fn promise_3_is_judged_by_each_withdrawals_own_amount() {
 }
 
 #[test]
+fn promise_3_covers_what_a_partial_payout_leaves_but_not_a_request_with_no_deadline() {
+    let mut world = begin();
+    let funding = world.operator_coin(0);
+    world.withdraw_without_deadline(coins(2));
+    let ids = world.withdraw_together(&[coins(5), coins(1)]);
+    world.mine(4);
+    let part = world.payout_to(0, world.batch_of(ids[0]), funding, Some(1)).unwrap();
+    world.send(&part);
+    world.mine(9);
+    let findings = Story::of(&world).audit();
+    assert_broke(&findings, &[Paid], "withdrawal 1 was due by Keelchain block");
+    assert_numbers(&findings, &[("violations", 1.0), ("withdrawals_paid", 1.0)]);
+}
+
+#[test]
 fn promise_3_a_withdrawal_that_quay_forgets() {
     let mut world = begin();
     world.withdraw(coins(5));

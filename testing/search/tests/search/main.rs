@@ -48,6 +48,19 @@ mod search {
         );
     }
 
+    #[test]
+    fn nor_of_partial_payouts() {
+        let games = ::search::FIRST_PART_GAME..::search::FIRST_RESCUE_GAME;
+        play_100(
+            games.filter(|it| ::search::Rules::draw(*it).has_parts),
+            &[
+                "Quay: a batch is partly paid",
+                "users withdraw with no deadline",
+                "rules: Quay is forked",
+            ],
+        );
+    }
+
     fn play_100(games: impl Iterator<Item = u64>, paths: &[&str]) {
         let play =
             |game| ::search::play(game).unwrap_or_else(|fault| panic!("game {game}: {fault}"));

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, Script, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
 use keelchain::Verified;
 use params::{KeelHeight, Params, fee_at, scale};
 use quay_state::bridge::{Batch, Member};
-use tx_graph::{ClaimTag, Claimant, Coin, OperatorId, output::anchor};
+use tx_graph::{ClaimTag, Claimant, OperatorId, output::anchor};
 
 use super::chain::Reading;
 use crate::{Violation, stage::SimulationStage};
@@ -131,9 +131,14 @@ fn forced_bump(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
 /// or believing it early.
 fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<Amount> {
     let state = stage.quay.state();
-    let (batch, payer) = state.batches.iter().find_map(|(number, batch)| {
-        Some((batch, &state.attempts.get(&(*number, it.txid))?.payer))
+    let (number, batch, payer) = state.batches.iter().find_map(|(number, _)| {
+        Some((
+            *number,
+            state.settled_by(*number, it.txid)?,
+            &state.attempts.get(&(*number, it.txid))?.payer,
+        ))
     })?;
+    let batch = &batch;
     payer.offer_by(id)?;
     let believed = stage.keel.quoted.range(batch.made..).map(|(tip, going)| {
         let times = BELIEVED_STEP.saturating_pow(tip.since(batch.made));
@@ -143,8 +148,13 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
     let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
     let believed = believed.max().filter(|_| !batch.withdrawals.is_empty());
     let asked = believed.map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
+    // A block that another's partial Payout took was missed too.
+    let parts = state.mined_parts.get(&number).into_iter().flatten();
+    let parts = parts.filter_map(|part| stage.keel.chain().transaction(&part.by.txid));
+    let earlier = parts.map(|part| part.transaction.body.input[0].previous_output);
+    let batons = BTreeSet::from_iter(earlier.chain([payer.baton().outpoint]));
     let bids = batch.made.0..stage.keel.tip().0;
-    let rung = bids.map(|tip| rung_at(stage, (id, batch), payer.baton(), KeelHeight(tip))).max();
+    let rung = bids.map(|tip| rung_at(stage, (id, batch), &batons, KeelHeight(tip))).max();
     let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung.unwrap_or(0)));
     asked.max(Some((PAYOUT_FEE_MAX / share * BID_PERCENT / 100).min(PAYOUT_FEE_MAX)))
 }
@@ -154,10 +164,11 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
 fn rung_at(
     stage: &SimulationStage,
     (id, batch): (OperatorId, &Batch),
-    baton: Coin,
+    batons: &BTreeSet<OutPoint>,
     tip: KeelHeight,
 ) -> u32 {
-    let (state, missed) = (stage.quay.state(), stage.keel.missed_blocks(id, baton.outpoint, tip));
+    let state = stage.quay.state();
+    let missed: u32 = batons.iter().map(|baton| stage.keel.missed_blocks(id, *baton, tip)).sum();
     if batch.withdrawals.is_empty() {
         let awaited = stage.quay.log.iter().filter(|it| !it.state.queued.is_empty());
         let tips = BTreeSet::from_iter(awaited.map(|it| it.state.tip()));

@@ -32,18 +32,11 @@ const CLAIM_BLOCKS: u32 = 12;
 const CLAIM_RATE_PERCENT: u64 = 3_000;
 
 pub(super) struct Deadlines {
-    /// What the lanes can pay in a third of the 2 hours.
-    backlog_max: Amount,
-    /// Whether the queue has been longer ever since a time when nobody paid. Quay sets it no limit
-    /// then, so only such a queue excuses a late payout.
-    is_swollen: bool,
-    /// The last block at which it was swollen.
-    congested: KeelHeight,
     /// The last block at which some honest operator had been live for [`VETO_BLOCKS`].
     guarded: KeelHeight,
     /// The last block before which no honest operator was both live and able to pay a batch.
     unserved: KeelHeight,
-    /// Withdrawals whose users gave up on the operators.
+    /// Withdrawals whose users gave up on the operators, or on the 2 hours.
     abandoned: BTreeSet<usize>,
     /// When each user was first seen to want its coins back on Quay.
     reclaims: BTreeMap<WithdrawalId, KeelHeight>,
@@ -63,12 +56,8 @@ pub(super) struct Deadlines {
 
 impl Deadlines {
     pub(super) fn new(scenario: &Scenario) -> Self {
-        let batches = (scenario.lanes as u64 - 1) * u64::from(Params::PAYOUT_BLOCKS) / 3;
-        let (congested, guarded, abandoned, reclaims, outlived_keys) = Default::default();
+        let (guarded, abandoned, reclaims, outlived_keys) = Default::default();
         Self {
-            backlog_max: scenario.settings.batch_max * batches,
-            is_swollen: false,
-            congested,
             guarded,
             unserved: KeelHeight::default(),
             abandoned,
@@ -118,7 +107,10 @@ impl Deadlines {
         let state = stage.quay.state();
         let wallet = state.latest_context().wallet(id);
         let coins = wallet.iter().flat_map(|it| stage.keel.chain().coins_of(it.script_pubkey()));
-        let values = coins.map(|(_, it, _)| it.value).filter(|it| *it > self.uncounted_coin_max);
+        // Where a lot can hang on a bump, an operator never fronts its fee reserve.
+        let keeps_reserve = !state.params().sealed_takes || state.params().veto_is_on();
+        let uncounted_max = if keeps_reserve { self.uncounted_coin_max } else { Amount::ZERO };
+        let values = coins.map(|(_, it, _)| it.value).filter(|it| *it > uncounted_max);
         stage.is_honest(id)
             && stage.node(Member::Operator(id)).calm_since < stage.keel.tip()
             && (self.is_liquid && self.stayers.contains(&id)
@@ -282,26 +274,22 @@ impl Deadlines {
         (accounts, chain): (&Accounts, &Reading),
         calm: KeelHeight,
     ) -> Result<(), Violation> {
-        let (tip, state, mut backlog) = (stage.keel.tip(), stage.quay.state(), Amount::ZERO);
+        let (tip, state) = (stage.keel.tip(), stage.quay.state());
         for (&withdrawal, asked) in &accounts.withdrawals {
             let rows = asked.parts.keys().filter_map(|id| state.withdrawals.get(id));
-            if rows.into_iter().any(|row| row.reclaim.is_some()) {
+            if rows.into_iter().any(|row| row.reclaim.is_some())
+                || asked.parts.keys().any(|id| state.without_deadline.contains(id))
+            {
                 self.abandoned.insert(withdrawal);
             }
             let unpaid = asked.amount().checked_sub(chain.paid(withdrawal) + asked.reclaimed());
-            backlog += unpaid.unwrap_or_default();
-            let since = asked.at.max(calm).max(self.congested);
+            let since = asked.at.max(calm);
             if unpaid > Some(Amount::ZERO)
                 && !self.abandoned.contains(&withdrawal)
                 && stage.keel.counted_blocks(since, tip) >= Params::PAYOUT_BLOCKS.into()
             {
                 return Err(Violation::Late { withdrawal, since });
             }
-        }
-        self.is_swollen |= !state.waiting().are_operators_paying();
-        self.is_swollen &= backlog > self.backlog_max;
-        if self.is_swollen {
-            self.congested = tip;
         }
         Ok(())
     }

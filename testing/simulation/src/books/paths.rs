@@ -54,6 +54,12 @@ pub(super) fn note_block(stage: &mut SimulationStage, height: usize) {
     if block.state.unplanned.iter().any(|(_, held)| held.is_some()) {
         paths.push("quay: holds a deposit for stake outputs");
     }
+    if !block.state.mined_parts.is_empty() {
+        paths.push("quay: sees a partial Payout mined");
+    }
+    if block.state.lanes.len() > parent.lanes.len() {
+        paths.push("quay: adds lanes");
+    }
     for (request, outcome) in &block.requests {
         let Action::Bridge(action) = &request.action else { continue };
         let sender = parent.member(request.account).ok();
@@ -117,6 +123,8 @@ fn of_action(action: &BridgeAction) -> Option<&'static str> {
             "quay: a rotated-to key sends its old key credit"
         }
         BridgeAction::Pass { .. } => "quay: a batch is passed on",
+        BridgeAction::PayPart { .. } => "quay: approves a partial Payout",
+        BridgeAction::WithdrawWithoutDeadline { .. } => "quay: takes a withdrawal with no deadline",
         BridgeAction::Split { .. } => "quay: a batch is split",
         BridgeAction::AddStakeOutputs(_) => "quay: stake outputs are added",
         BridgeAction::Accuse { .. } => "quay: an accusation",

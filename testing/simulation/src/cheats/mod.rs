@@ -50,7 +50,15 @@ impl Schemer {
         if node.does(Cheat::StockNoStakeOutputs) {
             duties.retain(|duty| !matches!(duty, Duty::Request(BridgeAction::AddStakeOutputs(_))));
         }
-        let ways = [Cheat::Cycle, Cheat::Pin, Cheat::PayLate, Cheat::PayAgain, Cheat::NeverPay];
+        let ways = [
+            Cheat::Cycle,
+            Cheat::Pin,
+            Cheat::PayLate,
+            Cheat::PayAgain,
+            Cheat::PayParts,
+            Cheat::OfferInVain,
+            Cheat::NeverPay,
+        ];
         if let Some(cheat) = ways.into_iter().find(|it| node.does(*it)) {
             duties.retain(|duty| !is_paying(duty));
             if cheat != Cheat::NeverPay {
@@ -93,7 +101,8 @@ impl Schemer {
 fn is_paying(duty: &Duty) -> bool {
     matches!(
         duty,
-        Duty::Request(BridgeAction::Pay { .. } | BridgeAction::Pass { .. })
-            | Duty::SendSealed { approval: Approval::Attempt { .. }, .. }
+        Duty::Request(
+            BridgeAction::Pay { .. } | BridgeAction::PayPart { .. } | BridgeAction::Pass { .. }
+        ) | Duty::SendSealed { approval: Approval::Attempt { .. }, .. }
     )
 }

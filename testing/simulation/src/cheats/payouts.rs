@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use adversary::{double_spend, padded, paid_batches};
+use adversary::{batches_behind_parts, double_spend, padded, paid_batches};
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use operator::{OpenBatch, Spending, open_batches};
 use params::KeelHeight;
@@ -48,6 +48,10 @@ impl Payouts {
         let Some(state) = stage.fit_state(me) else { return };
         let open = match cheat {
             Cheat::PayAgain => paid_batches(&state),
+            Cheat::PayParts => {
+                [batches_behind_parts(&state), open_batches(&state, &stage.node(me).feed.view())]
+                    .concat()
+            }
             _ => open_batches(&state, &stage.node(me).feed.view()),
         };
         for open in open {
@@ -57,10 +61,15 @@ impl Payouts {
             if let Some(approved) = self.unsealed(&state, id, open) {
                 self.seal_and_hold(stage, &state, (id, cheat), (open, approved));
             } else if state.may_pay(id, open.batch).is_ok()
-                && !requests.pending().iter().any(|it| matches!(it, BridgeAction::Pay { .. }))
+                && !requests.pending().iter().any(|it| is_in_the_way(it, cheat, open))
                 && let Some(offer) = offer(stage, &state, (id, cheat), open)
             {
-                requests.add(BridgeAction::Pay { batch: open.id, offer });
+                let (batch, count) = (open.id, 1);
+                if cheat != Cheat::PayParts || state.baton_for(batch) != Some(open.baton) {
+                    requests.add(BridgeAction::Pay { batch, offer });
+                } else if state.divide(batch, open.baton, count).is_ok() {
+                    requests.add(BridgeAction::PayPart { batch, offer, count });
+                }
                 if cheat == Cheat::PayAgain {
                     stage.coverage.reach("cheat: offers to pay again");
                 }
@@ -153,12 +162,23 @@ impl Held {
     }
 }
 
+/// A cheat makes one offer at a time, but one that Quay always refuses must not keep it from parts.
+fn is_in_the_way(pending: &BridgeAction, cheat: Cheat, open: OpenBatch) -> bool {
+    matches!(pending, BridgeAction::Pay { batch, .. } | BridgeAction::PayPart { batch, .. }
+        if cheat != Cheat::PayParts || *batch == open.id)
+}
+
 fn offer(
     stage: &SimulationStage,
     state: &State,
     (id, cheat): (OperatorId, Cheat),
     open: OpenBatch,
 ) -> Option<Offer> {
+    if cheat == Cheat::OfferInVain {
+        let outpoint = OutPoint::new(open.baton.outpoint.txid, u32::MAX);
+        let imaginary = Coin { outpoint, value: open.batch.amount + adversary::MARGIN };
+        return adversary::offer(open, vec![imaginary], stage.keel.fee_rate(1));
+    }
     let mut coins =
         stage.keel.chain().coins_of(stage.cast.context.wallet(id).ok()?.script_pubkey());
     let (outpoint, output, _) = coins.find(|(outpoint, output, _)| {

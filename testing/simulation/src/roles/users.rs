@@ -59,7 +59,12 @@ impl Users {
         }
         for (nth, plan) in self.withdrawals.iter().enumerate().filter(|(_, it)| it.tick == tick) {
             let (script, amount, fee_max) = (payee(nth), plan.amount, Amount::ONE_BTC);
-            let action = BridgeAction::Withdraw { script, amount, fee_max };
+            let backlog = state.waiting();
+            let has_room = backlog.check_room(state.settings(), &script, amount).is_ok();
+            let action = match has_room || backlog.are_operators_paying() {
+                true => BridgeAction::Withdraw { script, amount, fee_max },
+                false => BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max },
+            };
             stage.quay.post(tick, user_account(plan.user), action);
         }
         if tick % TICKS_PER_BLOCK == 1 {

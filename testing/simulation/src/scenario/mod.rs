@@ -44,6 +44,8 @@ pub struct Scenario {
     pub sequencers: u8,
     /// How many lanes there are, the escape lane included.
     pub lanes: usize,
+    /// Whether operators add more. No seed draws that, since few lanes make for more races.
+    pub adds_lanes: bool,
     /// The founding lots.
     pub lots: Vec<Amount>,
     /// How many seeds of each size a claimant has beyond those for the founding lots.
@@ -54,7 +56,8 @@ pub struct Scenario {
     pub wallet: Amount,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
-    /// The books count no coin up to this as one that can fund a Payout. Zero, but for known issue N29.
+    /// With the veto on or Takes unsealed, the books count no coin up to this as one that can fund a
+    /// Payout. Zero, but for one seed.
     pub uncounted_coin_max: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,

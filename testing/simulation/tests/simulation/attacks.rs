@@ -12,7 +12,7 @@ use simulation::{
 };
 use tx_graph::OperatorId;
 
-use crate::simulation::{assert_reached, run_both_ways, with_sealed_takes};
+use crate::simulation::{assert_reached, run_all, run_both_ways, with_sealed_takes};
 
 const OPERATORS: u16 = 5;
 const SEQUENCERS: u8 = 4;
@@ -232,4 +232,49 @@ fn a_drained_baton_blocks_no_reclaim_and_is_refilled() {
     };
     let coverage = run_both_ways((0..4).map(drained));
     assert_reached(&coverage, &["cheat: holds a Void back", "buried: refill of a baton"]);
+}
+
+/// The honest operator is away while six withdrawals come in every other block, and reorgs go on after
+/// it is back.
+fn neglected(seed: u64, cheat: Cheat) -> Scenario {
+    let scenario = staged(seed, all_operators_but_one(), cheat);
+    let withdraw = |nth: u32| Withdrawal {
+        user: nth as usize % 3,
+        amount: scenario.settings.batch_max / (7 + u64::from(nth % 6)),
+        tick: nth / 6 * 2 * TICKS_PER_BLOCK,
+        reclaim: nth.is_multiple_of(5).then_some(ReclaimForm::OnQuay),
+    };
+    let seat = Seat::Member(Member::Operator(OperatorId(0)));
+    let ticks = (6 + 2 * seed as u32) * TICKS_PER_BLOCK;
+    let mut faults = Scenario::draw(seed).faults;
+    faults.retain(|(_, fault)| matches!(fault, Fault::Reorg { .. }));
+    faults.insert(0, (0, Fault::Node { seat, trouble: Trouble::Paused, ticks }));
+    Scenario { lanes: 3, withdrawals: (0..36).map(withdraw).collect(), faults, ..scenario }
+}
+
+#[test]
+fn cheats_that_pay_in_parts_get_nobody_paid_twice_or_late() {
+    assert_reached(
+        &[run_all((0..12).map(|seed| neglected(seed, Cheat::PayParts)))],
+        &[
+            "quay: sees a partial Payout mined",
+            "quay: takes a withdrawal with no deadline",
+            "quay: gives a withdrawal back",
+        ],
+    );
+}
+
+#[test]
+fn offers_in_vain_hold_up_neither_withdrawals_nor_new_lanes() {
+    let growing = |seed, cheat| Scenario { adds_lanes: true, ..neglected(seed, cheat) };
+    let cheats = [
+        Cheat::OfferInVain,
+        Cheat::OfferInVain,
+        Cheat::Pin,
+        Cheat::Cycle,
+        Cheat::PayLate,
+        Cheat::PayAgain,
+    ];
+    let coverage = run_all((0..).zip(cheats).map(|(seed, cheat)| growing(seed, cheat)));
+    assert_reached(&[coverage], &["quay: adds lanes"]);
 }

@@ -11,7 +11,7 @@ use bitcoin::Amount;
 use rayon::prelude::*;
 use simulation::{Coverage, Report, Scenario, Violation};
 
-/// In this one an operator could pay a batch only with its fee reserve, which is bug N29.
+/// In this one an operator could pay a batch only with its fee reserve.
 const THIN_SEED: u64 = 174;
 const FEE_RESERVE_COIN_MAX: Amount = Amount::from_sat(10_000_000);
 

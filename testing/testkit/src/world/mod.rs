@@ -160,7 +160,9 @@ impl World {
     pub fn ask(&mut self, by: By, action: BridgeAction) -> Result<Option<u64>, BridgeRefusal> {
         let usual = self.state.rules().fee;
         let fee = match &action {
-            BridgeAction::Withdraw { .. } | BridgeAction::Seat(SeatAction::Join(_)) => usual,
+            BridgeAction::Withdraw { .. }
+            | BridgeAction::WithdrawWithoutDeadline { .. }
+            | BridgeAction::Seat(SeatAction::Join(_)) => usual,
             BridgeAction::Advance(offer) => offer.request_fee(usual),
             _ => Amount::ZERO,
         };

@@ -123,6 +123,12 @@ impl World {
         outcomes.into_iter().map(id).collect()
     }
 
+    pub fn withdraw_without_deadline(&mut self, amount: Amount) -> WithdrawalId {
+        let (script, fee_max) = (self.user_script(), coins(2));
+        let action = BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max };
+        WithdrawalId(self.ask(By::User, action).unwrap().unwrap())
+    }
+
     fn withdrawal(&self, amount: Amount) -> BridgeAction {
         BridgeAction::Withdraw { script: self.user_script(), amount, fee_max: coins(2) }
     }
@@ -155,6 +161,17 @@ impl World {
         batch: BatchId,
         funding: Coin,
     ) -> Result<Transaction, BridgeRefusal> {
+        self.payout_to(operator, batch, funding, None)
+    }
+
+    /// The same, to only the `count` smallest withdrawals if that is given.
+    pub fn payout_to(
+        &mut self,
+        operator: u16,
+        batch: BatchId,
+        funding: Coin,
+        count: Option<u16>,
+    ) -> Result<Transaction, BridgeRefusal> {
         let baton = self.state.baton_for(batch).unwrap();
         let offer = Offer {
             baton,
@@ -163,10 +180,19 @@ impl World {
             fee_rate: RATE,
             signatures: Vec::new(),
         };
-        self.ask(By::Operator(operator), BridgeAction::Pay { batch, offer: offer.clone() })?;
-        let payer = Payer::Operator(OperatorId(operator), offer);
-        let txid =
-            self.state.attempt_draft(self.state.batches.get(&batch).unwrap(), &payer)?.txid();
+        let payer = Payer::Operator(OperatorId(operator), offer.clone());
+        let (action, paid) = match count {
+            None => (
+                BridgeAction::Pay { batch, offer },
+                self.state.payable_from(batch, baton).unwrap().clone(),
+            ),
+            Some(count) => (
+                BridgeAction::PayPart { batch, offer, count },
+                self.state.divide(batch, baton, count)?.0,
+            ),
+        };
+        self.ask(By::Operator(operator), action)?;
+        let txid = self.state.attempt_draft(&paid, &payer)?.txid();
         let draft = self.sealed(Approval::Attempt { batch, txid }).remove(0);
         Ok(self.signed(draft, operator).finish().unwrap())
     }

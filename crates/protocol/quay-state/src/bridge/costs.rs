@@ -30,7 +30,7 @@ impl State {
         let parts = |amount: Amount| amount.to_sat() / self.settings().batch_max.to_sat();
         let own = match action {
             Reclaim { .. } | ReportClaim { .. } => return 0,
-            Withdraw { script, amount, .. } => {
+            Withdraw { script, amount, .. } | WithdrawWithoutDeadline { script, amount, .. } => {
                 // A withdrawal that the sender can't afford is charged only for pricing its parts.
                 // Otherwise overdrafts could use up the block's budget.
                 let priced = parts(*amount).min(PARTS_MAX);
@@ -51,6 +51,9 @@ impl State {
             Split { batch: id, .. } => {
                 let is_late = self.batches.get(id).is_some_and(|it| self.is_unoffered(*id, it));
                 usize::from(is_late) * SPLIT_COST
+            }
+            PayPart { batch, .. } => {
+                WRITE * self.batches.get(batch).map_or(0, |it| it.withdrawals.len())
             }
             Accuse { members } => READ * members.len(),
             Redeem { redeem, .. } => DERIVE + WRITE * redeem.receipts.len(),

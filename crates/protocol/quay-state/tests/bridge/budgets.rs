@@ -144,7 +144,7 @@ fn users_whom_the_vault_cant_serve_all_go_back_to_quay_over_several_blocks() {
     const USERS: u64 = 8_000;
     let mut world = World::new();
     let (script, amount) = (world.user_script(), Amount::from_sat(10_000));
-    let withdraw = BridgeAction::Withdraw { script, amount, fee_max: coins(1) };
+    let withdraw = BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max: coins(1) };
     world.withdraw(coins(1));
     world.mine(1);
     world.withdraw(coins(1));

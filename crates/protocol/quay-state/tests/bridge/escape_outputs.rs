@@ -89,9 +89,9 @@ fn withdrawals_whose_fees_are_too_low_hold_up_no_other() {
     let mut world = deserted();
     drain(&mut world);
     set_fee_rate(&mut world, 1);
-    let cheap = Vec::from_iter((0..300).map(|_| world.withdraw(LEAST)));
+    let cheap = Vec::from_iter((0..300).map(|_| world.withdraw_without_deadline(LEAST)));
     set_fee_rate(&mut world, 50);
-    let honest = world.withdraw(coins(5));
+    let honest = world.withdraw_without_deadline(coins(5));
     world.mine_with_sequencers(18);
     cheap.into_iter().chain([honest]).for_each(|id| ask_for_the_vault(&mut world, id));
     world.mine_with_sequencers(30);
@@ -109,10 +109,10 @@ fn nor_do_a_hundred_thousand_of_them() {
     world.mine(8);
     set_fee_rate(&mut world, 1);
     let (script, first) = (world.user_script(), world.state.next_numbers().withdrawals);
-    let withdraw = BridgeAction::Withdraw { script, amount: LEAST, fee_max: LEAST };
+    let withdraw = BridgeAction::WithdrawWithoutDeadline { script, amount: LEAST, fee_max: LEAST };
     flood(&mut world, 1, (0..FLOOD).map(|_| withdraw.clone()));
     set_fee_rate(&mut world, 50);
-    let honest = world.withdraw(coins(5));
+    let honest = world.withdraw_without_deadline(coins(5));
     world.mine_with_sequencers(18);
     let form = ReclaimForm::FromVault;
     let reclaim = |nth| BridgeAction::Reclaim { withdrawal: WithdrawalId(first + nth), form };

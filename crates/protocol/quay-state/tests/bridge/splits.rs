@@ -20,6 +20,8 @@ struct Play {
     asked: Vec<WithdrawalId>,
     kept: Vec<Transaction>,
     splits: usize,
+    /// Whether batches are mostly paid in parts and not split, and half of the requests have no deadline.
+    has_parts: bool,
 }
 
 impl Play {
@@ -31,8 +33,26 @@ impl Play {
             0..4 => {
                 let amount = most + Amount::from_sat(self.asked.len() as u64);
                 let (script, fee_max) = (world.user_script(), coins(1));
-                let id = world.ask(By::User, BridgeAction::Withdraw { script, amount, fee_max });
+                let action = match self.has_parts && rng.random_bool(0.5) {
+                    true => BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max },
+                    false => BridgeAction::Withdraw { script, amount, fee_max },
+                };
+                let id = world.ask(By::User, action);
                 self.asked.push(WithdrawalId(id.ok()??));
+            }
+            4..9 if self.has_parts => {
+                let payable =
+                    world.state.batches.iter().filter(|(id, it)| {
+                        it.mined.is_none() && world.state.baton_for(**id).is_some()
+                    });
+                let batch = *payable.choose(rng)?.0;
+                let (funding, count) = (world.operator_coin(operator), rng.random_range(1..4));
+                world.state.baton_for(batch)?;
+                let part = world.payout_to(operator, batch, funding, Some(count)).ok()?;
+                self.splits += usize::from(
+                    rng.random_bool(0.5) && world.keelchain.submit(part.clone()).is_ok(),
+                );
+                self.kept.push(part);
             }
             4..10 => {
                 let split = BridgeAction::Split { batch: batch?, most };
@@ -87,13 +107,23 @@ impl Play {
 
 #[test]
 fn however_batches_are_split_each_withdrawal_ends_once_and_only_what_was_paid_is_repaid() {
+    play(false);
+}
+
+#[test]
+fn and_however_they_are_paid_in_parts() {
+    play(true);
+}
+
+fn play(has_parts: bool) {
     let mut counts = [0; 3];
     for seed in 0..8 {
         let size =
             Size { lots: vec![coins(500); 2], lanes: 3 + seed as usize % 4, stake_outputs: 16 };
         let world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
         let rng = StdRng::seed_from_u64(seed);
-        let mut play = Play { world, rng, asked: Vec::new(), kept: Vec::new(), splits: 0 };
+        let mut play =
+            Play { world, rng, asked: Vec::new(), kept: Vec::new(), splits: 0, has_parts };
         play.world.mine(6);
         (0..400).for_each(|_| _ = play.step());
         play.kept.iter().for_each(|it| _ = play.world.keelchain.submit(it.clone()));

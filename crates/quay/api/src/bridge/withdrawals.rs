@@ -2,7 +2,7 @@
 
 use bitcoin::{Address, Txid};
 use params::KeelHeight;
-use quay_state::bridge::{BatchId, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus};
+use quay_state::bridge::{BatchId, Mined, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus};
 use quay_state::{AccountAddress, Amount, Blob, State, keys};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -78,11 +78,8 @@ impl WithdrawalView {
     pub(crate) fn of_row(state: &State, id: WithdrawalId, row: &Withdrawal) -> Option<Self> {
         let params = state.params();
         let batch = if let WithdrawalStatus::Batched(id) = row.status { Some(id) } else { None };
-        let payout = match row.status {
-            WithdrawalStatus::Paid(by) => Some(by),
-            _ => batch.and_then(|batch| state.mined_payout(batch)),
-        };
-        let (named, updated_height, reason) = progress(state, row, batch);
+        let payout = state.payout_of(id, row.status);
+        let (named, updated_height, reason) = progress(state, (id, row), batch, payout);
         let depth = payout.map_or(0, |by| by.height.depth_at(state.tip()));
         Some(Self {
             id,
@@ -108,6 +105,7 @@ impl WithdrawalView {
         let mut keys = vec![keys::withdrawals(&self.id).bytes().clone()];
         if let Some(batch) = self.batch {
             keys.push(keys::batches(&batch).bytes().clone());
+            keys.push(keys::mined_parts(&batch).bytes().clone());
             let mined = state.batches.get(&batch).and_then(|batch| batch.mined);
             keys.extend(mined.map(|by| keys::attempts(&(batch, by.txid)).bytes().clone()));
         }
@@ -117,13 +115,14 @@ impl WithdrawalView {
 
 fn progress(
     state: &State,
-    row: &Withdrawal,
+    (id, row): (WithdrawalId, &Withdrawal),
     batch: Option<BatchId>,
+    payout: Option<Mined>,
 ) -> (WithdrawalState, KeelHeight, &'static str) {
     use WithdrawalState::*;
     let (params, tip) = (state.params(), state.tip());
     let due = row.requested + params.reclaim_blocks;
-    match (row.status, batch.and_then(|batch| state.mined_payout(batch)), row.reclaim) {
+    match (row.status, payout, row.reclaim) {
         (WithdrawalStatus::Paid(by), ..) => {
             (Paid, by.height + params.burial_blocks.saturating_sub(1), "its payout is buried")
         }
@@ -138,6 +137,9 @@ fn progress(
         _ if tip >= due => (Reclaimable, due, "nobody paid it in time, so it can be reclaimed"),
         _ => match batch.and_then(|batch| state.batches.get(&batch)) {
             Some(batch) => (Batched, batch.made, "it is in a batch that waits for its payout"),
+            None if state.standby.contains(&id) => {
+                (Queued, row.requested, "it has no deadline, and waits behind those that do")
+            }
             None => (Queued, row.requested, "it waits for the next batch"),
         },
     }

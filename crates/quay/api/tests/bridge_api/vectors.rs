@@ -58,6 +58,8 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
     let paid = [
         Action::transfer(network.sequencers[0], amount),
         BridgeAction::Withdraw { script: keys.script(), amount, fee_max: coins(1) }.into(),
+        BridgeAction::WithdrawWithoutDeadline { script: keys.script(), amount, fee_max: coins(1) }
+            .into(),
     ];
     let free = [
         BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: false },

@@ -161,10 +161,13 @@ impl Executed<'_> {
                 ids.extend(old.into_iter().chain(new).flat_map(|it| it.withdrawals.iter()));
             }
         }
+        for (_, old, new) in after.mined_parts.changes_since(&before.mined_parts) {
+            ids.extend(old.into_iter().chain(new).flatten().flat_map(|it| it.withdrawals.iter()));
+        }
         // A request's outcome has the number of its first part, and the others follow it.
         let requests = BTreeMap::from_iter(self.outcomes().filter_map(|(id, request, outcome)| {
             let is_withdrawal =
-                matches!(request.action, Action::Bridge(BridgeAction::Withdraw { .. }));
+                matches!(&request.action, Action::Bridge(it) if it.withdrawing().is_some());
             let Outcome::Accepted { number } = outcome else { return None };
             Some((number.filter(|_| is_withdrawal)?, (id, request.fee.to_sat())))
         }));
@@ -270,11 +273,15 @@ impl Executed<'_> {
                         expiry_s: request.expiry_s.0,
                     }));
                 }
-                Action::Bridge(Withdraw { .. }) if outcome.is_accepted() => return None,
+                Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. })
+                    if outcome.is_accepted() =>
+                {
+                    return None;
+                }
                 Action::Bridge(Reclaim { .. }) => "reclaim",
                 _ if fee == 0 => return None,
                 Action::Transfer { .. } => "transfer",
-                Action::Bridge(Withdraw { .. }) => "withdraw",
+                Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. }) => "withdraw",
                 Action::Bridge(OpenAddress { .. }) => "open_address",
                 Action::Bridge(Advance(_)) => "advance",
                 Action::Bridge(Seat(_)) => "seat",
@@ -382,11 +389,7 @@ fn deposit(state: &State, outpoint: OutPoint) -> Option<Deposit> {
 fn withdrawal(state: &State, id: WithdrawalId) -> Option<Withdrawal> {
     use WithdrawalStep::*;
     let row = state.withdrawals.get(&id)?;
-    let payout = match row.status {
-        WithdrawalStatus::Paid(by) => Some(by),
-        WithdrawalStatus::Batched(batch) => state.mined_payout(batch),
-        _ => None,
-    };
+    let payout = state.payout_of(id, row.status);
     let step = match row.status {
         WithdrawalStatus::Paid(_) => Paid,
         WithdrawalStatus::Reclaimed(_) => Reclaimed,

@@ -33,6 +33,9 @@ const CLIMB_STEP: u64 = 4;
 /// A batch that has missed this many blocks is being kept out, so it skips to the rung from which it
 /// reaches the ceiling within its users' 2 hours.
 pub(super) const MISSES_TO_HURRY: u32 = 2;
+/// A needless partial Payout is replaced unless it pays this share of the rate that is needed. It
+/// costs its sender nothing once replaced, so a higher share would let a cheat make every bid dear.
+const NEEDLESS_PART_PERCENT: u64 = 200;
 /// A batch this old is late, however recently this operator started or a reorg reopened it.
 pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 
@@ -73,6 +76,8 @@ pub(super) enum Role {
     /// burial before they were even queued again. Or one that the queue waits behind: a bribe just
     /// before each block could hold it back after it has displaced the Payout.
     UnwantedVoid,
+    /// Another's partial Payout, of a batch that this operator could pay whole.
+    NeedlessPart,
     /// Another's Payout, or a Void that every user has asked for and nobody waits behind.
     Other,
 }
@@ -100,6 +105,7 @@ impl Contest {
         let wanted = match role {
             Role::Own { funds_others: true, .. } if self.open_blocks == 0 => self.going(),
             Role::UnwantedVoid => self.needed().max(self.ceiling()),
+            Role::NeedlessPart => scale(self.needed(), NEEDLESS_PART_PERCENT),
             Role::Own { .. } | Role::Other => self.needed(),
         };
         rival.mining_rate() >= wanted

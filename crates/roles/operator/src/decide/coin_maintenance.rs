@@ -261,12 +261,16 @@ fn reserves_lacking(turn: &DecisionTurn) -> Result<Vec<TxOut>, tx_graph::Error> 
     let (worn, mut outputs) = (worn_value(turn), Vec::new());
     let sound_fee_coins =
         turn.wallet.coins().filter(|it| is_fee_reserve(params, it) && it.value > worn);
-    let (count, price) =
-        (sound_fee_coins.count(), fee_reserve_value(params) * FEE_RESERVE_COINS as u64);
-    if count <= FEE_RESERVE_COINS / 2 && !last_resort::puts_off_refill(turn, count, price) {
+    let count = sound_fee_coins.count();
+    if count <= FEE_RESERVE_COINS / 2 {
         outputs.extend(vec![own.holding(fee_reserve_value(params)); FEE_RESERVE_COINS]);
     }
     outputs.extend(vec![own.holding(emergency_reserve_value(params)); reserve_lacking(turn)]);
+    if !outputs.is_empty()
+        && last_resort::puts_off_refill(turn, count, outputs.iter().map(|it| it.value).sum())
+    {
+        outputs.clear();
+    }
     Ok(outputs)
 }
 

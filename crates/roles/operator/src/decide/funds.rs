@@ -210,7 +210,7 @@ impl<'a> Funds<'a> {
 
 pub(super) fn funding_of(action: &BridgeAction) -> &[Coin] {
     match action {
-        BridgeAction::Pay { offer, .. } => &offer.funding,
+        BridgeAction::Pay { offer, .. } | BridgeAction::PayPart { offer, .. } => &offer.funding,
         BridgeAction::Release { release, .. } => &release.funding,
         BridgeAction::Merge(merge) => &merge.funding,
         BridgeAction::Cash(cash) => &cash.funding,

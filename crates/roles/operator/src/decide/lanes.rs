@@ -11,7 +11,7 @@ use tx_graph::Coin;
 pub struct OpenBatch<'a> {
     /// Its number.
     pub id: BatchId,
-    /// Its row.
+    /// Its row, less the withdrawals that mined partial Payouts have paid.
     pub batch: &'a Batch,
     /// The baton that its Payout must spend.
     pub baton: Coin,
@@ -31,10 +31,19 @@ pub(super) fn strange_spends(state: &State, view: &View) -> Vec<Mined> {
 fn front<'a>(state: &'a State, view: &View, lane: &Lane) -> Result<Option<OpenBatch<'a>>, Mined> {
     let mut baton = lane.baton;
     for &id in &lane.batches {
-        let Some(spend) = view.spender(&baton.outpoint) else {
-            return Ok(state.batches.get(&id).map(|batch| OpenBatch { id, batch, baton }));
-        };
-        baton = state.attempts.get(&(id, spend.txid)).ok_or(spend)?.next_baton;
+        loop {
+            let Some(spend) = view.spender(&baton.outpoint) else {
+                return Ok(state.payable_from(id, baton).map(|batch| OpenBatch {
+                    id,
+                    batch,
+                    baton,
+                }));
+            };
+            baton = state.attempts.get(&(id, spend.txid)).ok_or(spend)?.next_baton;
+            if !state.remainders.contains(&(id, spend.txid)) {
+                break;
+            }
+        }
     }
     view.spender(&baton.outpoint).map_or(Ok(None), Err)
 }

@@ -1,6 +1,6 @@
-//! Fronting most of the fee reserve, for a late batch that the float alone can't quite pay.
+//! Fronting the reserves, for a late batch that the float alone can't quite pay.
 //!
-//! A stranger may hold a signed Bump of a fee-reserve coin, so no Payout can spend one. They are
+//! A stranger may hold a signed Bump of a reserve's coin, so no Payout can spend one. They are
 //! joined into a coin of float first. It is done only where no lot hangs on a bump: with sealed
 //! Takes, and the veto off.
 
@@ -12,16 +12,16 @@ use tx_graph::{Coin, Payment};
 use super::{
     bidding::LATE_BLOCKS,
     fees::LEISURELY,
-    funds::{fee_reserve_value, is_fee_reserve, is_float},
+    funds::{emergency_reserve_value, fee_reserve_value, is_fee_reserve, is_float},
     offers::overhead,
     stake_outputs::kept_back,
     turn::DecisionTurn,
 };
 
-/// One pays for the Release that repays the Payout, and one for its Branches.
-const COINS_KEPT: usize = 2;
+/// It pays for a Veto's Bump or a Release. A Redeem pays its own fee.
+const COINS_KEPT: usize = 1;
 
-/// A payment that joins the spare coins of the fee reserve, if that would pay for a late batch.
+/// A payment that joins the spare coins of both reserves, if that would pay for a late batch.
 pub(super) fn join(turn: &DecisionTurn) -> Option<Payment> {
     let (params, needs) = (turn.context().params(), late_needs(turn));
     let least = needs.into_iter().filter(|need| *need > float(turn)).min()?;
@@ -29,14 +29,17 @@ pub(super) fn join(turn: &DecisionTurn) -> Option<Payment> {
     reserve.sort_by_key(|coin| Reverse(coin.value));
     // A stranger's dust is not worth its fee.
     reserve.retain(|coin| coin.value > fee_reserve_value(params) / 4);
-    let funding = Vec::from_iter(reserve.into_iter().skip(COINS_KEPT).take(64));
+    let for_bumps = turn.funds.for_fees(&[]);
+    let for_bumps = for_bumps.filter(|it| !is_float(params, it) && !is_fee_reserve(params, it));
+    let funding = Vec::from_iter(for_bumps.chain(reserve.into_iter().skip(COINS_KEPT)).take(64));
     let fee_rate = LEISURELY.bid(turn.patient_rate(0), 0);
     let payment = Payment { funding, outputs: Vec::new(), fee_rate };
     let joined: Coin = payment.draft(turn.context().wallet(turn.keys.id).ok()?).ok()?.coin(0)?;
     (is_float(params, &joined) && float(turn) + joined.value >= least).then_some(payment)
 }
 
-/// Whether to leave the fee reserve at `count` coins, since a late batch needs the `price` of more.
+/// Whether to leave the reserves as they are, with `count` coins for fees, since a late batch needs
+/// the `price` of refilling them.
 pub(super) fn puts_off_refill(turn: &DecisionTurn, count: usize, price: Amount) -> bool {
     let is_tight = |need: Amount| (need..need + price).contains(&float(turn));
     count >= COINS_KEPT && late_needs(turn).into_iter().any(is_tight)
@@ -53,10 +56,11 @@ fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
             && turn.observation.may_pay(turn.keys.id, batch)
     });
     // Working out what is kept back is slow, so first leave out the batches that are nowhere near.
-    let (float, near) = (float(turn), params.fee_coin_max() * 10);
+    let bump_reserve = emergency_reserve_value(params) * turn.policy.reserve_coins.min(64);
+    let (float, near) = (float(turn), params.fee_coin_max() * 10 + bump_reserve);
     let late = late.filter(|it| it.amount < float + near && float < it.amount + near);
     let late = late.filter(|it| kept_back(turn, it) == Amount::ZERO);
-    late.map(|batch| batch.amount + overhead(turn)).collect()
+    late.map(|batch| batch.amount + overhead(turn, batch)).collect()
 }
 
 fn float(turn: &DecisionTurn) -> Amount {

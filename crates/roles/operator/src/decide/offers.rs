@@ -4,15 +4,18 @@ use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use params::{DUST_VALUE, fee_at, scale};
-use quay_state::bridge::{Approval, Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
+use quay_state::State;
+use quay_state::bridge::BridgeAction::{Pay, PayPart};
+use quay_state::bridge::{Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
 use tx_graph::{Coin, OperatorId};
 
 use super::{
-    Duty, Observation, OpenBatch, Spending,
+    Duty, Observation, OpenBatch,
+    bidding::LATE_BLOCKS,
     funds::COIN_VBYTES,
     selection::Need,
     stake_outputs,
-    turn::{DecisionTurn, Outcome, report},
+    turn::{DecisionTurn, Outcome},
 };
 
 /// Before splitting a batch, an operator keeps back the fee for a Payout of this size at
@@ -69,21 +72,59 @@ pub(super) fn make_offer(
     vbytes: u64,
     fee_rate: FeeRate,
 ) -> Outcome {
-    if turn.is_pending(|it| matches!(it, BridgeAction::Pay { batch, .. } if *batch == open.id)) {
+    let is_offer = |it: &BridgeAction| matches!(it, Pay { batch, .. } | PayPart { batch, .. } if *batch == open.id);
+    if turn.is_pending(is_offer) {
         return Ok(());
     }
-    // A whole baton's worth is more than a Payout ever has to put back into one.
-    let amount = open.batch.amount + DUST_VALUE + turn.observation.state.settings().baton_value;
-    let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
-    let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
-    match funding.filter(|funding| leaves_enough(turn, open, funding, amount)) {
-        Some(funding) => {
-            let offer = signed(turn, open, offer(open, funding, fee_rate))?;
-            turn.request(BridgeAction::Pay { batch: open.id, offer });
+    if let Some(offer) = funded(turn, open, vbytes, fee_rate)? {
+        turn.request(Pay { batch: open.id, offer });
+    } else if let Some((count, part)) = affordable_part(turn, open) {
+        let part = OpenBatch { batch: &part, ..open };
+        if let Some(offer) = funded(turn, part, least_vbytes(turn, part)?, fee_rate)? {
+            turn.request(PayPart { batch: open.id, offer, count });
         }
-        None => turn.duties.extend(pass(turn.observation, turn.keys.id, open.id, open.batch)),
+    } else {
+        turn.duties.extend(pass(turn.observation, turn.keys.id, open.id, open.batch));
     }
     Ok(())
+}
+
+/// A signed offer to pay all of `open`, if the float has the coins.
+fn funded(
+    turn: &DecisionTurn,
+    open: OpenBatch,
+    vbytes: u64,
+    fee_rate: FeeRate,
+) -> Result<Option<Offer>, tx_graph::Error> {
+    let amount = open.batch.amount + DUST_VALUE + turn.observation.state.refill_max(open.batch);
+    let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
+    let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
+    let funding = funding.filter(|funding| leaves_enough(turn, open, funding, amount));
+    funding.map(|funding| signed(turn, open, offer(open, funding, fee_rate))).transpose()
+}
+
+/// As many of a late batch's smallest withdrawals as this operator can afford, and their count.
+/// A batch that nobody has offered for is better [`split`], which also lets the queue past it.
+fn affordable_part(turn: &DecisionTurn, open: OpenBatch) -> Option<(u16, Batch)> {
+    let state = turn.observation.state;
+    if state.tip().since(open.batch.made) < LATE_BLOCKS
+        || state.is_unoffered(open.id, open.batch)
+        || best_offer(turn, open).is_some_and(|(txid, _)| is_whole(state, open.id, txid))
+    {
+        return None;
+    }
+    let mut left = affordable(turn, open);
+    let fitting = state.smallest_first(open.batch).into_iter().map_while(|id| {
+        left = left.checked_sub(state.withdrawals.get(&id)?.amount)?;
+        Some(id)
+    });
+    let count = fitting.count() as u16;
+    Some((count, state.divide(open.id, open.baton, count).ok()?.0))
+}
+
+/// Whether an approved attempt settles all that is left of its batch.
+pub(super) fn is_whole(state: &State, batch: BatchId, txid: Txid) -> bool {
+    !state.remainders.contains(&(batch, txid))
 }
 
 /// Signs the offer's Payout. That is safe before approval: the signatures are of no use without the
@@ -110,7 +151,6 @@ fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount:
 /// or else the oldest.
 pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     let (state, me) = (turn.observation.state, turn.keys.id);
-    open.iter().for_each(|it| report("void", void_to_split(turn, *it), turn));
     open.retain(|it| state.is_unoffered(it.id, it.batch));
     if open.is_empty() || turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
         return;
@@ -125,53 +165,21 @@ pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     }
 }
 
-/// Has a stalled batch voided if this operator can afford only a part of it. It also sends the Void,
-/// as sequencers do, since it is the one that waits for it.
-fn void_to_split(turn: &mut DecisionTurn, open: OpenBatch) -> Outcome {
-    let state = turn.observation.state;
-    let is_stalled = state.is_stalled(open.id, open.batch);
-    if !(is_stalled || state.is_voided_to_split(open.batch)) || best_offer(turn, open).is_some() {
-        return Ok(());
-    }
-    let rows = open.batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
-    let (least, most) = (rows.map(|it| it.amount).min(), affordable(turn, open));
-    if least > Some(most) || open.batch.amount <= most {
-        return Ok(());
-    }
-    if is_stalled {
-        if !turn
-            .is_pending(|it| matches!(it, BridgeAction::Split { batch, .. } if *batch == open.id))
-        {
-            turn.request(BridgeAction::Split { batch: open.id, most });
-        }
-        return Ok(());
-    }
-    let is_unspent = turn.mempool.spendings.get(&open.baton.outpoint) == Some(&Spending::Unspent);
-    let voids = state.attempts_at(open.id).filter(|(_, it)| {
-        is_unspent && matches!(it.payer, Payer::Nobody(_)) && it.payer.baton() == open.baton
-    });
-    let Some((txid, void)) = voids.min_by_key(|(_, it)| it.next_baton.value) else { return Ok(()) };
-    let draft = Box::new(state.attempt_draft(open.batch, &void.payer)?);
-    let approval = Approval::Attempt { batch: open.id, txid };
-    turn.duties.push(Duty::SendSealed { approval, draft, claim: None });
-    Ok(())
-}
-
 /// The largest batch that [`make_offer`] could fund from idle coins.
-fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
+pub(super) fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
     let [_, _, mut float, _] = turn.funds.for_payout(open.id);
     float.sort_by_key(|coin| Reverse(coin.value));
     let funding: Amount = float.iter().take(FUNDING_COINS_MAX).map(|coin| coin.value).sum();
     let idle: Amount = turn.funds.idle().map(|coin| coin.value).sum();
     let spare = funding
         .min(idle.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default());
-    spare.checked_sub(overhead(turn)).unwrap_or_default()
+    spare.checked_sub(overhead(turn, open.batch)).unwrap_or_default()
 }
 
 /// What a Payout may come to need beyond its batch's amount.
-pub(super) fn overhead(turn: &DecisionTurn) -> Amount {
+pub(super) fn overhead(turn: &DecisionTurn, batch: &Batch) -> Amount {
     let fee = fee_at(scale(turn.patient_rate(0), TOP_BID_PERCENT), PAYOUT_VBYTES_MAX);
-    fee + turn.observation.state.settings().baton_value
+    fee + turn.observation.state.refill_max(batch)
 }
 
 /// A request to pass on a batch that only this operator may pay so far, so that the batch doesn't

@@ -37,7 +37,7 @@ fn fit<'a>(turn: &DecisionTurn, batches: impl Iterator<Item = &'a Batch>) -> Fit
     let mut coins = Vec::from_iter(turn.wallet.coins().filter(is_usable));
     coins.sort_by_key(|coin| coin.value);
     let (mut left, mut fit) = (coins.iter().map(|it| it.value).sum::<Amount>(), Fit::default());
-    for need in batches.map(|batch| batch.amount + overhead(turn)) {
+    for need in batches.map(|batch| batch.amount + overhead(turn, batch)) {
         let Some(rest) = left.checked_sub(need) else { continue };
         left = rest;
         let largest = |count| coins.iter().rev().take(count).map(|it| it.value).sum::<Amount>();
@@ -69,9 +69,9 @@ pub(super) fn cut(
     let Some(coin) = turn.funds.to_cut().max_by_key(|coin| coin.value) else { return Ok(None) };
     let mut lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
     lacking.sort_unstable();
-    // The margin keeps a piece from being so small that it counts as fee reserve, and leaves the
-    // payment something for its own fee.
-    let margin = fee_reserve_value(turn.context().params()) * 2;
+    // The margin keeps a piece's change from being so small that it counts as fee reserve, and
+    // leaves the payment something for its own fee.
+    let margin = fee_reserve_value(turn.context().params()) * 3;
     let (own, mut left) = (turn.context().wallet(turn.keys.id)?, coin.value - margin);
     let outputs = Vec::from_iter(lacking.into_iter().map_while(|need| {
         left = left.checked_sub(need + margin)?;

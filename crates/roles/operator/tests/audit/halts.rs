@@ -68,7 +68,8 @@ fn users_who_leave_by_the_vault_together_dont_halt_quay() {
 
     // One account stands for them all, and the ledger checks no signatures.
     let (script, first) = (world.user_script(), world.state.next_numbers().withdrawals);
-    let withdraw = BridgeAction::Withdraw { script, amount: coins(5), fee_max: coins(1) };
+    let withdraw =
+        BridgeAction::WithdrawWithoutDeadline { script, amount: coins(5), fee_max: coins(1) };
     let signed = By::User.key().sign(NetworkId([0; 32]), Nonce(0), units(10), withdraw.into());
     let withdraw = |nth: u64| Request { nonce: Nonce(1 << 32 | nth), ..signed.clone() };
     land(&mut world, (0..USERS).map(withdraw).collect());

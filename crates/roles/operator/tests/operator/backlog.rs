@@ -1,4 +1,5 @@
-//! Quay confirms only the withdrawals that its lanes can pay in time, unless nobody pays at all.
+//! Quay confirms only the withdrawals that its lanes can pay in time, and those that ask for no
+//! deadline.
 
 use bitcoin::Amount;
 use crew::Crew;
@@ -143,7 +144,8 @@ fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
     // Voids free the lanes, and must not be taken for operators that have come back.
     let mut late = Vec::new();
     for block in 0..30 {
-        late.push(ask_for(&mut crew, PART).unwrap());
+        late.push(crew.world.withdraw_without_deadline(PART));
+        assert!(!crew.world.state.waiting().are_operators_paying());
         for withdrawal in first.iter().copied().take(ROUND).filter(|_| block == 15) {
             let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
             crew.world.ask(By::User, reclaim).unwrap();
@@ -158,12 +160,26 @@ fn with_no_operator_a_full_backlog_shuts_nobody_out_of_the_timeout_path() {
 }
 
 #[test]
-fn operators_that_return_bring_the_limit_back_and_are_not_blamed_for_their_absence() {
+fn a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end() {
+    let mut crew = rich();
+    let (traffic, most) = (crew.world.state.traffic(), room(&crew));
+    let unhurried =
+        Vec::from_iter((0..8 * ROUND).map(|_| crew.world.withdraw_without_deadline(PART)));
+    assert_eq!((crew.world.state.traffic(), room(&crew)), (traffic, most));
+    let promised = flood(&mut crew, 6, ROUND / 2);
+    assert_eq!((promised.len(), longest_wait(&mut crew, &promised)), (6 * (ROUND / 2), 2));
+    assert!(longest_wait(&mut crew, &unhurried) > 12);
+}
+
+#[test]
+fn operators_that_return_make_room_only_as_they_pay_and_are_not_blamed_for_their_absence() {
     let mut crew = rich();
     crew.keep_only(|_| false);
     flood(&mut crew, 14, ROUND / 2);
+    assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
     (0..4).for_each(|id| crew.restart(id));
     crew.run(1);
+    (0..ROUND).for_each(|_| _ = ask_for(&mut crew, PART).unwrap());
     assert_eq!(ask_for(&mut crew, PART), Err(BridgeRefusal::NoRoom));
     crew.run(3);
     ask_for(&mut crew, PART).unwrap();

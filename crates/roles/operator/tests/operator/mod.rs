@@ -10,6 +10,7 @@ mod guarding;
 mod large_vaults;
 mod migrations;
 mod new_lanes;
+mod partial;
 mod payouts;
 mod pieces;
 mod redeems;

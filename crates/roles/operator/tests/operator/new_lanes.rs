@@ -44,7 +44,7 @@ fn one_operator_then_pays_a_blocks_worth_of_batches_within_two_blocks() {
     let mut crew = growing();
     crew.keep_only(|id| id == 0);
     crew.run(32);
-    let ids = crew.world.withdraw_together(&[coins(130); BLOCK_BATCHES]);
+    let ids = crew.world.withdraw_together(&[coins(250); BLOCK_BATCHES]);
     crew.run(8);
     assert_eq!(ids.iter().map(|id| crew.wait_blocks(*id)).max(), Some(2));
 }

@@ -88,20 +88,18 @@ fn a_new_withdrawal_is_not_batched_with_one_that_is_about_to_be_reclaimed() {
 }
 
 #[test]
-fn a_cheat_can_have_an_offered_batch_voided_only_once_all_of_its_users_are_late() {
+fn no_operator_can_have_an_offered_batch_voided() {
     let mut crew = thin();
     crew.keep_only(|_| false);
     let ids = crew.world.withdraw_together(&[coins(94), SMALL]);
     let (batch, funding) = (crew.world.batch_of(ids[0]), crew.world.operator_coin(4));
     crew.run(1);
     crew.world.payout(4, batch, funding).unwrap();
-    while crew.world.state.is_in_time(&ids[1]) {
+    for _ in 0..24 {
         assert_eq!(split(&mut crew, ids[1], SMALL), Err(BridgeRefusal::NotYours));
         crew.run(1);
     }
-    assert_eq!(split(&mut crew, ids[1], coins(94)), Ok(()));
-    crew.world.mine_with_sequencers(8);
-    assert_ne!(crew.world.batch_of(ids[0]), crew.world.batch_of(ids[1]));
+    assert_eq!(crew.world.state.own_approvals(), []);
 }
 
 #[test]

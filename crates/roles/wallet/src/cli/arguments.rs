@@ -215,6 +215,9 @@ pub struct Withdraw {
     /// The most to pay in fees; by default, a quarter more than the quote.
     #[arg(long, value_parser = parse_coins)]
     pub max_fee: Option<Amount>,
+    /// If Quay has no room for it, withdraw even so, outside the promise of a payout within 2 hours.
+    #[arg(long)]
+    pub no_deadline: bool,
     /// Only show the fee.
     #[arg(long)]
     pub quote: bool,

@@ -21,6 +21,8 @@ use super::{
 use crate::{Bridge, DepositAddress, DepositProgress, Link, Warning, WithdrawalProgress};
 
 const QUOTE_TIMEOUT: Duration = Duration::from_secs(3);
+const NO_DEADLINE: &str = "With no deadline it is outside the promise of a payout within 2 hours: \
+    it waits behind all others, and you can reclaim it if nobody pays.";
 
 impl Session {
     pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
@@ -252,7 +254,8 @@ impl Session {
         let first = match (!asked.quote).then(|| self.resume(payment)).transpose()?.flatten() {
             Some(Made::OnQuay(_, number)) => number,
             _ => {
-                let fee = self.bridge.quote(&script, amount).await?;
+                let (fee, has_deadline) =
+                    self.quote_withdrawal(&script, amount, asked.no_deadline).await?;
                 let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
                 self.warn(self.bridge.withdrawal_warnings().await?);
                 if asked.quote {
@@ -266,13 +269,19 @@ impl Session {
                 let fee_max = asked.max_fee.or(fee_of_all).unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
                 let wait = self.pace.about(1);
-                let usually = if self.warnings.is_empty() {
+                let usually = if !has_deadline {
+                    format!(" {NO_DEADLINE}")
+                } else if self.warnings.is_empty() {
                     format!(" It usually takes {wait}.")
                 } else {
                     String::new()
                 };
                 self.confirm(&format!("{quote}, and at most {}.{usually}", coins(fee_max)))?;
-                let request = self.bridge.withdrawal(&self.signer, script, amount, fee_max);
+                let request = if has_deadline {
+                    self.bridge.withdrawal(&self.signer, script, amount, fee_max)
+                } else {
+                    self.bridge.withdrawal_without_deadline(&self.signer, script, amount, fee_max)
+                };
                 self.pay_on_quay(request).await?.1
             }
         };
@@ -286,6 +295,22 @@ impl Session {
             )
         };
         self.follow_withdrawals((first..first + parts).map(WithdrawalId), is_done).await
+    }
+
+    /// A withdrawal's fee, and whether it will have a deadline. It goes without one only if Quay has
+    /// no room for it, and its owner has said that it may.
+    async fn quote_withdrawal(
+        &self,
+        script: &bitcoin::Script,
+        amount: bitcoin::Amount,
+        may_lack_deadline: bool,
+    ) -> anyhow::Result<(bitcoin::Amount, bool)> {
+        let fee = self.bridge.quote_without_deadline(script, amount).await?;
+        let Err(refusal) = self.bridge.room_for(script, amount).await? else {
+            return Ok((fee, true));
+        };
+        ensure!(may_lack_deadline, "The withdrawal {refusal}. Or add --no-deadline. {NO_DEADLINE}");
+        Ok((fee, false))
     }
 
     pub(super) fn warn(&mut self, warnings: Vec<Warning>) {
@@ -307,8 +332,8 @@ impl Session {
         let (mut lines, waits) = (Vec::new(), self.waits);
         for id in ids {
             let look = async |bridge: &Bridge| match bridge.read_withdrawal(id).await? {
-                Some(row) if waits => bridge.withdrawal_progress(&row).await,
-                Some(row) => bridge.progress_as_far_as_known(&row).await,
+                Some(row) if waits => bridge.withdrawal_progress(id, &row).await,
+                Some(row) => bridge.progress_as_far_as_known(id, &row).await,
                 None => Ok(WithdrawalProgress::Ended),
             };
             let progress = self.follow(&format!("withdrawal {id}"), look, &is_done).await?;

@@ -107,7 +107,7 @@ impl Session {
         }
         let mut withdrawals = Vec::new();
         for (id, row) in rows.iter().rev().take(most) {
-            let progress = self.bridge.progress_as_far_as_known(row).await?;
+            let progress = self.bridge.progress_as_far_as_known(*id, row).await?;
             withdrawals.push(self.withdrawal_line(*id, Some(row), progress));
         }
         let if_none = match keelchain_error {

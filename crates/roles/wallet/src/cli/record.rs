@@ -109,9 +109,10 @@ impl Payment {
     pub(super) fn of(action: &Action) -> Option<Self> {
         match action.clone() {
             Action::Transfer { to, amount, memo } => Some(Self::Send { to, amount, memo }),
-            Action::Bridge(BridgeAction::Withdraw { script, amount, .. }) => {
-                Some(Self::Withdrawal { script, amount })
-            }
+            Action::Bridge(
+                BridgeAction::Withdraw { script, amount, .. }
+                | BridgeAction::WithdrawWithoutDeadline { script, amount, .. },
+            ) => Some(Self::Withdrawal { script, amount }),
             _ => None,
         }
     }

@@ -143,7 +143,7 @@ impl Session {
         let purse = units_a_vbyte.map(|it| self.agree_to_bumps(it)).transpose()?;
         let mut ids = Vec::new();
         for (id, row) in self.bridge.withdrawals_of(&self.signer.id(), usize::MAX).await? {
-            match self.bridge.withdrawal_progress(&row).await? {
+            match self.bridge.withdrawal_progress(id, &row).await? {
                 Reclaiming { form: chosen } if chosen == form || from_vault => {}
                 Reclaimable | Reclaiming { .. } => {
                     self.carry_out(self.bridge.reclaim(&self.signer, id, form)).await?;

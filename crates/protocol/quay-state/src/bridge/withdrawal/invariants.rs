@@ -31,6 +31,9 @@ impl State {
     pub(crate) fn check_withdrawals(&self) -> Checked {
         for (id, withdrawal) in self.withdrawals.iter() {
             let is_on_its_way = match withdrawal.status {
+                WithdrawalStatus::Queued if self.without_deadline.contains(id) => {
+                    self.standby.contains(id)
+                }
                 WithdrawalStatus::Queued => self.queued.contains(id),
                 WithdrawalStatus::Batched(batch) => {
                     present(self.batches.get(&batch), Row::Batch(batch))?.withdrawals.contains(id)
@@ -43,10 +46,12 @@ impl State {
             };
             agrees(is_on_its_way, Row::Withdrawal(*id))?;
         }
-        for (id, _) in self.undated.iter() {
+        let undated = self.undated.iter().map(|(id, _)| id);
+        for id in undated.chain(self.without_deadline.iter().map(|(id, _)| id)) {
             present(self.withdrawals.get(id), Row::Withdrawal(*id))?;
         }
-        let queued = self.queued.iter().map(|(id, _)| (id, WithdrawalStatus::Queued));
+        let queued = self.queued.iter().chain(self.standby.iter());
+        let queued = queued.map(|(id, _)| (id, WithdrawalStatus::Queued));
         let escaping =
             self.escape_queue.iter().map(|((_, id), _)| (id, WithdrawalStatus::Escaping));
         queued.chain(escaping).try_for_each(|(id, status)| {
@@ -78,6 +83,12 @@ impl State {
             for &batch in &lane.batches {
                 present(self.batches.get(&batch), Row::Batch(batch))?;
             }
+        }
+        for (key, _) in self.remainders.iter() {
+            agrees(self.attempts.contains(key), Row::Batch(key.0))?;
+        }
+        for (id, _) in self.mined_parts.iter() {
+            present(self.batches.get(id), Row::Batch(*id))?;
         }
         self.attempts.iter().try_for_each(|(&(id, txid), _)| {
             let lane = present(self.batches.get(&id), Row::Batch(id))?.lane;

@@ -1,11 +1,10 @@
 //! Keeps [`Backlog`], [`LanePace`] and [`Traffic`] up to date as withdrawals and blocks come.
 
 use bitcoin::{Amount, Script};
-use tx_graph::OperatorId;
 
 use super::{
     BLOCK_BATCHES,
-    backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks},
+    backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks, floor},
     rows::ESCAPE_LANE,
     traffic::BLOCKS_AVERAGED,
 };
@@ -40,30 +39,7 @@ impl State {
             pace.kept_up.insert(0, kept_up);
             let is_paying = !pace.is_silent(round);
             pace.kept_up.truncate(if was_silent && is_paying { 1 } else { PACE_BLOCKS });
-            if is_paying {
-                pace.first_offers.clear();
-                pace.retried = None;
-            }
         });
-    }
-
-    /// Notes that an operator has offered a Payout, which may bring the limit back.
-    pub(super) fn note_offer(&mut self, operator: OperatorId) {
-        let (tip, pace) = (self.tip(), self.pace.get(&()));
-        let is_first = pace.is_none_or(|it| !it.first_offers.contains_key(&operator));
-        let retried = pace.and_then(|it| it.retried);
-        let may_retry = retried.is_none_or(|at| tip.since(at) >= PACE_BLOCKS as u32);
-        let is_unlimited = self.waiting().limit().is_none();
-        if is_first {
-            self.pace.upsert((), |pace| _ = pace.first_offers.insert(operator, tip));
-        } else if is_unlimited && may_retry {
-            self.pace.upsert((), |pace| pace.retried = Some(tip));
-        } else {
-            return;
-        }
-        if is_unlimited {
-            self.count_backlog();
-        }
     }
 
     /// Recomputes the backlog and its limit. This is seldom needed between Keelchain blocks, when
@@ -75,15 +51,14 @@ impl State {
         let ceiling = round.min(BLOCK_BATCHES) * rounds;
         let unrecorded = LanePace::default();
         let pace = self.pace.get(&()).unwrap_or(&unrecorded);
-        let (cleared, offered) =
-            (pace.cleared(round, blocks.into()), pace.offered(round, self.tip()));
+        let (cleared, floor) = (pace.cleared(round, blocks.into()), floor(round));
         let proven = self.paid_while_behind().map(|paid| paid.max(UNPROVEN_LANES * rounds));
         let cleared = cleared.map(|cleared| cleared.min(proven.unwrap_or(usize::MAX)));
         let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
         let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
         let (batches, is_lagging) = (unmined.count(), self.is_lagging());
         let mut backlog =
-            Backlog { batches, cleared, ceiling, offered, is_lagging, ..Backlog::default() };
+            Backlog { batches, cleared, ceiling, floor, is_lagging, ..Backlog::default() };
         for withdrawal in self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id)) {
             if backlog.batches > ceiling {
                 break;

@@ -1,8 +1,8 @@
 //! A withdrawal, from escrow to its payout or its timeout.
 //!
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
-//! `traffic`, `load`). Its owner may reclaim it once it has timed out (`reclaims`), either on Quay
-//! or out of the vault (`escapes`, `escape_fees`).
+//! `traffic`, `load`), unless its owner gives up the 2 hours. Its owner may reclaim it once it has
+//! timed out (`reclaims`), either on Quay or out of the vault (`escapes`, `escape_fees`).
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
@@ -36,7 +36,8 @@
 //!  +------- a reorg takes it --------+
 //! ```
 //!
-//! An escape batch goes round twice: first its announcement is buried, then its payout.
+//! A late batch may be paid a part at a time (`partial`). An escape batch goes round twice: first
+//! its announcement is buried, then its payout.
 //!
 //! # Invariants
 //!
@@ -49,7 +50,8 @@
 //! - An escape output pays one batch at most, and none while Quay waits for a Sweep of it.
 //!
 //! Kept by the transitions:
-//! - A batch is settled once on any branch of Keelchain, since its attempts conflict.
+//! - A withdrawal is settled once on any branch of Keelchain, since the attempts that would settle
+//!   it conflict.
 //! - Once a batch has an attempt, a withdrawal leaves it only by a buried spend of one of its
 //!   lane's batons, which rules out all of its payouts. So none is both paid and reclaimed.
 
@@ -61,6 +63,7 @@ mod invariants;
 mod lanes;
 mod load;
 mod new_lanes;
+mod partial;
 mod payouts;
 mod reclaims;
 mod rows;
@@ -74,8 +77,9 @@ pub use new_lanes::{BLOCK_BATCHES, LANES};
 pub use payouts::FUNDING_COINS_MAX;
 pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{
-    Asked, Attempt, Batch, EscapeOutput, FundingLock, Lane, Offer, Payer, PayerTurn, ReclaimForm,
-    Withdrawal, WithdrawalStatus,
+    Asked, Attempt, Batch, EscapeOutput, FundingLock, Lane, MinedPart, Offer, Payer, PayerTurn,
+    ReclaimForm, Withdrawal, WithdrawalStatus,
 };
 pub(crate) use splits::SPLIT_COST;
 pub use traffic::Traffic;
+pub use withdrawals::Withdrawing;

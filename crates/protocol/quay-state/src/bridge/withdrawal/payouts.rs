@@ -49,13 +49,14 @@ impl State {
             }
             Payer::Operator(operator, Offer { baton, funding, receipt_value, fee_rate, .. }) => {
                 let lacking = self.settings().baton_value.checked_sub(baton.value);
-                let (users, credit, refill) = if batch.withdrawals.is_empty() {
+                let (users, credit) = if batch.withdrawals.is_empty() {
                     let baton = context.baton().holding(self.settings().baton_value);
-                    (vec![baton; self.lanes_opened_by(batch)], Amount::ZERO, Amount::MAX_MONEY)
+                    (vec![baton; self.lanes_opened_by(batch)], Amount::ZERO)
                 } else {
-                    (users, batch.escrow(), fee_at(self.params().normal_fee_rate, REFILL_VBYTES))
+                    (users, batch.escrow())
                 };
-                let next_baton_value = baton.value + refill.min(lacking.unwrap_or_default());
+                let next_baton_value =
+                    baton.value + self.refill_max(batch).min(lacking.unwrap_or_default());
                 Payout {
                     operator,
                     baton,
@@ -69,6 +70,21 @@ impl State {
                 .moving(old, context, self.latest_context())
             }
         }
+    }
+
+    /// The most that a Payout of `batch` puts back into its baton.
+    pub fn refill_max(&self, batch: &Batch) -> Amount {
+        match batch.withdrawals.is_empty() {
+            true => self.settings().baton_value,
+            false => fee_at(self.params().normal_fee_rate, REFILL_VBYTES),
+        }
+    }
+
+    /// The transaction of an approved attempt.
+    pub fn approved_attempt(&self, id: BatchId, txid: Txid) -> Result<Draft, BridgeRefusal> {
+        let approved = self.settled_by(id, txid).zip(self.attempts.get(&(id, txid)));
+        let (batch, attempt) = approved.ok_or(BridgeRefusal::Unknown)?;
+        Ok(self.attempt_draft(&batch, &attempt.payer)?)
     }
 
     /// Every approved attempt at a batch.
@@ -99,26 +115,34 @@ impl State {
         }
     }
 
-    /// Whether a Payout of this batch may spend `baton`. The baton made by any attempt at the
-    /// previous batch will do, since the operator may see a newer branch than Quay.
+    /// Whether a Payout of this batch may spend `baton`. The baton made by any attempt that ends
+    /// the previous batch will do, since the operator may see a newer branch than Quay. But after a
+    /// partial Payout only its own baton does: an offer on a spent one would end a funding lock.
     fn is_baton_for(&self, id: BatchId, lane: LaneId, baton: Coin) -> bool {
         let Some(lane) = self.lanes.get(&lane) else { return false };
+        let is_by_part = |id, baton: &Coin| self.remainders.contains(&(id, baton.outpoint.txid));
+        if let Some(newest) = self.baton_for(id).filter(|it| is_by_part(id, it)) {
+            return baton == newest;
+        }
         match lane.batches.iter().take_while(|batch| **batch != id).last() {
             None => baton == lane.baton,
             Some(previous) => {
                 let maker = self.attempts.get(&(*previous, baton.outpoint.txid));
                 maker.is_some_and(|attempt| attempt.next_baton == baton)
+                    && !is_by_part(*previous, &baton)
             }
         }
     }
 }
 
 impl Step<'_> {
+    /// Approves a Payout of the batch, or of only its `count` smallest withdrawals.
     pub(crate) fn approve_payout(
         &mut self,
         operator: OperatorId,
         id: BatchId,
         offer: &Offer,
+        count: Option<u16>,
     ) -> Result<(), BridgeRefusal> {
         let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
         self.may_pay(operator, batch)?;
@@ -137,8 +161,7 @@ impl Step<'_> {
         {
             return Err(BridgeRefusal::TooMany);
         }
-        self.approve_attempt(id, Payer::Operator(operator, offer.clone()))?;
-        self.note_offer(operator);
+        self.approve_attempt(id, Payer::Operator(operator, offer.clone()), count)?;
         for coin in &offer.funding {
             let funding_lock = FundingLock { batch: id, baton: offer.baton.outpoint };
             self.funding_locks.insert((operator, coin.outpoint), funding_lock);
@@ -150,13 +173,19 @@ impl Step<'_> {
         &mut self,
         id: BatchId,
         payer: Payer,
+        count: Option<u16>,
     ) -> Result<(), BridgeRefusal> {
-        let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
-        let (lane, draft) = (batch.lane, self.attempt_draft(batch, &payer)?);
+        let open = self.payable_from(id, payer.baton()).ok_or(BridgeRefusal::Unknown)?;
+        let divided = count.map(|count| self.divide(id, payer.baton(), count));
+        let (part, rest) = divided.transpose()?.unzip();
+        let (lane, draft) = (open.lane, self.attempt_draft(part.as_ref().unwrap_or(open), &payer)?);
         let next_baton = draft.coin(Payout::BATON_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
         if !self.attempts.contains(&(id, draft.txid())) {
             self.attempts.insert((id, draft.txid()), Attempt { payer, next_baton });
             self.watch(next_baton.outpoint, Subject::Baton(lane));
+            if let Some(rest) = rest {
+                self.remainders.insert((id, draft.txid()), rest);
+            }
         }
         Ok(())
     }
@@ -167,7 +196,9 @@ impl Step<'_> {
             if old.is_some() && self.batches.get(&id).is_some_and(|batch| batch.mined == old) {
                 self.batches.update(&id, |batch| batch.mined = None);
             }
-            if new.is_some_and(|new| self.attempts.contains(&(id, new.txid))) {
+            self.see_part(id, old, new);
+            let is_last = |key| self.attempts.contains(&key) && !self.remainders.contains(&key);
+            if new.is_some_and(|new| is_last((id, new.txid))) {
                 self.batches.update(&id, |batch| batch.mined = new);
             }
         }
@@ -180,17 +211,19 @@ impl Step<'_> {
             return self.raise(baton, Alarm::RogueSeal { by: by.txid });
         };
         self.lanes.update(&lane, |lane| lane.baton = winner.next_baton);
-        let was_offered =
-            self.attempts_at(id).any(|(_, it)| matches!(it.payer, Payer::Operator(..)));
-        self.drop_attempts(id, |_| true);
-        if self.batches.get(&id).is_some_and(Batch::awaits_announcement) {
-            return self.fund_escape_batch(id);
+        let Some(batch) = self.settled_by(id, by.txid) else { return self.miss(Row::Batch(id)) };
+        if let Some(rest) = self.remainders.get(&(id, by.txid)).cloned() {
+            self.keep_remainder(id, rest, winner.next_baton);
+        } else {
+            self.drop_attempts(id, |_| true);
+            if batch.awaits_announcement() {
+                return self.fund_escape_batch(id);
+            }
+            self.remove_batch(id);
         }
-        self.lanes.update(&lane, |lane| lane.batches.remove(0));
-        let Some(batch) = self.batches.remove(&id) else { return self.miss(Row::Batch(id)) };
         self.empty_unpayable_batches(lane);
         match winner.payer {
-            Payer::Nobody(_) => return self.void_batch(&batch, was_offered),
+            Payer::Nobody(_) => return self.void_batch(&batch),
             Payer::Operator(..) if batch.withdrawals.is_empty() => self.open_lanes(&batch, by.txid),
             Payer::EscapeOutput(..) => self.settle_escape_batch(&batch, by.txid),
             Payer::Operator(operator, offer) => {
@@ -217,13 +250,14 @@ impl Step<'_> {
         let attempts: Vec<_> = over.map(|(txid, it)| (txid, it.clone())).collect();
         for (txid, attempt) in attempts {
             self.attempts.remove(&(id, txid));
+            self.remainders.remove(&(id, txid));
             if Some(txid) != winner {
                 self.watches.remove(&attempt.next_baton.outpoint);
             }
             let Payer::Operator(operator, offer) = attempt.payer else { continue };
+            let own_lock = FundingLock { batch: id, baton: offer.baton.outpoint };
             for key in offer.funding.iter().map(|coin| (operator, coin.outpoint)) {
-                if self.funding_locks.get(&key).is_some_and(|funding_lock| funding_lock.batch == id)
-                {
+                if self.funding_locks.get(&key) == Some(&own_lock) {
                     self.funding_locks.remove(&key);
                 }
             }

@@ -170,20 +170,15 @@ impl Step<'_> {
         let due = self.lanes.iter().filter_map(|(_, lane)| self.own_attempt(lane));
         for (batch, payer) in due.collect::<Vec<_>>() {
             // If this one can't be built, the earlier attempts still stand.
-            let _ = self.approve_attempt(batch, payer);
+            let _ = self.approve_attempt(batch, payer, None);
         }
     }
 
-    /// If offers held the batch until it timed out, those who still want to be paid are split by
-    /// size. It makes no difference whether some have reclaimed, since a cheat can be among them.
-    pub(super) fn void_batch(&mut self, batch: &Batch, was_offered: bool) {
+    pub(super) fn void_batch(&mut self, batch: &Batch) {
         for coin in &batch.escape_outputs {
             self.escape_outputs.update(&coin.outpoint, |escape_output| escape_output.batch = None);
         }
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
-        if batch.is_reclaimed && was_offered {
-            self.split_by_size(&batch.withdrawals);
-        }
     }
 
     /// Lets the users out of each reclaimed batch in a lane that no approved Payout can pay any more,
@@ -195,6 +190,7 @@ impl Step<'_> {
         while batches.pop_if(|id| !self.batches.get(id).is_some_and(is_due)).is_some() {}
         let mut batons = BTreeSet::from([baton.outpoint]);
         for id in batches.into_iter().filter(|_| lane != ESCAPE_LANE) {
+            batons = self.batons_from(id, batons);
             let attempts = self.attempts_at(id).map(|(_, attempt)| attempt);
             let live =
                 Vec::from_iter(attempts.filter(|it| batons.contains(&it.payer.baton().outpoint)));

@@ -168,6 +168,15 @@ impl Batch {
     }
 }
 
+/// A partial Payout in a block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MinedPart {
+    /// The Payout.
+    pub by: Mined,
+    /// The withdrawals that it pays.
+    pub withdrawals: Arc<[WithdrawalId]>,
+}
+
 /// What an operator chooses about its Payout. Quay fills in the users.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {

@@ -9,7 +9,7 @@ use crate::bridge::{
     WithdrawalStatus,
 };
 use crate::budget::WRITE;
-use crate::{AccountId, Refusal, State};
+use crate::{AccountId, Refusal, State, Table};
 
 /// Quay's pace is compared with Keelchain's over at least this many blocks, since one timestamp says
 /// little.
@@ -19,19 +19,32 @@ const PACED_BLOCKS_MIN: u32 = 6;
 /// timeout path.
 const REDATED_BLOCKS_MAX: u32 = 1_008;
 
+/// A request to withdraw, of either kind.
+#[derive(Debug, Clone, Copy)]
+pub struct Withdrawing<'a> {
+    /// Where it is paid.
+    pub script: &'a Script,
+    /// What is paid there.
+    pub amount: Amount,
+    /// The most that its owner pays on top.
+    pub fee_max: Amount,
+    /// Whether it must be paid within 2 hours, and so needs room in the lanes.
+    pub has_deadline: bool,
+}
+
 impl State {
     /// What a withdrawal would put in escrow, and the amount and fee of each of its parts.
     pub(crate) fn escrow_for(
         &self,
-        script: &Script,
-        amount: Amount,
-        fee_max: Amount,
+        Withdrawing { script, amount, fee_max, has_deadline }: Withdrawing,
     ) -> Result<(Amount, Vec<(Amount, Amount)>), BridgeRefusal> {
         self.check_no_deep_reorg()?;
         let parts =
             self.settings().parts(self.keelchain().fee_rate, self.traffic(), script, amount)?;
         let fee = parts.iter().map(|(_, fee)| *fee).sum();
-        self.waiting().check_room(self.settings(), script, amount)?;
+        if has_deadline {
+            self.waiting().check_room(self.settings(), script, amount)?;
+        }
         if fee > fee_max {
             Err(BridgeRefusal::FeeOverCap { fee })
         } else {
@@ -44,14 +57,16 @@ impl Step<'_> {
     pub(crate) fn withdraw(
         &mut self,
         account: AccountId,
-        script: &Script,
-        amount: Amount,
-        fee_max: Amount,
+        withdrawing: Withdrawing,
     ) -> Result<WithdrawalId, Refusal> {
-        let (escrow, parts) = self.escrow_for(script, amount, fee_max)?;
+        let Withdrawing { script, amount, has_deadline, .. } = withdrawing;
+        let (escrow, parts) = self.escrow_for(withdrawing)?;
         self.debit(account, escrow)?;
-        self.add_to_backlog(script, amount);
-        self.add_traffic(parts.len());
+        // The other kind has no limit, so it must take nobody's room and raise nobody's fee.
+        if has_deadline {
+            self.add_to_backlog(script, amount);
+            self.add_traffic(parts.len());
+        }
         let first = WithdrawalId(self.next_numbers().withdrawals);
         let (time_s, height) = (self.slot.time_ms / 1000, self.keelchain_height());
         let asked = Asked { time_s, height, paced_run: None };
@@ -72,7 +87,10 @@ impl Step<'_> {
                 status: WithdrawalStatus::Queued,
             };
             self.withdrawals.insert(id, withdrawal);
-            self.queued.insert(id, ());
+            if !has_deadline {
+                self.without_deadline.insert(id, ());
+            }
+            self.queue_of(id).insert(id, ());
             self.undated.insert(id, asked);
             let script = script.into();
             self.emit(BridgeEvent::Escrowed { withdrawal: id, account, script, amount, fee });
@@ -131,6 +149,10 @@ impl Step<'_> {
         }
     }
 
+    fn queue_of(&mut self, id: WithdrawalId) -> &mut Table<WithdrawalId, ()> {
+        if self.without_deadline.contains(&id) { &mut self.standby } else { &mut self.queued }
+    }
+
     pub(super) fn set_withdrawal_status(&mut self, id: WithdrawalId, status: WithdrawalStatus) {
         let set =
             |it: &mut Withdrawal| (std::mem::replace(&mut it.status, status), it.escape_rank());
@@ -143,13 +165,13 @@ impl Step<'_> {
             self.escape_queue.remove(&(rank, id));
         }
         match status {
-            WithdrawalStatus::Queued => _ = self.queued.insert(id, ()),
+            WithdrawalStatus::Queued => _ = self.queue_of(id).insert(id, ()),
             WithdrawalStatus::Batched(_) | WithdrawalStatus::Escaping => {
-                _ = self.queued.remove(&id)
+                _ = self.queue_of(id).remove(&id)
             }
             WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_) => {
-                self.queued.remove(&id);
-                self.undated.remove(&id);
+                self.queue_of(id).remove(&id);
+                self.without_deadline.remove(&id);
                 self.set_escaping(id, false);
                 self.undated.remove(&id);
                 self.add_to_archive(CrossingId::Withdrawal(id));

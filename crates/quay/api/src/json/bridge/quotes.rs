@@ -124,6 +124,10 @@ pub(super) struct Withdrawing {
     /// A Keelchain address.
     #[param(example = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080")]
     address: String,
+    /// Quotes a `withdraw_without_deadline`, which is never refused for want of room. It may wait far
+    /// longer than `expected_blocks`.
+    #[serde(default)]
+    no_deadline: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -143,8 +147,9 @@ pub(super) struct WithdrawalQuote {
     expected_blocks: u32,
     /// Blocks until that payout is buried.
     final_blocks: u32,
-    /// Blocks within which it is paid if one honest operator is live.
-    promised_blocks: u16,
+    /// Blocks within which it is paid if one honest operator is live. Null only with `no_deadline`.
+    #[schema(required)]
+    promised_blocks: Option<u16>,
     /// True if a Payout was mined in the last 6 blocks. False while withdrawals wait and none has been
     /// paid for 4 blocks of waiting, or next to nothing for an hour, and while every operator is down.
     /// Otherwise null: an idle bridge shows neither.
@@ -188,7 +193,9 @@ pub(super) async fn withdrawal_quote(
     let parts =
         state.settings().parts(fee_rate, state.traffic(), &script, Amount::from_sat(amount));
     let (parts, backlog) = (parts.map_err(refused)?, state.waiting());
-    backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
+    if !asked.no_deadline {
+        backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
+    }
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
     let queue_blocks = backlog.blocks_ahead(state.settings(), &script, Amount::from_sat(amount));
@@ -204,7 +211,7 @@ pub(super) async fn withdrawal_quote(
         fee_rate: per_kilo_vbyte(fee_rate),
         expected_blocks,
         final_blocks: until_buried(params, expected_blocks),
-        promised_blocks: Params::PAYOUT_BLOCKS,
+        promised_blocks: (!asked.no_deadline).then_some(Params::PAYOUT_BLOCKS),
         operators_paying: state.are_operators_paying(),
         blocks_since_payout: blocks_since(state, state.last_mined().payout),
         unpaid_blocks,
