@@ -211,6 +211,10 @@ impl<V: Clone + Serialize + DeserializeOwned> Stored for AccountTable<V> {
         Ok(Box::new(rows.map(move |(id, value)| Entry::of(prefix, id, value))))
     }
 
+    fn row_count(&self) -> usize {
+        self.len()
+    }
+
     fn encode_all(&self, prefix: u8, take: &mut dyn FnMut(&Writes)) {
         Writes::in_batches(prefix, self.iter(), take);
     }

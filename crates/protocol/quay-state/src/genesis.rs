@@ -119,13 +119,20 @@ impl Genesis {
 
     /// The reverse of [`Genesis::to_file`].
     pub fn from_file(bytes: &[u8]) -> Result<Self, GenesisError> {
+        Self::from_owned_file(bytes.to_vec())
+    }
+
+    /// As [`Genesis::from_file`], without a copy of its rows.
+    pub fn from_owned_file(bytes: Vec<u8>) -> Result<Self, GenesisError> {
+        let bytes = bytes::Bytes::from(bytes);
         let marked = bytes.strip_prefix(MAGIC).ok_or(GenesisError::NotAGenesis)?;
         let (version, rest) = codec::decode_prefix(marked)?;
         let is_version_1 = version == 1;
         if !is_version_1 {
             GENESIS.check(version)?;
         }
-        Ok(Self { is_version_1, ..codec::decode(rest)? })
+        let (rules, entries) = codec::decode(rest)?;
+        Ok(Self { rules, entries: Blob(bytes.slice_ref(entries)), is_version_1 })
     }
 
     /// Whether the network was founded under earlier rules, so that its first blocks may be too.

@@ -214,6 +214,8 @@ pub(crate) trait Stored {
     /// Adds a row without counting it as a change.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>;
 
+    fn row_count(&self) -> usize;
+
     fn is_best_restored_in_order(&self) -> bool {
         false
     }
@@ -247,6 +249,10 @@ where
         let start = key.map(codec::decode::<K>).transpose()?;
         let rows = self.range((start.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         Ok(Box::new(rows.map(move |(key, value)| Entry::of(prefix, key, value))))
+    }
+
+    fn row_count(&self) -> usize {
+        self.len()
     }
 
     fn encode_all(&self, prefix: u8, take: &mut dyn FnMut(&Writes)) {

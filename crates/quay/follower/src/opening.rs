@@ -31,5 +31,5 @@ pub async fn flush_last_blocks(replica: Replica) {
 /// Reads a genesis file.
 pub fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
     let unusable = || format!("can't use the genesis {}", file.display());
-    Genesis::from_file(&std::fs::read(file).with_context(unusable)?).with_context(unusable)
+    Genesis::from_owned_file(std::fs::read(file).with_context(unusable)?).with_context(unusable)
 }

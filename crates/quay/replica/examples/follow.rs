@@ -20,6 +20,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use replica::{Flush, Options, Replica};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CHAIN_FOLDER: &str = "FOLLOW_CHAIN_FOLDER";
 
 struct Load {
@@ -90,7 +93,7 @@ fn follow(folder: &Path, flush: Flush) -> Result<()> {
     let data = folder.join("follower");
     let open = |label| -> Result<Replica> {
         let started = Instant::now();
-        let genesis = Genesis::from_file(&fs::read(folder.join("genesis"))?)?;
+        let genesis = Genesis::from_owned_file(fs::read(folder.join("genesis"))?)?;
         let replica = Replica::open(&data, &genesis, Options { flush, ..Options::default() })?;
         println!("{label}: {:.2?}", started.elapsed());
         Ok(replica)

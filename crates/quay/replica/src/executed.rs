@@ -9,7 +9,7 @@ use quay_state::{
 };
 
 use crate::{
-    InvalidBlock,
+    InvalidBlock, hash_pool,
     lazy_tree::LazyTree,
     signatures::if_all_signed,
     tree::{Row, Tree},
@@ -166,7 +166,7 @@ impl Executed {
         }
         let body = Body { facts, requests };
         let effects = execution.finish();
-        let executed = self.child(slot, None, body.clone(), self.tree_after(&effects), effects);
+        let executed = self.child(slot, None, body.clone(), true, effects);
         let block = Block { header: executed.header.clone(), body };
         Ok(Built { block, executed: Arc::new(executed), rejected })
     }
@@ -193,14 +193,8 @@ impl Executed {
         let run = if keeps_trie { Execution::run } else { Execution::run_without_writes };
         let effects = if_all_signed(network, unchecked, || run(&self.state, header.slot(), &body));
         let effects = effects.ok_or(InvalidBlock::BadSignature)??;
-        let tree =
-            if keeps_trie { self.tree_after(&effects) } else { self.tree.unbuilt(&effects.state) };
-        let executed = self.child(header.slot(), Some(&header), body, tree, effects);
+        let executed = self.child(header.slot(), Some(&header), body, keeps_trie, effects);
         if executed.header == header { Ok(executed) } else { Err(InvalidBlock::WrongResult) }
-    }
-
-    fn tree_after(&self, effects: &Effects) -> LazyTree {
-        self.tree.with(Row::each(&mut Vec::from_iter(effects.writes.iter())).into())
     }
 
     /// The result of a child block. If a `claimed` header is given, its body digest, state root and
@@ -210,18 +204,32 @@ impl Executed {
         slot: Slot,
         claimed: Option<&Header>,
         body: Body,
-        tree: LazyTree,
+        keeps_trie: bool,
         effects: Effects,
     ) -> Self {
-        let Effects { state, outcomes, events, successor, has_spent_a_budget, .. } = effects;
-        let (body_digest, state_root, state_bytes) = match claimed {
-            Some(header) => (header.body, header.state_root, header.state_bytes),
+        let Effects { state, writes, outcomes, events, successor, has_spent_a_budget } = effects;
+        let rows = writes.iter().len() + outcomes.len();
+        let state_tree = || {
+            if !keeps_trie {
+                return self.tree.unbuilt(&state);
+            }
+            let tree = self.tree.with(Row::each(&mut Vec::from_iter(writes.iter())).into());
+            // A large block's is hashed now, while other threads hash its outcomes.
+            if rows >= hash_pool::WAKING_ROWS_MIN {
+                tree.hashed();
+            }
+            tree
+        };
+        let (tree, (outcome_tree, body_digest)) = hash_pool::beside(rows, state_tree, || {
+            (outcome_tree(&outcomes), claimed.map_or_else(|| body.digest(), |header| header.body))
+        });
+        let (state_root, state_bytes) = match claimed {
+            Some(header) => (header.state_root, header.state_bytes),
             None => {
                 let hashed = tree.hashed();
-                (body.digest(), hashed.root(), hashed.size_bytes())
+                (hashed.root(), hashed.size_bytes())
             }
         };
-        let outcome_tree = outcome_tree(&outcomes);
         let header = Header {
             height: slot.height,
             parent: self.digest,

@@ -57,7 +57,7 @@ impl FinalState {
         self.head.verify(succession)?;
 
         let rows = || self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
-        let mut tree = TreeBuilder::default();
+        let mut tree = TreeBuilder::for_rows(self.entries.len());
         tree.add(self.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
         // A matching root then accounts for every byte, so no key came twice with a false value.
         let size_bytes: usize = rows().map(|(key, value)| key.len() + value.len()).sum();

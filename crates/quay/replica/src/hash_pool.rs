@@ -7,7 +7,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// Fewer rows than this are hashed sooner than another thread wakes.
 const SHARED_ROWS_MIN: usize = 1024;
 /// The threads spin for a while after each job, so a block must be this large to wake them at all.
-const WAKING_ROWS_MIN: usize = 4096;
+pub(crate) const WAKING_ROWS_MIN: usize = 4096;
 /// A fixed number, since many nodes may share a machine.
 const THREADS: usize = 4;
 
@@ -39,4 +39,21 @@ pub(crate) fn each<T: Send>(rows: usize, items: &mut [T], job: &(impl Fn(&mut T)
     } else {
         items.iter_mut().for_each(job);
     }
+}
+
+/// As [`both`], but `own` stays on the caller's thread, so it may take any lock.
+pub(crate) fn beside<A, B: Send>(
+    rows: usize,
+    own: impl FnOnce() -> A,
+    other: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    let Some(hash_pool) = (rows >= WAKING_ROWS_MIN).then(|| HASH_POOL.as_ref()).flatten() else {
+        return (own(), other());
+    };
+    let mut others = None;
+    let own = hash_pool.in_place_scope(|scope| {
+        scope.spawn(|_| others = Some(other()));
+        own()
+    });
+    (own, others.expect("a scope ends after its jobs"))
 }

@@ -1,6 +1,6 @@
 //! Starting up: the checkpoint, or else a final state or the genesis, then the log replayed on top.
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use params::formats;
 use parking_lot::Mutex;
@@ -25,6 +25,9 @@ use crate::{
 
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
+
+/// Bounds the memory that the writes of a long log take.
+const REPLAYED_ROWS_AT_ONCE: usize = 50_000;
 
 #[derive(Clone)]
 struct Files {
@@ -217,13 +220,14 @@ pub(crate) fn first_head(
 }
 
 /// The log's blocks were checked before they were written. So replay checks no signatures, and
-/// hashes the state once at the end instead of after each block.
+/// hashes the writes of many blocks at once.
 struct Replay {
     header: Header,
     certificate: Option<Certificate>,
     state: State,
     tree: LazyTree,
-    changes: HashMap<Vec<u8>, Row>,
+    /// The writes that `tree` lacks, oldest first.
+    changes: Vec<Row>,
     history: Option<History>,
     replayed_bytes: u64,
     is_converted: bool,
@@ -237,7 +241,7 @@ impl Replay {
             tree: base.executed.tree.clone(),
             is_converted: base.executed.is_converted(),
             certificate: base.certificate,
-            changes: HashMap::new(),
+            changes: Vec::new(),
             history: None,
             replayed_bytes: 0,
         }
@@ -258,9 +262,7 @@ impl Replay {
             self.is_converted = false;
             let effects = Execution::run(&self.state, block.header.slot(), &block.body)
                 .map_err(StoreError::damaged)?;
-            for write in effects.writes.iter() {
-                self.changes.insert(write.key.to_vec(), Row::new(write.key, write.value));
-            }
+            self.changes.extend(Row::each(&mut Vec::from_iter(effects.writes.iter())));
             self.state = effects.state;
             self.header = block.header.clone();
             self.certificate = record.certificate.clone();
@@ -268,13 +270,21 @@ impl Replay {
         }
         history.push(record, size_bytes);
         history.shed(height);
+        if self.changes.len() >= REPLAYED_ROWS_AT_ONCE {
+            self.hash();
+        }
         Ok(())
     }
 
-    fn finish(mut self) -> Result<(Head, History), StoreError> {
+    fn hash(&mut self) {
         if !self.changes.is_empty() {
-            self.tree = self.tree.with(self.changes.into_values().collect());
+            self.tree = self.tree.with(self.changes.drain(..).rev().collect());
+            self.tree.hashed();
         }
+    }
+
+    fn finish(mut self) -> Result<(Head, History), StoreError> {
+        self.hash();
         if self.replayed_bytes > 0 && self.certificate.is_none() {
             return Err(StoreError::damaged("the log's last block has no certificate"));
         }

@@ -6,7 +6,10 @@ use std::{iter::Peekable, sync::Arc, time::Duration};
 use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_ENTRIES, SnapshotChunk};
 use quay_state::{Blob, Entry, State, codec};
 
-use crate::{Executed, Head, SnapshotError, tree::TreeBuilder};
+use crate::{Executed, Head, SnapshotError, tree::Tree};
+
+/// A [`SnapshotChunk`] that is decoded with no copy of its keys and values.
+type BorrowedChunk<'a> = (Vec<(&'a [u8], &'a [u8])>, bool);
 
 /// Takes the next chunk's worth of entries.
 pub(crate) fn next_chunk(
@@ -56,7 +59,6 @@ impl Snapshot {
 pub struct Restore {
     head: CertifiedHeader,
     state: State,
-    tree: TreeBuilder,
     received_bytes: u64,
     cursor: Option<Blob>,
     complete: bool,
@@ -66,14 +68,7 @@ impl Restore {
     /// Checks the header's certificate, and starts with no entries.
     pub fn new(committees: &impl Committees, head: CertifiedHeader) -> Result<Self, SnapshotError> {
         head.verify(committees)?;
-        Ok(Self {
-            head,
-            state: State::default(),
-            tree: TreeBuilder::default(),
-            received_bytes: 0,
-            cursor: None,
-            complete: false,
-        })
+        Ok(Self { head, state: State::default(), received_bytes: 0, cursor: None, complete: false })
     }
 
     /// The key after which the next chunk starts: none for the first.
@@ -97,22 +92,24 @@ impl Restore {
         if self.received_bytes > self.head.header.state_bytes {
             return Err(SnapshotError::TooLarge);
         }
-        self.add_own(chunk)
+        let entries =
+            Vec::from_iter(chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
+        self.add_own((entries, chunk.last))
     }
 
     /// Takes the next chunk from the node's own disk, whatever size the header claims.
-    pub(crate) fn add_own(&mut self, chunk: SnapshotChunk) -> Result<(), SnapshotError> {
-        let last = chunk.entries.last().filter(|_| !self.complete);
-        self.cursor = Some(last.ok_or(SnapshotError::NoProgress)?.key.clone());
-        self.complete = chunk.last;
-        let entries = chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value));
-        self.state.restore_more(entries.clone())?;
-        self.tree.add(entries);
-        Ok(())
+    pub(crate) fn add_own(
+        &mut self,
+        (entries, is_last): BorrowedChunk,
+    ) -> Result<(), SnapshotError> {
+        let (last, _) =
+            entries.last().filter(|_| !self.complete).ok_or(SnapshotError::NoProgress)?;
+        (self.cursor, self.complete) = (Some(last.to_vec().into()), is_last);
+        Ok(self.state.restore_more(entries)?)
     }
 
-    /// Checks the entries against the header. A matching root accounts for all the bytes that were
-    /// allowed in, so no key can have come twice with a false value.
+    /// Checks the state against the header, which takes a second for each few million rows. It hashes the
+    /// tables and not the chunks, so a key that came twice can't have left a false value.
     pub fn finish(self) -> Result<Snapshot, SnapshotError> {
         let head = self.finish_unchecked();
         let is_named = head.executed.tree.hashed().root() == head.header().state_root;
@@ -121,7 +118,8 @@ impl Restore {
 
     pub(crate) fn finish_unchecked(self) -> Head {
         let CertifiedHeader { header, certificate } = self.head;
-        let executed = Arc::new(Executed::loaded(header, self.state, self.tree.finish()));
+        let tree = Tree::of(&self.state);
+        let executed = Arc::new(Executed::loaded(header, self.state, tree));
         Head { executed, certificate: Some(certificate) }
     }
 }

@@ -40,7 +40,7 @@ struct Top {
 impl Tree {
     /// The trie of all of `state`'s rows.
     pub fn of(state: &State) -> Self {
-        let mut tree = TreeBuilder::default();
+        let mut tree = TreeBuilder::for_rows(state.row_count());
         state
             .encode_all(|rows| tree.add(rows.iter().filter_map(|row| Some((row.key, row.value?)))));
         tree.finish()
@@ -106,10 +106,14 @@ fn shard_of(row: &Row) -> usize {
 }
 
 /// Makes a trie from a stream of stored keys and values.
-#[derive(Default)]
 pub(crate) struct TreeBuilder([Vec<Row>; SHARDS]);
 
 impl TreeBuilder {
+    /// Its lists become the arenas', so they have room for some later changes too.
+    pub(crate) fn for_rows(count: usize) -> Self {
+        Self(std::array::from_fn(|_| Vec::with_capacity((count + count / 8) / SHARDS)))
+    }
+
     pub(crate) fn add<'a>(&mut self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
         let mut writes = entries.map(|(key, value)| Write { key, value: Some(value) }).peekable();
         while writes.peek().is_some() {

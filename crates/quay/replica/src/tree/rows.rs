@@ -18,6 +18,7 @@ pub struct Row {
 }
 
 impl Row {
+    #[cfg(test)]
     pub(crate) fn new(key: &[u8], value: Option<&[u8]>) -> Self {
         let Leaf { path, value_hash } = Leaf::new(key, value.unwrap_or_default());
         Self {

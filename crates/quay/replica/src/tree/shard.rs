@@ -52,9 +52,14 @@ impl Shard {
     pub(super) fn of(mut rows: Vec<Row>) -> Self {
         rows.sort_unstable_by_key(|row| Digest(row.path));
         rows.dedup_by_key(|row| row.path);
-        let mut shard =
-            Self { arena: Arc::new(arena_for(rows.len(), 0).into()), ..Self::default() };
-        shard.append(&rows);
+        let (all, mut size) = (0..rows.len(), Size::default());
+        rows.iter().for_each(|row| size.add(row));
+        let arena = Arena {
+            branches: Vec::with_capacity(rows.len() / 5 + spare_branches(rows.len())),
+            rows,
+        };
+        let mut shard = Self { arena: Arc::new(arena.into()), size, ..Self::default() };
+        shard.append(|update, _| update.build(all, SHARD_DEPTH));
         shard
     }
 
@@ -85,17 +90,20 @@ impl Shard {
         } else {
             drop(old);
         }
-        self.append(changes);
+        self.append(|update, top| {
+            if let Node::Branch(_) = top {
+                update.arena.prefetch(top, changes);
+            }
+            update.change(top, SHARD_DEPTH, changes)
+        });
     }
 
-    fn append(&mut self, changes: &[Row]) {
+    /// Moves on to the version that `make` makes of this one's top.
+    fn append(&mut self, make: impl FnOnce(&mut Update, Node) -> (Node, Slot)) {
         let arena = &mut *self.arena.write();
-        if let Node::Branch(_) = self.top {
-            arena.prefetch(self.top, changes);
-        }
         let mut hashing = HASHING.take();
         let mut update = Update { arena, hashing: &mut hashing, size: &mut self.size };
-        let (top, slot) = update.change(self.top, SHARD_DEPTH, changes);
+        let (top, slot) = make(&mut update, self.top);
         (self.top, self.hash) = (top, hashing.finish(&mut arena.branches, slot));
         HASHING.set(hashing);
     }
@@ -113,10 +121,15 @@ fn branches_for(rows: usize, changes: usize) -> usize {
     (changes * BRANCHES_A_CHANGE).min(2 * rows) + changes / 4
 }
 
-/// An arena for `rows` and the next `changes`, with about a third of its room left for later ones.
-/// That room varies, by the last digit of `rows`, so that the shards don't all fill in one block.
+/// The room that a new arena has for later changes: about a third of it. That varies, by the last digit
+/// of `rows`, so that the shards don't all fill in one block.
+fn spare_branches(rows: usize) -> usize {
+    rows * (6 + rows % 10) / 25
+}
+
+/// An arena for `rows`, the next `changes`, and some later ones.
 fn arena_for(rows: usize, changes: usize) -> Arena {
-    let spare_branches = rows * (6 + rows % 10) / 25;
+    let spare_branches = spare_branches(rows);
     Arena {
         branches: Vec::with_capacity(rows / 5 + spare_branches + branches_for(rows, changes)),
         rows: Vec::with_capacity(rows + spare_branches / 6 + changes),
