@@ -1,18 +1,18 @@
 //! The store that nodes use.
 
-use std::{collections::VecDeque, path::Path};
+use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use quay_state::{AccountId, Digest, Forge, State, Writes, keys};
 use replica::{Row, Tree};
 
-use crate::{Proven, Rows, Store, UNCONFIRMED_BLOCKS};
+use crate::{Proven, Rows, UNCONFIRMED_BLOCKS};
 
 /// The confirmed version, and then those above it.
 pub struct Shipped(VecDeque<(State, Tree)>);
 
-impl Store for Shipped {
-    fn open(_: &Path, chunks: impl Iterator<Item = Rows>) -> Result<Self> {
+impl Shipped {
+    pub fn open(chunks: impl Iterator<Item = Rows>) -> Result<Self> {
         let (mut state, prefix) =
             (State::default(), keys::accounts(&AccountId([0; 32])).bytes()[0]);
         for rows in chunks {
@@ -24,7 +24,8 @@ impl Store for Shipped {
         Ok(Self([(state, tree)].into()))
     }
 
-    fn execute(&mut self, writes: &Rows) -> Result<Digest> {
+    /// Reads and writes each row, confirms the block [`UNCONFIRMED_BLOCKS`] below, and gives the root.
+    pub fn execute(&mut self, writes: &Rows) -> Result<Digest> {
         let (state, tree) = &self.0[self.0.len() - 1];
         let mut state = state.clone();
         for (id, account) in writes {
@@ -39,7 +40,8 @@ impl Store for Shipped {
         Ok(root)
     }
 
-    fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)> {
+    /// The confirmed root, with each account's value and proof under it.
+    pub fn prove(&self, accounts: &[AccountId]) -> Result<(Digest, Vec<Proven>)> {
         let (state, tree) = &self.0[0];
         let proofs = accounts.iter().map(keys::accounts).map(|key| {
             (state.read(key.bytes()).unwrap_or_default().to_vec(), tree.prove(key.bytes()))
