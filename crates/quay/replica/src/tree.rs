@@ -23,18 +23,25 @@ use shard::Shard;
 
 /// The subtries at this depth each have their own memory, so that threads can share a large block,
 /// and no block has to compact more than a small part of the trie.
-const SHARD_DEPTH: usize = 4;
+const SHARD_DEPTH: usize = 6;
 const SHARDS: usize = 1 << SHARD_DEPTH;
 
 /// A trie that never changes, and clones in constant time. The default is the empty one.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Tree(std::sync::Arc<Top>);
 
-#[derive(Default)]
 struct Top {
     /// The hashes down to the shards. The root is at 1, and the children of `n` at `2n` and `2n + 1`.
     hashes: [Hash; 2 * SHARDS],
     shards: [Shard; SHARDS],
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        // They can share an arena that has no room, since each leaves it for its first row.
+        let empty = Shard::default();
+        Self::above(std::array::from_fn(|_| empty.clone()))
+    }
 }
 
 impl Tree {
