@@ -1,5 +1,7 @@
 # The state store
 
+The trie has since moved [into arenas](state-in-arenas.md), and accounts [into sorted layers](accounts-in-layers.md).
+
 ## The problem
 
 Each header holds the root of the state *after* its block, so that one certificate proves any read. That asks a lot of the store:
