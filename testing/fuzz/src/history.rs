@@ -76,7 +76,7 @@ fn repayment(world: &mut World) {
     world.ask(by, BridgeAction::Merge(merge)).unwrap();
     world.send(&world.signed(draft, 0).finish().unwrap());
     world.mine(6);
-    let (owner, stake_size) = (Claimant::Operator(operator), world.state.params().stake_sizes()[0]);
+    let (owner, stake_size) = (Claimant::Operator(operator), world.state.stake_size());
     let tree =
         StakeTree { owner, root: OutPoint { vout: 9, ..merged.outpoint }, stake_size, count: 12 };
     world.ask(by, BridgeAction::AddStakeOutputs(tree)).unwrap();

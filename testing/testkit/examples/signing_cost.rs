@@ -69,7 +69,14 @@ fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
     let outpoint = bitcoin::OutPoint::new(sweep.txid(covenant, |_| Some(context))?, 0);
     let plan = LotPlan {
         lot: Lot { number, outpoint, value, planned_at: BlockHash::all_zeros() },
-        stake_outputs: (0..40).map(|id| (OperatorId(id), faucet(TxOut::NULL).outpoint)).collect(),
+        stake_outputs: (0..40)
+            .map(|id| {
+                (
+                    OperatorId(id),
+                    faucet(TxOut { value: context.params().default_stake_size(), ..TxOut::NULL }),
+                )
+            })
+            .collect(),
         quay_stake_output: Some(faucet(TxOut::NULL).outpoint),
     };
 

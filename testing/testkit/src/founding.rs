@@ -41,6 +41,7 @@ impl Endowment {
         (1..burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
         builder.found_bridge(Founding {
             adds_lanes,
+            stake_size: None,
             settings,
             roster: cast.context.roster().clone(),
             seal_group: cast.seal_group.clone(),
@@ -79,8 +80,7 @@ pub fn plant_trees(
 ) -> Result<Vec<StakeTree>, Error> {
     let params = context.params();
     let owners = context.roster().operators.keys().copied().map(Claimant::Operator);
-    let kinds =
-        owners.flat_map(|owner| params.stake_sizes().into_iter().map(move |it| (owner, it)));
+    let kinds = owners.map(|owner| (owner, params.default_stake_size()));
     let trees: Vec<_> = (kinds.chain([(Claimant::Quay, params.quay_stake_size())]))
         .map(|(owner, stake_size)| StakeTree { owner, root: OutPoint::null(), stake_size, count })
         .collect();

@@ -363,8 +363,7 @@ async fn buys_stake_outputs(has_stream: bool) {
     }
     let head = replica.head();
     let (state, me) = (head.state(), Claimant::Operator(OperatorId(0)));
-    let size = state.params().stake_size_for(state.params().lot_max).unwrap();
-    let (left, wanted) = (state.stake_outputs_left(me, size), state.stake_outputs_wanted(size));
+    let (left, wanted) = (state.stake_outputs_left(me), state.stake_outputs_wanted());
     let problems = bridge.cluster.health(HONEST).await.unwrap().problems();
     println!(
         "18 blocks later it has {left} stake outputs, of {wanted} wanted. \

@@ -68,6 +68,7 @@ impl FundedGenesis {
             tip,
             buried,
             batons: (0..terms.lanes).map(baton).collect(),
+            stake_size: terms.stake_size,
             stake_trees: self.genesis_spec.quay_seeds(outpoint(terms.lanes)).into_iter().collect(),
             lots: Vec::new(),
         });

@@ -29,6 +29,8 @@ pub struct Terms {
     pub quay_fee: Amount,
     /// How many lots can be made, each with its Escape, before anyone must donate more.
     pub quay_seeds: u32,
+    /// With the veto on, the value of an operator's stake output, if not a thousandth of a full lot.
+    pub stake_size: Option<Amount>,
     /// The version of Quay's rules at the genesis, so that a later release makes the same genesis.
     pub rules_version: u32,
 }
@@ -67,6 +69,13 @@ impl GenesisSpec {
         ensure!(
             self.terms.settings.signing_ms >= least_ms,
             "signing_ms must be at least {least_ms}, or cheating leaders could make every plan lapse"
+        );
+        let params = &self.terms.settings.params;
+        let sizes = params.least_stake_size()..=params.lot_max;
+        ensure!(
+            self.terms.stake_size.is_none_or(|size| params.veto_is_on() && sizes.contains(&size)),
+            "a stake can be chosen only with the veto on, from {} units to a full lot",
+            sizes.start().to_sat()
         );
         let roster = Roster {
             operators: self.operators().map(|(id, party)| (id, party.key)).collect(),

@@ -22,6 +22,7 @@ fn deed() -> FundedGenesis {
         turn_ms: 100,
         quay_fee: Amount::from_sat(100),
         quay_seeds: 16,
+        stake_size: None,
         rules_version: RULES_VERSION,
     };
     let genesis_spec = GenesisSpec { cards: (1..).zip(seats).map(card).collect(), terms };

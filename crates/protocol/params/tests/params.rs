@@ -33,24 +33,19 @@ fn absurd_amounts_are_refused_and_panic_nothing() {
         Params { normal_fee_rate: FeeRate::ZERO, ..Params::test() },
     ] {
         assert!(params.validate().is_err());
-        assert!(!params.stake_sizes().is_empty());
-        params.stake_size_for(Amount::MAX);
+        assert!(params.default_stake_size() >= params.least_stake_size());
     }
 }
 
 #[test]
-fn every_lot_takes_the_smallest_seed_that_covers_its_stake() {
+fn the_stake_is_small_unless_a_challenge_or_a_veto_guards_the_vault() {
     let params = Params::test();
-    let sizes = [139_240, 1_113_920, 8_911_360, 50_000_240].map(Amount::from_sat);
-    assert_eq!(params.stake_sizes(), sizes);
-    for (lot, size) in
-        [(330, 0), (139_000_999, 0), (139_001_000, 1), (5_000_000_000, 2), (50_000_000_000, 3)]
+    assert_eq!(params.default_stake_size(), Amount::from_sat(139 * 10 * 100) + ANCHOR_VALUE);
+    for params in
+        [Params { veto_operators: 1, ..Params::test() }, Params { sealed_takes: false, ..params }]
     {
-        let lot = Amount::from_sat(lot);
-        assert_eq!(params.stake_size_for(lot), Some(sizes[size]));
-        assert!(sizes[size] - ANCHOR_VALUE >= lot / 1_000);
+        assert_eq!(params.default_stake_size(), Amount::from_sat(50_000_240));
     }
-    assert_eq!(params.stake_size_for(params.lot_max + Amount::ONE_SAT), None);
 }
 
 #[test]

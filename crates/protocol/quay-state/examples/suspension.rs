@@ -84,8 +84,7 @@ fn outpoint(name: impl std::fmt::Debug) -> OutPoint {
 fn found(cast: &Cast) -> Outcome<State> {
     let settings = Settings::new(cast.context.params().clone());
     let ids = || (0..OPERATORS).map(OperatorId);
-    let stake_size =
-        settings.params.stake_size_for(Amount::ONE_BTC).ok_or("no stake output fits")?;
+    let stake_size = settings.params.default_stake_size();
     let tree = |id| StakeTree {
         owner: Claimant::Operator(id),
         root: outpoint(id),
@@ -96,6 +95,7 @@ fn found(cast: &Cast) -> Outcome<State> {
     let mut builder = GenesisBuilder::default();
     builder.found_bridge(Founding {
         adds_lanes: false,
+        stake_size: None,
         roster: cast.context.roster().clone(),
         seal_group: None,
         operators: ids().map(|id| (id, (key(Member::Operator(id)).id(), Amount::ZERO))).collect(),

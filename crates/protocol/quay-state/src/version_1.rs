@@ -4,6 +4,7 @@
 //! encoding maps the old one to it here. A row that isn't named here is encoded as it was then.
 
 mod migrations;
+mod stakes;
 
 mod lanes;
 
@@ -25,12 +26,18 @@ pub fn state<'a>(
     time_ms: u64,
 ) -> Result<State, EntryError> {
     let mut state = State::default();
+    let mut stocks = Vec::new();
     for (key, value) in entries {
+        if stakes::is_about_stocks(key) {
+            stocks.push((key, value));
+            continue;
+        }
         state.restore_entry(key, &row(key, value, time_ms)?)?;
     }
     if state.upgrades.get(&()).is_some_and(|it| it.version >= RULES_VERSION) {
         return Err(EntryError::NotOld);
     }
+    stakes::restore(&mut state, &stocks)?;
     // With this row the root changes whatever else does, so no block is valid under both rules.
     state.upgrades.insert((), Upgrades::at(RULES_VERSION));
     state.forget_writes();

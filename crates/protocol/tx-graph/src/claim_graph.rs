@@ -1,6 +1,6 @@
 //! One operator's part of a lot's graph: all that its owner, or a watcher of its claim, needs.
 
-use bitcoin::{FeeRate, OutPoint, Script, Transaction, XOnlyPublicKey};
+use bitcoin::{FeeRate, Script, Transaction, XOnlyPublicKey};
 use serde::{Deserialize, Serialize};
 use signing::{Message, Signature};
 
@@ -55,7 +55,7 @@ impl ClaimGraph {
         covenant: &Covenant,
         lot: &Lot,
         operator: OperatorId,
-        stake_output: OutPoint,
+        stake_output: Coin,
     ) -> Result<Self, Error> {
         if !context.roster().operators.contains_key(&operator) {
             return Err(Error::UnknownOperator(operator));

@@ -32,6 +32,8 @@ pub enum Error {
     TooLarge { vbytes: u64, limit: u64 },
     #[error("a lot of {0} is dust or over lot_max")]
     LotValue(Amount),
+    #[error("a stake output of {0} is of the wrong size")]
+    StakeSize(Amount),
     #[error("lot number {0} does not fit in a Claim's tag")]
     LotNumber(u64),
     #[error("the Sweep would pay its fee out of the escape output")]

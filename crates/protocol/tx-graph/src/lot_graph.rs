@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
 
 use crate::{
-    ClaimGraph, ClaimSignatures, Context, Covenant, Error, EscapeGraph, EscapeSignatures,
+    ClaimGraph, ClaimSignatures, Coin, Context, Covenant, Error, EscapeGraph, EscapeSignatures,
     OperatorId, lot::Lot,
 };
 
@@ -17,9 +17,8 @@ use crate::{
 pub struct LotPlan {
     /// The lot.
     pub lot: Lot,
-    /// Each operator's stake output, of the size that [`params::Params::stake_size_for`] gives the
-    /// lot. An operator without one is left out.
-    pub stake_outputs: BTreeMap<OperatorId, OutPoint>,
+    /// Each operator's stake output. An operator without one is left out.
+    pub stake_outputs: BTreeMap<OperatorId, Coin>,
     /// Quay's stake output, of [`params::Params::quay_stake_size`]. Without one the lot has no
     /// Escape.
     pub quay_stake_output: Option<OutPoint>,
@@ -60,7 +59,7 @@ impl LotGraph {
         if plan.stake_outputs.is_empty() && plan.quay_stake_output.is_none() {
             return Err(Error::Empty("claimant"));
         }
-        let claim = |(operator, stake_output): (&OperatorId, &OutPoint)| {
+        let claim = |(operator, stake_output): (&OperatorId, &Coin)| {
             Ok((*operator, ClaimGraph::new(context, covenant, lot, *operator, *stake_output)?))
         };
         Ok(Self {

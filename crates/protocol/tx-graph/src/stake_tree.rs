@@ -54,6 +54,17 @@ impl StakeTree {
         self.node_value(self.count.into(), self.height(), branch::cost(context, self.owner)?)
     }
 
+    /// Every value that its root, one of its inner nodes or a stake output holds.
+    pub fn node_values(&self, context: &Context) -> Result<Vec<Amount>, Error> {
+        let (cost, count) = (branch::cost(context, self.owner)?, u64::from(self.count));
+        let nodes = (0..=self.height()).flat_map(|height| {
+            let span = CHILDREN_MAX.pow(height);
+            [span.min(count), count % span].map(|under| (under, height))
+        });
+        let nodes = nodes.filter(|(under, _)| *under > 0);
+        nodes.map(|(under, height)| self.node_value(under, height, cost)).collect()
+    }
+
     /// The outpoint of stake output `index`. Costs a few hashes a level.
     pub fn stake_output(&self, context: &Context, index: u32) -> Result<OutPoint, Error> {
         Ok(self.descend(context, index)?.1)

@@ -82,6 +82,7 @@ pub fn funded_geneses() -> Target {
         turn_ms: 100,
         quay_fee,
         quay_seeds: 16,
+        stake_size: None,
         rules_version: RULES_VERSION,
     };
     let genesis_spec = GenesisSpec { cards: (1..).zip(seats).map(member_keys).collect(), terms };

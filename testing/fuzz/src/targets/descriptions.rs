@@ -23,7 +23,7 @@ pub fn drafts() -> Target {
     let Coin { outpoint, value } = coin(0);
     let plan = LotPlan {
         lot: Lot { number: 1, outpoint, value, planned_at: Hash::all_zeros() },
-        stake_outputs: [(OPERATOR, coin(1).outpoint)].into(),
+        stake_outputs: [(OPERATOR, coin(1))].into(),
         quay_stake_output: Some(coin(2).outpoint),
     };
     let graph = LotGraph::new(&context, context.covenant(), &plan).unwrap();
@@ -102,7 +102,7 @@ fn sweep(tape: &mut Tape, context: &Context, terms: DepositTerms) {
 }
 
 fn stake_tree(tape: &mut Tape, context: &Context) {
-    let (owner, stake_size) = (Claimant::Operator(OPERATOR), context.params().stake_sizes()[0]);
+    let (owner, stake_size) = (Claimant::Operator(OPERATOR), context.params().default_stake_size());
     let tree = StakeTree { owner, root: coin(3).outpoint, stake_size, count: 9 };
     if let Some((tree, index)) = tape.mangled(&(tree, 3)) {
         drop((
@@ -121,7 +121,7 @@ fn lot_graph(tape: &mut Tape, context: &Context, plan: &LotPlan) {
 fn founding(tape: &mut Tape, context: &Context) {
     let founding = tape.mangled(&(context.roster().clone(), context.params().clone()));
     let context = founding.and_then(|(roster, params)| Context::new(roster, params).ok());
-    context.map(|context| context.params().stake_sizes());
+    context.map(|context| context.params().default_stake_size());
 }
 
 fn draft<T: Serialize + DeserializeOwned>(

@@ -3,6 +3,7 @@
 use anyhow::Context as _;
 use bitcoin::{Amount, OutPoint, Script, TxOut};
 use keel_client::Controls;
+use quay_state::bridge::LOT_PER_LARGE;
 use tx_graph::{Claimant, Coin, Context, StakeTree};
 
 use super::Blueprint;
@@ -15,8 +16,6 @@ const STAKE_OUTPUTS_A_LOT: u64 = 2;
 const SPARE_STAKE_OUTPUTS: u64 = 2_048;
 /// The most that the ledger accepts in one tree.
 const STAKE_OUTPUTS_MAX: u64 = 1 << 20;
-/// A stake is this fraction of its lot.
-const LOT_PER_STAKE: u64 = 1_000;
 /// About a block's worth.
 const OUTPUTS_A_CALL: usize = 20_000;
 
@@ -77,27 +76,23 @@ fn shares(script: &Script, total: Amount, count: u64) -> Vec<TxOut> {
     (0..count).map(|nth| TxOut { value: share(nth), script_pubkey: script.into() }).collect()
 }
 
-/// Trees with no roots yet. Large stake outputs are dear, but few lots can be large enough to need
-/// one.
+/// Trees with no roots yet.
 fn stake_trees(blueprint: &Blueprint, context: &Context, lots: &[TxOut]) -> Vec<StakeTree> {
     let params = context.params();
-    let tree = |owner, stake_size, founding_lots: usize, new_lots: u64| {
+    // Deposits are pooled, so lots follow their value. The spares cover the small ones.
+    let new_lots = blueprint
+        .deposits
+        .min(blueprint.inflow.to_sat() / (params.lot_max / LOT_PER_LARGE).to_sat());
+    let tree = |owner, stake_size| {
         let given = blueprint.stake_outputs.filter(|_| owner != Claimant::Quay).map(u64::from);
         let unused = given.unwrap_or(new_lots * STAKE_OUTPUTS_A_LOT + SPARE_STAKE_OUTPUTS);
-        let count = (founding_lots as u64 + unused).min(STAKE_OUTPUTS_MAX);
+        let count = (lots.len() as u64 + unused).min(STAKE_OUTPUTS_MAX);
         StakeTree { owner, root: OutPoint::null(), stake_size, count: count as u32 }
     };
-    let (mut trees, mut least_lot) = (Vec::new(), Amount::ONE_SAT);
-    for size in params.stake_sizes() {
-        let founding =
-            lots.iter().filter(|it| params.stake_size_for(it.value) == Some(size)).count();
-        let new = blueprint.deposits.min(blueprint.inflow.to_sat() / least_lot.to_sat());
-        let owners = context.roster().operators.keys().copied().map(Claimant::Operator);
-        trees.extend(owners.map(|owner| tree(owner, size, founding, new)));
-        least_lot = size * LOT_PER_STAKE;
-    }
+    let owners = context.roster().operators.keys().copied().map(Claimant::Operator);
+    let mut trees = Vec::from_iter(owners.map(|owner| tree(owner, params.default_stake_size())));
     if !params.veto_is_on() {
-        trees.push(tree(Claimant::Quay, params.quay_stake_size(), lots.len(), blueprint.deposits));
+        trees.push(tree(Claimant::Quay, params.quay_stake_size()));
     }
     trees
 }

@@ -30,6 +30,7 @@ impl Makings<'_> {
         let mut builder = GenesisBuilder::default();
         let founded = builder.found_bridge(Founding {
             adds_lanes: blueprint.adds_lanes,
+            stake_size: None,
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
             seal_group: members.seal_group.clone(),

@@ -42,6 +42,7 @@ fn bridge_of(sequencers: u8) -> State {
     let [tip, buried] = tip_and_buried(TIP);
     let founding = Founding {
         adds_lanes: false,
+        stake_size: None,
         settings: Settings::new(Params::test()),
         roster: Roster {
             operators: [(OperatorId(0), key(sequencers + 5))].into(),

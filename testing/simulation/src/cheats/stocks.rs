@@ -20,16 +20,14 @@ pub(super) fn imagine_stake_outputs(
     requests: &mut Requests,
 ) {
     let (state, owner) = (stage.state_of(Member::Operator(id)), Claimant::Operator(id));
-    for (vout, stake_size) in (0..).zip(state.params().stake_sizes()) {
-        let root = OutPoint { vout, ..OutPoint::null() };
-        let tree = StakeTree { owner, root, stake_size, count: IMAGINARY_STAKE_OUTPUTS };
-        let action = BridgeAction::AddStakeOutputs(tree);
-        if !state.stake_trees.iter().any(|(_, it)| *it == tree)
-            && !requests.pending().contains(&action)
-        {
-            requests.add(action);
-            stage.coverage.reach("cheat: imagines stake outputs");
-        }
+    let stake_size = state.stake_size();
+    let root = OutPoint::null();
+    let tree = StakeTree { owner, root, stake_size, count: IMAGINARY_STAKE_OUTPUTS };
+    let action = BridgeAction::AddStakeOutputs(tree);
+    if !state.stake_trees.iter().any(|(_, it)| *it == tree) && !requests.pending().contains(&action)
+    {
+        requests.add(action);
+        stage.coverage.reach("cheat: imagines stake outputs");
     }
 }
 

@@ -101,26 +101,35 @@ impl Vault {
         }];
 
         let mut imaginary = imaginary_faucet();
-        let mut imagine = || imaginary(TxOut::NULL).outpoint;
+        let mut imagine = |value| imaginary(TxOut { value, ..TxOut::NULL });
         let mut plan = LotPlan {
             lot: Lot { number: 1, outpoint, value, planned_at: BlockHash::all_zeros() },
-            stake_outputs: context.roster().operators.keys().map(|id| (*id, imagine())).collect(),
-            quay_stake_output: (!params.veto_is_on()).then(imagine),
+            stake_outputs: context
+                .roster()
+                .operators
+                .keys()
+                .map(|id| (*id, imagine(params.default_stake_size())))
+                .collect(),
+            quay_stake_output: (!params.veto_is_on())
+                .then(|| imagine(params.quay_stake_size()).outpoint),
         };
         match claimant {
             Claimant::Operator(id) => {
-                let size = params.stake_size_for(value).ok_or(Error::LotValue(value))?;
+                let size = params.default_stake_size();
                 plan.stake_outputs
                     .insert(id, grow_stake_output(cast, faucet, claimant, size, &mut steps)?);
             }
             Claimant::Quay => {
-                plan.quay_stake_output = Some(grow_stake_output(
-                    cast,
-                    faucet,
-                    claimant,
-                    params.quay_stake_size(),
-                    &mut steps,
-                )?)
+                plan.quay_stake_output = Some(
+                    grow_stake_output(
+                        cast,
+                        faucet,
+                        claimant,
+                        params.quay_stake_size(),
+                        &mut steps,
+                    )?
+                    .outpoint,
+                )
             }
         }
         let graph = LotGraph::new(context, covenant, &plan)?;
@@ -134,7 +143,7 @@ fn grow_stake_output(
     owner: Claimant,
     stake_size: Amount,
     steps: &mut Vec<Step>,
-) -> Result<OutPoint, Error> {
+) -> Result<Coin, Error> {
     let (context, index) = (&cast.context, 6);
     let mut tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 16 };
     let script_pubkey = context.stake_script(owner)?.into();
@@ -148,5 +157,5 @@ fn grow_stake_output(
             Claimant::Quay => Step::new("Branch of Quay's stake tree", cast.seal(branch)?)?,
         });
     }
-    tree.stake_output(context, index)
+    Ok(Coin { outpoint: tree.stake_output(context, index)?, value: stake_size })
 }

@@ -114,16 +114,12 @@ impl World {
     fn stock(&mut self, operator: u16) {
         let context = self.state.latest_context().clone();
         let owner = Claimant::Operator(OperatorId(operator));
-        for stake_size in self.state.params().stake_sizes() {
-            let tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 16 };
-            let script = context.stake_script(owner).unwrap().into();
-            let root = self.fund(script, tree.root_value(&context).unwrap()).outpoint;
-            self.ask(
-                By::Operator(operator),
-                BridgeAction::AddStakeOutputs(StakeTree { root, ..tree }),
-            )
+        let stake_size = self.state.stake_size();
+        let tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 16 };
+        let script = context.stake_script(owner).unwrap().into();
+        let root = self.fund(script, tree.root_value(&context).unwrap()).outpoint;
+        self.ask(By::Operator(operator), BridgeAction::AddStakeOutputs(StakeTree { root, ..tree }))
             .unwrap();
-        }
     }
 
     /// Mines a migration fee of this operator's.

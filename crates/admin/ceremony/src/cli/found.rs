@@ -35,6 +35,9 @@ pub struct Arguments {
     /// How many lots can be made, each with its Escape, before anyone must donate more.
     #[arg(long, default_value_t = 1_024)]
     quay_seeds: u32,
+    /// With the veto on, what a claimant stakes, and so what a Veto pays miners [default: a thousandth of a full lot].
+    #[arg(long, value_name = "UNITS")]
+    stake_units: Option<u64>,
     /// Where to write the deed. If it is there already, nothing is paid twice.
     #[arg(long, value_name = "FILE", default_value = "deed.json")]
     deed: PathBuf,
@@ -82,6 +85,7 @@ impl Arguments {
                 turn_ms,
                 quay_fee: QUAY_FEE,
                 quay_seeds,
+                stake_size: self.stake_units.map(Amount::from_sat),
                 rules_version: RULES_VERSION,
             },
         })

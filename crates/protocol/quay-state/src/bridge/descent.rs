@@ -39,6 +39,7 @@ impl State {
         let founded = |state: &Self| state.keelchain.get(&()).map(|it| it.founded);
         !self.has_bridge()
             || (founded(self) == founded(earlier)
+                && (!earlier.has_bridge() || self.stake_size() == earlier.stake_size())
                 && has_counted_on(|it| it.plans)
                 && has_counted_on(|it| it.lots)
                 && self.plans.iter().all(|(id, plan)| is_plan_sound(id, plan))

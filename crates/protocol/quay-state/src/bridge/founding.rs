@@ -8,7 +8,7 @@ use tx_graph::{Coin, OperatorId, Roster, RosterId, StakeTree};
 
 use super::{
     BridgeRefusal, KeelBlockId, Keelchain, LotStatus, Operator, RULES_VERSION, RosterVersion,
-    Settings, Signers, Upgrades,
+    Settings, Signers, StakeTerms, TreeId, Upgrades,
 };
 use crate::{AccountId, State};
 
@@ -32,6 +32,9 @@ pub struct Founding {
     /// Whether operators add lanes until there are [`super::LANES`]. Only a test turns it off, so
     /// that little traffic fills every lane.
     pub adds_lanes: bool,
+    /// The value of each of an operator's stake outputs, if not [`Params::default_stake_size`].
+    /// Only with the veto on may the founders choose.
+    pub stake_size: Option<Amount>,
     /// The operators' stake outputs, and Quay's.
     pub stake_trees: Vec<StakeTree>,
     /// Outputs of the whole roster's covenant, which back the opening balances and the bonds.
@@ -42,9 +45,12 @@ impl State {
     pub(crate) fn found_bridge(&mut self, founding: Founding) -> Result<(), BridgeRefusal> {
         let Founding { settings, roster, operators, tip, buried, .. } = founding;
         let params = settings.params.clone();
+        let size = founding.stake_size.unwrap_or(params.default_stake_size());
         let is_sound = founding.batons.len() >= 2
             && operators.keys().eq(roster.operators.keys())
             && settings.are_sound()
+            && (params.least_stake_size()..=Amount::MAX_MONEY).contains(&size)
+            && (params.veto_is_on() || founding.stake_size.is_none())
             && buried.height.depth_at(tip.height) == u32::from(params.burial_blocks);
         if !is_sound {
             return Err(BridgeRefusal::Unbuildable);
@@ -56,6 +62,7 @@ impl State {
 
         let roster = RosterId::default();
         self.settings.insert((), settings);
+        self.stake_terms.insert((), StakeTerms { size, first_tree: TreeId(0) });
         self.upgrades.insert((), Upgrades::at(RULES_VERSION));
         self.rosters.insert(roster, Arc::new(roster_version));
         self.roster_id.insert((), roster);
@@ -73,7 +80,7 @@ impl State {
         let operators = self.sitting_operators().collect();
         let signers = Signers { roster, operators, substitutes: Vec::new() };
         for coin in founding.lots {
-            let stake_outputs = self.assign_stakes(coin.value, &mut Vec::new());
+            let stake_outputs = self.assign_stakes(Default::default());
             let lot = self.make_lot((coin, stake_outputs), &signers, LotStatus::Free);
             self.admit_lot(lot);
         }

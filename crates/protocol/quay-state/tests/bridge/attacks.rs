@@ -180,11 +180,9 @@ fn txid(number: u32) -> Txid {
 fn coins_that_go_round_do_not_use_up_the_honest_operators_seeds() {
     let mut world = World::new();
     world.open().unwrap();
-    let size = world.state.params().stake_size_for(coins(100)).unwrap();
-    let quay_size = world.state.params().quay_stake_size();
     let left = |world: &World| {
-        let left = |claimant, size| world.state.stake_outputs_left(claimant, size);
-        (left(HONEST, size), left(Claimant::Quay, quay_size), left(Claimant::Operator(THIEF), size))
+        let left = |claimant| world.state.stake_outputs_left(claimant);
+        (left(HONEST), left(Claimant::Quay), left(Claimant::Operator(THIEF)))
     };
     let (honest, quay, thief) = left(&world);
     for _ in 0..3 {
@@ -208,11 +206,10 @@ fn coins_that_go_round_do_not_use_up_the_honest_operators_seeds() {
 fn a_deposit_that_is_never_swept_gives_its_seeds_back() {
     let mut world = World::new();
     world.open().unwrap();
-    let size = world.state.params().stake_size_for(coins(100)).unwrap();
-    let before = world.state.stake_outputs_left(HONEST, size);
+    let before = world.state.stake_outputs_left(HONEST);
     world.deposit([coins(100)]);
     (0..world.state.settings().history_blocks).for_each(|_| let_plans_lapse(&mut world));
-    assert_eq!(world.state.stake_outputs_left(HONEST, size), before);
+    assert_eq!(world.state.stake_outputs_left(HONEST), before);
 }
 
 /// A pool pays the highest rate that any of its deposits needs, which a small one may not afford.

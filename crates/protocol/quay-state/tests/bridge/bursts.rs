@@ -1,4 +1,5 @@
 //! Bursts of deposits, while one operator has imaginary stake outputs and others may have none.
+//! Only with the veto on does a deposit wait for them.
 
 use quay_state::{
     Forge,
@@ -8,31 +9,26 @@ use testkit::world::{By, World, coins};
 use tx_graph::{Claimant, OperatorId, StakeTree, output::DepositOutput};
 
 const HONEST: Claimant = Claimant::Operator(OperatorId(0));
-/// The test world's 16 stake outputs of a size, less the two that its large lots have.
-const STOCK: u64 = 14;
+/// The test world's 16 stake outputs less the three that its lots have.
+const STOCK: u64 = 13;
+const VETO_OFF: u16 = 0;
+const VETO_ON: u16 = 1;
 const LEAD_BLOCKS: u16 = 18;
 
 /// Quay asks for no proof of a tree, so these needn't be on Keelchain.
-fn add_large_stake_outputs(world: &mut World, operator: u16, count: u32) {
+fn add_stake_outputs(world: &mut World, operator: u16, count: u32) {
     let root = world.fund(world.user_script(), coins(1)).outpoint;
     let owner = Claimant::Operator(OperatorId(operator));
-    let tree = StakeTree { owner, root, stake_size: large_stake_output(world), count };
+    let tree = StakeTree { owner, root, stake_size: world.state.stake_size(), count };
     world.ask(By::Operator(operator), BridgeAction::AddStakeOutputs(tree)).unwrap();
 }
 
-fn large_stake_output(world: &World) -> bitcoin::Amount {
-    world.state.params().stake_size_for(coins(500)).unwrap()
-}
-
 /// What an honest operator does, if it has the coins.
-fn heed_the_stake_targets(world: &mut World) {
-    let size = large_stake_output(world);
-    let short = world
-        .state
-        .stake_outputs_wanted(size)
-        .saturating_sub(world.state.stake_outputs_left(HONEST, size));
+fn restock(world: &mut World) {
+    let short =
+        world.state.stake_outputs_wanted().saturating_sub(world.state.stake_outputs_left(HONEST));
     if short > 0 {
-        add_large_stake_outputs(world, 0, short.max(12) as u32);
+        add_stake_outputs(world, 0, short.max(12) as u32);
     }
 }
 
@@ -43,7 +39,7 @@ fn lots_closed_to_the_honest(world: &World) -> usize {
 /// Waits until the deposit has a plan, sweeps it, and returns how many blocks it waited.
 fn sweep_when_planned(world: &mut World, deposit: tx_graph::Coin) -> u32 {
     while world.row(deposit).plans.is_empty() {
-        heed_the_stake_targets(world);
+        restock(world);
         assert!(world.state.tip().since(world.row(deposit).mined.unwrap()) < 36);
         if world.row(deposit).plans.is_empty() {
             world.mine(1);
@@ -54,50 +50,66 @@ fn sweep_when_planned(world: &mut World, deposit: tx_graph::Coin) -> u32 {
 }
 
 /// Operators 1 and 3 never restock, and operator 2 has stake outputs without end.
-fn with_cheats() -> World {
-    let mut world = World::new();
+fn with_cheats(veto_operators: u16) -> World {
+    let mut world = World::of(testkit::Cast::new(4, 4, veto_operators).unwrap(), |_| {});
     world.donate(768);
     world.open().unwrap();
-    add_large_stake_outputs(&mut world, 2, 1_000);
+    add_stake_outputs(&mut world, 2, 1_000);
     world.mine(LEAD_BLOCKS);
     world
 }
 
 #[test]
 fn a_burst_larger_than_an_operators_stock_waits_until_it_could_restock() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     let waited_blocks = sweep_when_planned(&mut world, burst);
     world.mine(6);
     assert_eq!(lots_closed_to_the_honest(&world,), 0);
-    assert_eq!((waited_blocks, world.state.lots.len()), (LEAD_BLOCKS.into(), 3 + 16));
+    assert_eq!((waited_blocks, world.state.lots.len()), (LEAD_BLOCKS.into(), 3 + 15));
 }
 
 #[test]
 fn a_burst_waits_no_longer_than_it_takes_everyone_to_restock() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    [0, 1, 3].into_iter().for_each(|operator| add_large_stake_outputs(&mut world, operator, 12));
+    [0, 1, 3].into_iter().for_each(|operator| add_stake_outputs(&mut world, operator, 12));
     assert_eq!(sweep_when_planned(&mut world, burst), 4);
     assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
 #[test]
-fn a_burst_that_waits_holds_up_no_other_deposit() {
-    let mut world = with_cheats();
-    world.state.settings.update(&(), |settings| settings.signing_plans_max = 1);
+fn with_the_veto_off_no_burst_waits_though_no_operator_has_stake_outputs() {
+    let mut world = World::new();
+    world.donate(768);
+    world.open().unwrap();
+    for _ in 0..3 {
+        let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
+        assert!(!world.row(burst).plans.is_empty());
+        world.sweep(burst);
+    }
+    world.mine(6);
+    assert_eq!(world.state.lots.len(), 3 + 3 * 15);
+    for (_, lot) in world.state.lots.iter() {
+        assert!(world.state.is_open_to(lot, OperatorId(0)) && lot.is_free_for(Claimant::Quay));
+    }
+}
+
+#[test]
+fn a_deposit_behind_a_burst_waits_no_longer_than_the_burst() {
+    let mut world = with_cheats(VETO_ON);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     let [other] = world.deposit([coins(400)]);
-    assert_eq!(sweep_when_planned(&mut world, other), 0);
-    assert!(world.row(burst).plans.is_empty());
+    sweep_when_planned(&mut world, burst);
+    assert!(!world.row(other).plans.is_empty());
 }
 
 /// Everyone has stake outputs for the later deposit, which needs more than the reserve of 8.
 #[test]
 fn nor_does_a_later_deposit_make_it_start_its_wait_again() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    heed_the_stake_targets(&mut world);
+    restock(&mut world);
     world.mine(9);
     let [later] = world.deposit([coins(500 * 10)]);
     assert_eq!(sweep_when_planned(&mut world, burst), u32::from(LEAD_BLOCKS));
@@ -108,9 +120,9 @@ fn nor_does_a_later_deposit_make_it_start_its_wait_again() {
 /// A burst waits, and a second deposit uses up the reserve. Then come `later` deposits, a block apart.
 /// Returns how many blocks the burst waited.
 fn blocks_that_a_burst_waits_before(later: &[bitcoin::Amount]) -> u32 {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
-    heed_the_stake_targets(&mut world);
+    restock(&mut world);
     world.mine(5);
     for value in [coins(500 * 8)].iter().chain(later) {
         let [deposit] = world.deposit([*value]);
@@ -127,7 +139,6 @@ fn control_a_burst_keeps_its_turn_while_it_alone_waits() {
 }
 
 #[test]
-#[should_panic(expected = "its wait began again")] // Known issue K14.
 fn a_burst_keeps_its_turn_while_another_waits_too() {
     let waited_blocks = blocks_that_a_burst_waits_before(&[coins(500 * 9), coins(400)]);
     assert_eq!(waited_blocks, u32::from(LEAD_BLOCKS), "its wait began again");
@@ -136,19 +147,14 @@ fn a_burst_keeps_its_turn_while_another_waits_too() {
 /// The price that the obvious cure would have had.
 #[test]
 fn operators_with_no_seeds_do_not_delay_steady_traffic() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     for _ in 0..3 * STOCK {
         let [deposit] = world.deposit([coins(400)]);
         assert_eq!(sweep_when_planned(&mut world, deposit), 0);
         world.mine(1);
-        heed_the_stake_targets(&mut world);
+        restock(&mut world);
     }
-    assert_eq!(
-        world
-            .state
-            .stake_outputs_left(Claimant::Operator(OperatorId(1)), large_stake_output(&world,)),
-        0
-    );
+    assert_eq!(world.state.stake_outputs_left(Claimant::Operator(OperatorId(1))), 0);
     assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
@@ -160,19 +166,17 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
     });
     world.donate(192);
     world.open().unwrap();
-    add_large_stake_outputs(&mut world, 2, 1_000);
-    heed_the_stake_targets(&mut world);
-    for size in world.state.params().stake_sizes() {
-        for operator in [1, 3] {
-            world.state.stake_stocks.remove(&(Claimant::Operator(OperatorId(operator)), size));
-        }
+    add_stake_outputs(&mut world, 2, 1_000);
+    restock(&mut world);
+    for operator in [1, 3] {
+        world.state.stake_stocks.remove(&Claimant::Operator(OperatorId(operator)));
     }
     world.mine(LEAD_BLOCKS);
     let deposit = DepositOutput::new(&world.cast.context, &world.terms()).holding(coins(6) / 5);
     for block in 0..2 * LEAD_BLOCKS + 4 {
         world.keelchain.faucet(&vec![deposit.clone(); 500]).unwrap();
         let first = world.state.counters.get(&()).unwrap().plans;
-        heed_the_stake_targets(&mut world);
+        restock(&mut world);
         if world.state.counters.get(&()).unwrap().plans == first {
             world.mine(1);
         }
@@ -188,24 +192,23 @@ fn no_deposit_waits_for_seeds_at_the_peak_though_two_operators_have_none() {
 
 #[test]
 fn a_second_burst_of_the_same_size_does_not_wait() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_ON);
     for expected_blocks in [LEAD_BLOCKS.into(), 0, 0] {
         let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
         assert_eq!(sweep_when_planned(&mut world, burst), expected_blocks);
         for _ in 0..2 * LEAD_BLOCKS {
             world.mine(1);
-            heed_the_stake_targets(&mut world);
+            restock(&mut world);
         }
     }
     assert_eq!(lots_closed_to_the_honest(&world,), 0);
 }
 
-/// With no signer that has the stake outputs, only the stake target tells operators that the
+/// With no signer that has the stake outputs, only what Quay wants tells operators that the
 /// deposit is there.
 #[test]
 fn a_deposit_that_needs_more_seeds_than_anyone_has_is_swept() {
-    let mut world = World::new();
-    world.donate(12);
+    let mut world = World::of(testkit::Cast::new(4, 4, VETO_ON).unwrap(), |_| {});
     world.open().unwrap();
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     sweep_when_planned(&mut world, burst);
@@ -216,7 +219,7 @@ fn a_deposit_that_needs_more_seeds_than_anyone_has_is_swept() {
 /// it. It can be repaid from them all the same.
 #[test]
 fn an_operator_that_does_not_heed_a_notice_is_left_out() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_OFF);
     let [burst] = world.deposit([coins(500 * (STOCK + 2))]);
     world.mine(LEAD_BLOCKS);
     world.sweep(burst);
@@ -236,7 +239,7 @@ fn an_operator_that_does_not_heed_a_notice_is_left_out() {
 /// The cause of simulated seed 15118. The spoiled plan takes most of the honest operator's stock.
 #[test]
 fn a_spoiled_plans_seeds_count_for_the_next_plan_of_its_deposit() {
-    let mut world = with_cheats();
+    let mut world = with_cheats(VETO_OFF);
     let [burst] = world.deposit([coins(500 * (STOCK - 2))]);
     let spoiled = world.plan_of(burst);
     let members = Vec::from_iter((1..4).map(|id| Member::Operator(OperatorId(id))));

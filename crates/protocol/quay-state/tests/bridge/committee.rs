@@ -418,13 +418,10 @@ fn seeds_that_were_only_set_aside_for_a_deposit_hold_up_no_replacement() {
     world.migration(0);
     assert_eq!(world.replace(1), Ok(()));
     assert!(!world.state.stake_assignments.contains(&deposit.outpoint));
-    let size = world.state.params().quay_stake_size();
     let mut returned = world.state.returned_stake_outputs.iter().map(|(key, _)| key);
     let used = world.state.lots.iter().filter_map(|(_, it)| it.stake_outputs.get(&Claimant::Quay));
     let oldest_in_use = used.map(|it| it.tree).min().unwrap();
-    assert!(
-        returned.all(|it| (it.0, it.1) != (Claimant::Quay, size) || it.2.tree >= oldest_in_use)
-    );
+    assert!(returned.all(|it| it.0 != Claimant::Quay || it.1.tree >= oldest_in_use));
 }
 
 #[test]

@@ -29,15 +29,14 @@ fn a_flood_of_dust_leaves_a_bounded_number_of_rows() {
 #[test]
 fn a_tree_of_one_seed_is_refused() {
     let mut world = World::new();
-    let (owner, stake_size) =
-        (Claimant::Operator(OperatorId(2)), world.state.params().stake_sizes()[0]);
+    let (owner, stake_size) = (Claimant::Operator(OperatorId(2)), world.state.stake_size());
     let tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 1 };
     let answer = world.ask(By::Operator(2), BridgeAction::AddStakeOutputs(tree));
     assert_eq!(answer, Err(BridgeRefusal::Unbuildable));
 }
 
 fn quay_stake_outputs_left(world: &World) -> u64 {
-    world.state.stake_outputs_left(Claimant::Quay, world.state.params().quay_stake_size())
+    world.state.stake_outputs_left(Claimant::Quay)
 }
 
 fn quay_root(world: &World, count: u32) -> TxOut {

@@ -28,17 +28,16 @@ fn coins<const COUNT: usize>(values: [u64; COUNT]) -> [Coin; COUNT] {
 }
 
 fn plan() -> LotPlan {
-    let [lot, quay_stake_output, stake_outputs @ ..] =
-        coins([100_000_000; 4]).map(|coin| coin.outpoint);
+    let [lot, quay_stake_output, stake_outputs @ ..] = coins([139_240; 4]);
     LotPlan {
         lot: Lot {
             number: 9,
-            outpoint: lot,
+            outpoint: lot.outpoint,
             value: Amount::ONE_BTC,
             planned_at: BlockHash::all_zeros(),
         },
         stake_outputs: [FIRST, OperatorId(3)].into_iter().zip(stake_outputs).collect(),
-        quay_stake_output: Some(quay_stake_output),
+        quay_stake_output: Some(quay_stake_output.outpoint),
     }
 }
 
@@ -104,7 +103,7 @@ fn a_claim_names_its_lot_and_claimant_and_nothing_else_reads_as_a_claim() {
     for number in [0, 1 << 12, 0x12_3456_789a, ClaimTag::LOT_MAX] {
         let (lot, operator) = (Lot { number, ..plan().lot }, OperatorId(3));
         let part = ClaimGraph::new(context, covenant, &lot, operator, stake_output).unwrap();
-        let quays = EscapeGraph::new(context, covenant, &lot, stake_output).unwrap();
+        let quays = EscapeGraph::new(context, covenant, &lot, stake_output.outpoint).unwrap();
         let tag = |claimant| Some(ClaimTag { lot: number, claimant });
         assert_eq!(ClaimTag::read(part.claim().unsigned()), tag(Claimant::Operator(operator)));
         assert_eq!(ClaimTag::read(quays.claim().unsigned()), tag(Claimant::Quay));

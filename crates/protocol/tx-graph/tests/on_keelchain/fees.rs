@@ -64,7 +64,7 @@ fn a_challenge_takes_a_bump_while_it_waits() {
     stage.send(&part.challenge).unwrap();
 
     let (parent_fee, fee_rate) =
-        (heist.params().stake(lot.value), FeeRate::from_sat_per_vb_u32(5_000));
+        (heist.params().fee_ceiling(lot.value), FeeRate::from_sat_per_vb_u32(5_000));
     let bump =
         Bump { parent: &part.challenge, parent_fee, funding, fee_rate }.draft(wallet).unwrap();
     assert_eq!(

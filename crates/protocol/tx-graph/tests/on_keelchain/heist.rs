@@ -61,11 +61,11 @@ impl Heist {
         draft.sign(&self.cast.operators[0]).unwrap().finish().unwrap()
     }
 
-    /// A confirmed stake output of the smallest size, which serves any lot up to 1.39 coins.
+    /// A confirmed stake output of the least size.
     pub fn stake_output(&self) -> Coin {
         let script_pubkey =
             self.cast.context.stake_script(Claimant::Operator(CHEAT)).unwrap().into();
-        self.stage.fund(TxOut { value: self.params().stake_sizes()[0], script_pubkey })
+        self.stage.fund(TxOut { value: self.params().least_stake_size(), script_pubkey })
     }
 
     /// A confirmed coin in the cheat's wallet.
@@ -94,7 +94,7 @@ impl Heist {
 
     pub fn claim_graph(&self, lot: &Lot, stake_output: Coin) -> ClaimGraph {
         let context = &self.cast.context;
-        ClaimGraph::new(context, context.covenant(), lot, CHEAT, stake_output.outpoint).unwrap()
+        ClaimGraph::new(context, context.covenant(), lot, CHEAT, stake_output).unwrap()
     }
 
     pub fn part(&self, lot: &Lot, stake_output: Coin, without: Option<Defence>) -> Part {
@@ -108,7 +108,7 @@ impl Heist {
         let (context, covenant) = (&self.cast.context, self.cast.context.covenant());
         let plan = LotPlan {
             lot: *lot,
-            stake_outputs: [(CHEAT, stake_output.outpoint)].into(),
+            stake_outputs: [(CHEAT, stake_output)].into(),
             quay_stake_output: None,
         };
         let graph = LotGraph::new(context, covenant, &plan).unwrap();

@@ -25,7 +25,7 @@ impl Matured {
         let (sweep, lot) = heist.plan(Amount::ONE_BTC, heist.stage.tip());
         let plan = LotPlan {
             lot,
-            stake_outputs: [(CHEAT, heist.stake_output().outpoint)].into(),
+            stake_outputs: [(CHEAT, heist.stake_output())].into(),
             quay_stake_output: None,
         };
         let graph = LotGraph::new(context, covenant, &plan).unwrap();

@@ -96,8 +96,7 @@ impl Kind {
                 (By::Operator(0), BridgeAction::Pay { batch, offer })
             }
             Self::StakeTrees => {
-                let (owner, stake_size) =
-                    (Claimant::Operator(OperatorId(0)), state.params().stake_sizes()[0]);
+                let (owner, stake_size) = (Claimant::Operator(OperatorId(0)), state.stake_size());
                 let tree = StakeTree { owner, root: coin(0).outpoint, stake_size, count: 1 << 20 };
                 (By::Operator(0), BridgeAction::AddStakeOutputs(tree))
             }

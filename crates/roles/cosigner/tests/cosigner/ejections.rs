@@ -34,11 +34,17 @@ impl Chain {
         let (context, state) = (&self.world.cast.context, &self.world.state);
         let lot = state.lots.get(&LotId(0)).unwrap().output;
         let own = context.stake_script(Claimant::Operator(ACCUSED)).unwrap();
-        let value = context.params().stake_size_for(lot.value).unwrap();
+        let value = context.params().default_stake_size();
         let stake_output = TxOut { value, script_pubkey: script.unwrap_or(own.into()) };
         let stake_output = self.controls.fund(&[stake_output]).await.unwrap()[0];
-        let graph =
-            ClaimGraph::new(context, context.covenant(), &lot, ACCUSED, stake_output).unwrap();
+        let graph = ClaimGraph::new(
+            context,
+            context.covenant(),
+            &lot,
+            ACCUSED,
+            tx_graph::Coin { outpoint: stake_output, value },
+        )
+        .unwrap();
         let claim = self.world.signed(graph.claim().clone(), ACCUSED.0).finish().unwrap();
         (graph, claim)
     }

@@ -202,7 +202,7 @@ fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) 
         _ => FeeRate::ZERO,
     };
     let params = turn.context().params();
-    let most = params.stake(params.lot_max).max(fee_reserve_value(params));
+    let most = params.fee_ceiling(params.lot_max).max(fee_reserve_value(params));
     let spare = payment.funding.iter().map(|it| it.value).sum::<Amount>()
         - payment.outputs.iter().map(|it| it.value).sum();
     let affordable = rate_of(climb_spend_max(params).min(most.min(spare) * 9 / 10), draft.vbytes());

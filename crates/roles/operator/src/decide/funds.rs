@@ -48,7 +48,7 @@ pub(super) fn climb_spend_max(params: &Params) -> Amount {
 /// The value of each coin of the bump reserve. The odd units make it a value that change is
 /// unlikely to have.
 pub(super) fn emergency_reserve_value(params: &Params) -> Amount {
-    params.stake(params.lot_max).max(fee_reserve_value(params)) * STAKES_PER_EMERGENCY_COIN
+    params.fee_ceiling(params.lot_max).max(fee_reserve_value(params)) * STAKES_PER_EMERGENCY_COIN
         + DUST_VALUE
 }
 

@@ -222,11 +222,13 @@ fn challenge<'a>(turn: &DecisionTurn, claim: &'a OpenClaim) -> Option<Kill<'a>> 
     let is_its =
         |it: &LotStatus| matches!(it, LotStatus::Reserved(held) if held.operator == claim.operator);
     let is_approved = row.is_some_and(|lot| checked.claims_on(lot).any(is_its));
-    let value = row.or_else(|| state.lots.get(&claim.lot))?.output.value;
+    let lot = row.or_else(|| state.lots.get(&claim.lot))?;
+    let (value, (tree, _)) =
+        (lot.output.value, state.stake_output_of(lot, Claimant::Operator(claim.operator)).ok()?);
     Some(Kill {
         claim: claim.txid,
         transaction: claim.challenge.as_deref().filter(|_| claim.operator != turn.keys.id)?,
-        fee: params.stake_size_for(value)? - ANCHOR_VALUE,
+        fee: tree.stake_size - ANCHOR_VALUE,
         due: claim.mined + params.release_blocks,
         deadline: claim.mined + params.take_blocks,
         at_risk: (!is_approved && !params.sealed_takes).then_some(value),

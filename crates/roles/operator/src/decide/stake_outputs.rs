@@ -11,11 +11,11 @@ use tx_graph::{Claimant, StakeTree};
 
 use super::{bidding::LATE_BLOCKS, funds::fee_reserve_value, turn::DecisionTurn};
 
-/// Unused stake outputs of one size tie up at most the wallet's balance divided by this, so that a
+/// Unused stake outputs tie up at most the wallet's balance divided by this, so that a
 /// burst of deposits can't leave the operator with nothing to front.
 const BALANCE_PER_STOCK: u64 = 3;
 /// Quay keeps only so many trees in stock, so each should hold at least the present stock divided by
-/// this. The stake target is no measure: it may be far more than the operator can afford.
+/// this. What Quay wants is no measure: it may be far more than the operator can afford.
 const STOCK_PER_TREE: u64 = 16;
 /// A stake donation to Quay takes at most the wallet's balance divided by this.
 const BALANCE_PER_STAKE_DONATION: u64 = 200;
@@ -32,43 +32,37 @@ const FEE_RESERVE_KEPT_BACK: u64 = 3;
 type Priced = (StakeTree, Amount);
 
 /// Registers with Quay the stake trees whose roots are buried, and returns the new root outputs to
-/// pay for so as to meet Quay's stake targets.
+/// pay for so as to hold as many stake outputs as Quay wants.
 pub(super) fn restock(turn: &mut DecisionTurn) -> Result<Vec<TxOut>, tx_graph::Error> {
     let (state, me) = (turn.observation.state, turn.keys.claimant());
     let (mut roots, mut balance) = (Vec::new(), turn.wallet.balance());
-    for size in state.params().stake_sizes() {
-        let trees = StakeTree::priced(turn.context(), me, size);
-        let mut stock = state.stake_outputs_left(me, size) + register(turn, &trees);
-        while let Some((tree, value)) =
-            choose(&trees, (stock, state.stake_outputs_wanted(size)), balance)
-        {
-            roots.push(TxOut { value, script_pubkey: turn.context().stake_script(me)?.into() });
-            (stock, balance) = (stock + u64::from(tree.count), balance - value);
-        }
+    let (trees, wanted) =
+        (StakeTree::priced(turn.context(), me, state.stake_size()), state.stake_outputs_wanted());
+    let mut stock = state.stake_outputs_left(me) + register(turn, &trees);
+    while let Some((tree, value)) = choose(&trees, (stock, wanted), balance) {
+        roots.push(TxOut { value, script_pubkey: turn.context().stake_script(me)?.into() });
+        (stock, balance) = (stock + u64::from(tree.count), balance - value);
     }
     let script = turn.context().stake_script(Claimant::Quay)?;
     roots.extend(stake_donation(turn).map(|value| TxOut { value, script_pubkey: script.into() }));
     Ok(roots)
 }
 
-/// What a Payout of `batch` must leave in the wallet: the price of a small tree of each size that
+/// What a Payout of `batch` must leave in the wallet: the price of a small tree, if the operator
 /// may soon be short. With no stake outputs an operator can claim no new lot, and so might never get
 /// its coins back. A batch that no richer operator has paid yields only to a tree that is due now.
 pub(super) fn kept_back(turn: &DecisionTurn, batch: &Batch) -> Amount {
     let (state, me) = (turn.observation.state, turn.keys.claimant());
     let is_late = turn.observation.tip().since(batch.made) >= LATE_BLOCKS;
-    let sizes = state.params().stake_sizes().into_iter();
-    let low = sizes
-        .filter(|size| !state.has_stake_outputs(me, *size, 2 * state.stake_outputs_wanted(*size)));
-    let prices = low.filter_map(|size| {
-        let trees = StakeTree::priced(turn.context(), me, size);
-        let stock = || (state.stake_outputs_left(me, size), state.stake_outputs_wanted(size));
-        let is_kept = !is_late || choose(&trees, stock(), turn.wallet.balance()).is_some();
-        trees.first().filter(|_| is_kept).map(|(_, price)| *price)
-    });
-    let price = prices.reduce(|one, other| one + other);
-    price.map_or(Amount::ZERO, |price| {
-        price + fee_reserve_value(state.params()) * FEE_RESERVE_KEPT_BACK
+    let wanted = state.stake_outputs_wanted();
+    if state.has_stake_outputs(me, 2 * wanted) {
+        return Amount::ZERO;
+    }
+    let trees = StakeTree::priced(turn.context(), me, state.stake_size());
+    let stock = (state.stake_outputs_left(me), wanted);
+    let is_kept = !is_late || choose(&trees, stock, turn.wallet.balance()).is_some();
+    trees.first().filter(|_| is_kept).map_or(Amount::ZERO, |(_, price)| {
+        *price + fee_reserve_value(state.params()) * FEE_RESERVE_KEPT_BACK
     })
 }
 
@@ -93,8 +87,7 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     let (wanted, ample_count) = if has_had_its_share(state) {
         (needed, needed)
     } else {
-        let targets = params.stake_sizes().into_iter().map(|size| state.stake_outputs_wanted(size));
-        let wanted = targets.fold(needed, u64::max);
+        let wanted = state.stake_outputs_wanted().max(needed);
         (wanted, 2 * wanted)
     };
     if state.fresh_quay_stake_outputs(wanted) >= wanted {

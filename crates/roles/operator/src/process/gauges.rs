@@ -9,7 +9,7 @@ use tx_graph::Claimant;
 
 use crate::Operator;
 
-/// An operator's unused stake outputs of one size. Its `/health` lists these under `seeds`.
+/// An operator's unused stake outputs. Its `/health` lists these under `seeds`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct StakeOutputCount {
     /// The stake that each holds.
@@ -46,10 +46,7 @@ impl Gauges {
             monitor: monitor.clone(),
             counted_at: None,
             stake_outputs: by_size("operator_seeds", "Its unused stake outputs"),
-            stake_outputs_wanted: by_size(
-                "operator_seeds_wanted",
-                "How many Quay's stake targets ask for",
-            ),
+            stake_outputs_wanted: by_size("operator_seeds_wanted", "How many Quay asks for"),
             bond: gauge("operator_bond_units", "Its bond"),
             bond_wanted: gauge("operator_bond_wanted_units", "The bond that it needs to front"),
             batch_max: gauge("operator_batch_max_units", "The most that one Payout takes"),
@@ -84,16 +81,10 @@ impl Gauges {
     }
 
     fn count_stake_outputs(&self, operator: &Operator, state: &State) {
-        let count = |size| StakeOutputCount {
-            size,
-            left: state.stake_outputs_left(Claimant::Operator(operator.keys().id), size),
-            wanted: state.stake_outputs_wanted(size),
-        };
-        let counts = Vec::from_iter(state.params().stake_sizes().into_iter().map(count));
-        for StakeOutputCount { size, left, wanted } in &counts {
-            self.stake_outputs.set(size.to_sat(), *left as i64);
-            self.stake_outputs_wanted.set(size.to_sat(), *wanted as i64);
-        }
-        self.monitor.show("seeds", serde_json::json!(counts));
+        let left = state.stake_outputs_left(Claimant::Operator(operator.keys().id));
+        let (size, wanted) = (state.stake_size(), state.stake_outputs_wanted());
+        self.stake_outputs.set(size.to_sat(), left as i64);
+        self.stake_outputs_wanted.set(size.to_sat(), wanted as i64);
+        self.monitor.show("seeds", serde_json::json!([StakeOutputCount { size, left, wanted }]));
     }
 }

@@ -139,9 +139,7 @@ fn operators_restock_their_seeds_at_fortyfold_fees() {
     let world = stage.world();
     let address = DepositOutput::new(&world.cast.context, &world.terms());
     world.fund(address.script_pubkey().into(), coins(500 * 40));
-    let size = world.state.params().stake_size_for(coins(500)).unwrap();
-    let left =
-        |world: &World| world.state.stake_outputs_left(Claimant::Operator(OperatorId(0)), size);
+    let left = |world: &World| world.state.stake_outputs_left(Claimant::Operator(OperatorId(0)));
     let before = left(world);
     assert!(before < 48);
     run_until(&mut stage, 18, |world| left(world) > before);

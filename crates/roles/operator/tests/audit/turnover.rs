@@ -7,7 +7,7 @@ use quay_state::{
     bridge::{BridgeAction, Lot, LotId, LotStatus, Member, OperatorStatus},
 };
 use testkit::world::{BOND, By, MIGRATION_FEE, RATE, World, coins};
-use tx_graph::{Claimant, DepositTerms, OperatorId, RosterId, StakeTree, output::DepositOutput};
+use tx_graph::{Claimant, DepositTerms, OperatorId, RosterId, output::DepositOutput};
 
 use super::{stage::*, stranger::*};
 
@@ -81,28 +81,6 @@ fn a_roll_takes_no_lot_from_an_honest_operator_that_has_just_rotated() {
     assert_eq!(closed_to(&crew.world, [0, rotated_to]), Amount::ZERO);
 }
 
-/// A cheating leader lets only one of the rotated-to key's trees in, and the fee takes the new lot
-/// down a size.
-#[test]
-fn nor_does_one_whose_fee_changes_the_size_of_its_seeds() {
-    let params = production_cast().context.params().clone();
-    let stake_size = params.stake_size_for(params.lot_max).unwrap();
-    let (mut under, mut over) = (Amount::ZERO, params.lot_max);
-    while over - under > Amount::ONE_SAT {
-        let middle = (under + over) / 2;
-        *if params.stake_size_for(middle) == Some(stake_size) { &mut over } else { &mut under } =
-            middle;
-    }
-    let mut world = production_world_with_veto(vec![over - MIGRATION_FEE]);
-    world.mine(20);
-    let rotated_to = rotate_honestly(&mut world);
-    let (owner, root) = (Claimant::Operator(OperatorId(rotated_to)), bitcoin::OutPoint::null());
-    let tree = StakeTree { owner, root, stake_size, count: 12 };
-    world.ask(By::Operator(rotated_to), BridgeAction::AddStakeOutputs(tree)).unwrap();
-    migrate_without(&mut world, rotated_to);
-    assert_eq!(closed_to(&world, [0, rotated_to]), Amount::ZERO);
-}
-
 /// All four founders cheat, so nobody else can spend an address of theirs. The honest operator has
 /// joined, the lots have been migrated, and a cheat's rotation has made them due again.
 fn with_an_honest_newcomer() -> (World, u16) {
@@ -152,10 +130,8 @@ fn a_withheld_roll_leaves_time_to_claim_its_lots_however_late_its_fare_is_swept(
 #[test]
 fn a_fare_that_only_cheats_can_sweep_ties_up_no_large_seeds() {
     let (mut world, honest) = with_an_honest_newcomer();
-    let size = world.state.params().stake_size_for(coins(480)).unwrap();
-    let left = |world: &World| {
-        world.state.stake_outputs_left(Claimant::Operator(OperatorId(honest)), size)
-    };
+    let left =
+        |world: &World| world.state.stake_outputs_left(Claimant::Operator(OperatorId(honest)));
     let before = left(&world);
     withhold_a_migration(&mut world, RosterId::default());
     world.time_ms += BLOCK_MS;

@@ -40,7 +40,7 @@ fn with_claim_mined_alone() -> (Crew, OutPoint, Txid) {
 fn assert_repaid(crew: &Crew, lot: LotId) {
     assert!(!crew.world.state.lots.contains(&lot));
     // The stake came out of a stake output, and goes back to the wallet.
-    let stake = crew.world.state.params().stake_size_for(coins(100)).unwrap();
+    let stake = crew.world.state.stake_size();
     assert!(crew.balance(0) >= coins(980) + stake - FEES_MAX);
     crew.assert_in_good_standing();
 }
@@ -216,7 +216,7 @@ fn seeds_are_topped_up_before_they_run_out_even_across_restarts() {
     let mut crew = Crew::small();
     crew.world.donate(48);
     crew.world.open().unwrap();
-    let size = crew.world.state.params().stake_size_for(coins(1)).unwrap();
+    let size = crew.world.state.stake_size();
     for block in 0..40 {
         let [deposit] = crew.world.deposit([coins(1)]);
         let lot = crew.world.state.plans.get(&crew.world.plan_of(deposit)).unwrap().lots[0];

@@ -15,7 +15,7 @@ fn a_lone_operator_is_in_every_lot_of_a_burst_despite_a_reorg_and_a_restart() {
     let mut crew = Crew::small();
     crew.keep_only(|id| id == 0);
     crew.world.open().unwrap();
-    let stake_size = crew.world.state.params().stake_size_for(coins(500)).unwrap();
+    let stake_size = crew.world.state.stake_size();
     let (owner, root) = (Claimant::Operator(OperatorId(1)), OutPoint::null());
     let imaginary = StakeTree { owner, root, stake_size, count: 1_000 };
     crew.world.ask(By::Operator(1), BridgeAction::AddStakeOutputs(imaginary)).unwrap();
@@ -37,18 +37,16 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
     let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(100));
     crew.keep_only(|id| id == 0);
     crew.world.open().unwrap();
-    let size = crew.world.state.params().stake_size_for(coins(500)).unwrap();
     let [first] = crew.world.deposit([coins(500 * 4)]);
     crew.world.sweep(first);
     crew.batch(coins(50));
     crew.run(4);
     crew.batch(crew.balance(0) - coins(1) / 2);
     crew.run(4);
-    let [second] =
-        crew.world.deposit([coins(500 * crew.world.state.stake_outputs_left(HONEST, size))]);
+    let [second] = crew.world.deposit([coins(500 * crew.world.state.stake_outputs_left(HONEST))]);
     crew.world.sweep(second);
     crew.run(10);
-    assert!(crew.world.state.stake_outputs_left(HONEST, size) > 0);
+    assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
 }
 
 #[test]

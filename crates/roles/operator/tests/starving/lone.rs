@@ -16,13 +16,11 @@ pub fn lone(lots: Vec<Amount>, wallet: Amount) -> Crew {
     let size = Size { stake_outputs: lots.len() as u32 + 48, lots, lanes: 32 };
     let mut world = World::sized(stage::production_cast(), |it| it.stake_stock_min = 48, &size);
     (world.must_be_solvent, world.checks_invariants) = (false, false);
-    for (vout, stake_size) in (0..).zip(world.state.params().stake_sizes()) {
-        for id in 1..4 {
-            let (owner, root) =
-                (Claimant::Operator(OperatorId(id)), OutPoint { vout, ..OutPoint::null() });
-            let tree = StakeTree { owner, root, stake_size, count: 1_000 };
-            world.ask(By::Operator(id), BridgeAction::AddStakeOutputs(tree)).unwrap();
-        }
+    let stake_size = world.state.stake_size();
+    for id in 1..4 {
+        let (owner, root) = (Claimant::Operator(OperatorId(id)), OutPoint::null());
+        let tree = StakeTree { owner, root, stake_size, count: 1_000 };
+        world.ask(By::Operator(id), BridgeAction::AddStakeOutputs(tree)).unwrap();
     }
     let float = world.cast.context.wallet(OperatorId(0)).unwrap().holding(wallet);
     world.keelchain.faucet(&[float]).unwrap();

@@ -190,7 +190,7 @@ impl Step<'_> {
             self.tip_time_s.insert((), facts.time_s);
         }
         for _ in 0..risen_blocks {
-            self.set_stake_targets();
+            self.note_stake_shortages(0);
             self.age_traffic();
             self.schedule(Task::NotePace);
         }

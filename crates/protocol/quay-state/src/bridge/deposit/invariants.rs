@@ -62,14 +62,15 @@ impl State {
 
     /// Stake outputs are assigned only while a plan's lot has them, so none is stranded.
     fn check_stake_assignments(&self) -> Checked {
-        let mut planned = BTreeMap::<_, usize>::new();
-        for (_, plan) in self.plans.iter() {
-            *planned.entry(plan.first_deposit()).or_default() += plan.lots.len();
-        }
         self.stake_assignments.iter().try_for_each(|(&first, all)| {
-            let lots = all.iter().map(|it| it.lots);
-            let is_held = lots.clone().all(|count| count > 0);
-            agrees(is_held && planned.get(&Some(first)) == Some(&lots.sum()), Row::Deposit(first))
+            let has_lot = |id, nth| {
+                let plan = self.plans.get(id);
+                plan.is_some_and(|it| it.first_deposit() == Some(first) && nth < it.lots.len())
+            };
+            let is_held = all.iter().enumerate().all(|(nth, it)| {
+                !it.plans.is_empty() && it.plans.iter().all(|id| has_lot(id, nth))
+            });
+            agrees(is_held, Row::Deposit(first))
         })
     }
 

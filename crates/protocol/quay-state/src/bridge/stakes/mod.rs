@@ -1,7 +1,7 @@
 //! The stake outputs that Claims spend: one from each claimant for each lot.
 //!
-//! Operators register whole trees of them, and anyone can pay for Quay's (`stake_outputs`). Quay
-//! tells operators how many to hold, long enough ahead for them to buy more (`stake_targets`).
+//! Operators register whole trees of them, and anyone can pay for Quay's (`stake_outputs`). With
+//! the veto on, a plan waits for an operator that has too few (`shortages`).
 //!
 //! ```text
 //! in stock --- a plan takes it ---> assigned --- its Sweep is buried ---> in a lot
@@ -20,11 +20,11 @@
 //! - Two lots hold a stake output at once only if their Sweeps conflict, so one at most is mined.
 //! - One whose claim Quay approved is never handed out again.
 //! - With the veto off, every planned lot has one of Quay's, and so an Escape.
-//! - A new lot leaves out a seated operator only if that was asked for the stake output in good time.
+//! - With the veto on, a new lot leaves out a seated operator only if that had time to buy more.
 
 mod rows;
+mod shortages;
 mod stake_outputs;
-mod stake_targets;
 
-pub use rows::{StakeAssignment, StakeOutput, StakeStock, StakeTargets};
+pub use rows::{StakeAssignment, StakeOutput, StakeShortage, StakeStock, StakeTerms};
 pub use stake_outputs::{LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED};

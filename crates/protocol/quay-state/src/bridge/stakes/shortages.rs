@@ -1,0 +1,74 @@
+//! How many stake outputs a claimant should hold, and when a plan waits for an operator's.
+//!
+//! With the veto off no plan does, since an operator that is left out of a lot redeems it. With it
+//! on there is no Redeem, so a plan waits for each operator that still has time to buy more.
+//! See `journal/one-small-stake.md`.
+
+use bitcoin::OutPoint;
+use tx_graph::{Claimant, OperatorId};
+
+use crate::State;
+use crate::bridge::StakeShortage;
+
+/// An operator's time to buy a tree, in multiples of `burial_blocks`. The root must be mined,
+/// perhaps again after the deepest reorg, and then buried.
+const LEAD_BURIALS: u32 = 3;
+/// Lots stay planned for about one burial, so this is twice the traffic of a lead time.
+const STOCK_PER_PLANNED_LOT: usize = 2 * LEAD_BURIALS as usize;
+/// With the veto off stake outputs are cheap, so there are enough for the vault to grow at once by
+/// one part in this many.
+const LOTS_PER_SPARE: usize = 4;
+
+impl State {
+    /// How many unused stake outputs a claimant should hold, or have paid for.
+    pub fn stake_outputs_wanted(&self) -> u64 {
+        let planned: usize = self.stake_assignments.iter().map(|(_, all)| all.len()).sum();
+        let spare = if self.params().veto_is_on() { 0 } else { self.lots.len() / LOTS_PER_SPARE };
+        let reserve = spare.max(STOCK_PER_PLANNED_LOT * planned) as u64;
+        reserve.max(self.settings().stake_stock_min.into()) + self.lots_held_back()
+    }
+
+    /// Starts the clock of each operator that has fallen short. `migrating` counts the lots of a
+    /// migration that waits, which are in no queue.
+    pub(crate) fn note_stake_shortages(&mut self, migrating: usize) {
+        if !self.params().veto_is_on() {
+            return;
+        }
+        let (since, wanted) = (self.tip(), self.stake_outputs_wanted() + migrating as u64);
+        for id in Vec::from_iter(self.sitting_operators()) {
+            let lacking = wanted.saturating_sub(self.stake_outputs_left(Claimant::Operator(id)));
+            if lacking == 0 {
+                self.stake_shortages.remove(&id);
+            } else if !self.stake_shortages.contains(&id) {
+                self.stake_shortages.insert(id, StakeShortage { since, lacking });
+            }
+        }
+    }
+
+    /// Counts a new tree against its owner's shortage. One that has bought all it was asked for
+    /// gets a whole lead time for whatever is wanted by then.
+    pub(super) fn ease_stake_shortage(&mut self, operator: OperatorId, count: u64) {
+        if let Some(it) = self.stake_shortages.remove(&operator).filter(|it| it.lacking > count) {
+            self.stake_shortages
+                .insert(operator, StakeShortage { lacking: it.lacking - count, ..it });
+        }
+    }
+
+    /// Whether a plan of so many lots, whose first deposit is `first`, must wait for an operator's
+    /// stake outputs. It leaves alone those that the deposits ahead of it are waiting for.
+    pub(crate) fn awaits_stake_outputs(&self, first: OutPoint, lots: usize) -> bool {
+        if !self.params().veto_is_on() {
+            return false;
+        }
+        let lead_blocks = LEAD_BURIALS * u32::from(self.params().burial_blocks);
+        let has_time = |id: &OperatorId| {
+            self.stake_shortages.get(id).is_none_or(|it| self.tip() < it.since + lead_blocks)
+        };
+        let mined = self.deposits.get(&first).and_then(|it| it.mined).unwrap_or_default();
+        let ahead = self.lots_held_back_before(Some((mined, first)));
+        self.sitting_operators().filter(has_time).map(Claimant::Operator).any(|claimant| {
+            let count = self.unshared_lots(claimant, first, lots);
+            count > 0 && !self.has_stake_outputs(claimant, count + ahead)
+        })
+    }
+}
