@@ -244,4 +244,4 @@ tests:
         eval_time: 101m
         exp_alerts:
           - exp_labels: { instance: sick, severity: page }
-            exp_annotations: { summary: "It has not met a stake target, and may be left out of lots." }
+            exp_annotations: { summary: "It is short of stake outputs, and may be left out of lots." }

@@ -111,4 +111,4 @@ groups:
         expr: ferry_operator_seeds < ferry_operator_seeds_wanted
         for: 100m
         labels: { severity: page }
-        annotations: { summary: "It has not met a stake target, and may be left out of lots." }
+        annotations: { summary: "It is short of stake outputs, and may be left out of lots." }

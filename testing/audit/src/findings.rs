@@ -73,6 +73,7 @@ pub const NUMBERS: &[&str] = &[
     "lots_made",
     "coins_fronted_max",
     "operator_credit_coins_end",
+    "operator_stake_coins_max",
     "false_claims_mined",
     "false_claims_reimbursed",
     "false_claims_matured",

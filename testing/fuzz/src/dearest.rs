@@ -227,7 +227,7 @@ fn requests(histories: &[History], chain: &Chain) -> Vec<Request> {
     let junk = signing::Signature::from_slice(&[1; 64]).unwrap();
     let claim = tx_graph::ClaimSignatures { take: junk, challenge: [junk; 2], veto: None };
     let claims = [(tx_graph::OperatorId(0), claim)].into();
-    let signatures = tx_graph::GraphSignatures { claims, escape: None }.into();
+    let signatures = tx_graph::GraphSignatures { claims, escapes: Vec::new() }.into();
     let lot = quay_state::bridge::LotId(0);
     let dealing = codec::encode(&([0u8; 32], 1u8, [([0u8; 32], 0u8)].as_slice()));
     all.extend([

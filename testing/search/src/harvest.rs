@@ -123,10 +123,11 @@ impl Game {
     }
 
     fn veto_escape(&mut self, lot: &Lot) {
-        let state = &self.world().state;
-        let signatures = state.graphs.get(&LotId(lot.output.number)).unwrap().escape.unwrap();
-        let veto = state.escape_graph(lot).unwrap().veto(&signatures).unwrap();
-        self.keep_veto("a Veto of an Escape", veto);
+        let state = self.world().state.clone();
+        let signatures = &state.graphs.get(&LotId(lot.output.number)).unwrap().escapes;
+        for (graph, signatures) in state.escape_graphs(lot).unwrap().iter().zip(signatures) {
+            self.keep_veto("a Veto of an Escape", graph.veto(signatures).unwrap());
+        }
     }
 
     /// The cheats are as many as any game's veto asks for, and have the shared key.

@@ -77,7 +77,7 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));
     let purses = fund(&mut keelchain, purses.collect());
     let stake_outputs = scenario.lots.len() as u32 + scenario.spare_stake_outputs;
-    let stake_trees = plant_trees(context, stake_outputs, |roots| fund(&mut keelchain, roots))?;
+    let stake_trees = plant_trees(&cast, stake_outputs, |roots| fund(&mut keelchain, roots))?;
 
     let bond = settings.bond;
     let mut builder = GenesisBuilder::default();

@@ -77,7 +77,10 @@ fn deposit(cast: &Cast, number: u64) -> Result<Meter, Error> {
                 )
             })
             .collect(),
-        quay_stake_output: Some(faucet(TxOut::NULL).outpoint),
+        quay_stake_output: Some(faucet(TxOut {
+            value: context.params().quay_stake_size(),
+            ..TxOut::NULL
+        })),
     };
 
     let (graph, graph_messages, sweep_messages) =

@@ -28,6 +28,8 @@ pub struct Cast {
     pub user: Keypair,
     /// The sequencers' FROST key, if the roster has one.
     pub seal_group: Option<Arc<frost::Group>>,
+    /// The stake that they choose when they found a bridge.
+    pub stake_size: Option<bitcoin::Amount>,
     holds_sessions: bool,
 }
 
@@ -67,6 +69,7 @@ impl Cast {
             veto,
             user: keypair("user"),
             seal_group: None,
+            stake_size: None,
             holds_sessions: true,
         })
     }
@@ -110,6 +113,13 @@ impl Cast {
     /// The operators' and the sequencers' keys.
     pub fn signers(&self) -> Vec<Keypair> {
         [&self.operators[..], &self.sequencers].concat()
+    }
+
+    /// Signs a recovery leaf with no more keys than it takes.
+    pub fn sign_recovery(&self, draft: Draft) -> Result<Draft, Error> {
+        let sequencers = &self.sequencers[params::quorum(self.sequencers.len()) - 1..];
+        let operators = &self.operators[..params::quorum(self.operators.len())];
+        sequencers.iter().chain(operators).try_fold(draft, Draft::sign)
     }
 
     /// Seals a draft with a quorum of the sequencers.

@@ -9,7 +9,7 @@ use quay_state::{
     AccountId, GenesisBuilder,
     bridge::{BridgeRefusal, Founding, KeelBlockId, Settings},
 };
-use tx_graph::{Claimant, Coin, Context, Error, OperatorId, StakeTree};
+use tx_graph::{Claimant, Coin, Error, OperatorId, StakeTree};
 
 use crate::Cast;
 
@@ -41,7 +41,7 @@ impl Endowment {
         (1..burial_blocks).for_each(|_| drop(keelchain.mine(START_MS)));
         builder.found_bridge(Founding {
             adds_lanes,
-            stake_size: None,
+            stake_size: cast.stake_size,
             settings,
             roster: cast.context.roster().clone(),
             seal_group: cast.seal_group.clone(),
@@ -74,13 +74,13 @@ pub fn fund(keelchain: &mut Ledger, outputs: Vec<TxOut>) -> Vec<Coin> {
 /// A tree of `count` stake outputs of each size for each operator, and one for Quay. `fund` pays
 /// their roots.
 pub fn plant_trees(
-    context: &Context,
+    Cast { context, stake_size, .. }: &Cast,
     count: u32,
     fund: impl FnOnce(Vec<TxOut>) -> Vec<Coin>,
 ) -> Result<Vec<StakeTree>, Error> {
     let params = context.params();
     let owners = context.roster().operators.keys().copied().map(Claimant::Operator);
-    let kinds = owners.map(|owner| (owner, params.default_stake_size()));
+    let kinds = owners.map(|owner| (owner, stake_size.unwrap_or(params.default_stake_size())));
     let trees: Vec<_> = (kinds.chain([(Claimant::Quay, params.quay_stake_size())]))
         .map(|(owner, stake_size)| StakeTree { owner, root: OutPoint::null(), stake_size, count })
         .collect();

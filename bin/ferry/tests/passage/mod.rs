@@ -3,6 +3,7 @@
 
 mod addresses;
 mod refusals;
+mod stakes;
 mod town;
 
 use std::{

@@ -295,7 +295,7 @@ impl Captors {
     /// Waits out the timelock, and says whether Keelchain then takes the Escape.
     pub async fn escapes(&self) -> bool {
         self.bridge.controls.mine(self.genesis.params().escape_blocks.into()).await.unwrap();
-        let signatures = self.genesis.graphs.get(&LOT).unwrap().escape.unwrap();
+        let signatures = self.genesis.graphs.get(&LOT).unwrap().escapes[0];
         let escape = self.genesis.escape_graph(self.lot()).unwrap().escape(&signatures).unwrap();
         self.bridge.keelchain.send(&self.seal(escape)).await.is_ok()
     }

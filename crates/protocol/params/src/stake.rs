@@ -8,8 +8,10 @@ use crate::{ANCHOR_VALUE, CHALLENGE_VBYTES, Params, fee_at};
 const LOT_PER_FEE_CEILING: u64 = 1_000;
 /// A Challenge pays at least this multiple of the normal rate: ten times a tenfold fee spike.
 const CHALLENGE_FEE_MULTIPLE: u64 = 100;
-/// Room in a stake output of Quay's for its claim and for a veto that lists 40 operators' keys.
-const QUAY_STAKE_OUTPUT_VBYTES: u64 = 600;
+/// Room for the fees of Quay's claim and of a Veto that lists 40 operators' keys.
+const ESCAPE_VBYTES: u64 = 600;
+/// How many Escapes a lot has: one, and two spares. Each costs two of the covenant's signatures.
+pub const ESCAPES_PER_LOT: u64 = 3;
 /// The largest fee-reserve coin pays for this much at the normal rate.
 const FEE_COIN_VBYTES_MAX: u64 = 1_000_000;
 
@@ -20,10 +22,15 @@ impl Params {
         self.urgent_fee(CHALLENGE_VBYTES) + ANCHOR_VALUE
     }
 
-    /// The stake of a bridge whose founders choose none. Unless the seal guards the vault, it is
-    /// what a thief must outbid, so it is a thousandth of a full lot.
+    /// Whether a thief who outbids the stake, as a Veto's or a Challenge's fee, could take a lot.
+    pub fn stake_guards_vault(&self) -> bool {
+        self.veto_is_on() || !self.sealed_takes
+    }
+
+    /// The stake of a bridge whose founders choose none: the least, or a thousandth of a full lot
+    /// where it guards the vault.
     pub fn default_stake_size(&self) -> Amount {
-        match self.veto_is_on() || !self.sealed_takes {
+        match self.stake_guards_vault() {
             true => self.fee_ceiling(self.lot_max) + ANCHOR_VALUE,
             false => self.least_stake_size(),
         }
@@ -39,10 +46,14 @@ impl Params {
         fee_at(self.normal_fee_rate, FEE_COIN_VBYTES_MAX)
     }
 
-    /// The value of each of Quay's stake outputs, whatever its lot: an Escape burns all of it as
-    /// fees.
+    /// The value of each of Quay's stake outputs, which pays for all of a lot's Escapes.
     pub fn quay_stake_size(&self) -> Amount {
-        self.urgent_fee(QUAY_STAKE_OUTPUT_VBYTES)
+        self.escape_stake() * ESCAPES_PER_LOT
+    }
+
+    /// What one Escape burns as fees, whether or not it is vetoed.
+    pub fn escape_stake(&self) -> Amount {
+        self.urgent_fee(ESCAPE_VBYTES)
     }
 
     fn urgent_fee(&self, vbytes: u64) -> Amount {

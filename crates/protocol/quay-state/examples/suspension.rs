@@ -192,7 +192,7 @@ impl Run {
             let by = Member::Sequencer(plan.coordinator);
             if members.is_empty() && age_ms >= SIGNING_MS {
                 let signatures =
-                    Arc::new(GraphSignatures { claims: BTreeMap::new(), escape: None });
+                    Arc::new(GraphSignatures { claims: BTreeMap::new(), escapes: Vec::new() });
                 actions.push((by, BridgeAction::StoreGraph { lot: plan.lots[0], signatures }));
                 actions.push((by, BridgeAction::SweepSent { plan: id }));
                 self.sent.push(plan.clone());

@@ -3,6 +3,7 @@
 //! Nothing else knows the old formats, and nothing executes the old rules. Whoever changes a row's
 //! encoding maps the old one to it here. A row that isn't named here is encoded as it was then.
 
+mod escape_outputs;
 mod migrations;
 mod stakes;
 
@@ -51,6 +52,7 @@ fn row(key: &[u8], value: &[u8], time_ms: u64) -> Result<Vec<u8>, DecodeError> {
         Some(&migrations::PLANS) => migrations::plan(value),
         Some(&lanes::BACKLOG) => lanes::backlog(value),
         Some(&lanes::PACE) => lanes::pace(value),
+        Some(&escape_outputs::ESCAPE_OUTPUTS) => Ok(escape_outputs::escape_output(value)),
         _ => Ok(value.to_vec()),
     }
 }

@@ -46,6 +46,8 @@ pub enum Error {
     VetoOff,
     #[error("Escape is off while the veto is on")]
     EscapeOff,
+    #[error("the output has no recovery leaf")]
+    NoRecoveryLeaf,
     #[error("the signatures are for a graph with other claimants or paths")]
     OtherGraph,
     #[error("{got} sequencers signed but a seal takes {quorum}")]

@@ -54,7 +54,7 @@ pub use input::{Coin, Input};
 pub use leaf::Leaf;
 pub use lot::Lot;
 pub use lot_graph::{GraphSignatures, LotGraph, LotPlan};
-pub use output::DepositTerms;
+pub use output::{DepositTerms, EscapeKind, EscapeScript};
 pub use roster::{Claimant, Roster};
 pub use roster_announcement::RosterAnnouncement;
 pub use seal::{InputSeal, Seal, SealShare, Sealer};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, XOnlyPublicKey};
+use bitcoin::XOnlyPublicKey;
 use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
@@ -19,9 +19,8 @@ pub struct LotPlan {
     pub lot: Lot,
     /// Each operator's stake output. An operator without one is left out.
     pub stake_outputs: BTreeMap<OperatorId, Coin>,
-    /// Quay's stake output, of [`params::Params::quay_stake_size`]. Without one the lot has no
-    /// Escape.
-    pub quay_stake_output: Option<OutPoint>,
+    /// Quay's stake output. Without one the lot has no Escape.
+    pub quay_stake_output: Option<Coin>,
 }
 
 /// The covenant's signatures for one lot: about 8 kB at 40 operators.
@@ -29,14 +28,14 @@ pub struct LotPlan {
 pub struct GraphSignatures {
     /// Each operator's part.
     pub claims: BTreeMap<OperatorId, ClaimSignatures>,
-    /// Quay's part.
-    pub escape: Option<EscapeSignatures>,
+    /// Quay's part: one for each of the lot's Escapes.
+    pub escapes: Vec<EscapeSignatures>,
 }
 
 impl GraphSignatures {
     /// The signatures in the order of [`LotGraph::messages`].
     pub fn in_order(&self) -> Vec<Signature> {
-        let escape = self.escape.iter().flat_map(|part| [part.escape, part.veto]);
+        let escape = self.escapes.iter().flat_map(|part| [part.escape, part.veto]);
         self.claims.values().flat_map(ClaimSignatures::in_order).chain(escape).collect()
     }
 }
@@ -46,7 +45,7 @@ impl GraphSignatures {
 pub struct LotGraph {
     covenant_key: XOnlyPublicKey,
     claims: BTreeMap<OperatorId, ClaimGraph>,
-    escape: Option<EscapeGraph>,
+    escapes: Vec<EscapeGraph>,
 }
 
 impl LotGraph {
@@ -65,10 +64,13 @@ impl LotGraph {
         Ok(Self {
             covenant_key: covenant.key(),
             claims: plan.stake_outputs.iter().map(claim).collect::<Result<_, Error>>()?,
-            escape: plan
+            escapes: plan
                 .quay_stake_output
-                .map(|stake_output| EscapeGraph::new(context, covenant, lot, stake_output))
-                .transpose()?,
+                .map(|stake_output| {
+                    EscapeGraph::all(context, covenant, lot, (context, stake_output))
+                })
+                .transpose()?
+                .unwrap_or_default(),
         })
     }
 
@@ -77,14 +79,14 @@ impl LotGraph {
         self.claims.get(&operator)
     }
 
-    /// Quay's part, if it has one.
-    pub fn escape(&self) -> Option<&EscapeGraph> {
-        self.escape.as_ref()
+    /// Quay's part: the lot's Escapes, in the order of their use.
+    pub fn escapes(&self) -> &[EscapeGraph] {
+        &self.escapes
     }
 
     /// What the covenant signs: each operator's part by rising id, then Quay's.
     pub fn messages(&self) -> Vec<Message> {
-        let escape = self.escape.iter().flat_map(EscapeGraph::messages);
+        let escape = self.escapes.iter().flat_map(EscapeGraph::messages);
         self.claims.values().flat_map(ClaimGraph::messages).chain(escape).collect()
     }
 
@@ -96,12 +98,12 @@ impl LotGraph {
             .iter()
             .map(|(operator, part)| Some((*operator, part.read_signatures(&mut list)?)));
         let claims = claims.collect::<Option<_>>().ok_or(Error::OtherGraph)?;
-        let escape = match (&self.escape, &list.collect::<Vec<_>>()[..]) {
-            (None, []) => None,
-            (Some(_), &[escape, veto]) => Some(EscapeSignatures { escape, veto }),
-            _ => return Err(Error::OtherGraph),
-        };
-        Ok(GraphSignatures { claims, escape })
+        let escapes = self
+            .escapes
+            .iter()
+            .map(|_| Some(EscapeSignatures { escape: list.next()?, veto: list.next()? }));
+        let escapes = escapes.collect::<Option<_>>().filter(|_| list.next().is_none());
+        Ok(GraphSignatures { claims, escapes: escapes.ok_or(Error::OtherGraph)? })
     }
 
     /// Checks that the signatures are this graph's, complete and valid.

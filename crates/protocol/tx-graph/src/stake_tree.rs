@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claimant, Coin, Context, Draft, Error, fee,
+    Claimant, Coin, Context, Draft, Error, EscapeKind, fee,
     transaction::branch::{self, CHILDREN_MAX},
 };
 
@@ -51,12 +51,16 @@ impl StakeTree {
         if self.count == 0 {
             return Err(Error::Empty("stake output"));
         }
-        self.node_value(self.count.into(), self.height(), branch::cost(context, self.owner)?)
+        self.node_value(
+            self.count.into(),
+            self.height(),
+            branch::cost(context, self.script(context))?,
+        )
     }
 
     /// Every value that its root, one of its inner nodes or a stake output holds.
     pub fn node_values(&self, context: &Context) -> Result<Vec<Amount>, Error> {
-        let (cost, count) = (branch::cost(context, self.owner)?, u64::from(self.count));
+        let (cost, count) = (branch::cost(context, self.script(context))?, u64::from(self.count));
         let nodes = (0..=self.height()).flat_map(|height| {
             let span = CHILDREN_MAX.pow(height);
             [span.min(count), count % span].map(|under| (under, height))
@@ -81,7 +85,7 @@ impl StakeTree {
         if index >= self.count {
             return Err(Error::NoSuchStakeOutput { index, count: self.count });
         }
-        let cost = branch::cost(context, self.owner)?;
+        let cost = branch::cost(context, self.script(context))?;
         let (mut index, mut stake_outputs) = (u64::from(index), u64::from(self.count));
         let mut node = Coin {
             outpoint: self.root,
@@ -93,14 +97,23 @@ impl StakeTree {
             let stake_outputs_under = |child: u64| (stake_outputs - child * span).min(span);
             let values = (0..stake_outputs.div_ceil(span))
                 .map(|child| self.node_value(stake_outputs_under(child), height, cost));
-            let branch =
-                branch::draft(context, self.owner, node, &values.collect::<Result<Vec<_>, _>>()?)?;
+            let branch = branch::draft(
+                context,
+                self.script(context),
+                node,
+                &values.collect::<Result<Vec<_>, _>>()?,
+            )?;
             let child = index / span;
             node = branch.coin(child as u32).expect("the index is under one of the children");
             (index, stake_outputs) = (index % span, stake_outputs_under(child));
             branches.push(branch);
         }
         Ok((branches, node.outpoint))
+    }
+
+    /// What the script of its nodes follows from.
+    fn script(&self, context: &Context) -> (Claimant, EscapeKind) {
+        (self.owner, EscapeKind::of(context.params(), self.stake_size))
     }
 
     /// Levels of branches. There is always one, so a stake output is never an output that the

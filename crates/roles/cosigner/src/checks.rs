@@ -142,7 +142,7 @@ pub fn graph_is_valid(state: &State, id: LotId, batch: &Batch) -> Result<(), Ref
     let stored = state.graphs.get(&id).ok_or(Refusal::GraphNotStored(id))?;
     let lot = state.lots.get(&id).ok_or(Refusal::WrongLots)?;
     let operators = stored.claims.keys().copied().map(Claimant::Operator);
-    let claimants = operators.chain(stored.escape.map(|_| Claimant::Quay));
+    let claimants = operators.chain(stored.escapes.first().map(|_| Claimant::Quay));
     let is_valid =
         claimants.eq(lot.stake_outputs.keys().copied()) && batch.verify(&stored.in_order()).is_ok();
     is_valid.then_some(()).ok_or(Refusal::GraphInvalid(id))

@@ -1,10 +1,10 @@
 //! What operators fronted, claimed, were repaid and lost.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use bitcoin::{Amount, SignedAmount};
-use tx_graph::OperatorId;
+use bitcoin::{Amount, OutPoint, SignedAmount};
+use tx_graph::{Claimant, OperatorId};
 
 use super::take_connectors::{Claim, Fate, mined_claims};
 use super::{Numbers, second_half, wait_blocks};
@@ -26,6 +26,7 @@ impl Numbers {
         let total: f64 = fronted(half + 1..=last).map(SignedAmount::to_btc).sum();
         self.set("coins_fronted_mean", total / f64::from((last - half).max(1)));
         self.set("operator_credit_coins_end", closing.credit.to_btc());
+        self.set("operator_stake_coins_max", most_in_stake_outputs(books).to_btc());
 
         let taken = self.add_takes(books, vault);
         let claims = mined_claims(books, vault, closing, &taken);
@@ -127,4 +128,32 @@ impl Numbers {
             self.leave_unfinished(format!("operator {} has not taken lot {lot}", operator.0));
         }
     }
+}
+
+/// The most that any operator's stake trees held after any block.
+fn most_in_stake_outputs(books: &Books) -> SignedAmount {
+    let (chain, Ok(context)) = (books.chain, books.notes.latest.context()) else {
+        return SignedAmount::ZERO;
+    };
+    let script =
+        |id: &OperatorId| chain.script(context.stake_script(Claimant::Operator(*id)).ok()?);
+    let scripts = books.seats.keys().filter_map(script);
+    let mut changes =
+        BTreeMap::from_iter(scripts.map(|it| (it, BTreeMap::<u32, SignedAmount>::new())));
+    for (height, index) in chain.mined() {
+        for (vout, output) in (0..).zip(&chain[index].outputs) {
+            let Some(changes) = changes.get_mut(&output.script) else { continue };
+            *changes.entry(height).or_default() += signed(output.value);
+            if let Some((_, spent)) = chain.spend_of(&OutPoint::new(chain[index].txid, vout)) {
+                *changes.entry(spent).or_default() -= signed(output.value);
+            }
+        }
+    }
+    let held = changes.values().flat_map(|changes| {
+        changes.values().scan(SignedAmount::ZERO, |held, change| {
+            *held += *change;
+            Some(*held)
+        })
+    });
+    held.max().unwrap_or_default()
 }

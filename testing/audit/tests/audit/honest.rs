@@ -214,7 +214,7 @@ fn a_vetoed_escape_sends_the_user_back_to_quay() {
     time_out(&mut world, ReclaimForm::FromVault);
     world.mine_with_sequencers(10);
     let graph = world.state.escape_graph(world.state.lots.get(&LARGE_LOT).unwrap()).unwrap();
-    let veto = graph.veto(&world.state.graphs.get(&LARGE_LOT).unwrap().escape.unwrap()).unwrap();
+    let veto = graph.veto(&world.state.graphs.get(&LARGE_LOT).unwrap().escapes[0]).unwrap();
     world.send(&world.signed(veto, 3).finish().unwrap());
     world.mine_with_sequencers(7);
     assert_clean(&Story::of(&world).audit(), &[("withdrawals_reclaimed", 1.0)]);

@@ -24,7 +24,7 @@ pub fn drafts() -> Target {
     let plan = LotPlan {
         lot: Lot { number: 1, outpoint, value, planned_at: Hash::all_zeros() },
         stake_outputs: [(OPERATOR, coin(1))].into(),
-        quay_stake_output: Some(coin(2).outpoint),
+        quay_stake_output: Some(Coin { value: context.params().quay_stake_size(), ..coin(2) }),
     };
     let graph = LotGraph::new(&context, context.covenant(), &plan).unwrap();
     Box::new(move |tape| {
@@ -90,7 +90,7 @@ fn sweep(tape: &mut Tape, context: &Context, terms: DepositTerms) {
         day: 0,
         roster: ROSTER,
         deposits: vec![SweptDeposit { roster: ROSTER, terms, coin: coin(7), path }],
-        escape_outputs: vec![(ROSTER, coin(4))],
+        escape_outputs: vec![(Default::default(), coin(4))],
         lots: vec![Amount::ONE_BTC],
         migrated: None,
     };

@@ -61,7 +61,7 @@ impl Hoarder {
         let junk = Signature::from_slice(&[1; 64]).unwrap();
         let claim = ClaimSignatures { take: junk, challenge: [junk; 2], veto: None };
         let claims = (0..240).map(|id| (OperatorId(id), claim)).collect();
-        let signatures = Arc::new(GraphSignatures { claims, escape: None });
+        let signatures = Arc::new(GraphSignatures { claims, escapes: Vec::new() });
         let action = BridgeAction::StoreGraph { lot: LotId(0), signatures };
         let duty = |nth| {
             let nonce = Nonce(header.height.0 * 100 + nth);

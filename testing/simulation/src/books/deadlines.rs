@@ -24,7 +24,7 @@ const VOID_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 + BURIED_DEPTH;
 const JAMMED_BLOCKS: u32 = 42;
 /// A Refund has as long as a Payout to be mined.
 const REFUND_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32;
-/// A stake target's lead time of 18 blocks, and time to have heard it.
+/// An operator's lead time of 18 blocks, and time to have heard it.
 const STAKE_OUTPUT_BLOCKS: u32 = 20;
 /// Quay's branches and its Claim take a block each, once an honest sequencer has sent them.
 const CLAIM_BLOCKS: u32 = 12;
@@ -163,7 +163,8 @@ impl Deadlines {
         overdue.map_or(Ok(()), |it| Err(Violation::Deposit { deposit: it.coin.outpoint, reason }))
     }
 
-    /// An honest operator with time to have bought stake outputs is in every new lot.
+    /// An honest operator with time to have bought stake outputs has a Claim on every new lot that
+    /// it couldn't redeem.
     pub(super) fn check_stake_outputs(
         &self,
         stage: &SimulationStage,
@@ -179,8 +180,12 @@ impl Deadlines {
                 && stage.keel.counted_blocks(calm, state.tip()) >= STAKE_OUTPUT_BLOCKS
         };
         let new = || state.lots.iter().rev().take_while(|(id, _)| !parent.lots.contains(id));
-        let lacks =
-            |id| new().any(|(_, lot)| !lot.stake_outputs.contains_key(&Claimant::Operator(id)));
+        let lacks = |id| {
+            new().any(|(_, lot)| {
+                !lot.stake_outputs.contains_key(&Claimant::Operator(id))
+                    && !state.has_redeem_path(lot, id)
+            })
+        };
         match state.sitting_operators().filter(is_due).find(|id| lacks(*id)) {
             Some(operator) => Err(Violation::Wronged { operator, reason: "was left out of a lot" }),
             None => Ok(()),

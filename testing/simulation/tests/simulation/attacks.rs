@@ -168,11 +168,16 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
             .insert(Member::Operator(OperatorId(1)), [Cheat::ImagineStakeOutputs].into());
         let (lot_max, tick) = (scenario.settings.params.lot_max, 25 * TICKS_PER_BLOCK);
         scenario.settings.stake_stock_min = 4;
+        scenario.settings.params.veto_operators = OPERATORS;
         let value = lot_max * 24;
         scenario.deposits.push(Deposit { user: 0, value, pay_tick: tick, open_tick: tick });
         Scenario { spare_stake_outputs: 3, wallet: lot_max * 24, ..scenario }
     };
-    let coverage = run_both_ways((0..8).map(burst));
+    let coverage = run_both_ways((0..8).map(burst).flat_map(|vetoing| {
+        let mut redeeming = vetoing.clone();
+        redeeming.settings.params.veto_operators = 0;
+        [vetoing, redeeming]
+    }));
     assert_reached(
         &coverage,
         &["cheat: imagines stake outputs", "quay: holds a deposit for stake outputs"],

@@ -23,7 +23,12 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
     if cast.context.params().veto_is_on() {
         stories.push(claims::vetoed);
     } else {
-        stories.extend([timeouts::escaped as Story, timeouts::escape_vetoed, claims::repaid_early]);
+        stories.extend([
+            timeouts::escaped as Story,
+            timeouts::recovered,
+            timeouts::escape_vetoed,
+            claims::repaid_early,
+        ]);
         stories.push(claims::redeemed);
     }
     stories

@@ -41,7 +41,7 @@ pub fn first_sweep(
     lots: Vec<Amount>,
 ) -> Sweep {
     let roster = RosterId(0);
-    let escape_outputs = escape_outputs.iter().map(|coin| (roster, *coin)).collect();
+    let escape_outputs = escape_outputs.iter().map(|coin| (Default::default(), *coin)).collect();
     Sweep { plan: 0, day: 0, roster, deposits, escape_outputs, lots, migrated: None }
 }
 
@@ -110,8 +110,7 @@ impl Vault {
                 .keys()
                 .map(|id| (*id, imagine(params.default_stake_size())))
                 .collect(),
-            quay_stake_output: (!params.veto_is_on())
-                .then(|| imagine(params.quay_stake_size()).outpoint),
+            quay_stake_output: (!params.veto_is_on()).then(|| imagine(params.quay_stake_size())),
         };
         match claimant {
             Claimant::Operator(id) => {
@@ -120,16 +119,13 @@ impl Vault {
                     .insert(id, grow_stake_output(cast, faucet, claimant, size, &mut steps)?);
             }
             Claimant::Quay => {
-                plan.quay_stake_output = Some(
-                    grow_stake_output(
-                        cast,
-                        faucet,
-                        claimant,
-                        params.quay_stake_size(),
-                        &mut steps,
-                    )?
-                    .outpoint,
-                )
+                plan.quay_stake_output = Some(grow_stake_output(
+                    cast,
+                    faucet,
+                    claimant,
+                    params.quay_stake_size(),
+                    &mut steps,
+                )?)
             }
         }
         let graph = LotGraph::new(context, covenant, &plan)?;

@@ -1,5 +1,5 @@
 use bitcoin::Amount;
-use tx_graph::{Claimant, Error, EscapeGraph, EscapePayout, EscapeSignatures, SweepPath, Void};
+use tx_graph::{Claimant, Draft, Error, EscapePayout, SweepPath, Void};
 
 use super::props::{self, FEE_RATE, POCKET, Vault, coin};
 use crate::{Cast, Faucet, Step};
@@ -13,8 +13,12 @@ pub(super) fn voided(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error
 /// The operators are gone, so a user is paid out of a lot. They return, and the rest is a lot again.
 pub(super) fn escaped(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let context = &cast.context;
-    let (mut steps, part, signatures) = claimed_by_quay(cast, faucet)?;
-    let escape = cast.seal(part.escape(&signatures)?)?;
+    let Vault { mut steps, graph, signatures } =
+        Vault::new(cast, faucet, context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
+    let (part, signatures) = (&graph.escapes()[0], &signatures.escapes[0]);
+    part.verify(signatures)?;
+    steps.push(Step::new("Quay's claim", cast.seal(part.claim().clone())?)?);
+    let escape = cast.seal(part.escape(signatures)?)?;
     steps.push(Step::new("Escape", escape)?.after(context.params().escape_blocks));
 
     let payout = EscapePayout {
@@ -34,23 +38,44 @@ pub(super) fn escaped(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Erro
     Ok(steps)
 }
 
-/// Quay claims a lot while an operator is live, and that operator objects.
+/// Quay claims a lot while an operator is live, and that operator objects, until no spare is left.
 pub(super) fn escape_vetoed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
-    let (mut steps, part, signatures) = claimed_by_quay(cast, faucet)?;
+    let Vault { mut steps, graph, signatures } =
+        Vault::new(cast, faucet, cast.context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
     let objector = &cast.operators[cast.operators.len() / 2];
-    steps.push(Step::new("Veto of an Escape", part.veto(&signatures)?.sign(objector)?)?);
+    for (nth, (part, signatures)) in (1..).zip(graph.escapes().iter().zip(&signatures.escapes)) {
+        let name = if nth < params::ESCAPES_PER_LOT {
+            "Veto of an Escape"
+        } else {
+            "Veto of a lot's last Escape"
+        };
+        steps.push(Step::new("Quay's claim", cast.seal(part.claim().clone())?)?);
+        steps.push(Step::new(name, part.veto(signatures)?.sign(objector)?)?);
+    }
     Ok(steps)
 }
 
-fn claimed_by_quay(
-    cast: &Cast,
-    faucet: Faucet<'_>,
-) -> Result<(Vec<Step>, EscapeGraph, EscapeSignatures), Error> {
+/// The seal's keys are lost, so those who are left take a lot out by the recovery leaves.
+pub(super) fn recovered(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let (context, wait_blocks) = (&cast.context, cast.context.params().escape_blocks);
     let Vault { mut steps, graph, signatures } =
-        Vault::new(cast, faucet, cast.context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
-    let (part, signatures) =
-        graph.escape().cloned().zip(signatures.escape).ok_or(Error::EscapeOff)?;
-    part.verify(&signatures)?;
-    steps.push(Step::new("Quay's claim", cast.seal(part.claim().clone())?)?);
-    Ok((steps, part, signatures))
+        Vault::new(cast, faucet, context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
+    let (part, signatures) = (&graph.escapes()[0], &signatures.escapes[0]);
+    let branch = steps.pop().ok_or(Error::Empty("Branch"))?.draft;
+    let escape_output = context.recover_escape_output(part.escape_output())?;
+    let onward =
+        Draft::emptying(vec![escape_output], props::user_wallet(cast).script_pubkey(), FEE_RATE)?;
+    for (name, draft, wait_blocks) in [
+        ("Branch of Quay's stake tree, by recovery", context.by_recovery(&branch)?, 0),
+        ("Quay's claim, by recovery", context.by_recovery(part.claim())?, 0),
+        (
+            "Escape, by recovery",
+            part.escape_by_recovery(context, context.covenant(), signatures)?,
+            wait_blocks,
+        ),
+        ("Spend of an escape output, by recovery", onward, wait_blocks),
+    ] {
+        steps.push(Step::new(name, cast.sign_recovery(draft)?)?.after(wait_blocks));
+    }
+    Ok(steps)
 }

@@ -334,7 +334,7 @@ fn found(cast: &Cast, settings: Settings, size: &Size, keelchain: &mut Ledger) -
     };
     let lots = fund(size.lots.iter().map(|it| context.covenant().lot().holding(*it)).collect());
     let batons = fund(vec![context.baton().holding(settings.baton_value); size.lanes]);
-    let stake_trees = founding::plant_trees(context, size.stake_outputs, fund).unwrap();
+    let stake_trees = founding::plant_trees(cast, size.stake_outputs, fund).unwrap();
     let operators =
         (0..seats).map(|id| (OperatorId(id), (By::Operator(id).key().id(), BOND))).collect();
 

@@ -353,7 +353,10 @@ impl World {
     pub fn donate(&mut self, count: u32) {
         let mut trees = self.state.donated_trees().into_iter();
         let (_, price) = trees.find(|(tree, _)| tree.count >= count).unwrap();
-        self.fund(self.state.latest_context().stake_script(Claimant::Quay).unwrap().into(), price);
+        self.fund(
+            self.state.donation_context().stake_script(Claimant::Quay).unwrap().into(),
+            price,
+        );
         self.mine(6);
     }
 

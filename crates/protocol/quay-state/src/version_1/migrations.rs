@@ -1,7 +1,8 @@
-//! An old plan names no path for the lots that it migrates, since only their covenant could.
+//! An old plan names no path for the lots that it migrates, since only their covenant could, and no
+//! kind for the escape outputs that it sweeps.
 
 use bitcoin::{Amount, XOnlyPublicKey};
-use tx_graph::{Coin, RosterId, SweepPath, SweptDeposit};
+use tx_graph::{Coin, EscapeKind, EscapeScript, RosterId, SweepPath, SweptDeposit};
 
 use crate::{
     SequencerIndex,
@@ -26,8 +27,13 @@ type Sweep = (
 );
 
 pub(super) fn plan(old: &[u8]) -> Result<Vec<u8>, DecodeError> {
-    let ((_, _, (.., migrated)), rest) =
+    let ((coordinator, signers, (plan, day, roster, deposits, swept, lots, migrated)), rest) =
         codec::decode_prefix::<(SequencerIndex, Signers, Sweep)>(old)?;
-    let path = migrated.map(|_| codec::encode(&SweepPath::Covenant)).unwrap_or_default();
-    Ok([&old[..old.len() - rest.len()], &path, rest].concat())
+    let kind = EscapeKind::SealOnly;
+    let swept = Vec::from_iter(
+        swept.into_iter().map(|(roster, coin)| (EscapeScript { roster, kind }, coin)),
+    );
+    let migrated = migrated.map(|lots| (lots, SweepPath::Covenant));
+    let sweep = (plan, day, roster, deposits, swept, lots, migrated);
+    Ok([&codec::encode(&(coordinator, signers, sweep)), rest].concat())
 }

@@ -156,10 +156,10 @@ fn users_whom_the_vault_cant_serve_all_go_back_to_quay_over_several_blocks() {
     let reclaim = |nth| BridgeAction::Reclaim { withdrawal: WithdrawalId(first + nth), form };
     world.land(many(&world, By::User, USERS, reclaim));
     for id in world.state.lots.iter().map(|(id, _)| *id).collect::<Vec<_>>() {
-        world
-            .state
-            .lots
-            .update(&id, |lot| Arc::make_mut(lot).answered.push(tx_graph::Claimant::Quay));
+        world.state.lots.update(&id, |lot| {
+            Arc::make_mut(lot).answered =
+                vec![tx_graph::Claimant::Quay; params::ESCAPES_PER_LOT as usize]
+        });
     }
     begin_block(&mut world);
     world.pass();

@@ -14,7 +14,7 @@ use tx_graph::{Claimant, Coin, RosterId};
 
 fn give_quay_stake_outputs(world: &mut World) {
     let (_, price) = world.state.donated_trees()[0];
-    let script = world.state.latest_context().stake_script(Claimant::Quay).unwrap().into();
+    let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
     world.fund(script, price);
     world.mine_with_sequencers(7);
 }
@@ -187,7 +187,7 @@ fn a_baton_alone_holds_up_a_replacement() {
     let mut world = World::new();
     world.replace(0).unwrap();
     let (_, price) = world.state.donated_trees()[0];
-    world.fund(world.state.latest_context().stake_script(Claimant::Quay).unwrap().into(), price);
+    world.fund(world.state.donation_context().stake_script(Claimant::Quay).unwrap().into(), price);
     world.mine(6);
     world.migration(0);
     assert!(world.state.lots.iter().all(|(_, lot)| lot.signers.roster > RosterId(0)));

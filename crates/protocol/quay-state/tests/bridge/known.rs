@@ -59,7 +59,7 @@ fn replacement_past(cheats: u16) -> Result<(), CommitteeRefusal> {
     let receipts = Vec::from_iter((1..=cheats).map(|id| (id, world.earn(id, coins(10)))));
     world.replace(0).unwrap();
     let (_, price) = world.state.donated_trees()[0];
-    world.fund(world.state.latest_context().stake_script(Claimant::Quay).unwrap().into(), price);
+    world.fund(world.state.donation_context().stake_script(Claimant::Quay).unwrap().into(), price);
     world.release(1, LOT, &[receipts[0].1]).unwrap();
     world.mine_with_sequencers(WEEK_BLOCKS);
     assert_eq!(world.state.lots.get(&LOT).unwrap().status, LotStatus::Free, "the claim lapses");

@@ -267,7 +267,7 @@ fn a_vetoed_escape_sends_the_user_back_to_quay() {
     world.mine_with_sequencers(10);
     let lot = LotId(2);
     let graph = world.state.escape_graph(world.state.lots.get(&lot).unwrap()).unwrap();
-    let veto = graph.veto(&world.state.graphs.get(&lot).unwrap().escape.unwrap()).unwrap();
+    let veto = graph.veto(&world.state.graphs.get(&lot).unwrap().escapes[0]).unwrap();
     world.send(&world.signed(veto, 3).finish().unwrap());
     world.mine_with_sequencers(6);
     assert_eq!(world.balance(By::User), OPENING_BALANCE - QUAY_FEE);

@@ -3,7 +3,7 @@ use params::DUST_VALUE;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Coin, Context, Draft, Error,
+    Coin, Context, Draft, Error, EscapeKind,
     fee::{self, Fee},
 };
 
@@ -29,9 +29,15 @@ impl EscapePayout {
     /// Where the users' outputs begin. The escape change, if any, follows them.
     pub const FIRST_USER_VOUT: u32 = 1;
 
+    /// The kind of the change of escape outputs of these kinds: the newest. A payout that was sealed
+    /// before an upgrade thus keeps its id.
+    pub fn change_kind(spent: impl IntoIterator<Item = EscapeKind>) -> EscapeKind {
+        spent.into_iter().max().unwrap_or_default()
+    }
+
     /// The seal alone signs it.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
-        self.moving(context, |_| Ok(context), context)
+        self.moving(context, |_| Ok((context, EscapeKind::Recoverable)), context)
     }
 
     /// Like [`Self::draft`], where the baton was made under the `old` roster and each escape output
@@ -39,20 +45,23 @@ impl EscapePayout {
     pub fn moving<'a>(
         &self,
         old: &Context,
-        made_under: impl Fn(&Coin) -> Result<&'a Context, Error>,
+        made_under: impl Fn(&Coin) -> Result<(&'a Context, EscapeKind), Error>,
         new: &Context,
     ) -> Result<Draft, Error> {
         if self.users.is_empty() {
             return Err(Error::Empty("user"));
         }
-        let (baton, escape_output) = (new.baton(), new.escape_output());
+        let (baton, mut kinds) = (new.baton(), Vec::new());
         let held = fee::sum(self.escape_outputs.iter().map(|coin| coin.value))?;
         let escrow = fee::sum(self.users.iter().map(|user| user.value).chain([self.user_fees]))?;
         let change = fee::less(held, escrow)?;
         let mut inputs = vec![old.baton().spend(self.baton)];
         for coin in &self.escape_outputs {
-            inputs.push(made_under(coin)?.escape_output().spend(*coin));
+            let (context, kind) = made_under(coin)?;
+            inputs.push(context.escape_paths(kind).escape_output.spend(*coin));
+            kinds.push(kind);
         }
+        let escape_output = &new.escape_paths(Self::change_kind(kinds)).escape_output;
         let mut outputs = self.users.clone();
         if change > Amount::ZERO {
             outputs.push(escape_output.holding(change.max(DUST_VALUE)));

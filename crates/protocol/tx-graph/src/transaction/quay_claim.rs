@@ -1,28 +1,25 @@
 //! Quay's claim: Quay's stake output → Escape connector, anchor.
 
-use bitcoin::OutPoint;
 use params::ANCHOR_VALUE;
 
 use crate::{
-    ClaimTag, Claimant, Coin, Context, Draft, Error, Lot, fee,
+    ClaimTag, Claimant, Context, Draft, Error, Input, Lot, fee,
     output::{EscapeConnector, anchor},
 };
 
 pub(crate) const TAKE_CONNECTOR_VOUT: u32 = 0;
-/// The fee of Quay's claim is its stake output divided by this: about 40 times the normal rate. No
+/// The fee of Quay's claim is one Escape's stake divided by this: about 40 times the normal rate. No
 /// Release pays for this claim by CPFP, and its users may have no coins.
-const STAKE_OUTPUT_PER_FEE: u64 = 4;
+const STAKE_PER_FEE: u64 = 4;
 
 pub(crate) fn draft(
     context: &Context,
     lot: &Lot,
-    stake_output: OutPoint,
+    stake_output: Input,
     take_connector: &EscapeConnector,
 ) -> Result<Draft, Error> {
-    let value = context.params().quay_stake_size();
-    let stake_output =
-        context.spend_stake_output(Claimant::Quay, Coin { outpoint: stake_output, value })?;
-    let stake = fee::less(value, value / STAKE_OUTPUT_PER_FEE + ANCHOR_VALUE)?;
+    let cost = context.params().escape_stake() / STAKE_PER_FEE + ANCHOR_VALUE;
+    let stake = fee::less(stake_output.prevout.value, cost)?;
     let tag = ClaimTag { lot: lot.number, claimant: Claimant::Quay };
     tag.draft(stake_output, [take_connector.holding(stake), anchor::output()])
 }

@@ -14,3 +14,11 @@ pub(crate) fn draft(take_connector: Input) -> Result<Draft, Error> {
     let padding = TxOut { value: Amount::ZERO, script_pubkey };
     Draft::v3(vec![take_connector], vec![anchor::output(), padding])
 }
+
+/// Where a Veto leaves the stake output of the lot's next Escape.
+pub(crate) const SPARE_VOUT: u32 = 1;
+
+/// The Veto of an Escape that is not its lot's last. It burns only that Escape's share of the stake.
+pub(crate) fn leaving(spare: TxOut, take_connector: Input) -> Result<Draft, Error> {
+    Draft::v3(vec![take_connector], vec![anchor::output(), spare])
+}

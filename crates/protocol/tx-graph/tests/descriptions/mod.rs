@@ -37,7 +37,10 @@ fn plan() -> LotPlan {
             planned_at: BlockHash::all_zeros(),
         },
         stake_outputs: [FIRST, OperatorId(3)].into_iter().zip(stake_outputs).collect(),
-        quay_stake_output: Some(quay_stake_output.outpoint),
+        quay_stake_output: Some(Coin {
+            value: Params::test().quay_stake_size(),
+            ..quay_stake_output
+        }),
     }
 }
 
@@ -103,7 +106,10 @@ fn a_claim_names_its_lot_and_claimant_and_nothing_else_reads_as_a_claim() {
     for number in [0, 1 << 12, 0x12_3456_789a, ClaimTag::LOT_MAX] {
         let (lot, operator) = (Lot { number, ..plan().lot }, OperatorId(3));
         let part = ClaimGraph::new(context, covenant, &lot, operator, stake_output).unwrap();
-        let quays = EscapeGraph::new(context, covenant, &lot, stake_output.outpoint).unwrap();
+        let quays =
+            EscapeGraph::all(context, covenant, &lot, (context, plan().quay_stake_output.unwrap()))
+                .unwrap()
+                .remove(0);
         let tag = |claimant| Some(ClaimTag { lot: number, claimant });
         assert_eq!(ClaimTag::read(part.claim().unsigned()), tag(Claimant::Operator(operator)));
         assert_eq!(ClaimTag::read(quays.claim().unsigned()), tag(Claimant::Quay));
@@ -119,7 +125,7 @@ fn a_claim_names_its_lot_and_claimant_and_nothing_else_reads_as_a_claim() {
     {
         assert_eq!(
             ClaimTag::read(&step.transaction).is_some(),
-            ["Claim", "Quay's claim"].contains(&step.name)
+            ["Claim", "Quay's claim", "Quay's claim, by recovery"].contains(&step.name)
         );
     }
 }
@@ -250,7 +256,7 @@ fn no_fee_but_the_users_own_comes_out_of_the_harbour() {
         migrated: None,
         roster: RosterId(0),
         deposits,
-        escape_outputs: vec![(RosterId::default(), escape_output)],
+        escape_outputs: vec![(Default::default(), escape_output)],
         lots: vec![escape_output.value - Amount::ONE_SAT],
     };
     assert_eq!(sweep.draft(context.covenant(), |_| Some(context)).err(), Some(Error::FeeFromVault));

@@ -38,6 +38,34 @@ fn every_path_with_takes_that_need_no_seal() {
     }
 }
 
+/// Each step's trial shows that none of these signatures can be left out, or be a stranger's.
+#[test]
+fn recovery_takes_4_sequencers_and_27_operators_and_neither_makes_up_for_the_other() {
+    let cast = cast(0).without_sessions();
+    let play = |story: testkit::Story| story(&cast, &mut testkit::imaginary_faucet()).unwrap();
+    let mut steps = Vec::from_iter(stories(&cast).into_iter().flat_map(play));
+    steps.retain(|step| step.name.ends_with("by recovery"));
+    assert_eq!(steps.len(), 4);
+    for Step { name, draft, transaction, .. } in steps {
+        let witnesses = || transaction.input.iter().flat_map(|input| &input.witness);
+        let signers = [&cast.sequencers, &cast.operators].map(|keys| {
+            let signatures =
+                keys.iter().flat_map(|it| draft.signatures_of(&it.x_only_public_key().0));
+            signatures.filter(|it| witnesses().any(|item| item == it.serialize())).count()
+        });
+        assert_eq!(signers, [4, 27], "{name}");
+    }
+    let coin = tx_graph::Coin { outpoint: bitcoin::OutPoint::null(), value: Amount::ONE_BTC };
+    for (sequencers, operators, is_enough) in [(3, 40, false), (12, 26, false), (4, 27, true)] {
+        let input = cast.context.recover_escape_output(coin).unwrap();
+        let draft =
+            tx_graph::Draft::v2(vec![input], vec![cast.context.baton().holding(coin.value)]);
+        let mut keys = cast.sequencers[..sequencers].iter().chain(&cast.operators[..operators]);
+        let signed = keys.try_fold(draft.unwrap(), tx_graph::Draft::sign).unwrap();
+        assert_eq!(signed.finish().is_ok(), is_enough, "{sequencers} and {operators}");
+    }
+}
+
 fn cast(veto_operators: u16) -> Cast {
     Cast::new(40, 12, veto_operators).unwrap()
 }

@@ -52,7 +52,7 @@ fn no_share_of_a_seal_is_given_until_the_graph_is_stored_and_then_it_mints() {
 #[test]
 fn a_wrong_graph_gets_no_seal() {
     let mut table = Table::around(with_frost(), &[operator(0)]);
-    table.store_graph(|graph| graph.escape = None);
+    table.store_graph(|graph| graph.escapes.clear());
     assert_eq!(table.sign(SEAL), Err(Refusal::GraphInvalid(table.lot)));
 }
 

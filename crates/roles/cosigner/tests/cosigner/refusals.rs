@@ -53,7 +53,7 @@ fn a_stored_graph_that_is_wrong_in_any_way_gets_no_sweep() {
     let tamperings: [fn(&mut GraphSignatures); 4] = [
         |graph| _ = graph.claims.insert(OperatorId(1), graph.claims[&OperatorId(2)]),
         |graph| _ = graph.claims.remove(&OperatorId(3)),
-        |graph| graph.escape = None,
+        |graph| graph.escapes.clear(),
         // Every signature is valid and in order, but one Challenge is where no watcher looks.
         |graph| {
             let last = graph.claims.remove(&OperatorId(3)).unwrap();

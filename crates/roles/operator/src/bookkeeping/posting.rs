@@ -9,7 +9,7 @@ use bitcoin::{
 use books::{Item, units};
 use quay_state::{State, bridge::Settings};
 use tx_graph::{
-    ClaimTag, Claimant, DepositTerms, OperatorId, Payout, RosterAnnouncement,
+    ClaimTag, Claimant, DepositTerms, EscapeKind, OperatorId, Payout, RosterAnnouncement,
     output::{DepositOutput, KeyOutput},
 };
 
@@ -95,7 +95,10 @@ impl<'a> Rules<'a> {
         let (mut batons, mut upkeep) = (BTreeSet::new(), BTreeSet::from([announcement_script]));
         for context in state.rosters.iter().filter_map(|(id, _)| state.context(*id).ok()) {
             batons.insert(context.baton().script_pubkey());
-            upkeep.insert(context.stake_script(Claimant::Quay)?.into());
+            upkeep.extend(
+                EscapeKind::ALL
+                    .map(|kind| context.escape_paths(kind).stake_output.script_pubkey().into()),
+            );
             upkeep.insert(DepositOutput::new(context, &terms).script_pubkey().into());
         }
         let own = [

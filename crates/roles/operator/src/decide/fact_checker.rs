@@ -15,7 +15,7 @@ use quay_state::{
 use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId};
 
-use super::vetoes::{claim_id, derive};
+use super::vetoes::{claim_ids, derive};
 
 /// The most Quay blocks whose facts may wait to be checked. It lets the operator's Keelchain node
 /// be away for about a week of ten-minute blocks.
@@ -326,7 +326,7 @@ impl FactChecker {
                 && let Some(lot) = state.lots.get(&LotId(tag.lot))
                 && self.unvetoable.insert(claim.txid)
                 && !last.contains(&claim.txid)
-                && claim_id(state, lot, tag.claimant) == Ok(claim.txid)
+                && claim_ids(state, lot, tag.claimant).contains(&claim.txid)
             {
                 self.unguarded.insert(lot.output.outpoint.txid);
             }

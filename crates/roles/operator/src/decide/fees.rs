@@ -25,7 +25,7 @@ const BELIEVED_FLOOR_TIMES: u64 = 200;
 
 /// A transaction with no deadline pays a higher going rate once that has lasted this many blocks. A
 /// reorg of five blocks refills the mempool for fewer, and stake outputs that wait so long are
-/// still buried in time for their stake target.
+/// still buried in time for the lots that need them.
 const LASTING_BLOCKS: usize = 6;
 
 /// How the rate that a transaction needs grows with each block that it waits.
@@ -57,7 +57,7 @@ impl Ladder {
 
 /// Each block that passes a transaction over, after the calm ones, multiplies its rate by this. So
 /// the fee of a payment for stake outputs nears its limit while they can still be buried in time
-/// for their stake target.
+/// for the lots that need them.
 const CLIMB_PERCENT: u64 = 300;
 
 /// The rate that a transaction with no deadline needs once blocks pass it over although it pays the

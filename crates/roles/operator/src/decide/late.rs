@@ -186,7 +186,7 @@ impl Kill<'_> {
 }
 
 /// The late Challenges and Vetoes, one for each claim, those that can't be decoys first, then the
-/// most urgent, and then the largest stakes. A claim's Veto is preferred to its Challenge, which a
+/// most urgent, and then the largest lots. A claim's Veto is preferred to its Challenge, which a
 /// sealed Release could still replace.
 fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> {
     let vetoes = vetoes.iter().map(|it| Kill {
@@ -209,7 +209,13 @@ fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> 
     late.sort_by_key(|kill| {
         let own_order = kill.claim.as_byte_array()[usize::from(me) % 32].wrapping_add(me as u8);
         let deadline = kill.deadline.0 / SAME_DEADLINE_BLOCKS;
-        (kill.at_risk.is_none(), kill.may_be_decoy, deadline, Reverse(kill.fee), own_order)
+        (
+            kill.at_risk.is_none(),
+            kill.may_be_decoy,
+            deadline,
+            Reverse((kill.at_risk, kill.fee)),
+            own_order,
+        )
     });
     late
 }

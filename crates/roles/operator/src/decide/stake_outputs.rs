@@ -19,7 +19,7 @@ const BALANCE_PER_STOCK: u64 = 3;
 const STOCK_PER_TREE: u64 = 16;
 /// A stake donation to Quay takes at most the wallet's balance divided by this.
 const BALANCE_PER_STAKE_DONATION: u64 = 200;
-/// The same, while deposits wait for one.
+/// The same, while deposits wait for one, or soon would.
 const BALANCE_PER_URGENT_DONATION: u64 = 8;
 /// While deposits wait for a stake donation, each operator's turn comes at least this often. One
 /// honest operator among forty must give long before they are refunded.
@@ -43,7 +43,7 @@ pub(super) fn restock(turn: &mut DecisionTurn) -> Result<Vec<TxOut>, tx_graph::E
         roots.push(TxOut { value, script_pubkey: turn.context().stake_script(me)?.into() });
         (stock, balance) = (stock + u64::from(tree.count), balance - value);
     }
-    let script = turn.context().stake_script(Claimant::Quay)?;
+    let script = state.donation_context().stake_script(Claimant::Quay)?;
     roots.extend(stake_donation(turn).map(|value| TxOut { value, script_pubkey: script.into() }));
     Ok(roots)
 }
@@ -80,17 +80,15 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
     }
     let held_back = state.lots_held_back();
     let needed = QUAY_STAKE_OUTPUTS_RESERVED + held_back.max(1);
-    let is_urgent = held_back > 0 && state.fresh_quay_stake_outputs(needed) < needed;
-    if !is_urgent && !is_turn(seats) {
+    let asked = state.stake_outputs_wanted().max(needed);
+    let stock = state.fresh_quay_stake_outputs(asked);
+    if stock >= asked {
         return None;
     }
-    let (wanted, ample_count) = if has_had_its_share(state) {
-        (needed, needed)
-    } else {
-        let wanted = state.stake_outputs_wanted().max(needed);
-        (wanted, 2 * wanted)
-    };
-    if state.fresh_quay_stake_outputs(wanted) >= wanted {
+    let (wanted, ample_count) =
+        if has_had_its_share(state) { (needed, needed) } else { (asked, 2 * asked) };
+    let is_urgent = (held_back > 0 && stock < needed) || stock < (wanted - needed) / 2;
+    if stock >= wanted || !(is_urgent || is_turn(seats)) {
         return None;
     }
     let (key, unburied) =
@@ -112,7 +110,7 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
 /// Whether Quay has been given enough stake outputs for the value in its vault. From then on it is
 /// given only what the next deposits need, since cheats can make small lots for next to nothing.
 fn has_had_its_share(state: &State) -> bool {
-    let fresh = state.stake_trees.range(state.first_fresh_tree()..);
+    let fresh = state.stake_trees.range(state.first_current_tree()..);
     let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
     let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
     let full_lots = state.vault().value().to_sat() / state.params().lot_max.to_sat();

@@ -323,7 +323,7 @@ impl Vetoer {
         let rows = [mirrored, stored.map(|(lot, signatures)| (checked, lot, signatures))];
         let mut known = rows.into_iter().flatten().peekable();
         let is_known = known.peek().is_some();
-        let genuine = known.find(|it| claim_id(it.0, it.1, tag.claimant) == Ok(claim.txid));
+        let genuine = known.find(|it| claim_ids(it.0, it.1, tag.claimant).contains(&claim.txid));
         let Some((state, lot, signatures)) = genuine else {
             if is_known {
                 self.open.dismiss(id, claim.txid, judged_by);
@@ -375,17 +375,17 @@ fn is_approved(claim: &LotStatus, claimant: OperatorId, release: Option<Mined>) 
     }
 }
 
-pub(super) fn claim_id(
-    state: &State,
-    lot: &Lot,
-    claimant: Claimant,
-) -> Result<Txid, tx_graph::Error> {
-    derive(|| {
+/// The id of each claim that `claimant` has on the lot. Quay has one for each Escape.
+pub(super) fn claim_ids(state: &State, lot: &Lot, claimant: Claimant) -> Vec<Txid> {
+    let ids = derive(|| {
         Ok(match claimant {
-            Claimant::Operator(operator) => state.claim_graph(lot, operator)?.claim().txid(),
-            Claimant::Quay => state.escape_graph(lot)?.claim().txid(),
+            Claimant::Operator(operator) => vec![state.claim_graph(lot, operator)?.claim().txid()],
+            Claimant::Quay => {
+                state.escape_graphs(lot)?.iter().map(|it| it.claim().txid()).collect()
+            }
         })
-    })
+    });
+    ids.unwrap_or_default()
 }
 
 /// Runs `work`, and turns a panic into an error. A forged snapshot can add a lot with any row at

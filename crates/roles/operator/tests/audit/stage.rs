@@ -41,7 +41,7 @@ pub fn production_cast() -> Cast {
     production_cast_with_veto(0)
 }
 
-fn production_cast_with_veto(veto_operators: u16) -> Cast {
+pub fn production_cast_with_veto(veto_operators: u16) -> Cast {
     let (mut cast, sealed_takes) = (cast(veto_operators), super::SEALED_TAKES);
     let params = Params { sealed_takes, veto_operators, ..Params::production() };
     cast.context = Context::new(cast.context.roster().clone(), params).unwrap();

@@ -142,9 +142,17 @@ impl Heist {
     }
 }
 
+/// Where the founders choose the stake, they make it a thousandth of the lot under attack.
+fn staking_for(lot_value: Amount, mut cast: testkit::Cast) -> testkit::Cast {
+    let params = cast.context.params();
+    cast.stake_size =
+        params.stake_guards_vault().then(|| params.fee_ceiling(lot_value) + params::ANCHOR_VALUE);
+    cast
+}
+
 fn play_with_production_timeouts(value: Amount, fee_times: u32, ballast: Ballast) {
     let size = Size { lots: vec![value, coins(100)], lanes: 3, stake_outputs: 16 };
-    let mut world = World::sized(production_cast(), |_| {}, &size);
+    let mut world = World::sized(staking_for(value, production_cast()), |_| {}, &size);
     let mut heist = Heist::begin(&mut world, fee_times, ballast);
     for _ in 1..144 {
         heist.watch(&mut world);
@@ -183,7 +191,7 @@ fn a_parked_release_steals_no_full_lot_at_a_sixtieth_of_the_challenges_rate() {
 fn nor_past_honest_operators_and_the_veto_at_tenfold_fees() {
     let is_unharmed = [0, 1].map(|veto_operators| {
         let lots = vec![units(139_000_000), coins(100)];
-        let mut crew = Crew::of(cast(veto_operators), lots, coins(1_000));
+        let mut crew = Crew::of(staking_for(lots[0], cast(veto_operators)), lots, coins(1_000));
         crew.keep_only(|id| id != THIEF);
         let mut heist = Heist::begin(&mut crew.world, 10, Ballast::Parent);
         for _ in 1..36 {

@@ -128,7 +128,7 @@ fn a_withheld_roll_leaves_time_to_claim_its_lots_however_late_its_fare_is_swept(
 }
 
 #[test]
-fn a_fare_that_only_cheats_can_sweep_ties_up_no_large_seeds() {
+fn a_fare_that_only_cheats_can_sweep_ties_up_only_its_own_lots_stake_output() {
     let (mut world, honest) = with_an_honest_newcomer();
     let left =
         |world: &World| world.state.stake_outputs_left(Claimant::Operator(OperatorId(honest)));
@@ -136,7 +136,7 @@ fn a_fare_that_only_cheats_can_sweep_ties_up_no_large_seeds() {
     withhold_a_migration(&mut world, RosterId::default());
     world.time_ms += BLOCK_MS;
     world.mine(WEEK_BLOCKS);
-    assert_eq!(left(&world), before);
+    assert_eq!(left(&world), before - 1);
 }
 
 /// The cheat has paid for the smallest lot, and doesn't take it. `exiting_operator` leaves, and the

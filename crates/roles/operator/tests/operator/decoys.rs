@@ -70,9 +70,9 @@ fn claim_decoys(
         lot.output.outpoint.vout = 1_000 + index;
         lot.stake_outputs =
             [(Claimant::Quay, StakeOutput { tree: TreeId(next.trees), index })].into();
-        let (id, escape) = (LotId(lot.output.number), Some(forge(world, &forged, &mut lot)));
+        let (id, escapes) = (LotId(lot.output.number), vec![forge(world, &forged, &mut lot)]);
         claims.push(forged.escape_graph(&lot).unwrap().claim().clone());
-        forged.graphs.insert(id, Arc::new(GraphSignatures { claims: BTreeMap::new(), escape }));
+        forged.graphs.insert(id, Arc::new(GraphSignatures { claims: BTreeMap::new(), escapes }));
         forged.lots.insert(id, Arc::new(lot));
     }
     assert!(installs(&world.state, &forged));
@@ -92,7 +92,7 @@ fn sign_as_cheats(world: &World, state: &State, lot: &mut Lot) -> EscapeSignatur
 #[test]
 fn claims_on_lots_with_false_graphs_crowd_out_no_veto() {
     let mut crew = Crew::with_veto(0, 1);
-    let borrowed = crew.world.state.graphs.get(&LOT).unwrap().escape.unwrap();
+    let borrowed = crew.world.state.graphs.get(&LOT).unwrap().escapes[0];
     crew.stale = Some(claim_decoys(&mut crew.world, OBJECTIONS_MAX, |_, _, _| borrowed));
     let connector = escape(&mut crew);
     crew.run(3);
@@ -175,7 +175,7 @@ fn many_claims_on_a_lot_with_a_huge_row_delay_no_veto() {
 
 fn hold_back(world: &mut World, state: &State, id: LotId, by: Amount) {
     let graph = state.escape_graph(state.lots.get(&id).unwrap()).unwrap();
-    let veto = graph.veto(&state.graphs.get(&id).unwrap().escape.unwrap()).unwrap();
+    let veto = graph.veto(&state.graphs.get(&id).unwrap().escapes[0]).unwrap();
     world.keelchain.prioritise(veto.txid(), -by.to_signed().unwrap()).unwrap();
 }
 

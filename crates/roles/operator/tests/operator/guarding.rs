@@ -61,6 +61,29 @@ fn quays_claim_is_vetoed_in_the_next_block() {
     assert!(is_spent(&crew, take_connector));
 }
 
+/// The honest operator's key is among the signers only because the test holds every key.
+#[test]
+fn a_claim_by_the_recovery_leaf_is_vetoed_and_so_is_each_spare() {
+    let mut crew = Crew::with_veto(0, 1);
+    let state = crew.world.state.clone();
+    let (lot, context) = (state.lots.get(&LOT).unwrap(), state.latest_context());
+    let (tree, index) = state.stake_output_of(lot, Claimant::Quay).unwrap();
+    let mine = |crew: &mut Crew, sealed: &tx_graph::Draft| {
+        let signed = crew.world.cast.sign_recovery(context.by_recovery(sealed).unwrap());
+        crew.world.send(&signed.unwrap().finish().unwrap());
+        crew.world.mine(1);
+    };
+    tree.branches(context, index).unwrap().iter().for_each(|branch| mine(&mut crew, branch));
+    let escapes = state.escape_graphs(lot).unwrap();
+    assert_eq!(escapes.len(), 3);
+    for escape in escapes {
+        mine(&mut crew, escape.claim());
+        assert!(!is_spent(&crew, escape.take_connector()));
+        crew.run(1);
+        assert!(is_spent(&crew, escape.take_connector()));
+    }
+}
+
 /// The cause of simulated seed 32993.
 #[test]
 fn a_veto_that_is_lost_with_the_mempool_has_not_been_outbid() {
@@ -428,7 +451,9 @@ fn a_vetoed_claim_is_no_longer_open() {
 /// Quay sealed the Release, so neither a Challenge nor the second lock would save the lot.
 #[test]
 fn a_veto_that_a_large_stake_does_not_get_mined_is_bumped() {
-    let mut crew = Crew::new(4, 1, vec![coins(89), coins(100)], coins(1_000));
+    let mut cast = testkit::Cast::new(4, 4, 1).unwrap();
+    cast.stake_size = Some(bitcoin::Amount::from_sat(8_911_360));
+    let mut crew = Crew::of(cast, vec![coins(89), coins(100)], coins(1_000));
     crew.keep_only(|id| id == 0);
     let graph = steal(&mut crew, LOT);
     crew.world.keelchain.set_strangers(Strangers::new(1.2, 9_000.0).unwrap());

@@ -1,4 +1,4 @@
-//! Meeting Quay's stake targets, and keeping back the coins to do so.
+//! Holding the stake outputs that Quay asks for, and keeping back the coins to do so.
 
 use bitcoin::OutPoint;
 use crew::Crew;
@@ -12,7 +12,7 @@ const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 /// Of the other operators, one has imaginary stake outputs and two never restock.
 #[test]
 fn a_lone_operator_is_in_every_lot_of_a_burst_despite_a_reorg_and_a_restart() {
-    let mut crew = Crew::small();
+    let mut crew = Crew::new(4, 1, vec![coins(100); 12], coins(1_000));
     crew.keep_only(|id| id == 0);
     crew.world.open().unwrap();
     let stake_size = crew.world.state.stake_size();
@@ -34,7 +34,7 @@ fn a_lone_operator_is_in_every_lot_of_a_burst_despite_a_reorg_and_a_restart() {
 /// The cause of simulated seed 11963. The withdrawals would take all but half a coin, and pay for no lot.
 #[test]
 fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
-    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(100));
+    let mut crew = Crew::new(4, 1, vec![coins(500); 2], coins(100));
     crew.keep_only(|id| id == 0);
     crew.world.open().unwrap();
     let [first] = crew.world.deposit([coins(500 * 4)]);
@@ -44,6 +44,9 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
     crew.batch(crew.balance(0) - coins(1) / 2);
     crew.run(4);
     let [second] = crew.world.deposit([coins(500 * crew.world.state.stake_outputs_left(HONEST))]);
+    if crew.world.row(second).plans.is_empty() {
+        crew.world.mine(18);
+    }
     crew.world.sweep(second);
     crew.run(10);
     assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
@@ -83,4 +86,21 @@ fn tiny_lots_cost_operators_little_while_migrations_are_signed() {
     let trees = crew.world.state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
     let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
     assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");
+}
+
+/// Six times the peak's deposits, and no withdrawal to hand a stake output back.
+#[test]
+fn one_operator_keeps_quay_in_stake_outputs_through_a_rush() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(2_850));
+    crew.keep_only(|id| id == 0);
+    crew.world.donate(192);
+    crew.world.open().unwrap();
+    for block in 0..60 {
+        let [deposit] = crew.world.deposit([coins(3_600)]);
+        assert!(!crew.world.row(deposit).plans.is_empty(), "a deposit waits in block {block}");
+        let sweep = crew.world.sign_plan(crew.world.plan_of(deposit));
+        crew.world.send(&sweep);
+        crew.work();
+    }
+    assert_eq!(crew.world.state.lots.len(), 2 + 60 * 8);
 }

@@ -194,7 +194,7 @@ fn quay_stores_no_unsweep_that_lacks_a_signature_and_keeps_its_seal_in_use_until
 
     world.replace(0).unwrap();
     let (_, price) = world.state.donated_trees()[0];
-    let script = world.state.latest_context().stake_script(tx_graph::Claimant::Quay).unwrap();
+    let script = world.state.donation_context().stake_script(tx_graph::Claimant::Quay).unwrap();
     world.fund(script.into(), price);
     world.mine_with_sequencers(20);
     while world.state.migrations_due(true) > 0 {

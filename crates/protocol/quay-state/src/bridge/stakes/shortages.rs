@@ -22,7 +22,10 @@ const LOTS_PER_SPARE: usize = 4;
 impl State {
     /// How many unused stake outputs a claimant should hold, or have paid for.
     pub fn stake_outputs_wanted(&self) -> u64 {
-        let planned: usize = self.stake_assignments.iter().map(|(_, all)| all.len()).sum();
+        // A migration hands back as many as it takes, so it says nothing of the traffic to come.
+        let is_migration = |id| self.plans.get(id).is_some_and(|plan| plan.migration.is_some());
+        let assigned = self.stake_assignments.iter().flat_map(|(_, all)| all.iter());
+        let planned = assigned.filter(|it| !it.plans.iter().any(is_migration)).count();
         let spare = if self.params().veto_is_on() { 0 } else { self.lots.len() / LOTS_PER_SPARE };
         let reserve = spare.max(STOCK_PER_PLANNED_LOT * planned) as u64;
         reserve.max(self.settings().stake_stock_min.into()) + self.lots_held_back()

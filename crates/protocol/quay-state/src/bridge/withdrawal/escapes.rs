@@ -12,7 +12,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use bitcoin::{Amount, OutPoint, Txid};
 use params::DUST_VALUE;
-use tx_graph::{Claimant, Coin, EscapePayout, RosterId};
+use tx_graph::{Claimant, Coin, EscapePayout, EscapeScript};
 
 use super::rows::{ESCAPE_LANE, USER_BYTES_MAX};
 use crate::State;
@@ -30,15 +30,17 @@ const ESCAPE_INPUT_VBYTES: usize = 700;
 impl State {
     /// The escape outputs to sweep back into lots, because no user is waiting for them. A lot's
     /// covenant guards coins better than the seal alone.
-    pub(crate) fn escape_outputs_to_sweep(&self) -> Vec<(RosterId, Coin)> {
+    pub(crate) fn escape_outputs_to_sweep(&self) -> Vec<(EscapeScript, Coin)> {
         let is_idle = |escape_output: &EscapeOutput| {
             self.escaping.is_empty()
                 && escape_output.batch.is_none()
                 && !self.is_being_swept(escape_output)
         };
-        let with_roster =
-            |coin: Coin| Some((self.escape_outputs.get(&coin.outpoint)?.roster, coin));
-        self.largest_escape_outputs(is_idle).into_iter().filter_map(with_roster).collect()
+        let with_script = |coin: Coin| {
+            let &EscapeOutput { roster, kind, .. } = self.escape_outputs.get(&coin.outpoint)?;
+            Some((EscapeScript { roster, kind }, coin))
+        };
+        self.largest_escape_outputs(is_idle).into_iter().filter_map(with_script).collect()
     }
 
     /// Whether a Sweep of this escape output is mined, or Quay is still waiting for one. A Sweep
@@ -153,7 +155,7 @@ impl Step<'_> {
         if shortfall == Amount::ZERO {
             return;
         }
-        let free = self.lots.iter().filter(|(_, lot)| lot.is_free_for(Claimant::Quay));
+        let free = self.lots.iter().filter(|(_, lot)| self.may_escape(lot));
         let mut free: BinaryHeap<_> =
             free.map(|(id, it)| (it.output.value, Reverse(*id))).collect();
         while shortfall > Amount::ZERO {
@@ -191,7 +193,10 @@ impl Step<'_> {
         let id = LotId(lot.output.number);
         self.escapes.remove(&id);
         let Ok(graph) = self.escape_graph(lot) else { return self.miss(Row::Graph(id)) };
-        self.add_escape_output(graph.escape_output(), lot.signers.roster);
+        self.add_escape_output(
+            graph.escape_output(),
+            EscapeScript { roster: lot.signers.roster, kind: graph.kind() },
+        );
     }
 
     pub(crate) fn cut_escape_batch(&mut self) {
@@ -231,13 +236,19 @@ impl Step<'_> {
     }
 
     pub(super) fn settle_escape_batch(&mut self, batch: &Batch, txid: Txid) {
+        let spent =
+            batch.escape_outputs.iter().filter_map(|it| self.escape_outputs.get(&it.outpoint));
+        let script = EscapeScript {
+            roster: batch.roster,
+            kind: EscapePayout::change_kind(spent.map(|it| it.kind)),
+        };
         batch.escape_outputs.iter().for_each(|coin| self.remove_escape_output(coin.outpoint));
         let held = batch.escape_outputs.iter().map(|coin| coin.value).sum();
         let change = self.less(Row::Lane(batch.lane), held, batch.escrow());
         if change > Amount::ZERO {
             let vout = EscapePayout::FIRST_USER_VOUT + batch.withdrawals.len() as u32;
             let outpoint = OutPoint::new(txid, vout);
-            self.add_escape_output(Coin { outpoint, value: change.max(DUST_VALUE) }, batch.roster);
+            self.add_escape_output(Coin { outpoint, value: change.max(DUST_VALUE) }, script);
         }
     }
 
@@ -267,9 +278,9 @@ impl Step<'_> {
         self.raise(outpoint, Alarm::RogueSeal { by: by.txid });
     }
 
-    fn add_escape_output(&mut self, coin: Coin, roster: RosterId) {
+    fn add_escape_output(&mut self, coin: Coin, EscapeScript { roster, kind }: EscapeScript) {
         let escape_output =
-            EscapeOutput { value: coin.value, batch: None, plans: Vec::new(), roster };
+            EscapeOutput { value: coin.value, batch: None, plans: Vec::new(), roster, kind };
         self.escape_outputs.insert(coin.outpoint, escape_output);
         self.watch(coin.outpoint, Subject::EscapeOutput);
     }

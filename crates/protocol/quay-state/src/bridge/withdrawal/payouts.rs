@@ -34,11 +34,12 @@ impl State {
             Payer::Nobody(void) => void.moving(old, context),
             Payer::EscapeOutput(baton, fee_rate) => {
                 let escape_output = |coin: &Coin| {
-                    let roster = self
-                        .escape_outputs
-                        .get(&coin.outpoint)
-                        .map(|escape_output| escape_output.roster);
-                    self.context(roster.unwrap_or(batch.roster)).map(Arc::as_ref)
+                    let row = self.escape_outputs.get(&coin.outpoint);
+                    let (roster, kind) = row.map(|it| (it.roster, it.kind)).unzip();
+                    Ok((
+                        Arc::as_ref(self.context(roster.unwrap_or(batch.roster))?),
+                        kind.unwrap_or_default(),
+                    ))
                 };
                 let (escape_outputs, user_fees) = (batch.escape_outputs.clone(), batch.fees);
                 EscapePayout { baton, escape_outputs, users, user_fees, fee_rate }.moving(

@@ -265,4 +265,6 @@ pub struct EscapeOutput {
     pub plans: Vec<SweepPlanId>,
     /// The roster whose seal spends it.
     pub roster: RosterId,
+    /// Whether it has a recovery leaf.
+    pub kind: tx_graph::EscapeKind,
 }

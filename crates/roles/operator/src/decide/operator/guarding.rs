@@ -22,10 +22,10 @@ impl Operator {
     /// view, so an operator that starts looks these up and tells [`Operator::remember_claims`] what
     /// it finds.
     pub fn escape_connectors(state: &State) -> Vec<(ClaimTag, OutPoint)> {
-        let take_connectors = state.lots.iter().filter_map(|(id, lot)| {
-            let txid = vetoes::claim_id(state, lot, Claimant::Quay).ok()?;
+        let take_connectors = state.lots.iter().flat_map(|(id, lot)| {
+            let claims = vetoes::claim_ids(state, lot, Claimant::Quay);
             let tag = ClaimTag { lot: id.0, claimant: Claimant::Quay };
-            Some((tag, ClaimTag::take_connector_of(txid)))
+            claims.into_iter().map(move |txid| (tag, ClaimTag::take_connector_of(txid)))
         });
         take_connectors.collect()
     }
