@@ -1,5 +1,7 @@
 # Notice of seeds
 
+[One small stake](one-small-stake.md) has replaced this design.
+
 ## The problem
 
 A lot's graph names one seed of each operator, and an operator that has none left is left out for good. Quay asked only

@@ -1,9 +1,7 @@
 # K14: A later deposit can take the stake outputs that an earlier one waits for, which may leave that one to its Refund
 
-Status: open
-Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`, `a_burst_keeps_its_turn_while_another_waits_too` (expected to fail)
-
-It is fixed only while a single pool waits.
+Status: fixed
+Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`, `a_burst_keeps_its_turn_while_another_waits_too`, `with_the_veto_off_no_burst_waits_though_no_operator_has_stake_outputs`
 
 ## How it showed
 
@@ -14,7 +12,7 @@ In [one simulated seed](../new-seeds.md#some-that-still-fail), at the tests' tim
 
 A stake target doesn't record which deposit asked for it, so a deposit that loses its share starts its 18 blocks again.
 
-## Fix
+## The first fix
 
 The present stake target shows how many lots were held back earlier in the queue. A pool now waits too if it would leave the oldest target that covers those unable to (`would_put_off_others`).
 
@@ -28,6 +26,7 @@ The queue goes by the block that holds a deposit. So an older deposit whose addr
 
 An independent tester ran this on real processes with one operator down, and found the fix incomplete. Once a second pool is held back, the rule guards only the target that covers both, so a third deposit can still use up the first's. A burst then waited 32 and 33 blocks, against 33 before the fix and 21 with no second pool. In that last run a deposit of one lot waited 17 blocks, where the old code swept it at once.
 
-## What to try
+## Fix
 
-Guard the oldest covering target for each prefix of the held pools. This changes Quay's rules, and has not been tried.
+[The targets are gone](../one-small-stake.md). With the veto off no deposit waits for an operator's stake outputs. With it on, the 18 blocks belong to the operator that is short, and no deposit starts them again.
+A pool also leaves enough for all the pools ahead of it.

@@ -1,7 +1,7 @@
 # K21: An honest stake is lost if its Claim is mined alone and its Release is kept out of blocks
 
-Status: open
-Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake` is expected to fail. For what is fixed: `a_release_is_sent_again_after_a_restart_with_quay_down`
+Status: fixed
+Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake`, `a_release_is_sent_again_after_a_restart_with_quay_down`
 
 ## How it shows
 
@@ -22,7 +22,7 @@ The standing's format has changed. The test has a payment in place of a Release,
 
 The standing has a new format, and holds a Release for each open claim.
 
-## What is left
+## What was left
 
 After such a restart the Release goes at its old fee until Quay is back, and a lost disk still loses it.
 
@@ -37,3 +37,9 @@ Censoring a Challenge would be cheaper, which takes nothing while Takes are seal
 With the veto off, Quay could also approve a Redeem for an operator that still has its Claim. That risks no stake at all, but leaves claims as a fallback only.
 
 An independent tester ran this on real processes: the Claim mined alone, Keelchain's mempool lost, every sequencer down, and the operator killed and restarted. It sent its Release within 2 seconds, and took the lot once Quay was back. The old code sent nothing in 20 seconds. Reading found no harm from the change.
+
+## The second fix
+
+With [one small stake](../one-small-stake.md) a Challenge pays 100 times the normal rate whatever the lot, and a Release may spend 0.025 coin or more, so it outbids any floor that lets the Challenge in.
+A miner that is bribed to leave the Release out for `release_blocks` still costs the operator its stake, as the promise allows. That is now 0.0014 coin, and it then redeems the lot.
+With the veto on and a large stake, the old sums hold: see [H2](H2-challenged-claim.md).

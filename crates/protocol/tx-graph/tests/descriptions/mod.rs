@@ -137,7 +137,7 @@ fn signatures_verify_only_if_whole_and_for_their_own_graph() {
     let graph = LotGraph::new(context, covenant, &plan).unwrap();
     let signatures = graph.sign_alone(&cast.joint_keypair(covenant).unwrap()).unwrap();
     assert_eq!(graph.verify(&signatures), Ok(()));
-    assert_eq!(signatures.in_order().len(), 2 * 3 + 2);
+    assert_eq!(signatures.in_order().len(), 2 * 3 + 3 * 2);
     survives_both_encodings(&(
         plan.clone(),
         signatures.clone(),
@@ -155,9 +155,9 @@ fn signatures_verify_only_if_whole_and_for_their_own_graph() {
     assert_eq!(graph.verify(&relabelled), Err(Error::OtherGraph));
     relabelled.claims.insert(OperatorId(2), part);
     assert_eq!(graph.verify(&relabelled), Err(Error::OtherGraph));
-    for broken in 0..8 {
+    for broken in 0..12 {
         let mut list = signatures.in_order();
-        list[broken] = list[(broken + 1) % 8];
+        list[broken] = list[(broken + 1) % 12];
         let outcome = graph.verify(&graph.assemble(&list).unwrap());
         assert_eq!(outcome, Err(signing::Error::BadSignature(broken).into()));
     }
