@@ -91,7 +91,10 @@ impl Books<'_> {
         found: &mut Violations,
     ) -> Amount {
         let Some(advance) = self.advances.get_mut(&deposit) else { return minted };
-        let Advance { lender, expected, .. } = *advance;
+        let Advance { lender, expected, block, paid, .. } = *advance;
+        // A limit caps what is at risk, and a block's later Sweeps may be advanced after this mint.
+        let at_risk = self.advanced.entry(block).or_default();
+        *at_risk = at_risk.checked_sub(paid).unwrap_or_default();
         let surplus = minted.checked_sub(expected.1).unwrap_or_default();
         advance.surplus = Some((self.height, surplus));
         if expected.0 == sweep && expected.1 != minted {

@@ -6,7 +6,7 @@ use keelchain::Reorg;
 use quay_state::{Action, Amount, Outcome, State};
 use quay_state::{
     ForgeCoins,
-    bridge::{BridgeAction, DepositStatus},
+    bridge::{AdvanceOffer, BridgeAction, DepositStatus},
 };
 use testkit::world::{By, World, coins};
 use tx_graph::Coin;
@@ -64,6 +64,23 @@ fn an_advance_on_a_deposit_whose_sweep_was_late_is_priced_by_that_sweep() {
     world.mine(5);
     let findings = Story::of(&world).with_deposit(&world, deposit).audit();
     assert_clean(&findings, &[("deposit_fast_wait_blocks_mean", 9.0)]);
+}
+
+#[test]
+fn an_advance_that_is_repaid_no_longer_counts_against_its_blocks_limit() {
+    let mut world = begin();
+    world.open_fast(coins(100));
+    let deposits = world.deposit([coins(1); 501]);
+    let first = deposits.into_iter().min_by_key(|it| world.plan_of(*it)).unwrap();
+    let late = deposits.into_iter().max_by_key(|it| world.plan_of(*it)).unwrap();
+    for deposit in [first, late] {
+        world.sweep(deposit);
+        world.mine(1);
+        let offer = AdvanceOffer { limit: coins(1), ..world.advance_offer(&[deposit]) };
+        world.ask(By::Stranger, BridgeAction::Advance(offer)).unwrap();
+        world.mine(5);
+    }
+    assert_numbers(&Story::of(&world).audit(), &[("violations", 0.0), ("lender_loss_coins", 0.0)]);
 }
 
 #[test]
