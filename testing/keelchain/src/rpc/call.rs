@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Bitcoin Core's error codes.
@@ -66,8 +67,8 @@ pub(super) struct Call {
     pub id: Value,
     pub jsonrpc: Option<String>,
     pub method: String,
-    #[serde(default)]
-    params: Value,
+    /// Kept as text, so that a list of hundreds of outputs is read straight into its type.
+    params: Option<Box<RawValue>>,
     /// The length of its text.
     #[serde(skip)]
     pub bytes: usize,
@@ -84,13 +85,16 @@ impl Call {
         place: usize,
         name: &str,
     ) -> Result<Option<T>, Fault> {
-        let value = match &self.params {
-            Value::Array(values) => values.get(place),
-            Value::Object(values) => values.get(name),
-            Value::Null => None,
-            _ => return Err(Code::InvalidRequest.because("params must be an array or an object")),
+        let Some(params) = self.params.as_deref().map(RawValue::get) else { return Ok(None) };
+        let found: Result<Option<&RawValue>, _> = match params.starts_with('[') {
+            true => serde_json::from_str(params).map(|all: Vec<_>| all.get(place).copied()),
+            false => {
+                serde_json::from_str(params).map(|mut all: BTreeMap<String, _>| all.remove(name))
+            }
         };
-        let parsed = value.filter(|value| !value.is_null()).map(T::deserialize).transpose();
+        let found = found
+            .map_err(|_| Code::InvalidRequest.because("params must be an array or an object"))?;
+        let parsed = found.map_or(Ok(None), |text| serde_json::from_str(text.get()));
         parsed.map_err(|error| Code::Type.because(format!("`{name}`: {error}")))
     }
 
