@@ -28,6 +28,8 @@ pub(super) async fn keep_in_touch(replica: Replica, quay: Client, founders: Vec<
             turn += 1;
             let _asked_again_soon = quay.learn_handovers_from(&next).await;
         }
+        // Held through the sleep, it would keep a second's worth of replaced rows in memory.
+        drop(head);
         tokio::time::sleep(GAP).await;
     }
 }
