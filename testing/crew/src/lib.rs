@@ -74,6 +74,8 @@ pub struct Crew {
     pub is_answering: bool,
     /// Turned off as if they had started while Quay was out of reach.
     pub is_caught_up: bool,
+    /// How many times they have asked about the mempool.
+    pub looks: usize,
     answers: BTreeMap<u16, Mempool>,
     decided: Vec<(u16, Duty)>,
     sealed: Vec<Txid>,
@@ -124,6 +126,7 @@ impl Crew {
             takes_requests: true,
             is_answering: true,
             is_caught_up: true,
+            looks: 0,
             answers: BTreeMap::new(),
             decided: Vec::new(),
             sealed: Vec::new(),
@@ -212,6 +215,7 @@ impl Crew {
                 let mempool =
                     operator.questions(&observation).map(|asked| probe::mempool(keelchain, &asked));
                 let duties = operator.step(&observation, mempool.as_ref());
+                self.looks += usize::from(mempool.is_some());
                 self.answers.extend(mempool.map(|it| (*id, it)));
                 duties
             } else {

@@ -8,6 +8,7 @@ mod decoys;
 mod going_on;
 mod guarding;
 mod large_vaults;
+mod lulls;
 mod migrations;
 mod new_lanes;
 mod partial;
