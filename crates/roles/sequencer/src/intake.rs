@@ -35,7 +35,7 @@ struct Shared {
     arrivals: watch::Sender<()>,
     submitted: Notify,
     pooled: Gauge,
-    /// [`Pool::is_starved`] as of the last block. It is cached because API reads ask, and must not
+    /// [`Pool::is_starved`] as of the last block or sweep. It is cached because API reads ask, and must not
     /// wait for the pool's lock.
     is_starved: AtomicBool,
     /// The view at the last sweep.
@@ -159,7 +159,7 @@ impl Intake {
         let (now, round_trip) = ((self.0.clock)(), self.0.status.borrow().round_trip);
         let head = self.0.replica.head();
         self.change(|pool| pool.retire_block((now, round_trip), confirmed, head.state()));
-        self.0.is_starved.store(self.pool().is_starved(), Ordering::Relaxed);
+        self.0.is_starved.store(self.pool().is_starved(now), Ordering::Relaxed);
     }
 
     /// See [`Pool::sweep`]. It also notes views that ended with no block, as a flood can make them all do,
@@ -173,6 +173,7 @@ impl Intake {
             if self.0.swept_view.swap(view, Ordering::Relaxed) != view || pool.was_late() {
                 pool.note_view((now, round_trip), head.state());
             }
+            self.0.is_starved.store(pool.is_starved(now), Ordering::Relaxed);
         });
     }
 

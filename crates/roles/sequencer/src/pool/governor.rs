@@ -88,9 +88,10 @@ impl Governor {
         (self.budget, self.last_refusal) = (Some(budget), Some(now));
     }
 
-    /// Whether, in the last few blocks, a request was turned away and a block was slow.
-    pub(super) fn is_starved(&self) -> bool {
-        let mut gaps = self.block_times.iter().zip(self.block_times.iter().skip(1));
+    /// Whether, in the last few blocks, a request was turned away and a block was slow. The one
+    /// that is awaited counts, or reads would pile up through every stall.
+    pub(super) fn is_starved(&self, now: SystemTime) -> bool {
+        let mut gaps = self.block_times.iter().zip(self.block_times.iter().skip(1).chain([&now]));
         self.last_refusal >= self.block_times.front().copied()
             && gaps.any(|(before, after)| !is_within(Some(*before), WAIT / 2, *after))
     }

@@ -160,11 +160,10 @@ fn the_budget_is_lifted_once_the_overload_is_over() {
     let mut door = Door::new(300);
     door.play(60, &[(Withdrawals, 900)]);
     assert!(door.pool.own_budget().is_some());
-    assert!(!door.pool.is_starved(), "readers are served while blocks are quick");
-    door.confirm(WAIT);
-    assert!(door.pool.is_starved());
+    assert!(!door.pool.is_starved(door.now), "readers are served while blocks are quick");
+    assert!(door.pool.is_starved(door.now + WAIT));
     door.play(60, &[(Withdrawals, 10)]);
-    assert!(door.pool.own_budget().is_none() && !door.pool.is_starved());
+    assert!(door.pool.own_budget().is_none() && !door.pool.is_starved(door.now));
 }
 
 #[test]
