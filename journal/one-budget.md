@@ -55,8 +55,28 @@ The price: a withdrawal's timeout may start up to three blocks late, and a repor
 
 ## Late attestations
 
-All 40 operators used to check a block once its attester was 400 ms late, and the rest of that turn's blocks too. Now a second operator steps in, and then a third. Each has twice the time that the asker's own last check took, from 200 to 800 ms.
+All 40 operators used to check a block once its attester was 400 ms late, and the rest of that turn's blocks too. Now a second operator steps in, and then a third. Each has twice the time that the asker's own last check took, or ten times what the block should take, from 200 to 800 ms.
 Having three check every block would have cost about 1% of the CPU at all times (derived). Nothing is executed unchecked, as before. Its gain was not measured alone.
+
+## Results
+
+`crashes-and-cheats.toml` with `--users-first`, its drain cut to 14 blocks. So the overloaded runs end with deposits still waiting, and say nothing of refunds. The last panel of [the plot](../docs/images/scaling-overload.svg) has them, and `scripts/scaling sweep` plays such a series.
+The new build is a draft that weighted deposits and withdrawals 24 and 12, and it also has some savings of CPU that have nothing to do with overload. No change's gain was measured alone on real processes.
+
+| load | build | violations | crossings a block | deposits | withdrawals | refused | slowest request, s |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 0.5 | old | 0 | 729 | | | 0 | 3.9 |
+| 0.8 | old | 0 | 1,083 | | | 20,052 | 6.4 |
+| 1.5 | old | 0 | 1,059 | | | 128,724 | 10.8 |
+| 3 | old | **273,178** | **160** | none minted | | 40,145 | never |
+| 0.7 | new | 0 | 1,079 | 383 | 696 | 0 | 4.2 |
+| 1.5 | new | 0 | 1,174 | 494 | 680 | 127,213 | 4.9 |
+| 3 | new | 0 | 996 | 369 | 627 | 342,096 | **14.0** |
+
+Against load 0.7, the highest that was seen to refuse nobody, load 1.5 kept 129% of the deposits and 98% of the withdrawals, and load 3 kept 96% and 90%. The weights were then moved to 22 and 16.
+
+**Load 3 missed the aim of a verdict in 10 s**, for requests of its first 16 s. After that the slowest took 6.3 s. Operators sat for 8 s on the blocks that held the first 15,000 requests, and 76,000 calls piled up in a stall.
+So an attester now has longer for a large block, and heavy readers are shed during a stall too. Those two changes and the new weights came after these runs.
 
 ## What failed
 

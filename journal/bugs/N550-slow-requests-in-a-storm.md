@@ -21,6 +21,8 @@ Reading found a second cause, which that run didn't meet. A swamped Keelchain no
 - The budget goes by the oldest request's wait, however small the blocks are.
 - A leader that has already voted for facts on this parent leaves them out of its block. The next block tries them again. In the engine's simulator the longest wait for a block fell from 6.4 s to 1.6.
 
+The scenario has yet to be run with these changes.
+
 ## Wrong guess
 
 That working out the facts of thousands of false claims was slow. Quay stayed within a block of Keelchain throughout.
