@@ -6,7 +6,7 @@ Lots of at most 500 coins and 32 lanes were chosen on paper. Larger lots mean fe
 one before it is repaid. More lanes carry more Payouts in a block, and each ties up a baton. Both are fixed when a bridge is founded.
 
 **We kept 500 and 32.** Past 500 there are almost no bytes left to save, and below it the worst storm doubles with each halving. 32 lanes
-are as many as a Keelchain block can use.
+are as many as a Keelchain block can use while a third of its crossings are deposits. A run has none, so there are now [more](spare-lanes.md).
 
 ## How it was measured
 

@@ -9,7 +9,7 @@ An offer costs nothing, and Quay can't tell one that will never be sent. Two rul
 
 ## A Payout of a part
 
-Once a batch is 4 blocks old, an offer may name a count, and pay only that many of its smallest withdrawals. It is one more rival for the same baton. The 0.6 coin now waits 5 blocks.
+Once a batch is 4 blocks old, an offer may name a count, and pay only that many of its smallest withdrawals. It is one more rival for the same baton. The 0.6 coin is now paid in time.
 
 | where the rest go | |
 | --- | --- |
@@ -50,3 +50,10 @@ It is a new action and not a flag, so a program that doesn't know of it can't se
 
 The simulation has two more cheats. `PayParts` pays late batches a withdrawal at a time, with bribes, and `OfferInVain` offers for everything with a coin that doesn't exist. In the search, half of the games
 from 2,000 to 2,999 have cheats' partial Payouts and crowds with no deadline, forks included.
+
+| planted bug | found by | how |
+| --- | --- | --- |
+| `pay-a-part-again` | the simulation, in its first seed | A withdrawal of 1.67 coins got 3.33 |
+| `forget-what-follows-a-part` | the search, in game 2,007 | An honest operator stopped, for a seal that Quay no longer knew |
+
+The simulation's first run of `PayParts` said that the honest operator had overpaid. Its bound counted missed blocks for one baton, and a part changes the baton, so it now follows them.

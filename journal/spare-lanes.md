@@ -17,6 +17,23 @@ The cores were full, and Quay made only 3 or 4 blocks to each of Keelchain's.
 So a bridge keeps 191: the escape lane, and two for each batch that a block has room for. The lanes used to limit a block's bytes as a side effect. That is now a rule of
 its own: Quay batches at most 19,855 withdrawals in a Keelchain block. More would only outbid each other.
 
+| 155,693 withdrawals, one run each | lanes | block, s | cores | paid | wait p50, p99, longest |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `bank-run`, 7 sequencers and 10 operators | 96 | 2 | 12 | 143,676 | 4, 5, 5 |
+| the same | 191 | 3 | 12 | 155,105 | 1, 3, 3 |
+| `bank-run-one-honest`, 4 sequencers, 36 operators dead and 3 cheating | 191 | 2.5 | 8 | all | 2, 3, 4 |
+
+No promise broke. The machine was shared, and the last two rows are of the development profile with a quicker state store, so the first two don't isolate the lanes. In the second the queue never held a whole batch:
+its refusals came when Quay slowed to 2 or 3 blocks in each of Keelchain's. In the third one operator paid 72 batches a block, where 95 lanes allow it 47 of those that are another's first (derived).
+
+## CPU
+
+In the first run a withdrawal cost each sequencer about 95 µs and each operator 45. Of all CPU, ed25519 was 11%, the trie and the tables of accounts more, and building Payouts 1%. Checking that the
+address's key is on the curve, then done twice, was 5.5%. It is a square root, and is now done once. A Jacobi symbol would be cheaper, but libsecp256k1 doesn't export one, so we left it.
+
+The second run had 1,910 offers for 808 Payouts, and every node builds each. Operators that have lately paid another's batch had no gap between them in line, and in a run that is soon all of them.
+They now keep the usual gap while more batches are unsettled than there are lanes. Its gain was not measured.
+
 ## Admission
 
 The ceiling is three blocks' worth, 285 batches, and a quiet bridge offers all of it at once, since a run gives no notice. But the pace counts an idle lane as one that keeps up.

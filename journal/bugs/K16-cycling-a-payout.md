@@ -42,4 +42,4 @@ Cheats could still send Payouts that were sealed before the rule took hold. So i
 ## The price
 
 `cycling_a_payout_for_2_hours_costs_the_cheats_over_half_a_coin` adds up the fees of the honest Payouts that the twelve displace, since each eviction that is mined must pay more.
-[The limits](../../docs/limits.md) have the sum. It is less than the ceiling of a coin that we had reasoned for the last block alone: the highest rate leaves room for eight funding coins, and a small Payout with one pays under half of that ceiling.
+[The limits](../../docs/limits.md) have the sum. It is less than the ceiling of a coin that we had reasoned for the last block alone.

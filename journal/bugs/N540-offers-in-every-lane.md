@@ -6,7 +6,7 @@ Tests: `unsent_offers_in_every_lane_dont_hold_up_a_small_withdrawal_in_the_queue
 ## How it shows
 
 [K8](K8-an-offer-that-is-never-sent.md) reasoned it, and the test shows it. Honest operators hold 20 coins each, every lane has a withdrawal of 130, and a cheat offers for them all.
-A withdrawal of 0.6 coin is still queued after 12 blocks. It can be reclaimed at once after 18.
+A withdrawal of 0.6 coin is still queued after 12 blocks. It can be reclaimed after 18.
 
 ## Cause
 
@@ -14,7 +14,7 @@ A partial Payout pays only from its own batch, and only a batch with no offer ca
 
 ## What it takes
 
-190 withdrawals that are each larger than any honest operator can front, all within 3 blocks. After that admission allows only 93 batches, so lanes stay free. It took 31 before there were spare lanes.
+190 withdrawals that are each larger than any honest operator can front. It took 31 before there were spare lanes.
 
 ## What failed
 

@@ -26,6 +26,8 @@ const NEIGHBOURS: Record<number, bigint> = {
   50: 128n,
   51: 128n,
   81: 2n ** 64n - 1n,
+  168: 128n,
+  169: 128n,
 };
 
 function neighbourhood(key: Uint8Array): Uint8Array | undefined {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use quay_state::{
     State,
-    bridge::{Member, Payer},
+    bridge::{LANES, Member, Payer},
 };
 use tx_graph::OperatorId;
 
@@ -59,7 +59,11 @@ pub(super) fn delay_ms(
     }
     let substitutes = substitutes(state);
     let delay_ms = if substitutes.contains(&me) {
-        rank(turn.observation, me, open, substitutes.into_iter()).saturating_mul(lag_ms)
+        // In a run, dozens of offers are on their way when a block comes, and soon every operator
+        // is a substitute. They would each make all of those offers again.
+        let gap_ms = if state.batches.len() > LANES { turn.policy.stagger_ms } else { 0 };
+        let rank = rank(turn.observation, me, open, substitutes.into_iter());
+        rank.saturating_mul(lag_ms.saturating_add(gap_ms))
     } else {
         let rank = rank(turn.observation, me, open, state.sitting_operators());
         rank.saturating_mul(turn.policy.stagger_ms).saturating_add(lag_ms.saturating_mul(rank + 1))
