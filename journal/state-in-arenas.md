@@ -73,6 +73,17 @@ A checkpoint, a download or a hung task that holds an old state would keep every
 | A checkpoint and the genesis are decoded with no copies, and a replay hashes its writes in batches | | | Not timed by itself |
 | A large block's outcomes and body are hashed beside its state | | | Not timed by itself |
 
+A cluster of 4 sequencers and 12 operators played 14 blocks of the peak on 12 cores of the shared machine, under `perf`. The new build had 16 shards, and other changes too, so only these rows are the store's.
+
+| CPU seconds, of 147 for all processes before | `49b3e7b2`, one run | after, two runs |
+| --- | ---: | ---: |
+| The trie, less page faults | 17.8 | 9.3, 9.6 |
+| The tables, less page faults. This includes operators' fewer passes over the lots | 11.1 | 7.0, 7.1 |
+| Page faults in the trie | 0.9 | 2.8, 3.0 |
+| Starting, less page faults | 4.4 | 4.5, 4.8 |
+| The largest operator, MiB | 320 | 432, 436 |
+| The largest sequencer, MiB | 430 | 527, 562 |
+
 ## What is left
 
 **Memory rose, and the aim of 1.5 GiB with 10 million wallets is missed.** A row takes 82 bytes in the trie, about 35 more of room to append, and 58 in its table (derived).
@@ -89,3 +100,4 @@ Of the trie's CPU, less page faults, SHA-256 is now a quarter, the first touch o
 - **That the trie would have to change in place.** The cost of old versions was in counting references, not in copying.
 - **That an arena's spare room would be its only cost in memory.** Holding a shard twice during compaction, and the allocator's delay, were more than that.
 - **That sharing pages between threads made small allocations slow.** Without those two options of the allocator they were 2.4% of a cluster's profile, and with them 2.1%.
+- **That those page faults came from arenas that were given back and taken again.** A purge delay of 15 s didn't lessen them, or change the memory. So they are probably each node's one growth to its larger size, which a longer run would dilute. No longer run has shown that.
