@@ -1,6 +1,6 @@
 //! What becomes of the stakes and the graphs that bb0feab3 left.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bitcoin::{Amount, SignedAmount};
 use futures::future::join_all;
@@ -70,18 +70,21 @@ async fn an_old_claim_is_challenged_and_operators_get_their_large_stakes_back() 
         state.latest_roster_version().operator_with(key.x_only_public_key().0).unwrap()
     };
     let context = state.latest_context();
-    let staked = async || {
-        let script = context.stake_script(Claimant::Operator(id(honest))).unwrap().into();
-        keelchain
-            .scan(&[script])
-            .await
-            .unwrap()
-            .unspents
-            .iter()
-            .map(|it| it.output.value)
-            .sum::<Amount>()
+    let owner = Claimant::Operator(id(honest));
+    let trees = state.stake_trees.iter().map(|(_, tree)| tree);
+    let outdated = trees.filter(|tree| tree.owner == owner && state.is_outdated(tree));
+    let mut nodes = BTreeSet::new();
+    for (tree, index) in outdated.flat_map(|tree| (0..tree.count).map(move |index| (tree, index))) {
+        let branches = tree.branches(context, index).unwrap();
+        nodes.extend(branches.iter().map(|it| it.unsigned().input[0].previous_output));
+        nodes.insert(tree.stake_output(context, index).unwrap());
+    }
+    let in_outdated_trees = async || {
+        let scan = keelchain.scan(&[context.stake_script(owner).unwrap().into()]).await.unwrap();
+        let unspent = scan.unspents.iter().filter(|it| nodes.contains(&it.outpoint));
+        unspent.map(|it| it.output.value).sum::<Amount>()
     };
-    assert!(staked().await > Amount::from_int_btc(5));
+    assert!(in_outdated_trees().await > Amount::ZERO);
 
     let claimant = Claimant::Operator(id(cheat));
     let lots = state.lots.iter().map(|(_, lot)| lot).filter(|lot| lot.is_free_for(claimant));
@@ -94,6 +97,7 @@ async fn an_old_claim_is_challenged_and_operators_get_their_large_stakes_back() 
     for draft in tree.branches(context, index).unwrap().into_iter().chain([graph.claim().clone()]) {
         if keelchain.transaction(draft.txid()).await.unwrap().is_none() {
             keelchain.send(&signed(draft)).await.unwrap();
+            controls.mine(1).await.unwrap();
         }
     }
 
@@ -107,5 +111,5 @@ async fn an_old_claim_is_challenged_and_operators_get_their_large_stakes_back() 
         challenge.is_some_and(|it| it.confirmations > 0)
     })
     .await;
-    until("the large stakes are back", async || staked().await < Amount::ONE_BTC).await;
+    until("the large stakes are back", async || in_outdated_trees().await == Amount::ZERO).await;
 }

@@ -39,14 +39,13 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
     crew.world.open().unwrap();
     let [first] = crew.world.deposit([coins(500 * 4)]);
     crew.world.sweep(first);
+    // Until those lots are buried Quay asks for more, and it would buy before it had fronted a coin.
+    crew.world.mine(6);
     crew.batch(coins(50));
     crew.run(4);
     crew.batch(crew.balance(0) - coins(1) / 2);
     crew.run(4);
     let [second] = crew.world.deposit([coins(500 * crew.world.state.stake_outputs_left(HONEST))]);
-    if crew.world.row(second).plans.is_empty() {
-        crew.world.mine(18);
-    }
     crew.world.sweep(second);
     crew.run(10);
     assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
