@@ -30,6 +30,7 @@ twice in that time, and at each block and each pass as before (`lull.rs`). The h
 If all who are ahead of an operator fail after an eviction, it steps in up to half as late again.
 
 `lulls::` has 40 operators watch one waiting Payout for ten ticks. They used to look at every tick, 400 times in all, and the test allows 60.
+In a third profile, the operators' looks fell from 4.0 s to 2.2, or **0.08 ms a crossing**, and withdrawals waited no longer.
 
 ## Keelchain's node
 
@@ -43,7 +44,7 @@ A look-up still takes its turn, and goes to the pool if the ledger is locked or 
 We had suspected that scripts were checked again when a transaction was sent again or mined. They never were.
 
 At five times the peak, with 4 sequencers and 6 operators, the node went from 1.16 CPU seconds a block to 0.94. Signatures are then 23% of it, which is its floor, and HTTP, sockets and
-wakeups 38%. Reading a call's arguments straight into their types came after these runs. Reading them had been 13% of the node at the peak.
+wakeups 38%. Reading a call's arguments straight into their types came after these runs. With that and the fewer looks, the node took 8.2 s at the peak in place of 9.2. We didn't time the two apart.
 
 ## Not done
 

@@ -43,8 +43,8 @@ The two later pairs disagree by more than the difference that is left, so the pr
 
 Some rarer work still visits many lots: ranking all that an operator's credit can pay for, an exiting operator's blockers, the lots that are due while a migration lasts, the start of Escapes, and a start.
 
-At the peak with 4,000 lots, these passes took 7.6 CPU seconds of the operators' 282, and now take 0.4: **0.30 ms a crossing**. `large_vaults::` counts the rows that idle operators read with 30 lots and
-with 300, and wants the same number. It failed, at 29,660 against 43,160, until the search for migrations was changed too.
+At the peak with 4,000 lots, these passes took 7.6 CPU seconds of the operators' 282, and now take 0.4: **0.30 ms a crossing**. `large_vaults::` counts the rows that idle operators read with 120 lots and
+with 1,200, and wants the same number. With 30 and 300 it failed, at 29,660 against 43,160, until the search for migrations was changed too.
 
 ## Repeats in signing and execution
 

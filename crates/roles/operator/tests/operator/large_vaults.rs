@@ -25,10 +25,12 @@ fn rows_visited_when_idle(veto_operators: u16, lots: usize) -> u64 {
     visited
 }
 
+/// Both vaults want more spare stake outputs than they are founded with, so both have bought the same
+/// stake trees, whose rows are read too.
 #[test]
 fn idle_operators_visit_no_more_rows_in_a_vault_ten_times_as_large() {
     for veto_operators in [0, 1] {
-        let [few, many] = [30, 300].map(|lots| rows_visited_when_idle(veto_operators, lots));
+        let [few, many] = [120, 1_200].map(|lots| rows_visited_when_idle(veto_operators, lots));
         assert!(few > 0, "no row was counted");
         assert_eq!(few, many, "with a veto of {veto_operators}");
     }
