@@ -82,7 +82,7 @@ impl Crew {
     ) -> anyhow::Result<State> {
         let poll = async {
             loop {
-                match self.state().await {
+                match state_of(&self.quay).await {
                     Ok(state) if is_wanted(&state) => return state,
                     _ => tokio::time::sleep(Duration::from_millis(400)).await,
                 }
@@ -141,16 +141,16 @@ impl Crew {
     fn config_of(&self, id: u16) -> PathBuf {
         self.bridge.cluster.folder_of(node(id)).join("config.toml")
     }
+}
 
-    async fn state(&self) -> anyhow::Result<State> {
-        let floor = self.quay.refresh().await?;
-        let (mut download, mut entries) = (self.quay.snapshot(floor).await?, Vec::new());
-        loop {
-            let chunk = download.next().await?;
-            entries.extend(chunk.entries);
-            if chunk.last {
-                return Ok(State::restore(&entries)?);
-            }
+pub async fn state_of(quay: &quay_client::Client) -> anyhow::Result<State> {
+    let floor = quay.refresh().await?;
+    let (mut download, mut entries) = (quay.snapshot(floor).await?, Vec::new());
+    loop {
+        let chunk = download.next().await?;
+        entries.extend(chunk.entries);
+        if chunk.last {
+            return Ok(State::restore(&entries)?);
         }
     }
 }

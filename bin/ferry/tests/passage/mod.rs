@@ -2,6 +2,7 @@
 //! docs/operating/upgrading.md.
 
 mod addresses;
+mod lots;
 mod refusals;
 mod stakes;
 mod town;
