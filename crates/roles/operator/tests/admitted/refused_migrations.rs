@@ -107,6 +107,10 @@ fn tiny_lots_are_gathered_so_operators_do_not_give_without_end() {
     }
     let state = &crew.world.state;
     assert!(state.next_numbers().lots > 200, "the deposits were held back");
+    // Lots that were made while the cheats were suspended need no rescue.
+    let mut by_all = state.lots.iter().filter(|(_, lot)| lot.signers.substitutes.is_empty());
+    let oldest = by_all.find(|(_, lot)| lot.output.value < coins(1) / 100);
+    assert!(oldest.is_none_or(|(id, _)| id.0 >= 12 + 16), "the first tiny lots are still there");
     let trees = state.stake_trees.iter().filter(|(_, it)| it.owner == Claimant::Quay);
     let stake_outputs: u32 = trees.map(|(_, tree)| tree.count).sum();
     assert!(stake_outputs < 160, "Quay has had {stake_outputs} stake outputs");
