@@ -55,10 +55,11 @@ fn a_lost_sequencer_is_replaced_under_load() {
     assert_eq!(play(&[]).state.successors.len(), 1);
 }
 
-/// The founding lots must be small enough to claim: no operator here saves up 500 coins.
+/// The founding lots must be small enough to claim: no operator here saves up 500 coins. The veto is
+/// on, or they would be rescued before anyone had claimed them.
 #[test]
 fn lots_from_before_a_replacement_are_claimed_after_it() {
-    let story = play(&["--set", "lot_max=5_000_000_000"]);
+    let story = play(&["--set", "lot_max=5_000_000_000", "--set", "veto_operators=2"]);
     assert_eq!(story.state.successors.len(), 1);
     assert!(story.old_lots_taken >= 3, "only {} were", story.old_lots_taken);
 }
