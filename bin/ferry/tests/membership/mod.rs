@@ -99,10 +99,16 @@ async fn with_every_member_down_a_newcomers_false_claim_is_killed_and_a_new_addr
     crew.pay(deposit, too_small).await.unwrap();
 
     let cheat = Claimant::Operator(OperatorId(NEWCOMER));
+    // The founders' lots may move before the newcomer has stake outputs, so a deposit follows those.
+    let is_stocked = |state: &State| state.stake_trees.iter().any(|(_, tree)| tree.owner == cheat);
+    crew.until("the newcomer has stake outputs", is_stocked).await.unwrap();
+    crew.wallet("dave", "new --no-passphrase").await.unwrap();
+    let daves = address(&crew.wallet("dave", "deposit").await.unwrap()["address"]).unwrap();
+    crew.pay(daves, Amount::from_int_btc(100)).await.unwrap();
     let claimable = |state: &State| {
         state.lots.iter().find(|(_, lot)| lot.is_free_for(cheat)).map(|(_, lot)| lot.clone())
     };
-    let state = crew.until("a lot is migrated", |it| claimable(it).is_some()).await.unwrap();
+    let state = crew.until("it can claim a lot", |it| claimable(it).is_some()).await.unwrap();
     assert_ne!(state.roster_id(), RosterId(0));
     let posted = RosterAnnouncement::of(state.latest_context());
     let announcement_script = RosterAnnouncement::announcement_script(state.founding_context());
