@@ -72,7 +72,8 @@ pub(super) fn cut(
     // The margin keeps a piece's change from being so small that it counts as fee reserve, and
     // leaves the payment something for its own fee.
     let margin = fee_reserve_value(turn.context().params()) * 3;
-    let (own, mut left) = (turn.context().wallet(turn.keys.id)?, coin.value - margin);
+    let Some(mut left) = coin.value.checked_sub(margin) else { return Ok(None) };
+    let own = turn.context().wallet(turn.keys.id)?;
     let outputs = Vec::from_iter(lacking.into_iter().map_while(|need| {
         left = left.checked_sub(need + margin)?;
         Some(own.holding(need + margin))
