@@ -36,6 +36,10 @@ pub(super) fn recover(turn: &mut DecisionTurn) {
 /// A value that a tree in use also has is left alone.
 fn spend_outdated_trees(turn: &mut DecisionTurn) -> Outcome {
     let (state, context, me) = (turn.observation.checked, turn.context(), turn.keys.claimant());
+    let was_upgraded = state.stake_terms.get(&()).is_some_and(|terms| terms.first_tree.0 > 0);
+    if !was_upgraded {
+        return Ok(());
+    }
     let own = state.stake_trees.iter().map(|(_, tree)| *tree).filter(|tree| tree.owner == me);
     let (outdated, mut kept): (BTreeSet<_>, _) = own.partition(|tree| state.is_outdated(tree));
     // A root that is paid for may not be registered yet.
