@@ -16,6 +16,18 @@ Outcomes needed no change: they were already pushed, in batches, on the stream t
 | Always pause after a call, as for requests | The simplest | A program that reads one row after another would be held to 250 a second |
 | **Pause 1 ms for each read that shared the last call** | Nothing changes on the wire, or for a lone reader | A busy client's reads wait up to 4 ms |
 
+## The gain
+
+`peak.toml` cut to 14 blocks, on a quiet machine of 32 cores, before and after in turn, on seeds 8101 to 8103. The second commit also has the load generator keep its busiest wallets' keys, and make no key pair for a withdrawal's address.
+
+| CPU seconds | before | after |
+| --- | --- | --- |
+| The users | 25.4, 25.2, 26.6 | **13.7, 14.8, 14.0** |
+| Sequencers | 154, 143, 163 | 134, 156, 139 |
+| Sequencers over operators, whose work didn't change | 0.53, 0.55, 0.55 | 0.50, 0.55, 0.51 |
+
+The users' cost fell by 45%. The sequencers' gain is about 5%, which is inside the machine's noise. A read's p99 was 21 to 28 ms either way.
+
 ## What it doesn't show
 
 It helps a client that many users share, such as an exchange's. The scenarios' users share one, as they always have for requests, so the gain counts in a crossing's CPU.
