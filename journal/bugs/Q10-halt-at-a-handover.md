@@ -20,10 +20,13 @@ And a sequencer that still lacks the handover's block after 3 s links to the rep
 
 Room for one more peer in the links' queues.
 
-The recovery can take a minute. Turns fail while the block is missing, so the timeouts grow to 16 times, and so does the wait for each peer that lacks the block.
-`and_though_only_the_replaced_has_them` allows 60 s. It missed that on 1 seed of 120 at `49b3e7b2`, and on 1 of about 200 at `be625045`, where the network went on when given
-longer (`SIMULATION_SEED=214`). Any change of timing can make the default seed such a one, as it was at `a784d326`. This is not fixed: the longer waits are also what lets a large
-block over a thin link.
+## The recovery could take a minute
+
+Turns fail while the block is missing, so the timeouts soon grew to 16 times, and so did the wait for each peer that didn't supply it. `and_though_only_the_replaced_has_them`
+allows 60 s. It missed that on 1 seed of 120 at `49b3e7b2`, and a later change of timing made its default seed such a one.
+
+While a node lacks that block, its timeouts now double only once in two rounds of turns. They still grow, since a large block on a thin link needs that. The test is unchanged,
+and passes on seeds 1 to 220, two of which had failed.
 
 ## Review
 

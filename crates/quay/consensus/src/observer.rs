@@ -29,6 +29,8 @@ pub(crate) struct Observer<R> {
     committee: Committee,
     rotation: RoundRobinElector<Scheme>,
     views_a_turn: TermLength,
+    /// The height of the block that the epoch builds on.
+    base_height: u64,
     cross_check: CrossCheck,
     pub gossip: Arc<CertificateGossip>,
     /// Lists the peers that this node has a link to.
@@ -46,6 +48,7 @@ impl<R: Runtime> Observer<R> {
     pub fn new(
         context: R,
         epoch_context: EpochContext,
+        base_height: u64,
         standing: Arc<Mutex<RejoinStanding>>,
         lost_disks: LostDisks,
         mut peers: impl LimitedSender<PublicKey = PublicKey>,
@@ -64,6 +67,7 @@ impl<R: Runtime> Observer<R> {
             committee,
             rotation,
             views_a_turn: timing.views_a_turn(),
+            base_height,
             cross_check,
             context,
             pacer,
@@ -141,6 +145,7 @@ impl<R: Runtime> Observer<R> {
             return;
         }
         let now = self.context.current();
+        self.pacer.lacks_base = self.status.borrow().tip_height < self.base_height;
         self.pace.set_hurried(self.pacer.enter(view, leader, by_block, now));
         self.check_link_to_leader();
         self.pace.set_stretch(self.pacer.stretch(), now);

@@ -41,6 +41,7 @@ pub(crate) struct Voter {
     pub timing: Timing,
     /// The digest of the block that the epoch builds on.
     pub base: [u8; 32],
+    pub base_height: u64,
     /// What the application had confirmed in this epoch. The engine's own files may be older.
     pub confirmed: Option<Finality>,
     pub closing: Closing,
@@ -109,6 +110,7 @@ impl Voter {
         let observer = Observer::new(
             context.child("observer"),
             epoch_context,
+            self.base_height,
             standing,
             lost_disks,
             votes.0.clone(),

@@ -20,6 +20,10 @@ const CYCLES_A_CHANCE: [u64; 4] = [1, 8, 32, 32];
 /// No leader is skipped for longer than about this. So with long turns none is skipped at all, and
 /// there a timeout is small beside a round.
 const PASSED_OVER_MAX: Duration = Duration::from_secs(60);
+/// While a node lacks the block that its epoch builds on, timeouts double only once in this many
+/// rounds. No timeout can save those turns, and each doubling slows the search for the block. They must
+/// still grow, in case the block is too large to fetch in time.
+const ROUNDS_A_DOUBLING_WITHOUT_BASE: usize = 2;
 
 /// The turn that this node is in.
 struct LeaderTurn {
@@ -52,6 +56,8 @@ pub(crate) struct Pacer {
     round_trip: Duration,
     /// Turns that outlasted the leader's timeout since a block was last confirmed.
     failed_turns: usize,
+    /// See [`ROUNDS_A_DOUBLING_WITHOUT_BASE`].
+    pub lacks_base: bool,
     quick_views: u32,
     /// The leaders whose latest block took longer than the timeout to be made and agreed on.
     slow_leaders: BTreeSet<Seat>,
@@ -73,6 +79,7 @@ impl Pacer {
             stretch: 1,
             round_trip: Duration::ZERO,
             failed_turns: 0,
+            lacks_base: false,
             quick_views: 0,
             slow_leaders: BTreeSet::new(),
         }
@@ -205,9 +212,11 @@ impl Pacer {
         }
         let has_failed = lasted >= timeout && !turn.saw_confirmation;
         self.failed_turns += usize::from(has_failed);
+        let slow_turns = ROUNDS_A_DOUBLING_WITHOUT_BASE * self.strikes.len();
+        let may_double = !self.lacks_base || self.failed_turns.is_multiple_of(slow_turns);
         // More turns have failed than faulty leaders can account for, so an honest leader had too
         // little time.
-        if has_failed && self.failed_turns > self.spare {
+        if has_failed && may_double && self.failed_turns > self.spare {
             (self.stretch, self.quick_views) = ((self.stretch() * 2).min(STRETCH_MAX), 0);
         }
     }

@@ -112,3 +112,13 @@ fn a_leader_with_no_link_is_given_up_once_and_only_by_a_node_that_has_a_quorum()
     assert!(!pacer.linked_to(&linked(0..11)), "it has no link to itself");
     assert!(pacer.passes_over(Seat(0), View::new(13)), "it may be back, and not yet fit to lead");
 }
+
+#[test]
+fn timeouts_grow_slowly_while_the_epochs_first_parent_is_missing() {
+    let mut node = (pacer(), SystemTime::UNIX_EPOCH);
+    node.0.lacks_base = true;
+    play(&mut node, 0..3, 12);
+    assert_eq!(node.0.stretch(), 2);
+    play(&mut node, 3..9, 12);
+    assert_eq!(node.0.stretch(), 16);
+}
