@@ -36,6 +36,7 @@ mod state;
 mod table;
 pub mod version_1;
 mod work;
+mod work_budget;
 mod writes;
 
 pub use account_address::{AccountAddress, BadAccount};
@@ -64,5 +65,6 @@ pub use rules::Rules;
 pub use signing::{REQUEST_NAMESPACE, Signer, all_signed};
 pub use state::{State, keys, neighbourhood};
 pub use table::{Entry, EntryError, Holder, Key, Table};
-pub use work::{Share, WorkBudget};
+pub use work::Share;
+pub use work_budget::WorkBudget;
 pub use writes::{Write, Writes};

@@ -7,10 +7,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::bridge::{BridgeAction, SweepPlan};
-use crate::{Action, Request, SequencerIndex, State};
+use crate::{Action, Request, SequencerIndex, State, WorkBudget};
 
 const TRANSFER_US: u64 = 800;
 const ADDRESS_US: u64 = 2_000;
@@ -27,10 +25,6 @@ const SIGNING_US: u64 = 110;
 const CLAIMANT_US: u64 = 500;
 /// Sweep plans may run this far ahead of their share, since deposits come a block at a time.
 const PLANNED_AHEAD_MS: u64 = 1_000;
-
-/// Microseconds of CPU time in each millisecond, if every share were used in full.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WorkBudget(pub u32);
 
 /// A part of the [`WorkBudget`] that no other kind of work can take.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,7 +8,6 @@ use futures::future::join_all;
 use quay_state::Blob;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::reads::Rows;
 use crate::shared::Core;
 use crate::wire::{Code, MAX_BATCH};
 use crate::{Error, Proven};
@@ -19,6 +18,9 @@ const GATHERING_A_READ: Duration = Duration::from_millis(1);
 const GATHERING_MAX: Duration = Duration::from_millis(4);
 /// A full call leaves at once. Ordinary rows then take a small part of the limit on an answer.
 const READS_MAX: usize = 128;
+
+/// Encoded values in the order of their keys; `None` where a row is proven absent.
+pub(crate) type Rows = Vec<Option<Blob>>;
 
 /// A read whose caller waits.
 pub(crate) struct Wanted {

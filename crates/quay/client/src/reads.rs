@@ -8,14 +8,11 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Failure;
-use crate::reader::Wanted;
+use crate::reader::{Rows, Wanted};
 use crate::shared::Core;
 use crate::tally::Tally;
 use crate::wire::{Code, Problem, Read};
 use crate::{Client, Error, Proven};
-
-/// Encoded values in the order of their keys; `None` where a row is proven absent.
-pub(crate) type Rows = Vec<Option<Blob>>;
 
 pub(crate) fn decode_row<V: DeserializeOwned>(row: &Option<Blob>) -> Result<Option<V>, Error> {
     row.as_deref().map(codec::decode).transpose().map_err(|error| {

@@ -18,12 +18,10 @@ use quay_state::{Digest, State, Write};
 
 pub use self::rows::Row;
 use crate::hash_pool;
+use arena::SHARD_DEPTH;
 use rows::{Hash, ROWS_AT_ONCE, side};
 use shard::Shard;
 
-/// The subtries at this depth each have their own memory, so that threads can share a large block,
-/// and no block has to compact more than a small part of the trie.
-const SHARD_DEPTH: usize = 6;
 const SHARDS: usize = 1 << SHARD_DEPTH;
 
 /// A trie that never changes, and clones in constant time. The default is the empty one.

@@ -11,17 +11,11 @@ use std::{env, fs, path::Path, process::Command, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cpu_time::ProcessTime;
-use quay_proof::Proof;
-use quay_state::{Account, AccountId, keys};
+use quay_state::keys;
+use workload::Rows;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// How far a sequencer executes ahead of the block that it proves reads by.
-const UNCONFIRMED_BLOCKS: usize = 2;
-
-type Rows = Vec<(AccountId, Account)>;
-type Proven = (Vec<u8>, Proof);
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));

@@ -6,7 +6,12 @@ use anyhow::{Context, Result};
 use quay_state::{AccountId, Digest, Forge, State, Writes, keys};
 use replica::{Row, Tree};
 
-use crate::{Proven, Rows, UNCONFIRMED_BLOCKS};
+use crate::workload::Rows;
+
+/// How far a sequencer executes ahead of the block that it proves reads by.
+const UNCONFIRMED_BLOCKS: usize = 2;
+
+type Proven = (Vec<u8>, quay_proof::Proof);
 
 /// The confirmed version, and then those above it.
 pub struct Shipped(VecDeque<(State, Tree)>);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use quay_state::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::Rows;
+pub(crate) type Rows = Vec<(quay_state::AccountId, quay_state::Account)>;
 
 /// The file of the first rows, in the order of a checkpoint.
 pub const STATE: &str = "state";

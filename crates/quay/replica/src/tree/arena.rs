@@ -12,11 +12,11 @@ use nomt_core::{
 use quay_proof::Hasher;
 use quay_state::Digest;
 
-use super::{
-    SHARD_DEPTH,
-    rows::{Hash, Row, side, split},
-};
+use super::rows::{Hash, Row, side, split};
 
+/// The subtries at this depth each have their own memory, so that threads can share a large block,
+/// and no block has to compact more than a small part of the trie.
+pub(super) const SHARD_DEPTH: usize = 6;
 /// Compaction drops the inner hashes of subtries this small, which would double the memory.
 pub(super) const MAX_BUCKET_ROWS: usize = 8;
 

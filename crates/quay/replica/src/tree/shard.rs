@@ -7,8 +7,7 @@ use parking_lot::RwLock;
 use quay_state::Digest;
 
 use super::{
-    SHARD_DEPTH,
-    arena::{Arena, Branch, MAX_BUCKET_ROWS, Node},
+    arena::{Arena, Branch, MAX_BUCKET_ROWS, Node, SHARD_DEPTH},
     hashing::{Hashing, Slot},
     rows::{Hash, ROWS_AT_ONCE, Row, split},
 };

@@ -8,14 +8,13 @@ use std::pin::pin;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cosigner::{Answer, Call, CallError, Envelope, Refusal, Respond};
+use cosigner::{Answer, Call, CallError};
 use futures::StreamExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::join_all;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use quay_state::QuayHeight;
 use quay_state::bridge::Member;
 use replica::Head;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::attendance::{Attendance, holding_up, is_in_touch, until_roll_call};
@@ -34,19 +33,6 @@ struct RollCall {
     asked: Vec<Member>,
     /// How long each answer took.
     answered: BTreeMap<Member, Duration>,
-}
-
-/// A responder that also notes other sequencers' alerts.
-pub(super) struct Alertable(pub Arc<dyn Respond>, pub Arc<Notify>);
-
-impl Respond for Alertable {
-    fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
-        let Self(responder, alerts) = self;
-        if let (Member::Sequencer(_), Call::Alert) = (envelope.caller, &envelope.call) {
-            alerts.notify_one();
-        }
-        responder.respond(envelope)
-    }
 }
 
 pub(super) async fn run(bridge: Arc<Bridge>) {

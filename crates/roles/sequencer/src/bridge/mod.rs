@@ -12,6 +12,7 @@
 //! | `cosigner::payout_relay` | `payout_relay` | sends approved Payouts that their operators haven't |
 //! | `cosigner::early` | `early` | has released lots signed over to their claimants before the window ends |
 
+mod alerts;
 mod block_duties;
 mod config;
 mod coordinator;
@@ -93,7 +94,7 @@ impl Bridge {
         node.routes().route(ListSealed::PATH, list_sealed).merge(addresses).merge(cosigner::routes(
             self.me.clone(),
             self.signer_service.replica.clone(),
-            Arc::new(heartbeats::Alertable(responder, self.alerts.clone())),
+            Arc::new(alerts::Alertable(responder, self.alerts.clone())),
         ))
     }
 

@@ -10,7 +10,7 @@ use bitcoin::{Amount, OutPoint};
 use params::KeelHeight;
 use tx_graph::{RosterId, SweptDeposit};
 
-use super::pooling::{Pass, Pool};
+use super::pooling::{Pass, Pool, Share};
 use crate::State;
 use crate::bridge::{Deposit, Step, SweepPlanId};
 
@@ -24,15 +24,6 @@ const PAUSES_PER_TIMEOUT: u32 = 16;
 /// The most failed plans that such a pool's value can excuse: three that it shares with a cheat's
 /// deposit before it is split, and one for each cheating coordinator.
 const EXCUSED_PLANS_MAX: u64 = 6;
-
-/// A quarter of the window, for pools of old addresses that have failed before.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Share {
-    /// For those with a deposit whose roster is not known to fail. It may only have had bad company.
-    Old,
-    /// For those whose rosters all keep failing, which anyone can keep full.
-    Failing,
-}
 
 impl State {
     fn signing_window(&self) -> usize {

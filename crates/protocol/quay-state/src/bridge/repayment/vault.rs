@@ -1,96 +1,12 @@
 //! Finding lots without a pass over all of them.
-//!
-//! The indexes are derived from the `lots` table, and are not rows. So they are neither hashed nor
-//! stored, and a forged snapshot can't make them disagree with its lots. See
-//! `journal/vault-index.md`.
 
-use std::{borrow::Cow, cmp::Ordering, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bitcoin::{Amount, OutPoint, Txid};
-use imbl::{OrdMap, OrdSet};
-use tx_graph::Claimant;
 
-use crate::bridge::{Lot, LotId, LotStatus};
-use crate::{State, Table};
-
-/// The indexes of one version of the `lots` table. Forks share them, as they do tables.
-#[derive(Clone, Default)]
-pub struct VaultIndex {
-    indexed: Table<LotId, Arc<Lot>>,
-    by_outpoint: OrdSet<(OutPoint, LotId)>,
-    claimed: OrdSet<LotId>,
-    free: ByValue,
-    free_by_kind: OrdMap<Kind, ByValue>,
-    /// Wide enough that no forged rows can overflow it.
-    value_units: u128,
-}
-
-type ByValue = OrdSet<(Amount, LotId)>;
-
-/// A lot, compared only by what the members of a [`LotGroup`] have in common.
-#[derive(Clone)]
-struct Kind(Arc<Lot>);
-
-impl Ord for Kind {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let [one, another] = [&self.0, &other.0].map(|lot| {
-            let signers = (lot.signers.roster, &lot.signers.operators, &lot.signers.substitutes);
-            let quays_tree = lot.stake_outputs.get(&Claimant::Quay).map(|it| it.tree);
-            (quays_tree, lot.stake_roster, lot.cooldown_until, &lot.answered, signers)
-        });
-        one.cmp(&another)
-            .then_with(|| self.0.stake_outputs.keys().cmp(other.0.stake_outputs.keys()))
-    }
-}
-
-impl PartialOrd for Kind {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Kind {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Kind {}
-
-impl VaultIndex {
-    fn follow(&mut self, lots: &Table<LotId, Arc<Lot>>) {
-        let earlier = std::mem::replace(&mut self.indexed, lots.clone());
-        for (id, old, new) in lots.changes_since(&earlier) {
-            old.into_iter().for_each(|lot| self.remove(*id, lot));
-            new.into_iter().for_each(|lot| self.add(*id, lot));
-        }
-    }
-
-    fn add(&mut self, id: LotId, lot: &Arc<Lot>) {
-        self.value_units += u128::from(lot.output.value.to_sat());
-        self.by_outpoint.insert((lot.output.outpoint, id));
-        if lot.status == LotStatus::Free {
-            self.free.insert((lot.output.value, id));
-            self.free_by_kind.entry(Kind(lot.clone())).or_default().insert((lot.output.value, id));
-        } else if lot.status.take_connector().is_some() {
-            self.claimed.insert(id);
-        }
-    }
-
-    fn remove(&mut self, id: LotId, lot: &Arc<Lot>) {
-        self.value_units -= u128::from(lot.output.value.to_sat());
-        self.by_outpoint.remove(&(lot.output.outpoint, id));
-        self.claimed.remove(&id);
-        self.free.remove(&(lot.output.value, id));
-        let kind = Kind(lot.clone());
-        if let Some(group) = self.free_by_kind.get_mut(&kind) {
-            group.remove(&(lot.output.value, id));
-            if group.is_empty() {
-                self.free_by_kind.remove(&kind);
-            }
-        }
-    }
-}
+use super::vault_index::{ByValue, VaultIndex};
+use crate::State;
+use crate::bridge::{Lot, LotId};
 
 impl State {
     /// The lots, indexed. It is right at any moment: within a block it first takes in the lots that

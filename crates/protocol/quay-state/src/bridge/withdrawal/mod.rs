@@ -78,8 +78,7 @@ pub use payouts::FUNDING_COINS_MAX;
 pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{
     Asked, Attempt, Batch, EscapeOutput, FundingLock, Lane, MinedPart, Offer, Payer, PayerTurn,
-    ReclaimForm, Withdrawal, WithdrawalStatus,
+    ReclaimForm, Withdrawal, WithdrawalStatus, Withdrawing,
 };
 pub(crate) use splits::SPLIT_COST;
 pub use traffic::Traffic;
-pub use withdrawals::Withdrawing;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, TxOut, secp256k1::schnorr::Signature};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, TxOut, secp256k1::schnorr::Signature};
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
 use tx_graph::{Coin, OperatorId, RosterId, Void};
@@ -267,4 +267,17 @@ pub struct EscapeOutput {
     pub roster: RosterId,
     /// Whether it has a recovery leaf.
     pub kind: tx_graph::EscapeKind,
+}
+
+/// A request to withdraw, of either kind.
+#[derive(Debug, Clone, Copy)]
+pub struct Withdrawing<'a> {
+    /// Where it is paid.
+    pub script: &'a Script,
+    /// What is paid there.
+    pub amount: Amount,
+    /// The most that its owner pays on top.
+    pub fee_max: Amount,
+    /// Whether it must be paid within 2 hours, and so needs room in the lanes.
+    pub has_deadline: bool,
 }

@@ -1,12 +1,12 @@
 //! A withdrawal, from escrow to its one ending: paid on Keelchain, or back on Quay.
 
-use bitcoin::{Amount, Script};
+use bitcoin::Amount;
 use params::KeelHeight;
 
 use super::rows::Sighting;
 use crate::bridge::{
     Asked, BridgeEvent, BridgeRefusal, CrossingId, Row, Step, Task, Withdrawal, WithdrawalId,
-    WithdrawalStatus,
+    WithdrawalStatus, Withdrawing,
 };
 use crate::budget::WRITE;
 use crate::{AccountId, Refusal, State, Table};
@@ -18,19 +18,6 @@ const PACED_BLOCKS_MIN: u32 = 6;
 /// The most blocks by which timestamps can postpone a timeout, so that a wrong clock can't shut the
 /// timeout path.
 const REDATED_BLOCKS_MAX: u32 = 1_008;
-
-/// A request to withdraw, of either kind.
-#[derive(Debug, Clone, Copy)]
-pub struct Withdrawing<'a> {
-    /// Where it is paid.
-    pub script: &'a Script,
-    /// What is paid there.
-    pub amount: Amount,
-    /// The most that its owner pays on top.
-    pub fee_max: Amount,
-    /// Whether it must be paid within 2 hours, and so needs room in the lanes.
-    pub has_deadline: bool,
-}
 
 impl State {
     /// What a withdrawal would put in escrow, and the amount and fee of each of its parts.
