@@ -212,3 +212,34 @@ With 400,000 wallets the smaller accounts should save 16 MiB (derived). It doesn
 
 On one machine the peak takes [11.4 to 11.9 ms a crossing](runs/performance.md#the-three-benchmarks) with AVX-512, and 13.7 without. We expected the production profile to bring that to 10, from a run that took
 10.75 beside compilers. But on the idle machine the ordinary build took 11.9, and the production one only 2 to 4% less. Why the busy machine's figure was lower is not known.
+
+## Every cost against its floor
+
+In January 2027 the aim was half of what `bb0feab3` takes with the shipped flush setting. **It is missed: [19.8 ms became 16.7](runs/speed-2027-01.md#the-peak-old-and-new-in-turn).**
+
+The table is from two profiles of all 64 nodes, each of 30 steady seconds of the peak (`perf record -e cpu-clock -F 199 -g`), on a 32-core EPYC with AVX-512. "Before" is `49b3e7b2`, and "after" is within a few commits of `7c096329`, beside a build.
+Each sample counts once, by the names in its stack. The figures leave out the start and the drain, so they are below a report's.
+
+**The machine's speed differed between the two.** Their reports say 17.6 and 10.8 ms, which looks like a gain of 39%. But signing, whose work hardly changed, fell from 2.94 ms to 1.85.
+So "before" is scaled by 0.63, which makes signing equal. That leaves a gain of 16%, as the timed runs found.
+
+| ms a crossing | before, scaled | after | floor (derived) | what the floor counts, in a block of 1,500 crossings |
+| --- | ---: | ---: | ---: | --- |
+| Signing, graphs and addresses' keys | 2.50 | 2.29 | 2.30 | 744 MuSig2 signatures at 84 µs for each of 40 signers, and their coordinator, checks and tweaks |
+| ed25519 on requests | 0.31 | 0.33 | 0.47 | 3,500 requests, at 15.6 µs in each of 13 nodes |
+| The trie | 1.76 | 1.60 | 0.56 | Only the hashing of about 15,000 rows, in 52 nodes. It is 0.13 if only sequencers hash. |
+| Execution, and copying and freeing tables | 1.27 | 1.01 | 0.38 | The same rows written in place, in 52 nodes |
+| Consensus, certificates, disk and being woken | 1.19 | 0.95 | 0.11 | The votes and flushes of 7 Quay blocks |
+| HTTP and reads | 0.65 | 0.42 | 0.07 | 5,000 reads at 20 µs |
+| Following Keelchain | 0.29 | 0.20 | 0.07 | |
+| Operators' and watchers' decisions | 0.21 | 0.13 | about 0 | |
+| Pools, history and the rest | 0.45 | 0.37 | about 0 | |
+| **All** | **8.6** | **7.3** | **4.0** | |
+
+The floors come from primitives that were timed on a busy machine, and varied by a quarter. That is why two rows are below theirs.
+
+**Half would be 4.3 ms, which is within a tenth of the floor.** The first two rows are at their floor, and take 2.6 of the 4.3. So all the rest had to fall from 5.8 ms to 1.7, against a floor of 1.2. It fell to 4.7.
+The trie and execution are 2.6 of that, and over three quarters of both is in the 40 operators, each of which executes every block and checks every root.
+The trie is the disappointment: [arenas](state-in-arenas.md) gained a quarter by themselves, and only a tenth here.
+
+Fewer signers, or operators that check less, would lower the floor itself. Both lean on [K46](bugs/K46-nine-and-an-operator.md), and neither was built.

@@ -1,0 +1,49 @@
+# Speed in January 2027
+
+Every timed run of the work on CPU, withdrawals and deposits, failures included. Each set had a fresh virtual machine to itself: 32 cores of an AMD EPYC without AVX-512, on a shared host.
+It ran all the nodes, Keelchain and the users, from a `--release` build.
+
+## The peak, old and new in turn
+
+**A crossing went from 19.8 ms of CPU to 16.7, by the medians. The aim was half, and [it is missed](../cpu-a-crossing.md#every-cost-against-its-floor).**
+
+```sh
+sed -e 's/= 120$/= 30/; /^\[expect_min\]/,$d' scenarios/peak.toml > peak30.toml
+cargo run --release -- bench peak30.toml --seed 8401 --out out/peak30
+```
+
+The release `bb0feab3` was built with `Flush::Lazily` for `Flush::Rarely` in `testing/harness/src/bridge/layout.rs`, so that both have the shipped setting.
+The runs are in order. All passed, with nothing refused, no promise broken and a withdrawals' p99 of 2 blocks.
+
+| commit | seed | ms a crossing | CPU seconds: operators, sequencers, watchers | Keelchain, users | deposits' p99, blocks | confirmation: median, p99, ms | largest operator, sequencer, MiB | cores waited for the host, s |
+| --- | --- | ---: | --- | --- | ---: | --- | --- | ---: |
+| `bb0feab3` | 8401 | 21.2 | 607, 327, 18 | 40, 61 | 8 | 323, 610 | 440, 543 | 193 |
+| `7c096329` | 8401 | 16.7 | 495, 239, 18 | 20, 32 | 7 | 277, 560 | 521, 631 | 13 |
+| `bb0feab3` | 8402 | 19.8 | 572, 299, 18 | 34, 59 | 7 | 295, 536 | 435, 526 | 128 |
+| `7c096329` | 8402 | 18.2 | 524, 269, 25 | 22, 34 | 8 | 323, 913 | 540, 663 | 222 |
+| `bb0feab3` | 8403 | 19.7 | 577, 288, 23 | 33, 57 | 8 | 304, 762 | 447, 547 | 68 |
+| `7c096329` | 8403 | 14.7 | 437, 210, 15 | 18, 28 | 7 | 254, 500 | 512, 646 | 1 |
+
+Every new run is below every old one. But the cost follows the last column, and two of the new runs had the quietest host, so **15% may overstate the gain**. The two runs with the busiest host differ by 14%.
+Keelchain and the users, which the figure leaves out, fell by over two fifths. **Memory rose by about a fifth.**
+
+## Quay alone
+
+`quay-alone.toml`: 30,000 transfers a second, through the loss of a leader and its disk. No promise broke.
+
+| commit | seeds 8201, 8202 and 8203 | confirmation p99, ms |
+| --- | --- | --- |
+| `bb0feab3` | **Failed**: refused 406,446, 394,737 and 401,744 | 2,158, 1,930, 1,953 |
+| `4e4fe3dc` | Passed all three | 704, 694, 631 |
+
+## One run of each target, at `2f738d6d`
+
+No promise broke in any.
+
+| scenario | seed | result |
+| --- | --- | --- |
+| `peak`, cut to 30 blocks | 8301 | 16.8 ms a crossing. The largest operator took 523 MiB, and the largest sequencer 646. |
+| `five-times-peak`, cut to 20 blocks | 8302 | **Failed**: 5,607 of 7,500 crossings a block, 164,732 requests refused, and waits of 15 and 5 blocks. 11.7 ms a crossing, and 1,556 and 1,792 MiB. |
+| `bank-run` | 8303 | **Failed** one limit: the deposits' p99 was 11 blocks against 10, and that of their wait to be mined 10. Nothing refused, a withdrawals' p99 of 3 blocks, and a confirmations' of 1,487 ms. |
+| `deposit-rush` | 8304 | **Failed**: the deposits' p99 was 11 blocks, and the confirmations' 2,338 ms. Nothing refused. Sequencers took 489 CPU seconds, and operators 513. |
+| `quay-alone` | 8305 | Passed, with a p99 of 534 ms. |
