@@ -148,7 +148,8 @@ test("a lie in any one field is caught, or changes only what is a node's word", 
       const found = await ask(bridge).catch(() => truth);
       for (const [name, value] of Object.entries(truth)) {
         if (settled.includes(name)) assert.equal(found[name], value, lie);
-        if (name.startsWith("blocks_since_")) assert.ok(isWhole(found[name] ?? 0), lie);
+        if (name.startsWith("blocks_since_") || name === "fast_blocks")
+          assert.ok(isWhole(found[name] ?? 0), lie);
         else if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
         else if (name.startsWith("operators_"))
           assert.ok([true, false, null].includes(found[name]), lie);
