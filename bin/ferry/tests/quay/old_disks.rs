@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
 use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
-use harness::quay::{Load, TestbedPlan};
+use harness::quay::TestbedPlan;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -115,8 +115,9 @@ async fn four_lost_disks_of_twelve_need_no_consent_and_lose_nothing() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() {
     let quay = Quay::start(plan()).await;
-    let traffic = quay.load(Load { retries_if_shed: true, ..LOAD }).unwrap();
+    let traffic = quay.load(LOAD).unwrap();
     quay.works().await;
+    traffic.allow_shedding(true);
     let lost = &quay.all()[..6];
     quay.cluster.kill(lost);
     quay.cluster.start(lost, Disk::Empty).unwrap();
@@ -124,6 +125,7 @@ async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() 
     consent(&quay.cluster, &lost[..1]);
     quay.cluster.wait_ready(lost, PATIENCE).await.unwrap();
     quay.works().await;
+    traffic.allow_shedding(false);
     quay.passes_audit(traffic).await;
 }
 

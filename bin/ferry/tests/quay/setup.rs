@@ -12,14 +12,8 @@ use tempfile::TempDir;
 
 use crate::quay::failures;
 
-pub const LOAD: Load = Load {
-    transfers_a_second: 500.0,
-    zipf: 1.1,
-    read_share: 0.5,
-    resend_share: 0.05,
-    retries_if_shed: false,
-    seed: 1,
-};
+pub const LOAD: Load =
+    Load { transfers_a_second: 500.0, zipf: 1.1, read_share: 0.5, resend_share: 0.05, seed: 1 };
 /// About two seconds of the load: what must be confirmed for Quay to count as working.
 pub const SOME: usize = 1_000;
 /// How long a halt is watched for. A working Quay confirms many times over in it.

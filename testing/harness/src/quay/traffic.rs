@@ -32,9 +32,6 @@ pub struct Load {
     pub read_share: f64,
     /// The share of transfers that are sent again once they have landed.
     pub resend_share: f64,
-    /// Whether a call that Quay sheds is made again when Quay says. Otherwise it fails the audit, as
-    /// it should unless a test's halt leaves a backlog that Quay is meant to shed.
-    pub retries_if_shed: bool,
     /// Fixes every draw.
     pub seed: u64,
 }
@@ -50,7 +47,7 @@ struct Senders {
     client: Client,
     wallets: Arc<Wallets>,
     started: Instant,
-    retries: usize,
+    retries: Mutex<usize>,
     record: Mutex<Record>,
 }
 
@@ -82,12 +79,18 @@ impl Traffic {
             client,
             wallets,
             started: Instant::now(),
-            retries: if load.retries_if_shed { RETRIES_MAX } else { 0 },
+            retries: Mutex::new(0),
             record: Mutex::default(),
         });
         let stop = Shutdown::new();
         let generator = tokio::spawn(senders.clone().generate(errands, stop.clone()));
         Ok(Self { senders, stop, generator })
+    }
+
+    /// While this is on, a call that begins and is shed is made again when Quay says. Otherwise it
+    /// fails the audit, as it should unless a halt has left a backlog that Quay is meant to shed.
+    pub fn allow_shedding(&self, is_on: bool) {
+        *self.senders.retries.lock() = if is_on { RETRIES_MAX } else { 0 };
     }
 
     /// How many sendings have been answered so far.
@@ -161,7 +164,7 @@ impl Senders {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let retrying = call.retry(ConstantBuilder::new().with_max_times(self.retries));
+        let retrying = call.retry(ConstantBuilder::new().with_max_times(*self.retries.lock()));
         retrying.adjust(|error, left| left.and(pause_after_shedding(error))).await
     }
 }
