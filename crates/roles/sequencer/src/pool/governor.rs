@@ -23,6 +23,8 @@ const STEADY_BLOCKS: usize = 3;
 const DRAINING_PERIODS: usize = 10;
 /// No budget is set for a queue as short as this, which any stall can leave.
 const BACKLOG_MIN: usize = 512;
+/// If no view has ended for this long, Quay has had no quorum. The wait until then shows no overload.
+const HALT: Duration = Duration::from_secs(3);
 /// The budget is reviewed this often.
 const PERIOD: Duration = Duration::from_secs(1);
 /// The first budget is this much of the work that blocks have lately held, over [`PACE_SPAN`] at most.
@@ -66,6 +68,9 @@ pub(super) struct Governor {
     /// When the last [`STARVED_BLOCKS`] came.
     block_times: VecDeque<SystemTime>,
     round_trip: Option<Duration>,
+    last_sample: Option<SystemTime>,
+    /// When the last [`HALT`] ended.
+    resumed: Option<SystemTime>,
     last_cut: Option<SystemTime>,
     last_refusal: Option<SystemTime>,
 }
@@ -107,9 +112,17 @@ impl Governor {
         let believed = self.round_trip.map_or(Duration::MAX, |it| it + sample.round_trip / 64);
         self.round_trip = Some(sample.round_trip.min(believed));
         let aim = WAIT.max(sample.round_trip.min(believed) * ROUND_TRIPS);
-        let wait = sample.oldest_wait.div_duration_f64(aim);
+        let last_sample = self.last_sample.replace(sample.at);
+        if self.budget.is_none()
+            && last_sample.is_some()
+            && !is_within(last_sample, HALT, sample.at)
+        {
+            self.resumed = Some(sample.at);
+        }
+        let running = self.resumed.and_then(|it| sample.at.duration_since(it).ok());
+        let wait = sample.oldest_wait.min(running.unwrap_or(Duration::MAX)).div_duration_f64(aim);
         let says_nothing = match self.budget {
-            None => wait < 1.0,
+            None => sample.oldest_wait < aim,
             // A request that was let in before the last cut can't show whether that was enough.
             Some(_) => is_within(self.last_cut, sample.oldest_wait, sample.at),
         };

@@ -225,6 +225,20 @@ fn neither_a_stall_nor_a_burst_after_a_quiet_spell_turns_anybody_away() {
 }
 
 #[test]
+fn nor_does_a_halt_after_which_the_first_views_fail() {
+    let mut door = Door::new(4_000);
+    for step in 0..60 {
+        door.offer(Transfers, 125);
+        match step {
+            10..34 => door.now += BLOCK_GAP,
+            34..44 => door.skip(),
+            _ => _ = door.confirm(BLOCK_GAP),
+        }
+    }
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+#[test]
 fn nor_does_the_loss_of_leaders_for_two_seconds_under_a_heavy_load() {
     let mut door = Door::new(1_400);
     for view in 0..60 {
