@@ -117,7 +117,7 @@ async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() 
     let quay = Quay::start(plan()).await;
     let traffic = quay.load(LOAD).unwrap();
     quay.works().await;
-    traffic.allow_shedding(true);
+    traffic.allow_shedding();
     let lost = &quay.all()[..6];
     quay.cluster.kill(lost);
     quay.cluster.start(lost, Disk::Empty).unwrap();
@@ -125,7 +125,6 @@ async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() 
     consent(&quay.cluster, &lost[..1]);
     quay.cluster.wait_ready(lost, PATIENCE).await.unwrap();
     quay.works().await;
-    traffic.allow_shedding(false);
     quay.passes_audit(traffic).await;
 }
 

@@ -87,10 +87,10 @@ impl Traffic {
         Ok(Self { senders, stop, generator })
     }
 
-    /// While this is on, a call that begins and is shed is made again when Quay says. Otherwise it
+    /// From now on, a new call that is shed is made again when Quay says. Otherwise it
     /// fails the audit, as it should unless a halt has left a backlog that Quay is meant to shed.
-    pub fn allow_shedding(&self, is_on: bool) {
-        *self.senders.retries.lock() = if is_on { RETRIES_MAX } else { 0 };
+    pub fn allow_shedding(&self) {
+        *self.senders.retries.lock() = RETRIES_MAX;
     }
 
     /// How many sendings have been answered so far.

@@ -113,7 +113,8 @@ impl Governor {
         self.round_trip = Some(sample.round_trip.min(believed));
         let aim = WAIT.max(sample.round_trip.min(believed) * ROUND_TRIPS);
         let last_sample = self.last_sample.replace(sample.at);
-        if self.budget.is_none()
+        if self.period.is_none()
+            && self.budget.is_none()
             && last_sample.is_some()
             && !is_within(last_sample, HALT, sample.at)
         {
