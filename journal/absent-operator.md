@@ -15,12 +15,12 @@ and then the library took an inversion to encode each one again for a hash. It a
 | | signing a rescued deposit, all nodes | verdict |
 | --- | ---: | --- |
 | As it was | 8.4 ms, measured in the cluster | |
-| **Whole points from the aggregator, and a point type that keeps its encoding** | **3.5 ms**, measured likewise | Chosen. MuSig2 by 40 operators takes 3.8 (derived). |
+| **Whole points from the aggregator, and a point type that keeps its encoding** | **3.5 ms**, measured likewise | Chosen, and then [cut back to the whole points](#the-ciphersuite-was-removed). MuSig2 by 40 operators takes 3.8 (derived). |
 | The seal in script | 0.6 ms, by `seal_cost` | 3,000 inputs of 341 vB don't fit in a block. |
 | FROST with summed nonces, from `schnorr_fun` | about 2 ms (estimated) | Its authors say that it has had little review, and it would hold the seal's shares. |
 | A second leaf, for MuSig2 by the usual nine | about 0.9 ms (derived) | Every wallet would derive new addresses differently. |
 
-`frost-core` is generic over its group, so `signing/frost/suite.rs` gives it one whose points remember the form that they came in, and whose generator is multiplied by libsecp256k1.
+`frost-core` is generic over its group, so a ciphersuite of our own gave it one whose points remember the form that they came in, and whose generator is multiplied by libsecp256k1.
 Hashes and the challenge are the library's own. The one step that had to be restated is BIP 340's negation of the nonces. A test holds 384 nonces and shares equal to the library's, byte for byte,
 and the aggregator still runs the library's ciphersuite and verifies each signature. The price is `frost-core`'s `internals` feature, so its minor version is pinned, and a second round of 37 KB a piece in place of 19.
 What is left is mostly the nine-point multiplication that RFC 9591 asks of each signer.
@@ -64,3 +64,8 @@ At the peak, MuSig2's sessions are 6.8% of all CPU, nonces 6.1%, checking graphs
 - **Not built: the processor's SHA-256 inside the library**, about 0.6%. The bindings lack that call, so it takes more `unsafe`.
 - **Not built: tweaking by the generator's table**, 13 µs and an addition against 20. A signer needs the library's own result, so only about a quarter of the nodes would gain.
 - **Not tried: lots of 1,000 coins.** That would halve the graphs at the peak, for about 4% (derived), and double what an operator fronts before it can claim.
+
+## The ciphersuite was removed
+
+[An independent review](runs/review-of-speed-work.md) judged it to be hand-written cryptography, which the project forbids. Signers use the library's ciphersuite again, and only the whole points remain.
+Every "after" figure above was taken with our own ciphersuite. Without it, a rescued deposit's signing should cost about 7 ms (estimated, not timed).

@@ -115,4 +115,4 @@ last, so a Sweep of deposits from both got each signature twice and could never 
 - With the veto on, most of a rescue is the operators' signatures: FROST takes a Sweep of one deposit only from 1,158 vB to 933.
 - Five times the peak has not been run with an operator away.
 
-FROST's CPU has [since been halved](absent-operator.md).
+FROST's CPU has [since been cut](absent-operator.md).

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use frost_secp256k1_tr::keys::{EvenY, KeyPackage, PublicKeyPackage, reconstruct};
 use serde::{Deserialize, Serialize};
 
-use super::{members::Members, suite::Suite, transcript::Transcript};
+use super::{members::Members, transcript::Transcript};
 use crate::{Error, Keypair, SECP, XOnlyPublicKey};
 
 /// A key that nobody holds whole, with the public record from which each member gets its share.
@@ -21,7 +21,7 @@ pub struct Group {
 pub struct KeyShare {
     pub(super) member: XOnlyPublicKey,
     pub(super) group: XOnlyPublicKey,
-    pub(super) package: frost_core::keys::KeyPackage<Suite>,
+    pub(super) package: KeyPackage,
 }
 
 impl Group {
@@ -48,22 +48,16 @@ impl Group {
 
     /// Recovers a member's share. It takes tens of milliseconds, so keep it, in memory only.
     pub fn share(&self, keypair: &Keypair) -> Result<KeyShare, Error> {
-        let package =
-            frost_core::keys::KeyPackage::deserialize(&self.package(keypair)?.serialize()?)
-                .expect("both ciphersuites encode keys alike");
+        let package = self.transcript.collect(keypair)?.into_even_y(None);
         Ok(KeyShare { member: keypair.x_only_public_key().0, group: self.key, package })
     }
 
     /// The whole secret, for a test that holds a quorum's keys and has no use for rounds.
     pub fn joint_keypair(&self, members: &[Keypair]) -> Result<Keypair, Error> {
-        let shares = members.iter().map(|member| self.package(member));
+        let shares = members.iter().map(|member| Ok(self.share(member)?.package));
         let secret = reconstruct(&shares.collect::<Result<Vec<_>, Error>>()?)?;
         Ok(Keypair::from_seckey_slice(&SECP, &secret.serialize())
             .expect("it is a scalar, not zero"))
-    }
-
-    pub(super) fn package(&self, keypair: &Keypair) -> Result<KeyPackage, Error> {
-        Ok(self.transcript.collect(keypair)?.into_even_y(None))
     }
 
     pub(super) fn holders(&self) -> &Members {

@@ -57,8 +57,8 @@ impl Members {
     }
 }
 
-impl<C: frost_core::Ciphersuite> From<frost_core::Error<C>> for Error {
-    fn from(error: frost_core::Error<C>) -> Self {
+impl From<frost_secp256k1_tr::Error> for Error {
+    fn from(error: frost_secp256k1_tr::Error) -> Self {
         Self::Frost(error.to_string())
     }
 }

@@ -15,7 +15,6 @@ mod group;
 mod members;
 mod nonces;
 mod signer;
-mod suite;
 #[cfg(test)]
 mod tests;
 mod transcript;

@@ -7,12 +7,8 @@ use bitcoin::secp256k1::{
     PublicKey,
     constants::{PUBLIC_KEY_SIZE, UNCOMPRESSED_PUBLIC_KEY_SIZE},
 };
-use frost_core::{
-    Ciphersuite, Element,
-    round1::{NonceCommitment, SigningCommitments},
-};
+use frost_secp256k1_tr::round1::{NonceCommitment, SigningCommitments};
 
-use super::suite::Point;
 use crate::wire;
 
 /// A nonce as its signer sends it.
@@ -37,11 +33,11 @@ impl PublicNonce {
         self.0.iter().flat_map(PublicKey::serialize_uncompressed)
     }
 
-    pub(super) fn commitments<C: Ciphersuite>(self) -> SigningCommitments<C>
-    where
-        Element<C>: From<Point>,
-    {
-        let [hiding, binding] = self.0.map(|it| NonceCommitment::new(Point::from(it).into()));
+    pub(super) fn commitments(self) -> SigningCommitments {
+        let [hiding, binding] = self.0.map(|point| {
+            let point = k256::PublicKey::from_sec1_bytes(&point.serialize_uncompressed());
+            NonceCommitment::new(point.expect("both libraries encode points alike").to_projective())
+        });
         SigningCommitments::new(hiding, binding)
     }
 }

@@ -3,18 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{TapSighash, hashes::Hash};
-use frost_core::{
-    Ciphersuite, Element, SigningPackage,
+use frost_secp256k1_tr::{
+    Identifier, SigningPackage,
     round1::{self, SigningNonces},
     round2,
 };
-use frost_secp256k1_tr::Identifier;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use super::{
     Group, KeyShare,
     nonces::{PublicNonce, WHOLE_BYTES},
-    suite::{Point, Suite},
 };
 use crate::{
     AggregatedNonces, Error, Nonces, Shares, SigningBatchId, XOnlyPublicKey, key_set::tagged_hash,
@@ -36,7 +34,7 @@ pub struct Batch {
 pub struct SecretNonces {
     batch: Batch,
     share: Arc<KeyShare>,
-    secrets: Vec<SigningNonces<Suite>>,
+    secrets: Vec<SigningNonces>,
     public: Nonces,
 }
 
@@ -93,20 +91,13 @@ impl Batch {
     }
 
     /// What is signed for each sighash, given each signer's nonces in the order of their keys.
-    pub(super) fn packages<'a, C: Ciphersuite>(
+    pub(super) fn packages<'a>(
         &'a self,
         nonces: &'a [&[PublicNonce]],
-    ) -> impl Iterator<Item = SigningPackage<C>> + 'a
-    where
-        Element<C>: From<Point>,
-    {
-        let number = |it: &Identifier| {
-            frost_core::Identifier::deserialize(&it.serialize())
-                .expect("both ciphersuites encode scalars alike")
-        };
-        let numbers: Vec<_> = self.signers.values().map(number).collect();
+    ) -> impl Iterator<Item = SigningPackage> + 'a {
         self.sighashes.iter().enumerate().map(move |(nth, sighash)| {
-            let each = numbers.iter().copied().zip(nonces.iter().map(|own| own[nth].commitments()));
+            let each =
+                self.signers.values().copied().zip(nonces.iter().map(|own| own[nth].commitments()));
             SigningPackage::new(each.collect(), sighash.as_byte_array())
         })
     }
