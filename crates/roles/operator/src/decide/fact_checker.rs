@@ -77,6 +77,8 @@ pub struct FactChecker {
     breach: Option<Breach>,
     /// [`Breach::Quarantined`] or [`Breach::Rationed`], while blocks are missing.
     gap: Option<Breach>,
+    /// Whether a vouch has come since the last snapshot. It ends the gap once no fact is in doubt.
+    is_vouched: bool,
     /// Whether Quay has buried a spend that the view doesn't show. That is no breach until the view
     /// is deep enough to be sure.
     is_unsupported: bool,
@@ -97,6 +99,7 @@ impl FactChecker {
             unguarded,
             breach: None,
             gap: None,
+            is_vouched: false,
             is_unsupported: false,
             settled: 0,
         }
@@ -117,6 +120,7 @@ impl FactChecker {
     /// Notes that the operator skipped some of Quay's blocks, so any balance or approval may be
     /// forged. With the veto off, another operator can vouch for them. With it on, nobody can.
     pub fn miss_blocks(&mut self) {
+        self.is_vouched = false;
         if self.checked.params().veto_is_on() {
             self.breach.get_or_insert(Breach::Skipped);
         } else {
@@ -126,6 +130,7 @@ impl FactChecker {
 
     /// Notes that the operator has checked no block, and that Quay's first are gone.
     pub fn begin_from_snapshot(&mut self) {
+        self.is_vouched = false;
         self.gap.get_or_insert(Breach::Rationed);
     }
 
@@ -138,9 +143,11 @@ impl FactChecker {
         }
     }
 
-    /// Notes that an operator which executed the missed blocks has reached the same state.
+    /// Notes that an operator which executed the missed blocks has reached the same state. While a
+    /// fact is in doubt the checked state is an older one, which an earlier snapshot may have forged.
     pub fn hear_vouched(&mut self) {
-        self.gap = None;
+        self.is_vouched = true;
+        self.gap.take_if(|_| self.unchecked.is_empty());
     }
 
     /// Whether every fact that it has heard is borne out.
@@ -279,6 +286,7 @@ impl FactChecker {
         }
         if self.breach.is_none() && self.unchecked.is_empty() {
             self.checked = state.clone();
+            self.gap.take_if(|_| self.is_vouched);
             self.answers.clear();
             self.claims_mined.clear();
         }

@@ -34,9 +34,10 @@ impl Ration {
         Trust::Rationed { granted: self.last.map(|it| it.draw), is_due: self.is_due(tip) }
     }
 
-    /// Starts to grant `draw`, if a day has passed since the last.
-    pub(super) fn ask(&mut self, draw: Draw, tip: KeelHeight) {
-        if self.is_due(tip) {
+    /// Starts to grant `draw`, if a day has passed since the last. A new run's view starts days
+    /// back and races through them, so no `tip` counts that is below where Keelchain was by then.
+    pub(super) fn ask(&mut self, draw: Draw, tip: KeelHeight, began_at: KeelHeight) {
+        if tip >= began_at && self.is_due(tip) {
             let (standing, grant) = (self.standing.clone(), Grant { draw, tip });
             self.saving.spawn_blocking(move || standing.save_grant(grant).map(|()| grant));
         }
@@ -54,6 +55,23 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn the_days_that_its_view_catches_up_on_bring_no_lots() {
+        let folder = tempfile::tempdir().unwrap();
+        let standing = Standing::open(folder.path(), NetworkId([1; 32])).unwrap();
+        let mut ration = Ration::open(standing, 144, Monitor::new("test")).unwrap();
+        let mut granted_at = Vec::new();
+        for tip in (744..1_144).map(KeelHeight) {
+            ration.ask(Draw::Claim(LotId(tip.0.into())), tip, KeelHeight(1_000));
+            granted_at.extend((!ration.saving.is_empty()).then_some(tip.0));
+            while !ration.saving.is_empty() {
+                tokio::task::yield_now().await;
+                ration.trust(tip);
+            }
+        }
+        assert_eq!(granted_at, [1_000]);
+    }
+
+    #[tokio::test]
     async fn a_restart_brings_no_second_lot_within_the_day() {
         let folder = tempfile::tempdir().unwrap();
         for (lot, tip, expected) in [(1, 100, 1), (2, 100, 1), (3, 243, 1), (4, 244, 4), (5, 0, 4)]
@@ -61,8 +79,8 @@ mod tests {
             let standing = Standing::open(folder.path(), NetworkId([1; 32])).unwrap();
             let mut ration = Ration::open(standing, 144, Monitor::new("test")).unwrap();
             let tip = KeelHeight(tip);
-            ration.ask(Draw::Claim(LotId(lot)), tip);
-            ration.ask(Draw::Claim(LotId(99)), tip);
+            ration.ask(Draw::Claim(LotId(lot)), tip, tip);
+            ration.ask(Draw::Claim(LotId(99)), tip, tip);
             while !ration.saving.is_empty() {
                 tokio::task::yield_now().await;
                 ration.trust(tip);

@@ -78,6 +78,11 @@ impl SigningLog {
         self.began_at.get_or_init(|| height);
     }
 
+    /// Keelchain's height at the start of this run, once its node has answered.
+    pub(super) fn began_at(&self) -> Option<KeelHeight> {
+        self.began_at.get().copied()
+    }
+
     /// Notes the newest state that the operator has checked, or that it trusts none just now.
     pub fn trust(&self, checked: Option<&State>) {
         let plans =

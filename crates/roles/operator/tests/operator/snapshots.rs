@@ -11,7 +11,7 @@ use operator::{Breach, FactChecker, Mirrored, Trust};
 use quay_proof::{Certificate, Run};
 use quay_state::{
     Forge, Genesis, NetworkId, SequencerIndex, State,
-    bridge::{LotId, LotStatus, Member, RosterVersion, SweepPlanId, TreeId},
+    bridge::{LotId, LotStatus, Member, RosterVersion, Spend, SweepPlanId, TreeId},
 };
 use replica::{ConfirmError, Options, Replica, Restore};
 use testkit::world::{By, World, coins};
@@ -168,6 +168,46 @@ fn neither_a_second_snapshot_nor_a_restart_eases_quarantine() {
         assert!(!fact_checker.is_betrayed());
         fact_checker.hear_vouched();
         assert_eq!(fact_checker.breach(), None);
+    }
+}
+
+/// Captors bury a true spend too early, so that their forged state stays the checked one. Then they
+/// send a snapshot of the true chain, for which another operator vouches. Redeems, Unsweeps and
+/// rescues of lots are all signed by the checked state.
+#[test]
+fn a_vouch_for_a_second_snapshot_doesnt_cover_a_forged_first_one() {
+    for has_third_snapshot in [false, true] {
+        let mut world = World::new();
+        let (_, claim) = world.claim(3, LOT);
+        world.mine_alone(&claim);
+        world.keelchain.mine(world.time_ms);
+        world.follow();
+        let mut early = world.view.news(&world.state).unwrap().unwrap();
+        let outpoint = claim.input[0].previous_output;
+        let by = world.view.spender(&outpoint).unwrap();
+        early.buried = early.tip;
+        early.spends = vec![Spend { by, outpoints: vec![outpoint], by_script: false }];
+        let (mut forged, user) = (world.state.clone(), By::User.key().id());
+        forged.accounts.update(&user, |it| it.balance += coins(202)).unwrap();
+
+        let mut fact_checker = FactChecker::new(world.state.clone());
+        fact_checker.miss_blocks();
+        fact_checker.check(&world.view, &forged);
+        fact_checker.hear(early);
+        fact_checker.miss_blocks();
+        fact_checker.hear_vouched();
+        fact_checker.check(&world.view, &world.state);
+        assert!(!fact_checker.is_betrayed());
+        assert_eq!(fact_checker.checked().balance(&user), forged.balance(&user));
+        assert!(fact_checker.is_unvouched(), "it trusts the forged state");
+
+        if has_third_snapshot {
+            fact_checker.miss_blocks();
+        }
+        world.mine(6);
+        fact_checker.check(&world.view, &world.state);
+        assert_eq!(fact_checker.checked().balance(&user), world.state.balance(&user));
+        assert_eq!(fact_checker.breach(), has_third_snapshot.then_some(&Breach::Quarantined));
     }
 }
 
