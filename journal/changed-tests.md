@@ -614,3 +614,31 @@ An independent review read the changes up to `6d241ae0`. It compiled nothing and
 | `one_that_starts_with_an_empty_disk_…` | It passes, asks for the ration's alarm and for no vouch, and no longer forbids the other operator's offer |
 | `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot` | It lost its lines on an operator that ran throughout. Those on lots are the same |
 | Tests whose operators begin from a snapshot that gives the user coins | Their owners consent to that first state |
+
+## The changes since `49b3e7b2`
+
+An independent review read every change to an existing test, helper, scenario and rule of the audit, the books and the checker. It didn't run the planted bugs.
+The three target scenarios keep their numbers, and `peak.toml` gained a limit.
+
+| what changed | verdict |
+| --- | --- |
+| `transfers_make_way_for_crossings_…`: 150 withdrawals a block, not 250 | **Looser.** On the old load 5.4% of withdrawals are now shed, since transfers have a share. That load is back as a test, with a bound of 10% |
+| `while_crossings_keep_blocks_slow_…` | **Looser, and unlisted:** it no longer asked that withdrawals get in, or that transfers do afterwards. On the old load 4.4% of withdrawals are shed. Both are back, as 10% and within 10 s. They were none and 0.75 s |
+| `a_flood_that_lets_no_block_…`: 1,200 for 600. The test of a Quay that is behind is deleted | Looser: the one budget replaced those signs |
+| `an_operator_that_fronts_all_it_can_still_buys_seeds`: veto on, and 6 more blocks after it failed | **Narrower.** Its old form stops early, as the burst waits for Quay's own stake outputs. Nothing shows that an operator with an ample stock can buy again after one burst uses it all |
+| `a_burst_that_waits_holds_up_no_other_deposit` | Stricter with the veto off. **Looser with it on:** a later deposit waits up to 18 blocks, as K14's cure |
+| The simulation's budget reports draw no dice, after seed 7718 failed with them | The seed keeps its purpose, but **the failure was avoided and not cured**: [N551](bugs/N551-a-dear-payout-after-a-reorg.md) |
+| The simulation excused a late withdrawal on Quay's word that it had no deadline | **Looser. Restored:** its user must have sent that request, as in the audit |
+| The API's `room::` stopped asking for an ordinary quote while nobody pays | **Restored**, as a refusal |
+| N120's two expected failures became one test, in which migrations are signed | Rightly replaced. It no longer forbids a short wait for a donation |
+| Tests of sizes, of waits for stake outputs, of unmovable lots and of claims under an old seal: deleted, or with the veto on | By the new rules. No test now claims under an old seal on real processes with the veto off |
+| A leaver waits for Unsweeps. A lot may lack an operator's Claim if it can redeem | Looser by the new rules, and no further |
+| Requests with no deadline past the limit. No Void before a split. A shed `open_address`. 16,384 requests a block. Quay's blocks 12 s apart | By the new rules, with the same counts. A cheat's own reclaim in a late batch is no longer reached |
+| The audit's advances, tariff and room, and the checker's room | They follow the rules, from the record alone. The bound on refusals is no looser, but didn't grow with the lanes |
+| [Paying on an unchecked state](#operators-pay-on-a-state-that-they-couldnt-check) | Rightly reversed, and every assertion on lots stays. [Two holes](runs/review-of-speed-work.md#quarantine-and-the-ration) had no test |
+| N350's expected failure is deleted (unlisted) | Stricter: `passage::` adds each sequencer's history up |
+| `large_vaults::`: 120 and 1,200 lots | As strict: ten times the lots, and equal counts |
+| A third of the search's games let Quay fall behind | More cases, but those games have new histories, so a planted bug's game may be stale |
+| `lies.test.ts` lets `fast_blocks` be null | As strict for every older field. The new one is a node's word, and must still be whole |
+| `six_lost_disks_…` retries only calls begun during the halt | Stricter than at `49b3e7b2`, where any call could be retried |
+| The rest: other door tests, renames, new signatures, and `should_panic` removed | As strict, or stricter |

@@ -22,3 +22,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of the nodes](review-of-nodes-2027-01.md) | January 2027: the upgrade, old disks, expiry and the new alarms, by hand |
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
 | [A review of the wallets](review-of-wallets-2027-01.md) | January 2027: expiry, the wallets and history, under kills, halts and reorgs |
+| [A review of the work on speed](review-of-speed-work.md) | January 2027: dropped defences, quarantine and the ration |

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
 use params::{KeelHeight, Params, scale};
-use quay_state::bridge::{LotId, LotStatus, Member, ReclaimForm, WithdrawalId};
+use quay_state::{
+    Action,
+    bridge::{BridgeAction, LotId, LotStatus, Member, ReclaimForm, WithdrawalId},
+};
 use tx_graph::{Claimant, OperatorId};
 
 use super::{
@@ -13,7 +16,11 @@ use super::{
     chain::{End, Move, Reading},
 };
 use crate::{
-    Scenario, Seat, Violation, keel::BURIED_DEPTH, node::Node, roles::Users, stage::SimulationStage,
+    Scenario, Seat, Violation,
+    keel::BURIED_DEPTH,
+    node::Node,
+    roles::{Users, payee},
+    stage::SimulationStage,
 };
 
 /// How long an operator may need to come back, find an Escape's claim and get its Veto mined.
@@ -283,7 +290,8 @@ impl Deadlines {
         for (&withdrawal, asked) in &accounts.withdrawals {
             let rows = asked.parts.keys().filter_map(|id| state.withdrawals.get(id));
             if rows.into_iter().any(|row| row.reclaim.is_some())
-                || asked.parts.keys().any(|id| state.without_deadline.contains(id))
+                || (asked.parts.keys().any(|id| state.without_deadline.contains(id))
+                    && chose_no_deadline(stage, withdrawal))
             {
                 self.abandoned.insert(withdrawal);
             }
@@ -313,4 +321,14 @@ pub(super) fn calm_since(
         stage.nodes.iter().filter(is_counted).map(|(_, it)| it.calm_since).collect();
     all.sort_unstable();
     all.get(count - 1).copied().unwrap_or(stage.keel.tip())
+}
+
+/// Whether its user sent the request that gives up the 2 hours. Quay's rows alone excuse nothing.
+fn chose_no_deadline(stage: &SimulationStage, withdrawal: usize) -> bool {
+    let mut requests = stage.quay.log.iter().rev().flat_map(|block| &block.requests);
+    requests.any(|(request, _)| {
+        matches!(&request.action,
+            Action::Bridge(BridgeAction::WithdrawWithoutDeadline { script, .. })
+                if *script == payee(withdrawal))
+    })
 }

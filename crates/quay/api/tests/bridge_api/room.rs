@@ -27,6 +27,7 @@ async fn a_full_backlog_shows_beforehand_and_so_does_a_bridge_on_which_nobody_pa
     assert!(String::from_utf8_lossy(&problem).contains("try again after the next Keelchain block"));
 
     served.world.mine(7);
+    assert_eq!(served.call(QUOTE).await.status(), StatusCode::UNPROCESSABLE_ENTITY);
     let quote = served.get(&format!("{QUOTE}&no_deadline=true")).await;
     assert!(quote["operators_paying"] == false && quote["promised_blocks"].is_null(), "{quote}");
 }

@@ -143,6 +143,14 @@ fn transfers_make_way_for_crossings_and_are_let_in_again_soon_after_the_burst() 
 }
 
 #[test]
+fn nine_withdrawals_in_ten_get_in_though_they_alone_nearly_fill_the_blocks() {
+    let (mut door, load) = (Door::new(300), [(Transfers, 250), (Withdrawals, 250)]);
+    door.play(40, &load);
+    door.play(100, &load);
+    assert!(door.taken[&Withdrawals] > 100 * 225, "{:?}", door.taken);
+}
+
+#[test]
 fn no_flood_of_one_kind_keeps_out_another() {
     let shares = [Addresses, Withdrawals, Transfers, Repeats];
     for flood in shares {
@@ -191,6 +199,18 @@ fn while_crossings_keep_blocks_slow_only_a_few_transfers_get_in() {
     }
     assert!((45..=45 * 20).contains(&door.taken[&Transfers]), "{:?}", door.taken);
     assert!(door.taken[&Withdrawals] > 45 * 32, "{:?}", door.taken);
+
+    (door.taken, door.turned_away) = Default::default();
+    for _ in 0..45 {
+        door.offer(Transfers, 50);
+        door.offer(Withdrawals, 100);
+        door.confirm(WAIT * 3 / 2);
+    }
+    assert!(door.taken[&Withdrawals] > 45 * 90, "{:?}", door.taken);
+    let load = [(Transfers, 50), (Withdrawals, 100)];
+    door.play(40, &load);
+    door.play(20, &load);
+    assert_eq!(door.turned_away, BTreeMap::new());
 }
 
 /// A starved machine leaves no queue behind: each block takes all that waits, and is the slower for it.
