@@ -640,5 +640,5 @@ The three target scenarios keep their numbers, and `peak.toml` gained a limit.
 | `large_vaults::`: 120 and 1,200 lots | As strict: ten times the lots, and equal counts |
 | A third of the search's games let Quay fall behind | More cases, but those games have new histories, so a planted bug's game may be stale |
 | `lies.test.ts` lets `fast_blocks` be null | As strict for every older field. The new one is a node's word, and must still be whole |
-| `six_lost_disks_…` retries only calls begun during the halt | Stricter than at `49b3e7b2`, where any call could be retried |
+| `six_lost_disks_…` retries shed calls from the kill on | A little stricter than at `49b3e7b2`, where any call could be retried. A draft that stopped retrying after the recovery failed once, so nothing bounds how long shedding lasts |
 | The rest: other door tests, renames, new signatures, and `should_panic` removed | As strict, or stricter |
