@@ -75,10 +75,19 @@ async fn scan_if_burial(
     if let Record::KeelchainBlock(KeelchainBlock { keelchain_height, hash, state }) = entry.record
         && state == KeelchainBlockStep::Buried
     {
-        let block = keelchain.block(hash).await;
-        let block = block.with_context(|| format!("can't get block {keelchain_height}"))?;
-        ensure!(block.block_hash() == hash && block.check_merkle_root(), "block {hash} is false");
-        index.scan((entry, keelchain_height), &block.txdata, quay).await?;
+        let count = index.blocks_buried((entry, keelchain_height), quay).await?;
+        let (mut hash, mut transactions) = (hash, Vec::new());
+        for height in (0..count).map(|back| keelchain_height - back) {
+            let block = keelchain.block(hash).await;
+            let block = block.with_context(|| format!("can't get block {height}"))?;
+            ensure!(
+                block.block_hash() == hash && block.check_merkle_root(),
+                "block {hash} is false"
+            );
+            hash = block.header.prev_blockhash;
+            transactions.extend(block.txdata.into_iter().map(|it| (height, it)));
+        }
+        index.scan(entry, &transactions, quay).await?;
     }
     Ok(())
 }

@@ -152,7 +152,7 @@ fn pay_invoices(world: &mut World) {
     world.request(SHOP, network.fee, Action::transfer(By::User.key().id(), Amount::ONE_SAT));
 }
 
-fn claim_falsely(world: &mut World) -> [[Txid; 2]; 2] {
+pub fn claim_falsely(world: &mut World) -> [[Txid; 2]; 2] {
     let claims = [LotId(1), LotId(2)].map(|lot| (lot, world.claim(2, lot)));
     let challenges = claims.map(|(lot, (graph, claim))| {
         world.mine_alone(&claim);

@@ -9,20 +9,20 @@ use axum::body::Bytes;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
 use axum::{Json, Router};
-use indexer::history::Position;
+use indexer::history::{Position, Record, Term};
 use node_runtime::Monitor;
 use quay_client::Client;
 use quay_state::Blob;
 use replica::Replica;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
-use testkit::world::By;
+use testkit::world::{By, World};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
 use crate::archive::serve;
 use crate::databases::{Database, Engine, on_both};
-use crate::history::{INVOICES, SHOP, Story};
+use crate::history::{INVOICES, SHOP, Story, claim_falsely};
 use crate::pages::address;
 use crate::served::{Closed, Served};
 
@@ -754,6 +754,34 @@ async fn a_keelchain_node_that_lacks_an_old_block_raises_an_alarm() {
     let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
     let is_raised = async || !rig.get("/health").await.1["alarms"]["challenges_unread"].is_null();
     until("the alarm", is_raised).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_finds_the_challenges_in_each_block_that_quay_buries_in_one_stride() {
+    let (mut rig, mut served) = (Rig::new(Engine::Sqlite).await, Served::of(World::new()));
+    let challenges = claim_falsely(&mut served.world).map(|[_, challenge]| challenge);
+    served.catch_up().await;
+    let mined = served.world.state.tip() + 1u32;
+    (0..16).for_each(|_| _ = served.world.keelchain.mine(served.world.time_ms));
+    served.world.follow();
+    while served.world.state.keelchain().buried.height < mined {
+        served.world.time_ms += 2_000;
+        served.world.pass();
+        served.catch_up().await;
+    }
+    assert!(served.world.state.keelchain().buried.height > mined, "no stride passed that block");
+    std::fs::write(rig.folder.path().join("genesis"), served.world.genesis.to_file()).unwrap();
+    (rig.keelchain_url, rig.served) = (serve(keelchain(&served)), served);
+
+    let index = rig.database.open(rig.served.replica.network().id).await;
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    for txid in challenges {
+        let is_found = async || {
+            let found = index.first(Term::Transaction(txid)).await.unwrap().map(|it| it.record);
+            matches!(found, Some(Record::Challenge(it)) if it.mined_height == mined.0)
+        };
+        until("the Challenge", is_found).await;
+    }
 }
 
 async fn scrub_all(index: &indexer::Index) {

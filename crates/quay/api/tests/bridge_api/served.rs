@@ -100,8 +100,8 @@ impl Served {
                 if it.state == KeelchainBlockStep::Buried {
                     let block = chain.at(it.keelchain_height).unwrap().encode();
                     let block: bitcoin::Block = bitcoin::consensus::deserialize(&block).unwrap();
-                    let burial = (entry, it.keelchain_height);
-                    index.scan(burial, &block.txdata, &self.world.state).await.unwrap();
+                    let mined = std::iter::repeat(it.keelchain_height).zip(block.txdata);
+                    index.scan(entry, &Vec::from_iter(mined), &self.world.state).await.unwrap();
                 }
             }
             index.advance("test", place, last.position).await.unwrap();

@@ -8,28 +8,52 @@ use quay_state::bridge::LotId;
 use tokio::task::JoinError;
 use tx_graph::{ClaimTag, Claimant};
 
-use super::{Challenge, Claim, Entry, Origin, Position, Record, Term};
+use super::{Challenge, Claim, Entry, KeelchainBlockStep, Origin, Position, Record, Term};
 use super::{entry::FIRST_SCANNED_NUMBER, store::insert_entries};
 use crate::database::{Repeats, numbers};
 use crate::{Error, Index};
 
 impl Index {
-    /// Records the claims and Challenges among the transactions of the block at `mined_height`, whose
-    /// burial is the entry `burial`. Blocks must come in order. Giving one twice changes nothing
-    /// but its damaged entries.
+    /// How many Keelchain blocks the entry `burial` stands for, from the one at `height` down. A Quay
+    /// that is catching up buries several at once, and names only the last.
+    pub async fn blocks_buried(
+        &self,
+        (burial, height): (&Entry, u32),
+        state: &State,
+    ) -> Result<u32, Error> {
+        for count in 1..=height.min(state.params().burial_blocks.into()) {
+            if let Some(item) = self.first(Term::KeelchainBlock(height - count)).await?
+                && let Record::KeelchainBlock(block) = item.record
+                && block.state == KeelchainBlockStep::Buried
+            {
+                // Blocks that were buried in a gap are left to whoever fills it.
+                let between = item.height..burial.position.height();
+                let gaps = if count > 1 { self.coverage().await?.gaps } else { Vec::new() };
+                let has_gap = gaps.iter().any(|gap| between.contains(&gap.first_height));
+                return Ok(if has_gap { 1 } else { count });
+            }
+        }
+        Ok(1)
+    }
+
+    /// Records the claims and Challenges among the transactions of the blocks that the entry `burial`
+    /// stands for, each with its height, newest block first. Burials must come in order. Giving one
+    /// twice changes nothing but its damaged entries.
     ///
     /// Anyone can make a transaction look like a Claim, so one that Quay never saw is recorded only if
     /// `state` still has the lot to derive it from.
     pub async fn scan(
         &self,
-        (burial, mined_height): (&Entry, u32),
-        transactions: &[Transaction],
+        burial: &Entry,
+        transactions: &[(u32, Transaction)],
         state: &State,
     ) -> Result<(), Error> {
         let mut claims = false_claims(transactions, state).await;
         self.in_time(transactions.len(), async {
             let mut entries = Vec::new();
-            for (number, transaction) in (FIRST_SCANNED_NUMBER..).zip(transactions) {
+            for (number, &(mined_height, ref transaction)) in
+                (FIRST_SCANNED_NUMBER..).zip(transactions)
+            {
                 let position = Position::new(burial.position.height(), number);
                 let record = if let Some(claim) = challenged_by(transaction) {
                     self.claim(claim).await?.map(|Claim { operator, lot, .. }| {
@@ -95,8 +119,8 @@ fn challenged_by(transaction: &Transaction) -> Option<Txid> {
 
 /// The Claims among `transactions`, by their entries' numbers. Anyone can have a graph derived by
 /// forging a tag, so that is done off the threads that serve calls.
-async fn false_claims(transactions: &[Transaction], state: &State) -> BTreeMap<u32, Claim> {
-    let numbered = (FIRST_SCANNED_NUMBER..).zip(transactions);
+async fn false_claims(transactions: &[(u32, Transaction)], state: &State) -> BTreeMap<u32, Claim> {
+    let numbered = (FIRST_SCANNED_NUMBER..).zip(transactions.iter().map(|(_, it)| it));
     let tagged = numbered.filter(|(_, transaction)| ClaimTag::read(transaction).is_some());
     let (tagged, state) = (Vec::from_iter(tagged.map(|(at, it)| (at, it.clone()))), state.clone());
     let derive = move || {

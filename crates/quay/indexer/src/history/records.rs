@@ -303,7 +303,8 @@ pub struct KeelchainBlock {
     pub state: KeelchainBlockStep,
 }
 
-/// Until it is `buried`, a reorg may have replaced it.
+/// Until it or a later block is `buried`, a reorg may have replaced it. A Quay that is catching up
+/// names only the last of the blocks that it sees or buries at once.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
