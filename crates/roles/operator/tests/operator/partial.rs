@@ -1,12 +1,13 @@
 //! Payouts of a part of a late batch: what they let a poor operator do, and what they don't let a cheat.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use crew::Crew;
 use keelchain::Reorg;
 use quay_state::bridge::{
-    BatchId, BridgeAction, BridgeRefusal, ReclaimForm, WithdrawalId, WithdrawalStatus,
+    BatchId, BridgeAction, BridgeRefusal, Offer, Payer, ReclaimForm, WithdrawalId, WithdrawalStatus,
 };
-use testkit::world::{By, coins};
+use testkit::world::{By, World, coins};
+use tx_graph::{Coin, OperatorId};
 
 const CHEAT: u16 = 4;
 
@@ -36,7 +37,7 @@ fn the_small_ones_are_paid_in_time_through_a_reorg_and_the_large_one_is_reclaime
     crew.restart(0);
     crew.run(7);
     let world = &mut crew.world;
-    let is_mined = |world: &testkit::world::World| {
+    let is_mined = |world: &World| {
         Vec::from_iter(ids.iter().map(|id| world.state.payout_of(*id, world.status(*id)).is_some()))
     };
     assert_eq!(is_mined(world), [true, false, true]);
@@ -88,4 +89,94 @@ fn a_rich_operator_replaces_a_needless_part_with_the_whole() {
     crew.restart(0);
     crew.run(1);
     assert_eq!(crew.paid(), coins(12));
+}
+
+/// One rich honest operator is at work, and another was assigned a batch of `count` withdrawals of a
+/// coin. The cheat has these coins.
+fn contested(count: usize) -> (Crew, BatchId, [Coin; 6]) {
+    let mut crew = Crew::new(5, 0, vec![coins(500); 12], coins(1_000));
+    crew.keep_only(|id| id == 2);
+    let funding = [(); 6].map(|()| crew.world.operator_coin(CHEAT));
+    let ids = crew.world.withdraw_together(&vec![coins(1); count]);
+    let batch = crew.world.batch_of(ids[0]);
+    assert_eq!(crew.world.batch_of(ids[count - 1]), batch);
+    (crew, batch, funding)
+}
+
+/// The cheat sends a partial Payout at so many units a vbyte, if it may. Returns its fee.
+fn send_part(
+    world: &mut World,
+    (batch, count): (BatchId, u16),
+    coin: Coin,
+    units: u32,
+) -> Option<Amount> {
+    let (baton, fee_rate) = (world.state.baton_for(batch)?, FeeRate::from_sat_per_vb_u32(units));
+    let (funding, receipt_value) = (vec![coin], Amount::from_sat(20_000));
+    let offer = Offer { baton, funding, receipt_value, fee_rate, signatures: Vec::new() };
+    let (part, _) = world.state.divide(batch, baton, count).ok()?;
+    let draft =
+        world.state.attempt_draft(&part, &Payer::Operator(OperatorId(CHEAT), offer.clone()));
+    world.ask(By::Operator(CHEAT), BridgeAction::PayPart { batch, offer, count }).ok()?;
+    let payout = world.signed(world.cast.seal(draft.unwrap()).unwrap(), CHEAT);
+    let fee = payout.fee();
+    world.keelchain.submit(payout.finish().unwrap()).ok().map(|_| fee)
+}
+
+/// Each part is in the mempool before the honest operator looks, at over twice the top of its ladder.
+#[test]
+fn a_cheat_that_is_always_first_with_a_cheap_part_makes_nobody_late() {
+    let (mut crew, batch, [first, funding @ ..]) = contested(10);
+    let due = crew.world.state.tip() + 12u32;
+    crew.run(1);
+    let whole = crew.world.payout(CHEAT, batch, first).unwrap();
+    crew.world.send(&whole);
+    crew.run(5);
+    crew.world.reorg(Reorg { depth: 5, drop: vec![whole.compute_txid()], ..Reorg::default() });
+    let mut price = Amount::ZERO;
+    for (count, coin) in [1, 1, 4, 2, 1].into_iter().zip(funding) {
+        price += send_part(&mut crew.world, (batch, count), coin, 700).unwrap_or_default();
+        crew.run(1);
+    }
+    assert!(price > Amount::ZERO && crew.world.state.tip() == due);
+    assert_eq!(crew.paid(), coins(10), "the 2 hours cost {price}");
+}
+
+/// Miners are paid what each Payout offers for ten blocks, and two tiny parts take the dearest two.
+#[test]
+#[should_panic(expected = "the 2 hours cost")] // Known issue N611.
+fn bribes_and_two_tiny_parts_dont_make_a_full_batch_late_for_under_half_a_coin() {
+    let (mut crew, batch, funding) = contested(209);
+    let (baton, mut price) = (crew.world.state.baton_for(batch).unwrap(), Amount::ZERO);
+    let mut bribe = None;
+    for _ in 0..10 {
+        // The operator's own node doesn't show the bribes.
+        bribe.take().map(|(txid, units)| crew.world.keelchain.prioritise(txid, units));
+        crew.work();
+        if let Some(txid) = crew.waiting_spender(baton.outpoint).map(|it| it.compute_txid()) {
+            let fee = crew.world.keelchain.mempool().get(&txid).unwrap().transaction.fee;
+            crew.world.keelchain.prioritise(txid, -fee.to_signed().unwrap()).unwrap();
+            (bribe, price) = (Some((txid, fee.to_signed().unwrap())), price + fee);
+        }
+        crew.world.mine(1);
+    }
+    for (units, coin) in [5_200, 10_400].into_iter().zip(funding) {
+        price += send_part(&mut crew.world, (batch, 1), coin, units).unwrap_or_default();
+        crew.run(1);
+    }
+    let paid = crew.paid();
+    assert!(
+        paid == coins(209) || price > coins(1) / 2,
+        "the 2 hours cost {price}, with {paid} paid"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the third is unpaid")] // Known issue N612.
+fn two_tiny_parts_dont_keep_a_poor_operator_from_paying_a_third() {
+    let (mut crew, batch, _) = offered(20, &[1, 1, 2, 90, 90].map(coins));
+    crew.run(3);
+    (0..2).for_each(|_| pay_part(&mut crew, batch, 1).unwrap());
+    crew.restart(0);
+    crew.run(4);
+    assert_eq!(crew.paid(), coins(4), "the third is unpaid");
 }
