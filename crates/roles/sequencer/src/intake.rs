@@ -252,10 +252,16 @@ impl Door<'_> {
     /// Whether `request` may come in, and the share that it would hold part of.
     fn admit(&self, pool: &mut Pool, request: &Request) -> Result<Option<Share>, Rejection> {
         let Sender::Client { is_repeat } = self.sender else { return Ok(None) };
-        let Some(share) = pool.share_for(request, is_repeat, self.state) else { return Ok(None) };
-        let ahead_us = self.ahead_us.get(&share).copied().unwrap_or_default();
-        pool.admit((share, ahead_us), self.now, self.state).map_err(overloaded)?;
-        Ok(Some(share))
+        let mut admit_as = |is_repeat| {
+            let Some(share) = pool.share_for(request, is_repeat, self.state) else {
+                return Ok(None);
+            };
+            let ahead_us = self.ahead_us.get(&share).copied().unwrap_or_default();
+            pool.admit((share, ahead_us), self.now, self.state).map_err(overloaded)?;
+            Ok(Some(share))
+        };
+        // A flood of any kind can fill the repeats' share, since callers say what is a repeat.
+        admit_as(is_repeat).or_else(|why| if is_repeat { admit_as(false) } else { Err(why) })
     }
 
     /// Keeps room for a request from the rest of its call. Other calls don't see that, so a forgery
@@ -352,5 +358,14 @@ mod tests {
         assert!(intake.take((0..ROOM).map(&sign).collect()).iter().all(Result::is_ok));
         let next = intake.take(vec![sign(ROOM)]).remove(0);
         assert!(matches!(next, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));
+    }
+
+    /// Anyone can call a request a repeat, and so fill their share with free ones.
+    #[test]
+    fn a_repeat_has_its_own_kinds_room_once_the_repeats_is_full() {
+        const REPEATS_ROOM: u64 = 625;
+        let (intake, sign, _folder) = overloaded_intake();
+        let answers = intake.take_as((0..1_000).map(sign).collect(), true);
+        assert_eq!(answers.iter().flatten().count() as u64, REPEATS_ROOM + ROOM);
     }
 }

@@ -1,6 +1,6 @@
 //! Into Quay: an address, a plain payment to it, and then a mint or a refund.
 
-use std::{cmp::Reverse, collections::BTreeSet, fmt};
+use std::{cmp::Reverse, collections::BTreeSet, fmt, time::Duration};
 
 use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, key::Keypair};
 use params::KeelHeight;
@@ -16,6 +16,8 @@ use crate::{Bridge, Error, paying};
 
 /// A relay takes 256 KiB a call.
 pub(crate) const SCRIPTS_A_SCAN: usize = 1_000;
+/// How often a shed opening is sent again. The longest pauses all fit in a request's lifetime.
+const OPENING_RETRIES: usize = 10;
 
 /// Where a user sends coins. It can be paid any number of times.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -188,7 +190,14 @@ impl Bridge {
     pub(crate) async fn send_opening(&self, request: Request) -> Result<(), Error> {
         const ALREADY_OPEN: Rejection =
             Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
-        match self.carry_out(request).await {
+        let mut answer = self.carry_out(request.clone()).await;
+        for _ in 0..OPENING_RETRIES {
+            let Err(Error::Quay(quay_client::Error::Rejected(why))) = &answer else { break };
+            let Rejection::Overloaded { retry_seconds } = *why else { break };
+            tokio::time::sleep(Duration::from_secs(retry_seconds.into())).await;
+            answer = self.carry_out(request.clone()).await;
+        }
+        match answer {
             Ok(_) => Ok(()),
             Err(Error::Quay(quay_client::Error::Rejected(reason))) if reason == ALREADY_OPEN => {
                 Ok(())

@@ -14,6 +14,7 @@ mod invariants;
 mod pages;
 mod room;
 mod served;
+mod shed;
 mod stored;
 mod stories;
 mod vectors;

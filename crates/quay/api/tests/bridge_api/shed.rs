@@ -1,0 +1,48 @@
+//! A wallet that opens its address while Quay is overloaded.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::future::BoxFuture;
+use node_runtime::Monitor;
+use quay_api::{Sink, TurnedAway};
+use quay_state::bridge::BridgeRefusal;
+use quay_state::{Nonce, Refusal, Rejection, Request, Signer};
+use testkit::world::By;
+use wallet::{Bridge, Public};
+
+use crate::archive::serve;
+use crate::served::Served;
+
+const NODES: usize = 4;
+
+/// Sheds a call for each node, and then says that the address is open.
+#[derive(Default)]
+struct Recovering(AtomicUsize);
+
+impl Sink for Recovering {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        let why = match self.0.fetch_add(1, Ordering::Relaxed) {
+            ..NODES => Rejection::Overloaded { retry_seconds: 1 },
+            _ => Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone)),
+        };
+        Box::pin(std::future::ready(vec![Err(TurnedAway::Rejected(why)); requests.len()]))
+    }
+}
+
+#[tokio::test]
+async fn a_wallet_sends_a_shed_opening_again() {
+    let mut served = Served::new();
+    served.catch_up().await;
+    let Served { world, replica, .. } = &served;
+    let (network, now_ms) = (replica.network().clone(), world.time_ms);
+    let signer = Signer::new(By::User.key(), network.id, Nonce(1_000), move || now_ms);
+    let sink = Arc::new(Recovering::default());
+    let router = quay_api::router(replica.clone(), sink, &Monitor::new("test"));
+    let urls = [(); NODES].map(|()| serve(router.clone()));
+    let unused_keelchain = serve(axum::Router::new());
+    let bridge = Bridge::new(Public::new(network, &world.state, urls.into(), unused_keelchain));
+    let bridge = bridge.unwrap();
+    let address = bridge.address(world.state.roster_id(), world.terms()).await.unwrap();
+    bridge.set_fast(&signer, &address, false).await.unwrap();
+}
