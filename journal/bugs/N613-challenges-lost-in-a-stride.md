@@ -5,7 +5,7 @@ Tests: `it_finds_the_challenges_in_each_block_that_quay_buries_in_one_stride`
 
 ## How it showed
 
-An independent review looked for readers that expect one Keelchain block at a time. The history lacked up to three blocks' Challenges and extra false claims, and reported no gap.
+An independent review looked for readers that expect one Keelchain block at a time. By reading, the history lacked up to three blocks' Challenges and extra false claims, and reported no gap.
 
 ## Cause
 
