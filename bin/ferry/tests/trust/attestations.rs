@@ -110,7 +110,9 @@ async fn nor_with_it_off() {
 async fn an_ejected_operators_attestation_counts_for_nothing() {
     let mut captors = guarded(0).await;
     let mut facts = captors.mine_and_look().await;
-    let (txid, height) = (bitcoin::OutPoint::null().txid, facts.buried.height);
+    let state = captors.replica.head().state().clone();
+    let unsent = state.claim_graph(state.lots.get(&LOT).unwrap(), OperatorId(1)).unwrap();
+    let (txid, height) = (unsent.claim().txid(), facts.buried.height);
     facts.false_claims.push(FalseClaim { operator: OperatorId(1), lot: LOT, txid, height });
     captors.tell(&facts).await;
     assert_eq!(captors.replica.head().state().latest_roster_version().roster().operators.len(), 1);

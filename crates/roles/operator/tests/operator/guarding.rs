@@ -636,6 +636,25 @@ fn a_captured_quay_cant_buy_a_guarded_lot_with_the_mint_of_one_that_cheats_alone
     }
 }
 
+/// Keelchain bears such a Claim out, and migrated lots would have no Veto for its claimant.
+#[test]
+fn with_the_veto_off_too_nobody_is_ejected_for_a_claim_that_quay_approved() {
+    let world = &mut Crew::with_veto(0, 0).world;
+    let receipts = [world.earn(0, coins(100))];
+    let (graph, claim) = world.claim(0, LOT);
+    let release = world.release(0, LOT, &receipts).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(1);
+    let height = world.state.tip();
+    world.mine(5);
+    let mut fact_checker = FactChecker::new(world.state.clone());
+    (world.played, world.checks_invariants) = (Some(Vec::new()), false);
+    let executed = slander(world, graph.claim().txid(), height);
+    check_facts(world, &mut fact_checker);
+    assert_eq!(fact_checker.checked().sitting_operators().count(), 4);
+    assert!(matches!(executed, Err(InvalidBody::BadFacts)));
+}
+
 #[test]
 fn a_true_ejection_is_no_breach_however_late_it_is_checked() {
     for late_blocks in [0, 200] {

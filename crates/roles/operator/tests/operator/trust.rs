@@ -168,7 +168,8 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
     world.keelchain.mine(world.time_ms);
     world.follow();
     let truth = world.view.news(&world.state).unwrap().unwrap();
-    let (txid, height) = (bitcoin::OutPoint::null().txid, truth.buried.height);
+    let unsent = world.state.claim_graph(world.state.lots.get(&LOT).unwrap(), OperatorId(0));
+    let (txid, height) = (unsent.unwrap().claim().txid(), truth.buried.height);
     let slander = FalseClaim { operator: OperatorId(0), lot: LOT, txid, height };
     let lie = Facts { false_claims: vec![slander], ..truth };
     assert_eq!(world.view.agrees(&world.state, &lie), Ok(false), "no honest sequencer votes");

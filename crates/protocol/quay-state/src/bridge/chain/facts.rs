@@ -139,7 +139,7 @@ impl State {
             && facts.buried.height == self.buried_by(tip)
             && heights.all(|height| height <= tip)
             && arrivals.clone().all(|it| it.value <= Amount::MAX_MONEY)
-            && (!self.params().veto_is_on() || self.could_eject_for(facts))
+            && self.could_eject_for(facts)
     }
 
     /// Whether each false claim really is its operator's Claim, and was never approved. An
