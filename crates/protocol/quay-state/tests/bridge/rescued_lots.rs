@@ -85,6 +85,28 @@ fn quay_ends_a_rescue_whose_new_graph_is_false() {
     world.join();
     suspend(&mut world, 3);
     let migration_fee = world.migration_fee(0);
+    assert_a_false_graph_ends(world, migration_fee);
+}
+
+/// Otherwise one side of a fork could hold a false graph, with no alarm, while the other showed the
+/// true one to the lots' few signers.
+#[test]
+fn and_a_migration_by_the_key_path_of_lots_that_were_rescued() {
+    let mut world = World::new();
+    (1..4).for_each(|shut_out| suspend(&mut world, shut_out));
+    for is_first in [true, false] {
+        let newcomer = world.join();
+        suspend(&mut world, newcomer);
+        if is_first {
+            world.migration(0);
+        }
+    }
+    let migration_fee = world.migration_fee(0);
+    assert_eq!(rescuer(&world, migration_fee), None);
+    assert_a_false_graph_ends(world, migration_fee);
+}
+
+fn assert_a_false_graph_ends(mut world: World, migration_fee: Coin) {
     let (id, plan) = (world.plan_of(migration_fee), plan(&world, migration_fee));
     let (lot, covenant) = (plan.lots[0], world.state.covenant(&plan.signers).unwrap());
     let graph = world.state.lot_graph(world.state.lots.get(&lot).unwrap()).unwrap();
@@ -94,7 +116,8 @@ fn quay_ends_a_rescue_whose_new_graph_is_false() {
     let store = BridgeAction::StoreGraph { lot, signatures };
     world.ask(world.holder(plan.coordinator), store).unwrap();
     assert!(!world.state.plans.contains(&id) && !world.state.graphs.contains(&lot));
-    assert_eq!(world.state.lots.get(&LotId(0)).unwrap().status, LotStatus::Free);
+    let old = plan.migration.as_ref().unwrap().lots[0];
+    assert_eq!(world.state.lots.get(&old).unwrap().status, LotStatus::Free);
 }
 
 #[test]

@@ -28,8 +28,11 @@ fn old_lots_are_signed_away_only_once_the_new_graph_is_stored_and_valid() {
     table.store_graph(|_| {});
     assert_eq!(table.sign(migration).unwrap().len(), 3);
 
+    // Quay stores no false graph for a migration, but a snapshot can hold one.
     let mut table = after_a_departure();
-    table.store_graph(|graph| _ = graph.claims.remove(&OperatorId(0)));
+    table.store_graph(|_| {});
+    let graphs = &mut table.world.state.graphs;
+    graphs.update(&table.lot, |graph| Arc::make_mut(graph).claims.remove(&OperatorId(0)));
     assert_eq!(table.sign(Part::Migration(table.id)), Err(Refusal::GraphInvalid(table.lot)));
 }
 

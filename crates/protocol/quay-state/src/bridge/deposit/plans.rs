@@ -58,13 +58,15 @@ impl State {
     /// Whether the Sweep needs the members of `roster`, who check the stored graphs before they
     /// sign. An older address may be under keys that all belong to cheats by now, who could sign
     /// the Sweep alone. One deposit that needs those members is enough. With the veto on every
-    /// deposit must need them, since a captured Quay can make up all but one. A rescue of old lots
-    /// goes ahead without their own signers, so Quay relies on nobody's check of it.
+    /// deposit must need them, since a captured Quay can make up all but one. With it off, any
+    /// migration may be signed by one operator alone, so Quay relies on nobody's check of it.
     pub(crate) fn needs_an_honest_signer(&self, plan: &SweepPlan, roster: RosterId) -> bool {
         let mut guarded =
             plan.sweep.deposits.iter().map(|it| self.needs_every_member(it.roster, roster));
-        plan.sweep.rescuer_of_lots().is_none()
-            && if self.params().veto_is_on() { guarded.all(|it| it) } else { guarded.any(|it| it) }
+        match self.params().veto_is_on() {
+            true => guarded.all(|it| it),
+            false => plan.migration.is_none() && guarded.any(|it| it),
+        }
     }
 
     /// Whether an address under the roster `then` is guarded by all the members of `now`.
