@@ -43,7 +43,8 @@ pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> 
 
 /// The roster of the plan's new lots is the one that follows from the founders, and is no older
 /// than that of the lots that it migrates. A captured Quay can write any roster into a snapshot,
-/// and could take the new lots with claimants of its own.
+/// and could take the new lots with claimants of its own. Their own roster must be true as
+/// well, or it could hide from a signer that it moves the lots alone.
 pub fn roster_is_lawful(
     state: &State,
     roster_chain: &mut RosterChain,
@@ -55,11 +56,16 @@ pub fn roster_is_lawful(
             state.roster_version(roster_chain.next_id())?.change().ok_or(Refusal::ForeignRoster)?;
         roster_chain.extend(change.clone()).map_err(|_| Refusal::ForeignRoster)?;
     }
-    let is_lawful = roster_chain.get(id).map(codec::encode)
-        == Some(codec::encode(state.roster_version(id)?))
-        && plan.migration.as_ref().is_none_or(|migration| migration.signers.roster <= id)
-        && plan.sweep.migrated.as_ref().is_none_or(|migrated| migrated.roster <= id);
-    is_lawful.then_some(()).ok_or(Refusal::ForeignRoster)
+    let named = [
+        Some(id),
+        plan.migration.as_ref().map(|migration| migration.signers.roster),
+        plan.sweep.migrated.as_ref().map(|migrated| migrated.roster),
+    ];
+    let is_lawful = |it| {
+        let shown = state.roster_version(it).ok();
+        it <= id && roster_chain.get(it).map(codec::encode) == shown.map(codec::encode)
+    };
+    named.into_iter().flatten().all(is_lawful).then_some(()).ok_or(Refusal::ForeignRoster)
 }
 
 /// Every output of the Sweep that holds coins is one of the plan's lots, so none goes without a graph.
