@@ -36,7 +36,7 @@ Both reasons had gone: a [sealed Take](sealed-takes.md) guards the vault whateve
   (`one_operator_keeps_quay_in_stake_outputs_through_a_rush`). A sudden deposit of over a quarter of the vault waits for a donation, about 15 blocks.
   Cheats' tiny lots can make small deposits wait as long, once operators have given eight stake outputs for each full lot's worth. They can't touch the last 8, which large deposits and migrations use.
 - With the veto on, a deposit behind a burst waits with it, for 18 blocks at most. It used to pass. And a small lot ties up as large a stake as a full one.
-- A donation that is not yet buried at the upgrade pays the old script, and is lost.
+- A donation that is not yet buried at the upgrade pays the old script, so it [counts as an old tree](bugs/N605-donation-at-the-upgrade.md).
 
 ## Wrong guesses
 

@@ -2,11 +2,12 @@
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use keelchain::Reorg;
+use quay_state::Forge;
 use quay_state::bridge::{
-    BridgeAction, BridgeRefusal, DepositStatus, ReclaimForm, WithdrawalStatus,
+    BridgeAction, BridgeRefusal, DepositStatus, ReclaimForm, TreeId, WithdrawalStatus,
 };
 use testkit::world::{By, Size, World, coins};
-use tx_graph::{Claimant, Coin, OperatorId, StakeTree, output::DepositOutput};
+use tx_graph::{Claimant, Coin, EscapeKind, OperatorId, StakeTree, output::DepositOutput};
 
 #[test]
 fn a_flood_of_dust_leaves_a_bounded_number_of_rows() {
@@ -92,4 +93,30 @@ fn a_branch_of_one_of_quays_trees_is_not_taken_for_a_new_root() {
     let root = quay_root(&world, 12);
     assert!(world.keelchain.chain().coins_of(&root.script_pubkey).any(|it| *it.1 == root));
     assert_eq!(quay_stake_outputs_left(&world,), 27);
+}
+
+#[test]
+fn a_donation_from_before_an_upgrade_counts_until_one_pays_the_new_script() {
+    let mut world = World::new();
+    let (context, had) = (world.state.latest_context().clone(), quay_stake_outputs_left(&world));
+    let script = context.escape_paths(EscapeKind::SealOnly).stake_output.script_pubkey();
+    let (_, price) =
+        StakeTree::priced(&context, Claimant::Quay, context.params().escape_stake())[0];
+    world.fund(script.into(), price);
+    let first_tree = TreeId(world.state.next_numbers().trees);
+    world.state.stake_terms.update(&(), |terms| terms.first_tree = first_tree);
+    // Each script has its own prices.
+    world.fund(script.into(), world.state.donated_trees()[0].1);
+    world.fund(context.stake_script(Claimant::Quay).unwrap().into(), price);
+    world.mine(6);
+    let stock = |it: &World| (quay_stake_outputs_left(it), it.state.fresh_quay_stake_outputs(99));
+    assert_eq!(stock(&world), (had + 12, 0));
+    let tree = *world.state.stake_trees.get(&first_tree).unwrap();
+    let branch = tree.branches(&context, 0).unwrap().remove(0);
+    world.send(&world.cast.seal(branch).unwrap().finish().unwrap());
+
+    world.donate(12);
+    world.fund(script.into(), price);
+    world.mine(6);
+    assert_eq!(stock(&world), (had + 24, 12));
 }

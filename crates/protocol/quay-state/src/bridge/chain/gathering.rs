@@ -228,16 +228,15 @@ impl Survey<'_> {
 
     fn stake_donations(&self) -> Vec<Coin> {
         let newly_buried = self.state.keelchain().buried.height.0 + 1..=self.buried.0;
-        let paid = newly_buried.map(KeelHeight).flat_map(|height| {
-            let key = self.state.stake_donation_key().into_iter();
-            key.flat_map(move |key| self.view.payments(height, key))
-        });
-        let prices = std::cell::LazyCell::new(|| self.state.donated_trees());
-        let priced = paid.filter(|coin| prices.iter().any(|(_, price)| *price == coin.value));
-        priced
-            .filter(|coin| self.state.stake_donation_at(*coin).is_some())
-            .take(STAKE_DONATIONS_MAX)
-            .collect()
+        let mut roots = Vec::new();
+        for size in self.state.donation_sizes().filter(|_| !newly_buried.is_empty()) {
+            let Some(key) = self.state.donation_key_for(size) else { continue };
+            let paid = newly_buried.clone().flat_map(|it| self.view.payments(KeelHeight(it), key));
+            let priced = std::cell::LazyCell::new(|| self.state.donated_trees_of(size));
+            roots.extend(paid.filter(|coin| self.state.donation_among(&priced, *coin).is_some()));
+        }
+        roots.truncate(STAKE_DONATIONS_MAX);
+        roots
     }
 
     /// The deposits that Quay has in a block from `in_doubt` on, and that are no longer mined.

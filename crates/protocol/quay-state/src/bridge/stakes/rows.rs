@@ -41,7 +41,7 @@ pub struct StakeAssignment {
 pub struct StakeTerms {
     /// The value of each of an operator's.
     pub size: Amount,
-    /// Trees before this one were registered before the bridge was upgraded.
+    /// Quay's trees before this one were paid for before the bridge was upgraded.
     pub first_tree: TreeId,
 }
 
