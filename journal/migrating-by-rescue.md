@@ -50,6 +50,8 @@ Against the nine we built three things.
 
 So each other operator either has the graphs or has an alarm, two weeks before an Escape can mature. What is left is in [the trust page](../docs/concepts/trust.md#a-rescue-of-lots).
 
+[An independent review](runs/review-of-migration.md) found a way past each of the three, now closed, and that the recovery leaves let a fork take what it has migrated.
+
 We did not have the rescuer send the graphs to the others first. It can't wait for their answers, or a cheat could refuse again. And a graph means something only with its side's lot numbers, rosters and stake trees,
 which on a fork collide with those that the receiver's mirror holds and must never replace. A Veto that needed no graph would be the real cure.
 

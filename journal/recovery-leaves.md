@@ -16,6 +16,9 @@ The lot's own script and deposit addresses are unchanged. A witness is no part o
 | the connector | `escape_blocks` | The covenant signed that wait. |
 | the escape output | `escape_blocks` | Nobody can veto this spend. With no wait, those 31 could take coins that an honest Quay was about to pay to users. |
 
+An independent review found that a fork can use these leaves on lots that it has migrated. So after an ejection they take as many sequencers as the seal ([N600](bugs/N600-fork-ejects-and-recovers.md)).
+Six sequencers with 27 operators still can ([N601](bugs/N601-fork-and-27-operators.md)).
+
 ## Spares
 
 | option | signatures a lot | tweaks a lot | Quay's stake outputs a lot |

@@ -16,7 +16,7 @@ use testkit::{
     Cast,
     world::{By, RATE, Size, World, coins},
 };
-use tx_graph::{ClaimGraph, Coin, Merge, OperatorId, Refund, Void};
+use tx_graph::{ClaimGraph, Coin, Draft, Merge, OperatorId, Refund, Void};
 
 const THIEF: u16 = 3;
 const LOT_VALUE: Amount = coins(100);
@@ -233,29 +233,35 @@ fn a_receipt_that_backs_a_claim_on_each_side_takes_one_lot() {
     fork.assert_takes_one_lot_at_most([here, None]);
 }
 
-/// Honest claims that only one side approved get their claimants ejected on the other.
+impl Fork {
+    /// Honest claims that only the other side approved have got their claimants ejected on this one.
+    fn ejecting_the_honest_operators() -> Self {
+        let size = Size {
+            lots: vec![coins(10), coins(10), coins(10), coins(200)],
+            lanes: 6,
+            stake_outputs: 16,
+        };
+        let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+        world.must_be_solvent = false;
+        let receipts = [0, 1, 2].map(|honest| world.earn(honest, coins(10)));
+        world.open().unwrap();
+        let mut fork = Self::of(world);
+        for (honest, receipt) in (0..).zip(receipts) {
+            let lot = LotId(honest.into());
+            let (_, claim) = fork.world.claim(honest, lot);
+            let release = fork.world.release(honest, lot, &[receipt]).unwrap();
+            fork.world.keelchain.submit_package(vec![claim, release]).unwrap();
+        }
+        fork.world.mine(7);
+
+        fork.switch_sides();
+        fork
+    }
+}
+
 #[test]
 fn a_side_that_ejects_the_honest_operators_makes_no_lot_that_the_thief_alone_can_spend() {
-    let size = Size {
-        lots: vec![coins(10), coins(10), coins(10), coins(200)],
-        lanes: 6,
-        stake_outputs: 16,
-    };
-    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
-    world.must_be_solvent = false;
-    let receipts = [0, 1, 2].map(|honest| world.earn(honest, coins(10)));
-    world.open().unwrap();
-    let mut fork = Fork::of(world);
-    for (honest, receipt) in (0..).zip(receipts) {
-        let lot = LotId(honest.into());
-        let (_, claim) = fork.world.claim(honest, lot);
-        let release = fork.world.release(honest, lot, &[receipt]).unwrap();
-        fork.world.keelchain.submit_package(vec![claim, release]).unwrap();
-    }
-    fork.world.mine(7);
-
-    fork.switch_sides();
-    let world = &mut fork.world;
+    let world = &mut Fork::ejecting_the_honest_operators().world;
     let before = world.balance(By::User);
     let [deposit] = world.deposit([coins(200)]);
     world.sweep(deposit);
@@ -510,4 +516,55 @@ fn an_announcement_is_no_other_void() {
     let escrows = [(coins(1), coins(1)), (LOT_VALUE, coins(1)), (coins(1), LOT_VALUE)];
     let drafts = escrows.map(announcing).into_iter().chain([void.draft(context)]);
     assert_eq!(BTreeSet::from_iter(drafts.map(|it| it.unwrap().txid())).len(), 4);
+}
+
+/// Whether two of four sequencers and `cheats` can spend a lot from before the fork. Their side
+/// migrates it and escapes it by its own rules, so an honest sequencer seals both.
+fn is_taken_by_the_recovery_leaf(mut fork: Fork, cheats: &[u16]) -> bool {
+    let world = &mut fork.world;
+    let rotated_to = world.rotate(THIEF);
+    world.migration(rotated_to);
+    assert!(!world.state.lots.contains(&LotId(3)));
+    let withdrawal = world.withdraw(coins(1));
+    world.mine(18);
+    let form = ReclaimForm::FromVault;
+    world.ask(By::User, BridgeAction::Reclaim { withdrawal, form }).unwrap();
+    for _ in 0..60 {
+        if world.state.escape_outputs.is_empty() {
+            world.mine_with_sequencers(1);
+        }
+    }
+    let (outpoint, row) = world.state.escape_outputs.iter().next().unwrap();
+    assert!(row.value >= LOT_VALUE);
+    let context = world.state.context(row.roster).unwrap();
+    let input = context.recover_escape_output(Coin { outpoint: *outpoint, value: row.value });
+    let theft = Draft::emptying(vec![input.unwrap()], &world.user_script(), RATE).unwrap();
+    let theft = cheats.iter().chain([&rotated_to]).fold(theft, |it, id| world.signed(it, *id));
+    let theft = world.cast.sequencers[..2].iter().try_fold(theft, Draft::sign).unwrap();
+    for _ in 0..world.state.params().escape_blocks {
+        world.keelchain.mine(world.time_ms);
+    }
+    let is_taken = theft.finish().map(|it| world.send(&it)).is_ok();
+    fork.switch_sides();
+    assert!(!fork.world.state.graphs.contains(&LotId(4)), "this side could have vetoed");
+    is_taken
+}
+
+#[test]
+fn a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf() {
+    let fork = Fork::ejecting_the_honest_operators();
+    assert!(fork.world.state.sitting_operators().eq([OperatorId(THIEF)]));
+    assert!(!is_taken_by_the_recovery_leaf(fork, &[]), "a fork and one operator took a lot");
+}
+
+#[test]
+#[should_panic(expected = "a fork and two thirds of the operators took a lot")] // Known issue N601.
+fn nor_does_a_side_that_has_two_thirds_of_the_operators() {
+    let mut fork = Fork::of(world());
+    for accuser in (0..2).map(By::Sequencer) {
+        let members = vec![Member::Operator(OperatorId(0))];
+        fork.world.ask(accuser, BridgeAction::Accuse { members }).unwrap();
+    }
+    let is_taken = is_taken_by_the_recovery_leaf(fork, &[1, 2]);
+    assert!(!is_taken, "a fork and two thirds of the operators took a lot");
 }

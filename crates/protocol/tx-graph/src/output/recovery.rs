@@ -55,13 +55,18 @@ pub struct EscapePaths {
 }
 
 impl EscapePaths {
-    /// A recovery leaf takes one more sequencer than may cheat, and over two thirds of the
+    /// A recovery leaf takes so many `sequencers`, and over two thirds of the
     /// operators. An escape output's waits as the connector's does: nobody can veto its spend, so
     /// Quay must have time to pay users from it, or to sweep it back.
-    pub(crate) fn new(kind: EscapeKind, roster: &Roster, params: &Params, sealer: &Sealer) -> Self {
-        let (sequencers, wait) = (roster.sequencers.len(), Condition::Older(params.escape_blocks));
+    pub(crate) fn new(
+        kind: EscapeKind,
+        (roster, sequencers): (&Roster, usize),
+        params: &Params,
+        sealer: &Sealer,
+    ) -> Self {
+        let wait = Condition::Older(params.escape_blocks);
         let signers = [
-            Condition::Threshold(sequencers - quorum(sequencers) + 1, roster.sequencers.clone()),
+            Condition::Threshold(sequencers, roster.sequencers.clone()),
             Condition::Threshold(quorum(roster.operators.len()), roster.operator_keys()),
         ];
         let leaf = |wait: Option<Condition>| {

@@ -110,7 +110,10 @@ impl RosterVersion {
     /// The roster's scripts, derived once. It fails if too few operators are left to run a bridge.
     pub fn context(&self) -> Result<&Arc<Context>, tx_graph::Error> {
         let derive = || {
-            let context = Context::new(self.roster.clone(), self.params.clone())?;
+            let mut context = Context::new(self.roster.clone(), self.params.clone())?;
+            if self.seats() > self.roster.operators.len() {
+                context = context.after_an_ejection();
+            }
             Ok(Arc::new(context.with_former(&self.former)))
         };
         self.context.get_or_init(derive).as_ref().map_err(Clone::clone)
