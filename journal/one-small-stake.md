@@ -53,3 +53,9 @@ All of these figures are derived. Keelchain's block fills at 5.2 times the peak,
 | **Netting** deposits against withdrawals | Under 4 vbytes a crossing, if deposits fund Payouts | Paying withdrawers straight from depositors needs amounts that match, and leaves the depositor no Refund. |
 | **Channels** | The 100 busiest wallets make 55% of the traffic | A withdrawal is promised as a payment on Keelchain, which a channel's balance is not. |
 | **Shared stakes**: many lots' Claims name one of an operator's 64 outputs, and conflict | Under 1 coin for each operator, no trees or Branches, about 1,000 lines fewer, and 45 to 90 vbytes a stake for 94 | One claim kills its operator's Claims on a 64th of the vault, so a lone operator would mostly redeem. With the veto on there is no Redeem, so the trees would stay as well. One small size already frees over 99% of the coins. |
+
+## On whole clusters
+
+One run each, at f08b7490, with all 64 nodes. `claim-storm`, `captured-quay`, `bribed-miners` and `long-squeeze` passed as they are.
+The most that an operator held in stake outputs was 28 coins in `peak.toml` cut to 25 blocks, and 27 in `bribed-miners`. We had derived about 10.
+In `long-squeeze`, whose Takes are unsealed and so keep a large stake, it was 11,815.
