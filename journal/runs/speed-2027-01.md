@@ -47,3 +47,21 @@ No promise broke in any.
 | `bank-run` | 8303 | **Failed** one limit: the deposits' p99 was 11 blocks against 10, and that of their wait to be mined 10. Nothing refused, a withdrawals' p99 of 3 blocks, and a confirmations' of 1,487 ms. |
 | `deposit-rush` | 8304 | **Failed**: the deposits' p99 was 11 blocks, and the confirmations' 2,338 ms. Nothing refused. Sequencers took 489 CPU seconds, and operators 513. |
 | `quay-alone` | 8305 | Passed, with a p99 of 534 ms. |
+
+## Overload with faults, at `c448185f`
+
+```sh
+taskset -c 0-7 target/release/ferry bench scenarios/overload/crashes-and-cheats.toml --users-first --load 2.1 --seed 8501 --out out/overload
+```
+
+At each load, seeds 8501, 8502 and 8503 ran **side by side**, on cores 0-7, 8-15 and 16-23, so they shared the machine's caches and disk. The loads ran in the order 0.7, 2.1, 1.05.
+**No run broke a promise or left work unfinished.** Two deposits were refunded, at load 2.1 on seed 8502. No sequencer passed 729 MiB, and no operator 513.
+
+| load | crossings a block | deposits | withdrawals | requests refused | slowest verdict, s | deposits' p99, blocks | slowest withdrawal, blocks | cores waited for the host, s |
+| ---: | --- | --- | --- | --- | --- | --- | --- | ---: |
+| 0.7 | 424, 474, 384 | 157, 186, 104 | 266, 288, 280 | 58,022, 54,629, 59,752 | 9.5, 7.7, 5.9 | 30, 30, 31 | 8, 7, 6 | **327** |
+| 1.05 | 1,073, 1,275, 1,046 | 402, 416, 298 | 671, 859, 748 | 89,370, 76,072, 72,421 | 6.2, 4.9, 7.8 | 24, 22, 27 | 6, 5, 6 | 1 |
+| 2.1 | 542, 515, 893 | 141, 171, 317 | 401, 344, 576 | 227,707, 259,435, 212,444 | **10.6**, 7.1, 4.8 | 45, 47, 44 | 8, 7, 5 | 2 |
+
+We took 0.7 for the capacity, as on [another machine](../one-budget.md#results), and the other loads for 1.5 and 3 times it. But 0.7 was overloaded too, while the host was busy, so these runs don't show the capacity.
+**The aim of keeping 90% of the work is missed**: load 2.1 carried 51, 40 and 85% of what 1.05 did. **One run of nine missed the aim of a verdict in 10 s.** The old build was not run here.
