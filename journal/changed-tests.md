@@ -642,3 +642,8 @@ The three target scenarios keep their numbers, and `peak.toml` gained a limit.
 | `lies.test.ts` lets `fast_blocks` be null | As strict for every older field. The new one is a node's word, and must still be whole |
 | `six_lost_disks_…` retries shed calls from the kill on | A little stricter than at `49b3e7b2`, where any call could be retried. A draft that stopped retrying after the recovery failed once, so nothing bounds how long shedding lasts |
 | The rest: other door tests, renames, new signatures, and `should_panic` removed | As strict, or stricter |
+
+## Changed after the reviews
+
+No independent review has read this. The guide to running a node now repeats its last withdrawal, with `--id`, until Quay takes it. **That is looser.** In one run of two, Quay refused it just after a handover, for want of room.
+Quay's lag behind half-second blocks is the likely cause (reasoned), and that refusal is documented.

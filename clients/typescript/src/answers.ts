@@ -108,6 +108,7 @@ export function withdrawalQuoteIn(
   answer: unknown,
   amount: number,
   { network, settings }: Public,
+  noDeadline: boolean,
 ): WithdrawalQuote {
   const waits = ["expected_blocks", "final_blocks"] as const;
   const told = figures(
@@ -117,6 +118,7 @@ export function withdrawalQuoteIn(
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
+  if (!noDeadline) figures(answer, ["promised_blocks"], []);
   return {
     ...told,
     ...figuresOrNull(answer, ["blocks_since_payout", "promised_blocks"], ["operators_paying"]),

@@ -106,7 +106,8 @@ export class Reader {
     address: string,
     { noDeadline = false } = {},
   ): Promise<api.WithdrawalQuote> {
-    const check = (answer: unknown) => withdrawalQuoteIn(answer, amount, this.published);
+    const check = (answer: unknown) =>
+      withdrawalQuoteIn(answer, amount, this.published, noDeadline);
     return this.#advice(
       "quotes/withdrawal",
       { amount, address, no_deadline: noDeadline || null },
