@@ -65,3 +65,18 @@ At each load, seeds 8501, 8502 and 8503 ran **side by side**, on cores 0-7, 8-15
 
 We took 0.7 for the capacity, as on [another machine](../one-budget.md#results), and the other loads for 1.5 and 3 times it. But 0.7 was overloaded too, while the host was busy, so these runs don't show the capacity.
 **The aim of keeping 90% of the work is missed**: load 2.1 carried 51, 40 and 85% of what 1.05 did. **One run of nine missed the aim of a verdict in 10 s.** The old build was not run here.
+
+## The targets again, at `4d12aa8a`
+
+No promise broke in the runs of this table.
+
+| scenario | seed | result | cores waited for the host, s |
+| --- | --- | --- | ---: |
+| `bank-run` | 8601 | **Failed five limits**: 58,964 refused, 99,074 paid, and a p99 of 6 blocks for withdrawals, 12 for deposits and 5,469 ms for confirmations. Quay stalled for 3.5 s. | 89 |
+| `bank-run` | 8602 | **Failed** on the deposits' p99, 11 blocks against 10 (to be mined, 10). None refused, 156,039 paid, and a p99 of 2 blocks and 1,040 ms. | 5 |
+| `bank-run` | 8603 | **Failed** on the same, 11 (to be mined, 9). None refused, 155,930 paid, and a p99 of 3 blocks and 1,124 ms. An operator reached 963 MiB, and a sequencer 1,134. | 7 |
+| `bank-run-one-honest` | 8604 | Passed. None refused, and 156,132 paid, the slowest in 4 blocks. 1,001 and 1,073 MiB. | 4 |
+| `quay-alone` | 8605 | Passed, with a p99 of 557 ms. | 14 |
+| `fast-peak` | 8607 | Passed. 44,624 of 44,824 fast deposits were advanced, and the mean wait was 2.76 blocks. 13.8 ms a crossing, 643 and 726 MiB, and at most 38.9 coins of stakes an operator. | 3 |
+
+`overload/storm-begins` ran on seed 8606, and failed for unfinished work, as it always does. Its other figures, the count of violations too, were cut from the output that we kept. The build for a repeat ran out of time.
