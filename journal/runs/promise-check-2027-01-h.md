@@ -32,3 +32,8 @@ As before, no signature, certificate or Merkle path was checked, no member cheat
 - **Wiped operators** were vouched for within seconds while one had its disk. With all five wiped, each kept its alarm for 24 blocks, four of them through a power cut, until its owner consented. They paid in time, one claimed a lot, and the others none. That is shorter than the run's day, so no second grant was seen.
 - **Quarantine was never seen.** An operator that was cut off was sent to a snapshot, and offered Payouts 2 s later, but neither its log nor its `/health` showed the alarm. It was probably vouched for first; that is reasoned, not shown.
 - **Each record was spoilt in 28 ways, and one was missed**, in 1403: an old answer after a restart, as no node had restarted. That spoiler now adds a restart to such a record, and is caught in the same one. No check changed, and nobody else has read that change.
+
+## Repeated at e5f2bf3e
+
+The authors ran the same three seeds after the reviews' fixes, beside a build and other tests. In 1401 and 1402 every check held. **In 1403 one broke**: of 148 requests that were sent again after their expiry, one was answered 202, which is no final answer.
+That is not traced. A node that was behind would answer so (reasoned).
