@@ -117,6 +117,14 @@ impl Nonces {
         self.read(|runs| runs.last().map(|run| Nonce(run.last)))
     }
 
+    /// The highest spent nonce that is less than `end`.
+    pub fn highest_below(&self, end: Nonce) -> Option<Nonce> {
+        self.read(|runs| {
+            let run = runs[..runs.partition_point(|run| run.first < end.0)].last()?;
+            Some(Nonce(run.last.min(end.0 - 1)))
+        })
+    }
+
     /// How many runs it keeps, which sets its size.
     pub(crate) fn run_count(&self) -> usize {
         self.read(<[Run]>::len)

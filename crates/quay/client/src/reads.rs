@@ -2,6 +2,7 @@
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use quay_proof::ProvenRead;
 use quay_state::{Account, AccountId, Blob, Header, Key, QuayHeight, codec, keys};
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -57,6 +58,12 @@ impl Client {
         let (caller, rows) = oneshot::channel();
         self.wanted.send(Wanted { key, caller }).await.map_err(|_| Error::stopped())?;
         rows.await.map_err(|_| Error::stopped())?
+    }
+
+    /// As [`Client::read_encoded`], but it gives the checked proof itself, to be shown to others.
+    pub async fn prove(&self, keys: Vec<Blob>) -> Result<ProvenRead, Error> {
+        let call = Read { min_height: self.floor(), keys };
+        Ok(self.core.race_to_read(|node| self.core.prove_at(node, &call)).await?.1)
     }
 
     /// One node's newest header, which is at the floor or above.
@@ -156,11 +163,20 @@ impl Core {
     }
 
     async fn read_at(&self, node: usize, call: &Read) -> Result<Proven<Rows>, Failure> {
+        Ok(self.prove_at(node, call).await?.0)
+    }
+
+    async fn prove_at(
+        &self,
+        node: usize,
+        call: &Read,
+    ) -> Result<(Proven<Rows>, ProvenRead), Failure> {
         let asked = Instant::now();
         let answer = self.transport.call(node, call).await?.only().await?;
         self.keep_up(node, &answer.head).await?;
         let evidence = self.evidence(node, &answer.head, call.min_height)?;
         self.heads.note_answer(asked);
-        Ok(Proven { value: answer.verify_proofs(&call.keys).map_err(Failure::lied)?, evidence })
+        let value = answer.verify_proofs(&call.keys).map_err(Failure::lied)?;
+        Ok((Proven { value, evidence }, answer))
     }
 }

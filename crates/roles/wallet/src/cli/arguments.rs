@@ -10,9 +10,9 @@ use quay_state::AccountAddress;
 use super::NetworkOptions;
 use crate::{Descriptor, Link, coins};
 
-/// The arguments of `ferry wallet`.
+/// The arguments of `ferry wallet`. Other crates add commands by naming a `C` of their own.
 #[derive(Debug, Args)]
-pub struct Arguments {
+pub struct Arguments<C: Subcommand = Command> {
     /// The wallet's file. Its passphrase is asked for, or read from the file that
     /// FERRY_PASSPHRASE_FILE names.
     #[arg(long, global = true, env = "FERRY_WALLET", default_value = ".ferry/wallet.json")]
@@ -39,7 +39,7 @@ pub struct Arguments {
     pub id: Option<String>,
     /// What to do.
     #[command(subcommand)]
-    pub command: Command,
+    pub command: C,
 }
 
 /// What a wallet can do. Amounts are in coins, such as 0.25, or `all`.
