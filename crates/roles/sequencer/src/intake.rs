@@ -307,7 +307,7 @@ mod tests {
     const ROOM: u64 = 45;
 
     /// An overloaded sequencer whose clock stands still, and an honest transfer for each nonce. Those
-    /// from 1,000 to 5,999 are taken.
+    /// from 1,000 to 10,999 are taken.
     fn overloaded_intake() -> (Intake, impl Fn(u64) -> Request, tempfile::TempDir) {
         let (key, fee, now) =
             (AccountKey::from_seed([1; 32]), Amount::ONE_SAT, SystemTime::UNIX_EPOCH);
@@ -322,7 +322,7 @@ mod tests {
         let forged = |nonce| Request { nonce: Nonce(nonce), ..other.clone() };
         let (mut pool, head) = (Pool::new(Seat(0), 16 << 20), replica.head());
         // A pool leaves signatures to its caller.
-        for nonce in 1_000..6_000 {
+        for nonce in 1_000..11_000 {
             pool.insert((Seat(0), now), forged(nonce), head.state()).unwrap();
         }
         for seconds in [2, 3] {

@@ -21,8 +21,10 @@ const LATE: f64 = 1.5;
 const STEADY_BLOCKS: usize = 3;
 /// A queue is draining if it would be gone in this many periods.
 const DRAINING_PERIODS: usize = 10;
-/// No budget is set for a queue as short as this, which any stall can leave.
-const BACKLOG_MIN: usize = 512;
+/// A backlog counts as having built up over its oldest request's wait, within these bounds. The lower
+/// allows for requests that waited at another door first. The upper stops a light load from queueing
+/// without end on machines that can't carry even that.
+const BUILD_UP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(20));
 /// If no view has ended for this long, Quay has had no quorum. The wait until then shows no overload.
 const HALT: Duration = Duration::from_secs(3);
 /// The budget is reviewed this often.
@@ -46,6 +48,8 @@ pub(super) type Work = [u64; Share::ALL.len()];
 pub(super) struct Sample {
     pub at: SystemTime,
     pub waiting: usize,
+    /// The users' work that waits at every door, as far as it has been passed on to this one.
+    pub backlog_us: u64,
     pub oldest_wait: Duration,
     pub round_trip: Duration,
 }
@@ -59,8 +63,18 @@ struct Period {
     most: f64,
 }
 
+/// The load that Quay is never too slow for, in microseconds of work a millisecond.
+pub(super) struct LightLoad(pub u64);
+
+impl Default for LightLoad {
+    fn default() -> Self {
+        Self(WorkBudget::MIN.0.into())
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Governor {
+    pub light: LightLoad,
     budget: Option<WorkBudget>,
     period: Option<Period>,
     /// The blocks of the last [`PACE_SPAN`], oldest first.
@@ -148,10 +162,15 @@ impl Governor {
     }
 
     /// Whether a period in which no wait was under the aim shows more load than Quay can carry.
+    ///
+    /// By Little's law, the load is the backlog over the wait. If that is light, it is a fault that
+    /// keeps requests waiting, and turning users away would cure nothing.
     fn is_overload(&self, period: Period, last: Sample) -> bool {
         let drained = period.first_waiting.saturating_sub(last.waiting);
         let is_new = |(at, work): &&(_, Work)| *at > period.began && *work != Work::default();
-        last.waiting > BACKLOG_MIN.max(drained * DRAINING_PERIODS)
+        let build_up_ms = last.oldest_wait.clamp(BUILD_UP.0, BUILD_UP.1).as_millis() as u64;
+        last.backlog_us > self.light.0 * build_up_ms
+            && last.waiting > drained * DRAINING_PERIODS
             && (period.least > LATE || self.blocks.iter().filter(is_new).count() >= STEADY_BLOCKS)
     }
 

@@ -31,7 +31,15 @@ struct Door {
 }
 
 impl Door {
+    /// One of twelve like doors. It doesn't hold the others' requests, so it has a twelfth of any load.
     fn new(capacity: usize) -> Self {
+        let mut door = Self::for_everyone(capacity);
+        door.pool.governor.light.0 /= 12;
+        door
+    }
+
+    /// One that all of the load comes to, as it does in a stall, when clients try every door.
+    fn for_everyone(capacity: usize) -> Self {
         let world = World::new();
         let (fee, user, amount) = (world.state.rules().fee, By::User.key(), coins(1));
         let sign = |fee, action| user.sign(NetworkId([0; 32]), Nonce(0), fee, action);
@@ -332,4 +340,40 @@ fn a_light_load_is_never_turned_away_however_slow_quay_is() {
         door.confirm(BLOCK_GAP);
     }
     assert!(door.turned_away.is_empty());
+}
+
+#[test]
+fn nor_when_views_fail_for_half_a_minute_and_every_client_tries_this_door() {
+    let mut door = Door::for_everyone(16_384);
+    for view in 0..140 {
+        door.offer(Transfers, 125);
+        if (10..130).contains(&view) { door.skip() } else { _ = door.confirm(BLOCK_GAP) }
+    }
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+#[test]
+fn nor_by_a_sequencer_that_starts_after_a_halt_and_is_given_its_backlog_at_once() {
+    let mut door = Door::for_everyone(16_384);
+    door.offer(Repeats, 5_000);
+    for view in 0..40 {
+        door.offer(Transfers, 125);
+        if view < 30 { door.skip() } else { _ = door.confirm(BLOCK_GAP) }
+    }
+    assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+#[test]
+fn a_flood_that_is_spread_over_the_doors_counts_as_a_whole() {
+    let mut door = Door::for_everyone(16_384);
+    for view in 0..16 {
+        door.offer(Withdrawals, 30);
+        for (seat, nth) in (1..12).flat_map(|seat| (0..30).map(move |nth| (seat, nth))) {
+            let nonce = Nonce(view * 1_000 + u64::from(seat) * 30 + nth);
+            let request = Request { nonce, ..door.samples[&Withdrawals].clone() };
+            door.pool.insert((Seat(seat), door.now), request, &door.state).unwrap();
+        }
+        door.skip();
+    }
+    assert_eq!(door.taken[&Withdrawals], 12 * 30);
 }
