@@ -20,6 +20,7 @@ use watcher::Graph;
 
 use super::{
     briefing::{Briefing, Findings},
+    live_claims::{LiveClaims, is_live},
     objection::{Objection, VetoShare},
     observation::{Done, Keys, REPEAT_MS, has_seen},
 };
@@ -38,6 +39,7 @@ pub type Mirrored = (State, Arc<Lot>, Arc<GraphSignatures>);
 pub struct Vetoer {
     keys: Keys,
     policy: Policy,
+    live: LiveClaims,
     open: OpenClaims,
     findings: Findings,
     reviewed: Done,
@@ -135,8 +137,8 @@ struct Verdict {
 impl Vetoer {
     /// A vetoer that has seen no claim.
     pub fn new(keys: Keys, policy: &Policy) -> Self {
-        let (open, findings, reviewed, reviews, watch, spent) = Default::default();
-        Self { keys, policy: policy.clone(), open, findings, reviewed, reviews, watch, spent }
+        let (live, open, findings, reviewed, reviews, watch, spent) = Default::default();
+        Self { keys, policy: policy.clone(), live, open, findings, reviewed, reviews, watch, spent }
     }
 
     /// Takes back what an earlier run had [seen](Vetoer::seen).
@@ -174,10 +176,9 @@ impl Vetoer {
         }
         let mut last = std::mem::take(&mut self.open);
         let mut by_lot = BTreeMap::<_, Vec<_>>::new();
-        for (tag, claim) in briefing.older.iter().copied().chain(view.claims()) {
-            if view.spender(&ClaimTag::take_connector_of(claim.txid)).is_none() {
-                by_lot.entry(LotId(tag.lot)).or_default().push((tag, claim));
-            }
+        let older = briefing.older.iter().filter(|(_, claim)| is_live(view, claim));
+        for &(tag, claim) in older.chain(self.live.of(view)) {
+            by_lot.entry(LotId(tag.lot)).or_default().push((tag, claim));
         }
         for (id, claims) in by_lot {
             // Read once at most: a forged row can take megabytes, and any number can claim its lot.

@@ -1,6 +1,7 @@
 //! The honest duties that a cheat leaves undone: `never_pay`, `pay_late`, and all policing of its
 //! accomplices.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashSet};
 
 use adversary::{Cheat, is_contested};
@@ -93,7 +94,8 @@ impl Shirker {
         let claims = observation.view.claims().filter(
             |(tag, _)| matches!(tag.claimant, Claimant::Operator(by) if accomplices.contains(&by)),
         );
-        let claims: HashSet<Txid> = claims.map(|(_, claim)| claim.txid).collect();
+        let claims: LazyCell<HashSet<Txid>, _> =
+            LazyCell::new(|| claims.map(|(_, claim)| claim.txid).collect());
         // A Take's first input is its lot, but a Challenge's or a Veto's is the Take connector.
         let kills = |it: &Transaction| claims.contains(&it.input[0].previous_output.txid);
         duties.retain_mut(|duty| match duty {

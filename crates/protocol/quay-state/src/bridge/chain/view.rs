@@ -102,7 +102,13 @@ impl View {
 
     /// The transactions that say they are Claims, oldest first.
     pub fn claims(&self) -> impl Iterator<Item = (ClaimTag, Mined)> {
-        (self.first.0..).map(KeelHeight).zip(&self.blocks).flat_map(|(height, block)| {
+        self.claims_from(self.first)
+    }
+
+    /// Those of them from `height` on.
+    pub fn claims_from(&self, height: KeelHeight) -> impl Iterator<Item = (ClaimTag, Mined)> {
+        let blocks = (self.first.0..).map(KeelHeight).zip(&self.blocks);
+        blocks.skip(height.since(self.first) as usize).flat_map(|(height, block)| {
             block.claims.iter().map(move |(tag, txid)| (*tag, Mined { txid: *txid, height }))
         })
     }
