@@ -647,3 +647,5 @@ The three target scenarios keep their numbers, and `peak.toml` gained a limit.
 
 No independent review has read this. The guide to running a node now repeats its last withdrawal, with `--id`, until Quay takes it. **That is looser.** In one run of two, Quay refused it just after a handover, for want of room.
 Quay's lag behind half-second blocks is the likely cause (reasoned), and that refusal is documented.
+
+The cause was [N592](bugs/N592-no-room-with-idle-lanes.md), and the guide is as it was again.

@@ -1,14 +1,22 @@
-# N592: A slow Quay can refuse withdrawals for want of room where the audit sees no cause
+# N592: After a handover, Quay refuses withdrawals for want of room while nobody waits
 
-Status: open
-Tests: none that is sure to fail; `committee_turns_over` failed in one run of three
+Status: fixed
+Tests: `moving_the_batons_of_many_lanes_leaves_room_for_withdrawals`, `committee_turns_over`
 
-## How it shows
+## How it showed
 
-At 1873b824 the audit counted nine withdrawals that were "told of no room, with the lanes idle", against promise 3. Three other clusters shared the machine. For its first 30 Keelchain blocks, with one sequencer dead,
-Quay made about 4 blocks to each, where it later made 14, and a confirmation took up to 9.8 s.
-The guide to running a node met the same refusal once, just after a handover. It [now tries again](../changed-tests.md#changed-after-the-reviews), which may hide this bug.
+In one run of three of `committee-turns-over`, the audit counted nine withdrawals that were "told of no room, with the lanes idle". For 30 Keelchain blocks after the first handover Quay made about 4 blocks to each, where it later made 14.
+The guide to running a node met the same refusal once, just after a handover.
 
 ## Cause
 
-Not traced. Quay has no room while `is_lagging`, and the audit works out that lag for itself. Quay now [learns up to four Keelchain blocks at once](../one-budget.md), so the two may no longer agree.
+A handover gave every free lane an empty batch at once, to move its baton. With 31 lanes those fitted the backlog, whose least room is 46 batches. With [191](../spare-lanes.md) they filled it as soon as their Voids missed a block,
+and sealing 190 Voids and the operators' offers starved Quay, so that they did.
+
+## Fix
+
+Batons move 16 at a time. The last leaves the old seal after 12 or 13 blocks in place of one, but lanes that have moved are used first.
+
+## Wrong guess
+
+We blamed Quay's lag behind Keelchain, which is the other reason for that refusal, and made the guide try again. Reading the audit's rule beside Quay's showed that they agree. The guide is strict again.

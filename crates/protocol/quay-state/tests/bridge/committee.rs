@@ -217,6 +217,22 @@ fn batons_leave_the_old_seal_with_the_handover_so_that_the_next_withdrawal_needs
 }
 
 #[test]
+fn moving_the_batons_of_many_lanes_leaves_room_for_withdrawals() {
+    let size = Size { lots: vec![coins(100)], lanes: 192, stake_outputs: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.replace(0).unwrap();
+    // The first Voids miss a block.
+    world.mine(1);
+    for block in 0..14 {
+        let room = world.state.waiting().withdrawal_room(world.state.settings());
+        assert!(room > Amount::ZERO, "there is no room after {block} blocks");
+        world.mine_with_sequencers(1);
+    }
+    assert!(world.state.lanes.iter().all(|(_, lane)| lane.roster == RosterId(1)));
+    assert!(world.state.batches.iter().all(|(_, batch)| batch.mined.is_some()));
+}
+
+#[test]
 fn a_withdrawal_does_not_wait_for_voids_that_are_held_back() {
     let mut world = World::new();
     world.replace(0).unwrap();
