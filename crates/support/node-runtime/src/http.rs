@@ -21,14 +21,13 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::Shutdown;
-use crate::limiter::{Caller, Limiter};
+use crate::limiter::{Caller, Limiter, Limits};
 use crate::secure::{Certificate, TLS_BYTES, needs_handshake};
 
-/// Room for a thousand watchers and their reconnections.
-const CONNECTIONS_MAX: usize = 4096;
-/// Room for all those, and as many files and calls of the node's own.
-pub const OPEN_FILES_WANTED: u64 = 2 * CONNECTIONS_MAX as u64;
-const BACKLOG: u32 = 1024;
+/// Room for a member's connections, and as many files and calls of the node's own.
+pub const OPEN_FILES_WANTED: u64 = 2 * Limits::MEMBER.connections as u64;
+/// A connection that finds this queue full waits a second or more, even if it asks for `/health`.
+const BACKLOG: u32 = 4096;
 const STREAMS_A_CONNECTION_MAX: u32 = 1024;
 /// The most that a call's line and headers take. Each connection may hold this much unpaid.
 const HEAD_BYTES_MAX: u32 = 16 << 10;
@@ -71,7 +70,7 @@ pub async fn serve_with(
     router: Router,
     shutdown: Shutdown,
 ) {
-    serve_at_most(CONNECTIONS_MAX, listener, certificate, router, shutdown).await;
+    serve_within(Limits::MEMBER, listener, certificate, router, shutdown).await;
 }
 
 /// As [`serve_with`], with room for so many connections.
@@ -82,7 +81,20 @@ pub async fn serve_at_most(
     router: Router,
     shutdown: Shutdown,
 ) {
-    let (router, limiter) = (router.with_state(()), Limiter::new());
+    let limits = Limits { connections: most, ..Limits::MEMBER };
+    serve_within(limits, listener, certificate, router, shutdown).await;
+}
+
+/// As [`serve_with`], for a server of any size.
+pub async fn serve_within(
+    limits: Limits,
+    listener: TcpListener,
+    certificate: Option<Certificate>,
+    router: Router,
+    shutdown: Shutdown,
+) {
+    let most = limits.connections;
+    let (router, limiter) = (router.with_state(()), Limiter::within(limits));
     let mut upkeep = JoinSet::new();
     upkeep.spawn(limiter.clone().keep_sampling());
     upkeep.extend(certificate.clone().map(Certificate::keep_fresh));

@@ -19,22 +19,24 @@ pub mod retry;
 mod runtime;
 mod secret;
 mod secure;
+mod topics;
 mod unreported;
 mod watchdog;
 
 pub use alarm::Alarm;
 pub use disk::{FAILURE_FILE, check_writable, keep_mending, noting_failure};
 pub use file::create_file;
-pub use http::{OPEN_FILES_WANTED, listen, serve, serve_at_most, serve_with};
+pub use http::{OPEN_FILES_WANTED, listen, serve, serve_at_most, serve_with, serve_within};
 pub use keelchain::{KEELCHAIN_LAG_BLOCKS_MAX, KeelchainKnown};
 pub use limiter::{
-    BODY_BYTES_MAX, Caller, Job, SHARES_MAX, Share, StreamPlace, UNSAMPLED_BYTES, decoding_bytes,
-    worker_place,
+    BODY_BYTES_MAX, Caller, Job, Limits, SHARES_MAX, Share, StreamPlace, UNSAMPLED_BYTES,
+    decoding_bytes, worker_place,
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_id};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::Certificate;
+pub use topics::{Subscription, Topics};
 pub use unreported::Unreported;
 pub use watchdog::{OUTAGE_MAX, Watchdog};

@@ -8,6 +8,7 @@
 //! would make an honest follower the greediest whenever its next block was a large one.
 
 mod calls;
+mod limits;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -18,12 +19,14 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{cmp::Reverse, task::Poll};
 
 pub use calls::{BODY_BYTES_MAX, decoding_bytes};
+use limits::BUDGET_BYTES;
+pub use limits::Limits;
 use parking_lot::Mutex;
 pub use streams::StreamPlace;
 use time_slices::{TimeSlices, Work};
@@ -32,8 +35,6 @@ use tokio_util::sync::CancellationToken;
 use workers::Workers;
 pub use workers::{Job, worker_place};
 
-/// The memory that all connections, calls and answers may hold together.
-const BUDGET_BYTES: usize = 128 << 20;
 /// While members together hold no more than this, any stranger gives way to them, and they to none.
 /// Hundreds of addresses could otherwise share the budget with none of them the greedier.
 const MEMBERS_BYTES: usize = BUDGET_BYTES / 4;
@@ -53,7 +54,7 @@ const SAMPLE_GAP_MS: Range<u64> = 50..150;
 const SAMPLES_REMEMBERED: usize = 256;
 /// A party may hold this much for as long as it likes, as every follower does.
 pub const UNSAMPLED_BYTES: usize = 256 << 10;
-/// With more accounts than this, parties that have no connection are forgotten.
+/// With this many more accounts than listeners, parties that have no connection are forgotten.
 const ACCOUNTS_MAX: usize = 8192;
 /// One subscriber has all the IPv6 addresses that share these bits.
 const SUBSCRIBER_MASK: u128 = u128::MAX << 64;
@@ -91,12 +92,18 @@ struct Line {
     counted: Mutex<(Instant, u32)>,
     held_bytes: AtomicUsize,
     streams: AtomicUsize,
+    /// Its place among the listeners, once it has asked for one.
+    listening: OnceLock<OwnedSemaphorePermit>,
     hung_up: CancellationToken,
 }
 
 /// A server's connections and its budget.
 pub(crate) struct Limiter {
+    limits: Limits,
     accounts: Mutex<Accounts>,
+    /// At least the number of lines in `accounts`, so that they are counted only near the limit.
+    lines_at_most: AtomicUsize,
+    listeners: Arc<Semaphore>,
     budget: Arc<Semaphore>,
     refusals: Arc<Semaphore>,
     accepted: AtomicU64,
@@ -139,10 +146,13 @@ impl Account {
 }
 
 impl Limiter {
-    pub(crate) fn new() -> Arc<Self> {
+    pub(crate) fn within(limits: Limits) -> Arc<Self> {
         Arc::new(Self {
+            limits,
             accounts: Mutex::default(),
-            budget: Arc::new(Semaphore::new(BUDGET_BYTES)),
+            lines_at_most: AtomicUsize::new(0),
+            listeners: Arc::new(Semaphore::new(limits.listeners)),
+            budget: Arc::new(Semaphore::new(limits.budget_bytes)),
             refusals: Arc::new(Semaphore::new(REFUSALS_MAX)),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
@@ -162,9 +172,13 @@ impl Limiter {
         }
     }
 
+    fn listening(&self) -> usize {
+        self.limits.listeners - self.listeners.available_permits()
+    }
+
     fn sample(&self) {
         let mut accounts = self.accounts.lock();
-        let is_crowded = accounts.len() > ACCOUNTS_MAX;
+        let is_crowded = accounts.len() > ACCOUNTS_MAX + self.listening();
         accounts.retain(|_, account| {
             account.past_bytes -= account.past_bytes.div_ceil(SAMPLES_REMEMBERED);
             account.past_bytes += account.held_bytes().saturating_sub(UNSAMPLED_BYTES);
@@ -179,7 +193,12 @@ impl Limiter {
             v4 @ IpAddr::V4(_) => v4,
         });
         let mut accounts = self.accounts.lock();
-        if accounts.values().map(|it| it.lines.len()).sum::<usize>() >= connections_max {
+        let mut lines = self.lines_at_most.load(Ordering::Relaxed);
+        if lines >= connections_max {
+            lines = accounts.values().map(|it| it.lines.len()).sum();
+        }
+        self.lines_at_most.store(lines + 1, Ordering::Relaxed);
+        if lines >= connections_max {
             let most = accounts.iter_mut().max_by_key(|(party, it)| party.weigh(it.lines.len()));
             let oldest = most.and_then(|(_, account)| account.lines.pop_first());
             oldest.inspect(|(_, line)| line.hung_up.cancel());
@@ -191,6 +210,7 @@ impl Limiter {
             owner: Mutex::new((party, account.processor.clone())),
             held_bytes: AtomicUsize::new(0),
             streams: AtomicUsize::new(0),
+            listening: OnceLock::new(),
             hung_up: CancellationToken::new(),
         });
         account.lines.insert(line.serial, line.clone());
@@ -232,7 +252,7 @@ impl Caller {
 
     /// The memory that all of the server's calls hold now.
     pub fn server_held_bytes(&self) -> usize {
-        BUDGET_BYTES - self.limiter.budget.available_permits()
+        self.limiter.limits.budget_bytes - self.limiter.budget.available_permits()
     }
 
     /// How many calls the server has turned away before they reached a route, or in place of its answer.

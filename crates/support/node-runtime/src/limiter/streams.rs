@@ -16,14 +16,7 @@ pub struct StreamPlace {
 impl StreamPlace {
     /// Takes one of `places`, from a party that has far more of them if none is free.
     pub async fn take(places: &Arc<Semaphore>, caller: Option<&Caller>) -> Option<Self> {
-        let permit = match places.clone().try_acquire_owned() {
-            Ok(permit) => permit,
-            Err(_) => {
-                caller?.end_greediest_streams()?;
-                let freed = tokio::time::timeout(ROOM_TIMEOUT, places.clone().acquire_owned());
-                freed.await.ok()?.ok()?
-            }
-        };
+        let permit = take(places, caller, |line| line.streams.load(Ordering::Relaxed)).await?;
         let line = caller.map(|caller| caller.line.clone());
         line.as_ref().inspect(|line| _ = line.streams.fetch_add(1, Ordering::Relaxed));
         Some(Self { line, _permit: permit })
@@ -36,10 +29,36 @@ impl Drop for StreamPlace {
     }
 }
 
+/// How many places of one kind a connection has.
+type Count = fn(&Arc<Line>) -> usize;
+
+async fn take(
+    places: &Arc<Semaphore>,
+    caller: Option<&Caller>,
+    of_line: Count,
+) -> Option<OwnedSemaphorePermit> {
+    if let Ok(permit) = places.clone().try_acquire_owned() {
+        return Some(permit);
+    }
+    caller?.end_greediest_streams(of_line)?;
+    tokio::time::timeout(ROOM_TIMEOUT, places.clone().acquire_owned()).await.ok()?.ok()
+}
+
 impl Caller {
-    /// Hangs up on one connection of the party with the most streams, if it has far more than this one.
-    fn end_greediest_streams(&self) -> Option<()> {
-        let of_line = |line: &Arc<Line>| line.streams.load(Ordering::Relaxed);
+    /// Counts this connection among the server's [listeners](super::Limits::listeners) until it ends.
+    /// Returns whether there was room.
+    pub async fn start_listening(&self) -> bool {
+        let of_line: Count = |line| line.listening.get().is_some().into();
+        if of_line(&self.line) == 0
+            && let Some(permit) = take(&self.limiter.listeners, Some(self), of_line).await
+        {
+            self.line.listening.get_or_init(|| permit);
+        }
+        of_line(&self.line) > 0
+    }
+
+    /// Hangs up on one connection of the party with the most places, if it has far more than this one.
+    fn end_greediest_streams(&self, of_line: Count) -> Option<()> {
         let streams = |account: &Account| account.lines.values().map(of_line).sum::<usize>();
         let mut accounts = self.limiter.accounts.lock();
         let party = self.line.owner.lock().0.clone();

@@ -6,6 +6,12 @@ use super::*;
 
 const MEMBER: [u8; 4] = [10, 0, 0, 1];
 
+impl Limiter {
+    fn new() -> Arc<Self> {
+        Self::within(Limits::MEMBER)
+    }
+}
+
 fn hung_up<'a>(callers: impl IntoIterator<Item = &'a Caller>) -> Vec<bool> {
     callers.into_iter().map(|caller| caller.line.hung_up.is_cancelled()).collect()
 }
@@ -22,6 +28,22 @@ fn a_full_server_drops_the_oldest_connection_of_the_subscriber_with_the_most() {
     let stranger = |host| limiter.admit([0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into(), 4);
     let all = [limiter.admit(MEMBER.into(), 4), stranger(1), stranger(2), stranger(3), stranger(4)];
     assert_eq!(hung_up(&all), [false, true, false, false, false]);
+}
+
+#[tokio::test]
+async fn listeners_past_the_limit_are_refused_unless_one_address_has_far_more() {
+    let limiter = Limiter::within(Limits { listeners: 3, ..Limits::MEMBER });
+    let mut crowd = Vec::from([[10, 0, 0, 2]; 4].map(|address| limiter.admit(address.into(), 9)));
+    for (caller, gets_a_place) in crowd.iter().zip([true, true, true, false]) {
+        assert_eq!(caller.start_listening().await, gets_a_place);
+    }
+    assert!(crowd[0].start_listening().await, "a connection needs only one place");
+    assert_eq!(hung_up(&crowd), [false; 4]);
+
+    let (newcomer, oldest) = (limiter.admit(MEMBER.into(), 9), crowd.remove(0));
+    let serving = oldest.attend(std::future::pending::<()>());
+    assert_eq!(tokio::join!(newcomer.start_listening(), serving), (true, None));
+    assert_eq!(hung_up(&crowd), [false; 3]);
 }
 
 #[test]

@@ -1,0 +1,48 @@
+//! How many callers a server takes, and how much memory they may hold.
+
+use rustix::process::{Resource, getrlimit};
+
+use crate::secure::TLS_BYTES;
+
+/// The memory that all connections, calls and answers may hold together, on a server that is given
+/// none for listeners.
+pub(super) const BUDGET_BYTES: usize = 128 << 20;
+/// The connections that listeners can't take: room for a thousand watchers and their reconnections.
+const OTHER_CONNECTIONS: usize = 2048;
+/// A node's own files and calls, which come out of the same limit as its connections.
+const OWN_FILES: usize = 1024;
+/// What one listener is charged: its connection, its call and an event on its way out.
+const LISTENER_BYTES: usize = 40 << 10;
+
+/// The size of one server. A listener is a connection that waits for an account's news.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Limits {
+    /// The most connections, listeners included.
+    pub connections: usize,
+    /// The most listeners. The next is refused, so the other connections stay free for calls.
+    pub listeners: usize,
+    /// The memory that all connections, calls and answers may hold together.
+    pub budget_bytes: usize,
+}
+
+impl Limits {
+    /// For a sequencer or an operator, whose first duty is to its peers.
+    pub const MEMBER: Self = Self {
+        connections: 2 * OTHER_CONNECTIONS,
+        listeners: OTHER_CONNECTIONS,
+        budget_bytes: BUDGET_BYTES,
+    };
+
+    /// As many listeners as fit in `memory_bytes`, and under this process's limit on open files.
+    pub fn for_listeners(memory_bytes: usize, has_tls: bool) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let each_bytes = LISTENER_BYTES + if has_tls { TLS_BYTES } else { 0 };
+        let listeners =
+            (memory_bytes / each_bytes).min(files.saturating_sub(OTHER_CONNECTIONS + OWN_FILES));
+        Self {
+            connections: listeners + OTHER_CONNECTIONS,
+            listeners,
+            budget_bytes: BUDGET_BYTES + listeners * each_bytes,
+        }
+    }
+}
