@@ -23,7 +23,8 @@ async fn links_are_cut_delayed_and_severed() {
     let links = cluster.links().unwrap();
     let target = cluster.new_address().unwrap();
     let listener = node_runtime::listen(target).unwrap();
-    let mut ann = TcpStream::connect(cluster.route(ANN, BOB, target).unwrap()).await.unwrap();
+    let route = cluster.route(ANN, BOB, target).unwrap();
+    let mut ann = TcpStream::connect(route).await.unwrap();
     let (mut bob, _) = listener.accept().await.unwrap();
 
     let cut = links.cut(&[BOB], &[ANN, BOB], true);
@@ -45,6 +46,12 @@ async fn links_are_cut_delayed_and_severed() {
     ann.write_u8(4).await.unwrap();
     assert_eq!(bob.read_u8().await.unwrap(), 4);
     assert!(sent.elapsed() >= SILENCE);
+
+    let dialled = Instant::now();
+    let mut again = TcpStream::connect(route).await.unwrap();
+    again.write_u8(5).await.unwrap();
+    assert_eq!(listener.accept().await.unwrap().0.read_u8().await.unwrap(), 5);
+    assert!(dialled.elapsed() >= 3 * SILENCE, "a first byte waits for the handshake's round trip");
 
     links.sever(&[BOB], &[ANN]);
     assert!(ann.read_u8().await.is_err() && bob.read_u8().await.is_err());

@@ -70,6 +70,40 @@ fn a_fault_that_would_be_skipped_or_changed_is_refused() {
     assert_refused("[[fault]]\nat_block = 260\ndo = 'fees'\ntimes = 2", "at_block");
 }
 
+const TWO_REGIONS: &str = "
+    region = [{ name = 'east', sequencers = 9, operators = 40, watchers = 10 },
+              { name = 'west', sequencers = 3, watchers = 2 }]
+    link = [{ between = ['west', 'east'], round_trip_ms = 80 }]
+";
+
+#[test]
+fn regions_must_hold_every_node_and_all_be_linked() {
+    assert_refused(&TWO_REGIONS.replace("= 40", "= 39"), "39 `operators`");
+    assert_refused(&TWO_REGIONS.replace("link =", "#"), "no [[link]]");
+    assert_refused(&TWO_REGIONS.replace("['west'", "['north'"), "north");
+    assert_refused(&TWO_REGIONS.replace("= 80", "= 80, mbit_s = 0"), "mbit_s");
+    let fault = |keys| TWO_REGIONS.to_owned() + &with_fault(keys);
+    assert_refused(&fault("do = 'cut'; region = 'south'"), "south");
+    assert_refused(&fault("do = 'kill'; region = 'west'; role = 'operator'"), "no node");
+    assert_refused(&fault("do = 'kill'; region = 'west'; role = 'sequencer'; count = 4"), "count");
+    assert_refused(&fault("do = 'reorg'; depth = 1; region = 'west'"), "region");
+}
+
+#[test]
+fn a_fault_falls_on_all_of_a_region_or_is_drawn_from_it() {
+    let victims = |keys| {
+        let scenario = (TWO_REGIONS.to_owned() + &with_fault(keys)).parse().unwrap();
+        let drawn = FaultPlan::draw(&scenario).unwrap().occurrences.remove(0).drawn;
+        Vec::from_iter(BTreeSet::from_iter(drawn).iter().map(ToString::to_string)).join(" ")
+    };
+    assert_eq!(
+        victims("do = 'cut'; region = 'west'"),
+        "sequencer-9 sequencer-10 sequencer-11 watcher-10 watcher-11"
+    );
+    let drawn = victims("do = 'kill'; region = 'west'; role = 'watcher'; count = 2");
+    assert_eq!(drawn, "watcher-10 watcher-11");
+}
+
 #[test]
 fn more_than_three_cheating_sequencers_must_be_owned_up_to() {
     let two = with_fault("do = 'cheat'; role = 'sequencer'; how = 'censor'; count = 2");

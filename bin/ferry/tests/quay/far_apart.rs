@@ -41,7 +41,6 @@ async fn twelve_sequencers_400_ms_apart_link_from_cold_and_after_a_cut() {
     let links = quay.cluster.links().unwrap();
     quay.cluster.kill(quay.all());
     links.delay(quay.all(), ROUND_TRIP / 2);
-    links.delay_connecting(ROUND_TRIP);
     quay.cluster.start(quay.all(), Disk::Kept).unwrap();
     timeout(PATIENCE, until_links(&quay, |_| true)).await.unwrap();
     all_link(&quay, "from cold").await;

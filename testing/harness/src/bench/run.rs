@@ -93,6 +93,10 @@ impl Run {
 
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
     pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
+        ensure!(
+            self.scenario.regions.is_empty(),
+            "with --hosts there is no [[region]]; the machines' own links count"
+        );
         let faults = &self.scenario.faults;
         ensure!(
             !faults.iter().any(|fault| matches!(fault.effect, Effect::Replace)),
@@ -213,8 +217,8 @@ impl Run {
             cluster = cluster.with_nice(&meter::ROLES);
         }
         let proxied = self.plan.nodes_with_link_faults();
-        if !proxied.is_empty() {
-            cluster = cluster.with_links_of(proxied)?;
+        if !proxied.is_empty() || !self.scenario.regions.is_empty() {
+            cluster = cluster.with_links_of(proxied, self.scenario.geography()?)?;
         }
         match &self.hosts {
             Some(hosts) => cluster.with_hosts(hosts.clone()),

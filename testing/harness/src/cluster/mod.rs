@@ -24,7 +24,7 @@ use anyhow::Context;
 pub use disk::Disk;
 use hosts::HostCoordinator;
 pub use hosts::{Host, HostList};
-pub use links::{LinkFault, Links, ProxyProcess, ROUTES_PER_PROCESS};
+pub use links::{Geography, LinkFault, Links, ProxyProcess, ROUTES_PER_PROCESS, RegionPair, Trunk};
 use member::Member;
 pub use member::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, NodeId};
 use node_runtime::Secret;
@@ -80,14 +80,19 @@ impl Cluster {
 
     /// Puts a proxy on every [route](Self::route) made from now on, so that links can fail.
     pub fn with_links(mut self) -> anyhow::Result<Self> {
-        self.links = Some(Links::new(self.program.clone())?);
+        self.links = Some(Links::new(self.program.clone(), Geography::default())?);
         Ok(self)
     }
 
-    /// As [`Cluster::with_links`], but only for the routes to and from `nodes`.
-    pub fn with_links_of(mut self, nodes: BTreeSet<NodeId>) -> anyhow::Result<Self> {
+    /// As [`Cluster::with_links`], but only for the routes to and from `nodes`, and between regions.
+    pub fn with_links_of(
+        mut self,
+        nodes: BTreeSet<NodeId>,
+        geography: Geography,
+    ) -> anyhow::Result<Self> {
         self.proxied = Some(nodes);
-        self.with_links()
+        self.links = Some(Links::new(self.program.clone(), geography)?);
+        Ok(self)
     }
 
     /// Spreads the nodes over other machines. Those can only be started, once, and looked at.
@@ -166,7 +171,8 @@ impl Cluster {
     ) -> anyhow::Result<SocketAddr> {
         let can_fail =
             self.proxied.as_ref().is_none_or(|it| it.contains(&from) || it.contains(&to));
-        let Some(links) = self.links.as_ref().filter(|_| can_fail) else { return Ok(target) };
+        let needs_proxy = |links: &&Links| can_fail || links.are_apart(from, to);
+        let Some(links) = self.links.as_ref().filter(needs_proxy) else { return Ok(target) };
         // Every proxy is on this machine, which a caller on another must be able to reach.
         let entry = match self
             .host_coordinator

@@ -22,6 +22,8 @@ pub struct Fault {
     pub effect: Effect,
     /// To whom.
     pub victims: Victims,
+    /// The region that they are in, if not any.
+    pub region: Option<String>,
 }
 
 /// What a fault does.
@@ -77,6 +79,8 @@ pub enum Victims {
     Drawn(Role, usize),
     /// The sequencer that leads at that moment.
     Leader,
+    /// Every node of the fault's region, even one that is under another fault.
+    Region,
 }
 
 /// A kind of node.
@@ -100,6 +104,10 @@ impl Effect {
 }
 
 impl Role {
+    /// Every role.
+    pub const ALL: [Self; 5] =
+        [Self::Sequencer, Self::Operator, Self::Watcher, Self::Lender, Self::Keelchain];
+
     /// The node of this role with this index.
     pub fn node(self, index: usize) -> NodeId {
         let role = match self {
@@ -131,7 +139,7 @@ impl Victims {
     /// Their role.
     pub fn role(self) -> Option<Role> {
         match self {
-            Self::Nobody => None,
+            Self::Nobody | Self::Region => None,
             Self::Drawn(role, _) => Some(role),
             Self::Leader => Some(Role::Sequencer),
         }

@@ -32,11 +32,13 @@ impl Table {
             for_blocks: self.optional("for_blocks")?,
             every_blocks: self.optional("every_blocks")?,
             victims: self.victims(&effect)?,
+            region: self.optional("region")?,
             effect,
         };
         if let Some(key) = self.0.keys().next() {
             bail!("a `{verb}` fault has no key `{key}`");
         }
+        fault.check_region()?;
         fault.check_role()?;
         Ok(fault)
     }
@@ -99,6 +101,10 @@ impl Table {
 
     fn victims(&mut self, effect: &Effect) -> anyhow::Result<Victims> {
         let (role, count) = (self.optional("role")?, self.optional("count")?);
+        let has_region = self.0.contains_key("region");
+        if has_region && role.is_none() && count.is_none() {
+            return Ok(Victims::Region);
+        }
         let count = count.map_or(1, NonZeroUsize::get);
         if let Effect::Reorg(_) | Effect::Fees { .. } = effect {
             let is_chain = role.is_none_or(|role| role == Role::Keelchain) && count == 1;
@@ -138,6 +144,28 @@ impl Table {
 }
 
 impl Fault {
+    fn check_region(&self) -> anyhow::Result<()> {
+        use Effect::{Cut, Kill, Pause, Slow, SlowSyncs};
+        match self.victims {
+            Victims::Region => ensure!(
+                matches!(
+                    self.effect,
+                    Kill(Disk::Kept)
+                        | Pause
+                        | Cut { keelchain_only: false, .. }
+                        | Slow(_)
+                        | SlowSyncs(_)
+                ),
+                "this fault can't fall on a whole `region`"
+            ),
+            Victims::Nobody | Victims::Leader => {
+                ensure!(self.region.is_none(), "this fault's victims have no `region`");
+            }
+            Victims::Drawn(..) => {}
+        }
+        Ok(())
+    }
+
     fn check_role(&self) -> anyhow::Result<()> {
         match (&self.effect, self.victims.role()) {
             (Effect::Cheat(Cheating { how, .. }), Some(role)) => {

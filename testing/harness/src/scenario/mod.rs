@@ -7,23 +7,25 @@
 mod fault;
 mod fault_table;
 mod ranges;
+mod regions;
 mod traffic;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bitcoin::{Amount, FeeRate};
 pub use fault::{Cheating, Effect, Fault, Reorg, Role, Victims};
 use keelchain::Floor;
 use params::Params;
 use quay_state::bridge::Settings;
+pub use regions::{Link, Region};
 use serde::Deserialize;
 pub use traffic::{Amounts, Phase};
 
 use crate::bridge::{Blueprint, Override};
-use crate::cluster::NodeId;
+use crate::cluster::{Geography, NodeId};
 use ranges::within;
 
 /// What Keelchain's faucet holds, less room for bonds, stake outputs and deposits.
@@ -54,6 +56,12 @@ pub struct Scenario {
     pub keelchain: Keelchain,
     /// The nodes.
     pub cluster: Nodes,
+    /// Where they are, if not all in one place.
+    #[serde(rename = "region")]
+    pub regions: Vec<Region>,
+    /// What joins each pair of regions.
+    #[serde(rename = "link")]
+    pub links: Vec<Link>,
     /// The state before block 0.
     pub ledger: Ledger,
     /// The load. Phases that overlap add up.
@@ -166,6 +174,8 @@ impl Default for Scenario {
             load: 1.0,
             keelchain: Keelchain::default(),
             cluster: Nodes::default(),
+            regions: Vec::new(),
+            links: Vec::new(),
             ledger: Ledger::default(),
             traffic: Vec::new(),
             faults: Vec::new(),
@@ -256,6 +266,59 @@ impl Scenario {
         (0..count).map(|index| role.node(index)).collect()
     }
 
+    /// The number of a node's region. The users and Keelchain's miner have none: they are as near as
+    /// the first, but stand for the world outside the bridge, so a fault on a region spares them.
+    pub fn region_of(&self, id: NodeId) -> Option<usize> {
+        let role = Role::ALL.into_iter().find(|role| role.node(id.index) == id)?;
+        if role == Role::Keelchain {
+            return id.index.checked_sub(1).filter(|region| *region < self.regions.len());
+        }
+        let mut placed = 0;
+        self.regions.iter().position(|region| {
+            placed += region.count(role);
+            id.index < placed
+        })
+    }
+
+    /// The nodes that a fault may fall on.
+    pub fn candidates(&self, fault: &Fault) -> anyhow::Result<Vec<NodeId>> {
+        let mut nodes = match fault.victims {
+            Victims::Region => self.nodes().collect(),
+            victims => victims.role().map_or_else(Vec::new, |role| self.nodes_of(role)),
+        };
+        if let Some(name) = &fault.region {
+            let region = regions::find(&self.regions, name)?;
+            nodes.retain(|id| self.region_of(*id) == Some(region));
+            ensure!(!nodes.is_empty(), "the region `{name}` has no node for a fault to fall on");
+        }
+        Ok(nodes)
+    }
+
+    /// Where the nodes are, for the cluster's proxies.
+    pub fn geography(&self) -> anyhow::Result<Geography> {
+        Ok(Geography {
+            regions: self.nodes().filter_map(|id| Some((id, self.region_of(id)?))).collect(),
+            trunks: regions::trunks(&self.regions, &self.links)?,
+        })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        Role::ALL.into_iter().flat_map(|role| self.nodes_of(role))
+    }
+
+    fn check_regions(&self) -> anyhow::Result<()> {
+        regions::trunks(&self.regions, &self.links)?;
+        for role in [Role::Sequencer, Role::Operator, Role::Watcher, Role::Lender] {
+            let placed: usize = self.regions.iter().map(|region| region.count(role)).sum();
+            let (name, count) = (role.node(0).role, self.nodes_of(role).len());
+            ensure!(
+                self.regions.is_empty() || placed == count,
+                "the regions have {placed} `{name}s`, but the cluster has {count}"
+            );
+        }
+        Ok(())
+    }
+
     /// The highest multiple of the normal fee rate that strangers ever pay.
     pub fn fee_times_max(&self) -> f64 {
         let times = self.faults.iter().map(|fault| match fault.effect {
@@ -334,7 +397,7 @@ impl Scenario {
         for (phase, number) in self.traffic.iter().zip(1..) {
             phase.check().with_context(|| format!("in [[traffic]] number {number}"))?;
         }
-        Ok(())
+        self.check_regions()
     }
 }
 

@@ -123,6 +123,7 @@ impl Faults {
         let occurrence @ Occurrence { start, effect, .. } = &self.plan.occurrences[index];
         let victims = match occurrence.victims {
             Victims::Leader => vec![self.leader().await],
+            Victims::Region => occurrence.drawn.clone(),
             Victims::Nobody | Victims::Drawn(..) => self.in_force.lock().choose(occurrence)?,
         };
         let active = Active {
@@ -229,15 +230,23 @@ impl Faults {
         })
     }
 
+    /// Writes an entry for each role among the victims.
     fn record(&self, active: &Active, until_ms: Option<u64>) {
-        self.stage.recorder.write(&Entry::Fault(record::Fault {
-            from_ms: active.from_ms,
-            until_ms,
-            role: active.victims.first().map_or(KEELCHAIN, |id| id.role).to_owned(),
-            victims: active.victims.iter().map(|id| id.index).collect(),
-            kind: kind(&active.effect),
-        }));
+        let on_the_chain = active.victims.is_empty().then_some(&[][..]);
+        for victims in by_role(&active.victims).chain(on_the_chain) {
+            self.stage.recorder.write(&Entry::Fault(record::Fault {
+                from_ms: active.from_ms,
+                until_ms,
+                role: victims.first().map_or(KEELCHAIN, |id| id.role).to_owned(),
+                victims: victims.iter().map(|id| id.index).collect(),
+                kind: kind(&active.effect),
+            }));
+        }
     }
+}
+
+fn by_role(nodes: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
+    nodes.chunk_by(|one, next| one.role == next.role)
 }
 
 fn kind(effect: &Effect) -> FaultKind {
@@ -262,6 +271,7 @@ fn names(nodes: &[NodeId]) -> String {
     const NAMED_MAX: usize = 5;
     match nodes {
         [] => KEELCHAIN.to_owned(),
+        _ if by_role(nodes).count() > 1 => Vec::from_iter(by_role(nodes).map(names)).join(", "),
         [first, ..] if nodes.len() > NAMED_MAX => format!("{} {}s", nodes.len(), first.role),
         _ => nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
     }

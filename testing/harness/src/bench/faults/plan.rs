@@ -78,7 +78,7 @@ impl FaultPlan {
         for (start, fault) in starts {
             ensure!(start < last_block, "`at_block` {start} is after the end of the drain");
             let role = fault.victims.role();
-            let mut all = role.map_or_else(Vec::new, |role| scenario.nodes_of(role));
+            let mut all = scenario.candidates(fault)?;
             all.retain(|id| in_reach(*id));
             let is_exclusive = fault.effect.is_exclusive();
             let is_in_the_way =
@@ -88,6 +88,7 @@ impl FaultPlan {
             let drawn = match fault.victims {
                 Victims::Drawn(_, count) => draw(&all, &busy.copied().collect(), count, random)
                     .map_err(|error| error.context(format!("at block {start}")))?,
+                Victims::Region => all.clone(),
                 Victims::Nobody | Victims::Leader => Vec::new(),
             };
             let is_unsure = strikes_leader && role == Some(Role::Sequencer);

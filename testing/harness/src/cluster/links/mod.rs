@@ -4,9 +4,12 @@
 //! silence themselves, and what was held arrives late when the cut ends.
 
 mod child;
+mod geography;
 mod proxies;
 mod rules;
+mod wire;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
@@ -15,6 +18,7 @@ use std::time::Duration;
 
 use child::ChildProxies;
 pub use child::ProxyProcess;
+pub use geography::{Geography, RegionPair, Trunk};
 use parking_lot::Mutex;
 use proxies::{Change, Proxies};
 pub use rules::LinkFault;
@@ -29,14 +33,25 @@ pub const ROUTES_PER_PROCESS: usize = 2_000;
 /// The proxies of one cluster.
 pub struct Links {
     program: PathBuf,
-    /// The first routes.
+    geography: Geography,
+    /// The first routes that take no trunk.
     here: Proxies,
     state: Mutex<State>,
 }
 
+/// The routes that one child process carries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Share {
+    /// All that take one trunk, since they share its bandwidth.
+    Trunk(RegionPair),
+    /// The nth [`ROUTES_PER_PROCESS`] of the others.
+    Batch(usize),
+}
+
 #[derive(Default)]
 struct State {
-    children: Vec<ChildProxies>,
+    children: BTreeMap<Share, ChildProxies>,
+    /// How many take no trunk.
     routes: usize,
     ends: BTreeMap<NodeId, End>,
     /// For a child that starts later.
@@ -45,8 +60,9 @@ struct State {
 }
 
 impl Links {
-    pub(super) fn new(program: PathBuf) -> io::Result<Self> {
-        Ok(Self { program, here: Proxies::new()?, state: Mutex::default() })
+    pub(super) fn new(program: PathBuf, geography: Geography) -> io::Result<Self> {
+        let here = Proxies::new(Trunk::default())?;
+        Ok(Self { program, geography, here, state: Mutex::default() })
     }
 
     /// Stops what `victims` send to `others` and, unless `one_way`, what they hear from them.
@@ -57,14 +73,9 @@ impl Links {
         self.add(Rule::Cut { victims, others, one_way })
     }
 
-    /// Delays every link of `victims` by `delay` each way.
+    /// Delays every link of `victims` by `delay` each way, and connecting by a round trip.
     pub fn delay(&self, victims: &[NodeId], delay: Duration) -> LinkFault {
         self.add(Rule::Delay { victims: self.ends(victims), delay })
-    }
-
-    /// Holds up every new connection, as TCP's own handshake does for a round trip.
-    pub fn delay_connecting(&self, delay: Duration) -> LinkFault {
-        self.add(Rule::DelayConnecting(delay))
     }
 
     /// Closes every connection between `these` and `those`, now and until it is undone.
@@ -82,14 +93,19 @@ impl Links {
     /// What the child processes have used.
     pub fn usage(&self) -> Usage {
         let state = self.state.lock();
-        state.children.iter().map(ChildProxies::usage).fold(Usage::default(), Usage::and)
+        state.children.values().map(ChildProxies::usage).fold(Usage::default(), Usage::and)
     }
 
     /// Fails if a child process has ended, and its links with it.
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        let all_run = self.state.lock().children.iter_mut().all(ChildProxies::is_running);
+        let all_run = self.state.lock().children.values_mut().all(ChildProxies::is_running);
         anyhow::ensure!(all_run, "a process of proxies has ended");
         Ok(())
+    }
+
+    /// Whether two nodes are in regions that a trunk joins.
+    pub(super) fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        self.geography.trunk_between(one, other).is_some()
     }
 
     /// Forwards what `from` dials at `entry` to `to`, which listens at `target`.
@@ -101,19 +117,31 @@ impl Links {
         target: SocketAddr,
     ) -> anyhow::Result<()> {
         let mut state = self.state.lock();
-        if state.routes / ROUTES_PER_PROCESS > state.children.len() {
-            let mut child = ChildProxies::start(&self.program)?;
-            for (fault, rule) in &state.in_force {
-                child.apply(&Change::Start(*fault, rule.clone()))?;
+        let is_reversed = self.geography.region_of(from) > self.geography.region_of(to);
+        let change =
+            Change::Open { from: state.end(from), to: state.end(to), entry, target, is_reversed };
+        let (share, trunk) = match self.geography.trunk_between(from, to) {
+            Some((pair, trunk)) => (Share::Trunk(pair), trunk),
+            None => {
+                state.routes += 1;
+                (Share::Batch((state.routes - 1) / ROUTES_PER_PROCESS), Trunk::default())
             }
-            state.children.push(child);
+        };
+        if share == Share::Batch(0) {
+            return self.here.apply(change);
         }
-        state.routes += 1;
-        let change = Change::Open { from: state.end(from), to: state.end(to), entry, target };
-        match state.children.last_mut() {
-            Some(child) => child.apply(&change),
-            None => self.here.apply(change),
-        }
+        let State { children, in_force, .. } = &mut *state;
+        let child = match children.entry(share) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let child = place.insert(ChildProxies::start(&self.program, trunk)?);
+                for (fault, rule) in in_force {
+                    child.apply(&Change::Start(*fault, rule.clone()))?;
+                }
+                child
+            }
+        };
+        child.apply(&change)
     }
 
     fn add(&self, rule: Rule) -> LinkFault {
@@ -126,7 +154,7 @@ impl Links {
     }
 
     fn apply_everywhere(&self, state: &mut State, change: Change) {
-        for child in &mut state.children {
+        for child in state.children.values_mut() {
             let _check_reports_a_dead_child = child.apply(&change);
         }
         self.here.apply(change).expect("only opening a route can fail");

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -13,7 +14,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use super::geography::Trunk;
 use super::rules::{End, LinkFault, Rule, Rules};
+use super::wire::Wire;
 
 const THREADS: usize = 4;
 const CHUNK_BYTES: usize = 32 << 10;
@@ -27,6 +30,8 @@ pub(super) enum Change {
         to: End,
         entry: SocketAddr,
         target: SocketAddr,
+        /// Whether `from` is at the trunk's far end.
+        is_reversed: bool,
     },
     Start(LinkFault, Rule),
     Undo(LinkFault),
@@ -36,24 +41,33 @@ pub(super) enum Change {
 pub(super) struct Proxies {
     runtime: Option<Runtime>,
     rules: watch::Sender<Rules>,
+    /// The two directions of the trunk that all of these routes take.
+    wires: [Arc<Wire>; 2],
 }
 
 impl Proxies {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(trunk: Trunk) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .enable_all()
             .build()?;
-        Ok(Self { runtime: Some(runtime), rules: watch::Sender::default() })
+        let wires = [trunk; 2].map(|trunk| Arc::new(Wire::new(trunk)));
+        Ok(Self { runtime: Some(runtime), rules: watch::Sender::default(), wires })
     }
 
     pub fn apply(&self, change: Change) -> anyhow::Result<()> {
         match change {
-            Change::Open { from, to, entry, target } => {
+            Change::Open { from, to, entry, target, is_reversed } => {
                 let runtime = self.runtime.as_ref().expect("the runtime lasts until the drop");
                 let _entered = runtime.enter();
-                let direction = Direction { from, to, rules: self.rules.subscribe() };
-                runtime.spawn(accept(node_runtime::listen(entry)?, target, direction));
+                let direction = |from, to, is_reversed: bool| Direction {
+                    from,
+                    to,
+                    rules: self.rules.subscribe(),
+                    wire: self.wires[usize::from(is_reversed)].clone(),
+                };
+                let both = [direction(from, to, is_reversed), direction(to, from, !is_reversed)];
+                runtime.spawn(accept(node_runtime::listen(entry)?, target, both));
             }
             Change::Start(fault, rule) => self.rules.send_modify(|it| _ = it.0.insert(fault, rule)),
             Change::Undo(fault) => self.rules.send_modify(|it| _ = it.0.remove(&fault)),
@@ -71,17 +85,16 @@ impl Drop for Proxies {
     }
 }
 
-async fn accept(listener: TcpListener, target: SocketAddr, outward: Direction) {
+async fn accept(listener: TcpListener, target: SocketAddr, both: [Direction; 2]) {
     loop {
         match listener.accept().await {
             Ok((caller, _)) => {
-                let (outward, Direction { from, to, mut rules }) =
-                    (outward.clone(), outward.clone());
+                let (both, Direction { from, to, mut rules, .. }) = (both.clone(), both[0].clone());
                 tokio::spawn(async move {
                     tokio::select! {
                         biased;
                         _severed = rules.wait_for(|rules| rules.severs(from, to)) => {}
-                        _closed = connect(caller, target, outward) => {}
+                        _closed = connect(caller, target, both) => {}
                     }
                 });
             }
@@ -93,18 +106,22 @@ async fn accept(listener: TcpListener, target: SocketAddr, outward: Direction) {
     }
 }
 
-async fn connect(caller: TcpStream, target: SocketAddr, mut outward: Direction) -> io::Result<()> {
+async fn connect(
+    caller: TcpStream,
+    target: SocketAddr,
+    [mut outward, inward]: [Direction; 2],
+) -> io::Result<()> {
     outward.until_open().await?;
-    let delay = outward.rules.borrow().connecting_delay();
-    if !delay.is_zero() {
-        tokio::time::sleep(delay).await;
+    // TCP's handshake: the caller's first byte can't leave until a round trip has passed.
+    let round_trip = outward.delay() + inward.delay();
+    if !round_trip.is_zero() {
+        tokio::time::sleep(round_trip).await;
     }
     let callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let (from_caller, to_caller) = caller.into_split();
     let (from_callee, to_callee) = callee.into_split();
-    let inward = Direction { from: outward.to, to: outward.from, rules: outward.rules.clone() };
     tokio::try_join!(outward.carry(from_caller, to_callee), inward.carry(from_callee, to_caller))?;
     Ok(())
 }
@@ -114,9 +131,14 @@ struct Direction {
     from: End,
     to: End,
     rules: watch::Receiver<Rules>,
+    wire: Arc<Wire>,
 }
 
 impl Direction {
+    fn delay(&self) -> Duration {
+        self.wire.delay() + self.rules.borrow().delay(self.from, self.to)
+    }
+
     async fn until_open(&mut self) -> io::Result<()> {
         let open = self.rules.wait_for(|rules| !rules.cuts(self.from, self.to)).await;
         open.map(drop).map_err(io::Error::other)
@@ -129,7 +151,7 @@ impl Direction {
         mut sink: OwnedWriteHalf,
     ) -> io::Result<()> {
         let (in_flight, mut arriving) = mpsc::channel(CHUNKS_IN_FLIGHT_MAX);
-        let Self { from, to, rules } = self.clone();
+        let reading = self.clone();
         let read = async move {
             let mut buffer = BytesMut::new();
             loop {
@@ -137,7 +159,7 @@ impl Direction {
                 if source.read_buf(&mut buffer).await.unwrap_or(0) == 0 {
                     return io::Result::Ok(());
                 }
-                let due = Instant::now() + rules.borrow().delay(from, to);
+                let due = reading.wire.send(buffer.len()).await + reading.delay();
                 in_flight.send((due, buffer.split())).await.map_err(io::Error::other)?;
             }
         };

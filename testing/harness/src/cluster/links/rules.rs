@@ -17,7 +17,6 @@ pub(super) enum Rule {
     Cut { victims: BTreeSet<End>, others: BTreeSet<End>, one_way: bool },
     Delay { victims: BTreeSet<End>, delay: Duration },
     Sever { these: BTreeSet<End>, those: BTreeSet<End> },
-    DelayConnecting(Duration),
 }
 
 #[derive(Default)]
@@ -40,14 +39,6 @@ impl Rules {
             let between = |this, that| these.contains(this) && those.contains(that);
             between(&one, &other) || between(&other, &one)
         })
-    }
-
-    pub fn connecting_delay(&self) -> Duration {
-        let delay = |rule: &Rule| match rule {
-            Rule::DelayConnecting(delay) => *delay,
-            _ => Duration::ZERO,
-        };
-        self.0.values().map(delay).sum()
     }
 
     pub fn delay(&self, from: End, to: End) -> Duration {
