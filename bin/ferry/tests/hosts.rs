@@ -37,6 +37,12 @@ async fn smoke_passes_on_two_hosts_which_then_end_by_themselves() {
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
     assert_eq!(report["processes"], 10);
     assert!(report["cpu_seconds_sequencer"].as_f64() > Some(0.0));
+    for machine in ["bench", &east, &west] {
+        for key in ["busy_cores_mean", "memory_mib_max"] {
+            assert!(report[format!("host_{machine}_{key}")].as_f64() > Some(0.0));
+        }
+    }
+    assert_eq!(report["sequencers_on_restarted_hosts"], 0);
     let has_run_here =
         |node: &str| folder.path().join("out/cluster").join(node).join("log").exists();
     assert!(

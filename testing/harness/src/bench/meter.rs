@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keel_client::BestChainTimes;
 
 use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
-use crate::cluster::{Cluster, Links, NodeId, Usage};
+use crate::cluster::{Cluster, Links, MachineUse, NodeId, Usage};
 
 /// The roles whose time counts as the bridge's.
 pub(super) const ROLES: [&str; 3] = [SEQUENCER, OPERATOR, WATCHER];
@@ -16,6 +16,7 @@ pub(super) const HARNESS: &str = "harness";
 
 /// Counts from the start of the load.
 pub(super) struct Meter {
+    began: Instant,
     usage_at_start: BTreeMap<&'static str, Usage>,
     disks_at_start: BTreeMap<NodeId, u64>,
     processes: usize,
@@ -30,13 +31,44 @@ pub(super) struct Reading {
     pub disk_bytes: u64,
     /// The most of the bridge's processes that were alive at once.
     pub processes: usize,
+    /// By name, if the run has several.
+    machines: BTreeMap<String, MachineUse>,
+    /// The nodes whose hosts were started again.
+    restarted: Vec<NodeId>,
+}
+
+impl Reading {
+    /// The report's numbers on the machines of a run whose blocks last `block`.
+    pub fn machine_numbers(&self, block: Duration) -> impl Iterator<Item = (String, f64)> {
+        let restarted = [SEQUENCER, OPERATOR].map(|role| {
+            let count = self.restarted.iter().filter(|id| id.role == role).count();
+            (format!("{role}s_on_restarted_hosts"), count as f64)
+        });
+        let each = self.machines.iter().flat_map(move |(name, used)| {
+            let numbers = [
+                ("cores", used.cores as f64),
+                ("busy_cores_mean", used.busy_cores_mean),
+                ("busy_cores_max", used.busy_cores_max),
+                ("memory_mib_max", (used.memory_bytes_max >> 20) as f64),
+            ];
+            let lost =
+                used.lost_after.map(|after| ("lost_at_block", after.div_duration_f64(block)));
+            let numbers = numbers.into_iter().chain(lost);
+            numbers.map(move |(key, number)| (format!("host_{name}_{key}"), number))
+        });
+        each.chain(restarted)
+    }
 }
 
 impl Meter {
     pub fn start(cluster: &Cluster) -> Self {
         let disks = cluster.nodes_of(SEQUENCER).into_iter().map(|id| (id, cluster.disk_bytes(id)));
-        let mut meter =
-            Self { usage_at_start: usage(cluster), disks_at_start: disks.collect(), processes: 0 };
+        let mut meter = Self {
+            began: Instant::now(),
+            usage_at_start: usage(cluster),
+            disks_at_start: disks.collect(),
+            processes: 0,
+        };
         meter.count_processes(cluster);
         meter
     }
@@ -58,7 +90,15 @@ impl Meter {
         let grown = |(id, before): (&NodeId, &u64)| cluster.disk_bytes(*id).saturating_sub(*before);
         let mut growths: Vec<_> = self.disks_at_start.iter().map(grown).collect();
         growths.sort_unstable();
-        Reading { usage, disk_bytes: growths[growths.len() / 2], processes: self.processes }
+        let mut restarted = cluster.nodes();
+        restarted.retain(|id| cluster.has_host_restarted(*id));
+        Reading {
+            usage,
+            disk_bytes: growths[growths.len() / 2],
+            processes: self.processes,
+            machines: cluster.machines_since(self.began),
+            restarted,
+        }
     }
 }
 

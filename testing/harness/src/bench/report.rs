@@ -190,6 +190,7 @@ fn own_numbers(
     let attempts = Cheat::ON_CLUSTERS.iter().map(|how| {
         (format!("attempts_{how}"), measured.attempts.get(how).copied().unwrap_or(0) as f64)
     });
+    let by_role = by_role.chain(reading.machine_numbers(scenario.block()));
     let named = numbers.into_iter().chain(settings(blueprint));
     named.map(|(key, number)| (key.to_owned(), number)).chain(by_role).chain(attempts).collect()
 }

@@ -23,7 +23,7 @@ use addresses::Addresses;
 use anyhow::Context;
 pub use disk::Disk;
 use hosts::HostCoordinator;
-pub use hosts::{Host, HostList};
+pub use hosts::{Host, HostList, MachineUse};
 pub use links::{Geography, LinkFault, Links, ProxyProcess, ROUTES_PER_PROCESS, RegionPair, Trunk};
 use member::Member;
 pub use member::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, NodeId};

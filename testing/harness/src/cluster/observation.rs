@@ -1,12 +1,13 @@
 //! Looking at a cluster's nodes: whether they run, what they say, and what they use.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use node_runtime::Health;
 use serde::de::DeserializeOwned;
 
-use super::hosts::Vitals;
+use super::hosts::{MachineUse, Vitals};
 use super::{Cluster, DATA_FOLDER, NodeId, Usage, disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,6 +39,16 @@ impl Cluster {
     /// What a node has used, over all of its lives.
     pub fn usage(&self, id: NodeId) -> Usage {
         self.away(id).map_or_else(|| self.member(id).lock().usage(), |it| it.usage)
+    }
+
+    /// What each machine has used since `start`, by its name, if the cluster has several.
+    pub fn machines_since(&self, start: Instant) -> BTreeMap<String, MachineUse> {
+        self.host_coordinator.as_ref().map(|hosts| hosts.machines_since(start)).unwrap_or_default()
+    }
+
+    /// Whether a node is on another machine, whose `ferry host` has been started again.
+    pub fn has_host_restarted(&self, id: NodeId) -> bool {
+        self.host_coordinator.as_ref().is_some_and(|hosts| hosts.has_restarted(id))
     }
 
     /// What a node has logged, over all of its lives.

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use quay_state::codec;
 use reqwest::StatusCode;
 
-use super::{Bundle, HostStatus, Vitals, host_coordinator::HOST_STATUS_INTERVAL};
+use super::{Bundle, HostStatus, Sample, Vitals, host_coordinator::HOST_STATUS_INTERVAL};
 use crate::cluster::{Cluster, Disk, NodeId};
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -56,7 +56,8 @@ impl Host {
                 .into_iter()
                 .map(|id| (id.to_string(), cluster.vitals(id)))
                 .collect();
-            let host_status = HostStatus { cluster: bundle.cluster, life, nodes };
+            let (name, machine) = (self.name.clone(), Sample::take());
+            let host_status = HostStatus { cluster: bundle.cluster, life, name, machine, nodes };
             let sent = http
                 .post(format!("http://{}/tidings", self.from))
                 .timeout(HOST_STATUS_INTERVAL)

@@ -1,11 +1,12 @@
 //! The machine that lays out a cluster of several hosts: it hands out addresses and files, and
 //! takes in status reports.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
-use std::{collections::BTreeMap, time::Duration};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use axum::extract::{Path as Name, State};
@@ -17,11 +18,14 @@ use quay_state::codec;
 use tokio_util::sync::DropGuard;
 
 use super::list::resolve;
+use super::machine_use::{Heard, MachineUse, Sample};
 use super::{Bundle, HostList, HostStatus, Vitals};
 use crate::cluster::NodeId;
 
 /// Below the ports that Linux gives to outgoing connections, and few enough to open in a firewall.
 const PORTS: std::ops::Range<u16> = 12_001..16_384;
+/// What reports call this machine.
+const OWN_NAME: &str = "bench";
 
 pub(in crate::cluster) struct HostCoordinator {
     shared: Arc<Shared>,
@@ -37,6 +41,8 @@ struct Shared {
     nodes: Mutex<BTreeMap<NodeId, (SocketAddr, bool)>>,
     /// By node, each life of its host in the order first heard of.
     lives: Mutex<BTreeMap<String, Vec<(u64, Vitals)>>>,
+    /// By the machine's name, oldest first.
+    samples: Mutex<BTreeMap<String, Vec<Heard>>>,
     is_over: AtomicBool,
 }
 
@@ -49,6 +55,7 @@ impl HostCoordinator {
             cluster: rand::random(),
             nodes: Mutex::default(),
             lives: Mutex::default(),
+            samples: Mutex::default(),
             is_over: AtomicBool::new(false),
         });
         let routes = Router::new()
@@ -58,6 +65,7 @@ impl HostCoordinator {
         // The hosts' bundles, which they all fetch at once, would not fit in a node's budget.
         let serving = axum::serve(listener, routes.with_state(shared.clone())).into_future();
         tokio::spawn(stop.clone().run_until_cancelled_owned(serving));
+        tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().keep_sampling()));
         Ok(Self { shared, next_port: AtomicU16::new(PORTS.start), _serving: stop.drop_guard() })
     }
 
@@ -106,6 +114,18 @@ impl HostCoordinator {
         }))
     }
 
+    /// Whether a node's host has been started again.
+    pub fn has_restarted(&self, id: NodeId) -> bool {
+        self.shared.lives.lock().get(&id.to_string()).is_some_and(|lives| lives.len() > 1)
+    }
+
+    /// What each machine, this one included, has used since `start`.
+    pub fn machines_since(&self, start: Instant) -> BTreeMap<String, MachineUse> {
+        let samples = self.shared.samples.lock();
+        let summed = samples.iter().map(|(name, heard)| (name, MachineUse::since(start, heard)));
+        summed.filter_map(|(name, used)| Some((name.clone(), used?))).collect()
+    }
+
     /// Waits until every host that is up has reported again.
     pub async fn hear(&self) {
         tokio::time::sleep(2 * HOST_STATUS_INTERVAL).await;
@@ -119,6 +139,18 @@ impl HostCoordinator {
 }
 
 impl Shared {
+    fn note(&self, machine: String, life: u64, sample: Sample) {
+        let mut samples = self.samples.lock();
+        samples.entry(machine).or_default().push(Heard { at: Instant::now(), life, sample });
+    }
+
+    async fn keep_sampling(self: Arc<Self>) {
+        loop {
+            self.note(OWN_NAME.to_owned(), 0, Sample::take());
+            tokio::time::sleep(HOST_STATUS_INTERVAL).await;
+        }
+    }
+
     /// The files that all nodes share, and those of the host's own.
     fn pack(&self, nodes: Vec<(NodeId, SocketAddr)>) -> std::io::Result<Bundle> {
         let mut files = Vec::new();
@@ -166,6 +198,7 @@ async fn host_status(
     if host_status.cluster != shared.cluster || shared.is_over.load(Ordering::Relaxed) {
         return StatusCode::GONE;
     }
+    shared.note(host_status.name, host_status.life, host_status.machine);
     let mut all = shared.lives.lock();
     for (name, vitals) in host_status.nodes {
         let lives = all.entry(name).or_default();

@@ -7,12 +7,15 @@
 mod host;
 mod host_coordinator;
 mod list;
+mod machine_use;
 
 use std::collections::BTreeMap;
 
 pub use host::Host;
 pub(super) use host_coordinator::HostCoordinator;
 pub use list::HostList;
+pub use machine_use::MachineUse;
+use machine_use::Sample;
 use quay_state::Blob;
 use serde::{Deserialize, Serialize};
 
@@ -29,12 +32,14 @@ struct Bundle {
     files: Vec<(std::path::PathBuf, Blob)>,
 }
 
-/// What a host says of its nodes, every second.
+/// What a host says of itself and its nodes, every second.
 #[derive(Serialize, Deserialize)]
 struct HostStatus {
     cluster: u64,
     /// Tells one start of the host from the next, whose CPU times add up.
     life: u64,
+    name: String,
+    machine: Sample,
     /// By the nodes' names.
     nodes: BTreeMap<String, Vitals>,
 }
