@@ -7,6 +7,7 @@
 
 mod adjustments;
 mod carried;
+mod cells;
 mod challenges;
 mod changes;
 mod conversion;
@@ -21,6 +22,7 @@ mod stats;
 mod store;
 mod terms;
 
+pub use cells::as_cell;
 pub use changes::{Batch, Executed};
 pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};

@@ -1,13 +1,13 @@
 //! What each entry did to balances. An account's movements add up to its balance. No I/O.
 
 use quay_state::{AccountAddress, AccountId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{DepositStep, Direction, Entry, Kind, Record, Term, WithdrawalStep};
 
 /// What changed a balance. `fee` is that of a request which moved nothing else.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is as its name says")]
 pub enum Cause {

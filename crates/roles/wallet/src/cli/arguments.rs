@@ -271,7 +271,8 @@ fn parse_txid(text: &str) -> anyhow::Result<Txid> {
     text.split_once(':').map_or(text, |(txid, _)| txid).parse().context("that is not a txid")
 }
 
-fn parse_coins(text: &str) -> Result<Amount, String> {
+/// Reads an argument that is a number of coins.
+pub fn parse_coins(text: &str) -> Result<Amount, String> {
     Amount::from_str_in(text, Denomination::Bitcoin)
         .map_err(|error| format!("{error}; give coins with at most 8 decimals, such as 0.25"))
 }

@@ -1,6 +1,7 @@
 //! `ferry wallet`: one command for each thing that a user does.
 
 mod arguments;
+mod asking;
 mod crossings;
 mod estimates;
 mod file;
@@ -25,7 +26,10 @@ use std::{
 };
 
 use anyhow::Context;
-pub use arguments::{Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw};
+pub use arguments::{
+    Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw, parse_coins,
+};
+pub use asking::confirm;
 use bip39::Mnemonic;
 pub use file::WalletFile;
 pub use network_file::NetworkOptions;

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{IsTerminal, stderr, stdin},
+    io::{IsTerminal, stderr},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -109,17 +109,7 @@ impl Session {
     /// Shows what is about to be paid, and fails unless the user agrees.
     pub(super) fn confirm(&self, payment: &str) -> anyhow::Result<()> {
         eprintln!("{payment}");
-        if !self.asks_first {
-            return Ok(());
-        }
-        ensure!(
-            stdin().is_terminal(),
-            "nothing was sent: there is no terminal to ask on, so add --yes"
-        );
-        eprint!("Go ahead? [y/N] ");
-        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was sent");
-        Ok(())
+        if self.asks_first { super::asking::confirm() } else { Ok(()) }
     }
 
     /// Gets the answer to the request that an earlier run left without one.

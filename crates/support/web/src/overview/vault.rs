@@ -43,6 +43,15 @@ impl Sample {
         Self::take(state, keelchain).await
     }
 
+    /// The outputs that Quay says are the vault's. A released lot is already its operator's.
+    pub fn outpoints(state: &State) -> Vec<OutPoint> {
+        let lots = state.lots.iter().filter(|(_, lot)| {
+            !matches!(lot.status, LotStatus::Planned(_) | LotStatus::Released { .. })
+        });
+        let lots = lots.map(|(_, lot)| lot.output.outpoint);
+        Vec::from_iter(lots.chain(state.escape_outputs.iter().map(|(it, _)| *it)))
+    }
+
     /// Adds up `state`, and asks `keelchain` about each of its lots.
     pub async fn take(state: &State, keelchain: &Client) -> anyhow::Result<Self> {
         let books = state.clone();
@@ -64,13 +73,9 @@ fn minted(state: &State) -> Amount {
 }
 
 /// Quay only names the outputs. Their values and depths come from Keelchain, so a lot that Quay
-/// has imagined counts for nothing. A released lot is already its operator's.
+/// has imagined counts for nothing.
 async fn buried(state: &State, keelchain: &Client) -> Result<Amount, Error> {
-    let lots = state.lots.iter().filter(|(_, lot)| {
-        !matches!(lot.status, LotStatus::Planned(_) | LotStatus::Released { .. })
-    });
-    let lots = lots.map(|(_, lot)| lot.output.outpoint);
-    let outpoints = Vec::from_iter(lots.chain(state.escape_outputs.iter().map(|(it, _)| *it)));
+    let outpoints = Sample::outpoints(state);
     let mut total = Amount::ZERO;
     for (outpoint, coin) in outpoints.iter().zip(keelchain.coins(&outpoints, false).await?) {
         let found = match coin {

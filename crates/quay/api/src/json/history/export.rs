@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
-use indexer::history::{Cause, Direction, Item, Order, Paging, Record, Term, date_of};
+use indexer::history::{Cause, Direction, Item, Order, Paging, Record, Term, as_cell, date_of};
 use node_runtime::Caller;
 use quay_client::wire::{Code, Problem};
 use quay_state::{AccountAddress, AccountId};
@@ -140,7 +140,7 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
                 row!(state, it.id, it.account, &it.address, it.amount, fee, it.txid, none)
             }
             (Record::Transfer(it), _) => {
-                row!(none, it.request, it.from, it.to, it.amount, it.fee, none, as_text(&it.memo))
+                row!(none, it.request, it.from, it.to, it.amount, it.fee, none, as_cell(&it.memo))
             }
             (Record::Request(it), _) => {
                 let state = if it.refusal.is_some() { "refused" } else { "accepted" };
@@ -155,14 +155,4 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
         }?;
     }
     out.into_inner().map_err(|error| error.into_error().into())
-}
-
-/// Escapes a memo, which a stranger chose, so that a spreadsheet won't run it as a formula. Some split
-/// it at semicolons, tabs and line breaks, so each piece is escaped. One that begins with `'` gets
-/// another, so that dropping the first of each piece always restores it.
-fn as_text(memo: &str) -> String {
-    let is_risky = |it: char| "=+-@'\"".contains(it) || it.is_whitespace();
-    let escape =
-        |piece: &str| format!("{}{piece}", if piece.starts_with(is_risky) { "'" } else { "" });
-    memo.split_inclusive([';', '\t', '\r', '\n']).map(escape).collect()
 }
