@@ -39,19 +39,33 @@ impl AccountId {
     }
 }
 
-/// An account's secret key.
+/// A secret key, and the account that it signs for.
 #[derive(Clone)]
-pub struct AccountKey(SigningKey);
+pub struct AccountKey {
+    secret: SigningKey,
+    account: AccountId,
+}
 
 impl AccountKey {
-    /// The key with this RFC 8032 seed.
+    /// The key with this RFC 8032 seed, for the account whose id it is.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        let secret = SigningKey::from(seed);
+        Self { account: AccountId(VerificationKeyBytes::from(&secret).into()), secret }
     }
 
-    /// The account that the key controls.
+    /// The same key, for an account whose policy names it.
+    pub fn acting_for(self, account: AccountId) -> Self {
+        Self { account, ..self }
+    }
+
+    /// The account that the key signs for.
     pub fn id(&self) -> AccountId {
-        AccountId(VerificationKeyBytes::from(&self.0).into())
+        self.account
+    }
+
+    /// The key as a policy names it.
+    pub fn public_key(&self) -> AccountId {
+        AccountId(VerificationKeyBytes::from(&self.secret).into())
     }
 
     /// Signs a bare digest. No request's or vote's message is that short, so the signature can't
@@ -61,7 +75,7 @@ impl AccountKey {
     }
 
     pub(crate) fn sign_bytes(&self, message: &[u8]) -> Signature {
-        Signature(self.0.sign(message).to_bytes())
+        Signature(self.secret.sign(message).to_bytes())
     }
 }
 

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Action, Expiry, MAX_LIFETIME, MAX_MEMO_BYTES, MAX_NONCE_RUNS, MAX_REQUEST_BYTES, Nonce,
     Refusal, Request, State,
+    authority::Authority,
     bridge::{BridgeAction, BridgeRefusal},
-    transfer_fee,
+    policy_fee, signatures_fee, transfer_fee,
 };
 
 /// A sender's clock is always somewhat ahead of a node's newest block.
@@ -46,10 +47,14 @@ pub enum Rejection {
     #[error("its expiry is too far ahead: the latest that is taken now is {latest_s}")]
     ExpiresTooLate { latest_s: Expiry },
     #[error(
-        "the account has {MAX_NONCE_RUNS} separate runs of unexpired nonces: use a nonce next to a \
-         spent one, or wait until some expire"
+        "the account has {MAX_NONCE_RUNS} separate runs of unexpired nonces, or half as many for a \
+         hot key: use a nonce next to a spent one, or wait until some expire"
     )]
     TooManyNonceRuns,
+    #[error("the account's policy doesn't let the keys that signed it make this request")]
+    Unauthorized,
+    #[error("the hot key has {} left of its daily limit, which can't pay the fee", coins(*left))]
+    OverLimit { left: Amount },
 }
 
 impl Rejection {
@@ -81,6 +86,14 @@ impl State {
     /// request that a node has accepted must be able to enter a block, so that its refusal comes
     /// with a proof.
     pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
+        let fee = self.fee_of_action(request)?;
+        // Duties and reclaims stay free, and are limited in number.
+        let is_priced = fee > Amount::ZERO || request.is_free_to_strangers();
+        let signatures = if is_priced { request.signatures().count() } else { 1 };
+        Ok(fee + signatures_fee(self.rules().fee, signatures))
+    }
+
+    fn fee_of_action(&self, request: &Request) -> Result<Amount, Rejection> {
         match &request.action {
             Action::Transfer { memo, .. } if memo.len() > MAX_MEMO_BYTES => {
                 Err(Rejection::MemoTooLong)
@@ -97,13 +110,25 @@ impl State {
                 let seat = self.endorser(request.account, candidacy.as_deref());
                 seat.map(|_| Amount::ZERO).map_err(|why| Rejection::WouldBeRefused(why.into()))
             }
+            Action::SetPolicy(policy) => match self.may_set_policy(request.account, policy) {
+                Ok(()) => Ok(policy_fee(self.rules().fee, policy)),
+                Err(why) => Err(Rejection::WouldBeRefused(why.into())),
+            },
         }
     }
 
     /// Whether `request` may be next in a block. A block that holds one that may not is invalid,
     /// which is why a request has one outcome at most. Signatures are checked apart, in batches.
     pub fn admit(&self, request: &Request) -> Result<(), Rejection> {
-        let size_bytes = request.size_bytes();
+        self.admit_sized(request, request.size_bytes()).map(drop)
+    }
+
+    /// [`State::admit`], which also says in whose right the request is made.
+    pub(crate) fn admit_sized(
+        &self,
+        request: &Request,
+        size_bytes: usize,
+    ) -> Result<Authority, Rejection> {
         if size_bytes > MAX_REQUEST_BYTES {
             return Err(Rejection::TooLarge { size_bytes });
         }
@@ -117,7 +142,16 @@ impl State {
         if request.expiry_s.has_passed(self.time_ms) {
             return Err(Rejection::Expired { expiry_s: request.expiry_s });
         }
-        if account.is_some_and(|it| !it.nonces.has_room_for(request.nonce, self.time_ms))
+        let authority = self.authority(request).ok_or(Rejection::Unauthorized)?;
+        let runs_max = match authority {
+            Authority::Owners => MAX_NONCE_RUNS,
+            Authority::HotKey { left } if left < request.fee => {
+                return Err(Rejection::OverLimit { left });
+            }
+            // A thief must leave room for the request that replaces the key.
+            Authority::HotKey { .. } => MAX_NONCE_RUNS / 2,
+        };
+        if account.is_some_and(|it| !it.nonces.has_room_for(request.nonce, self.time_ms, runs_max))
             && !request.is_free_to_strangers()
         {
             return Err(Rejection::TooManyNonceRuns);
@@ -130,7 +164,28 @@ impl State {
         if balance < request.fee {
             return Err(Rejection::FeeUnpayable { balance });
         }
-        Ok(())
+        Ok(authority)
+    }
+
+    /// What a transfer or a withdrawal would take from its account, beside the request's fee.
+    pub(crate) fn outlay(
+        &self,
+        request: &Request,
+        authority: Authority,
+    ) -> Result<Amount, Refusal> {
+        let amount = match &request.action {
+            Action::Transfer { amount, .. } => *amount,
+            Action::Bridge(action) if let Some(asked) = action.withdrawing() => {
+                self.escrow_for(asked)?.0
+            }
+            _ => Amount::ZERO,
+        };
+        match authority {
+            Authority::HotKey { left } if amount > left - request.fee => {
+                Err(Refusal::OverLimit { left: left - request.fee, amount })
+            }
+            _ => Ok(amount),
+        }
     }
 
     /// Whether an honest sequencer keeps and proposes `request`: [`State::admit`], less the graphs
@@ -155,13 +210,8 @@ impl State {
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
         self.admit_to_pool(request)?;
         let balance = self.balance(&request.account) - request.fee;
-        let amount = match &request.action {
-            Action::Transfer { amount, .. } => *amount,
-            Action::Bridge(action) if let Some(asked) = action.withdrawing() => {
-                self.escrow_for(asked)?.0
-            }
-            Action::Bridge(_) | Action::Endorse(_) => Amount::ZERO,
-        };
+        let outlay = self.outlay(request, self.authority(request).ok_or(Rejection::Unauthorized)?);
+        let amount = outlay.map_err(Rejection::WouldBeRefused)?;
         if amount > balance {
             return Err(Rejection::WouldBeRefused(Refusal::Overdraft { balance, amount }));
         }

@@ -7,14 +7,20 @@ use crate::{Account, AccountId, Nonces, Refusal, State};
 impl State {
     /// Changes an account, creating it if need be. A new one may be a deleted one come back, so it
     /// claims to know only of requests that expire after all that deleted accounts executed.
+    /// One that is left empty is queued for deletion.
     pub(crate) fn change_account(&mut self, id: AccountId, change: impl FnOnce(&mut Account)) {
-        if let Some(&known_from) = self.deleted_accounts.get(&())
-            && !self.accounts.contains(&id)
-        {
-            let nonces = Nonces::none_from(known_from);
-            self.accounts.insert(id, Account { balance: Amount::ZERO, nonces });
+        let idle_from = self.accounts.upsert(id, |account| {
+            if *account == Account::default()
+                && let Some(&known_from) = self.deleted_accounts.get(&())
+            {
+                account.nonces = Nonces::none_from(known_from);
+            }
+            change(account);
+            account.idle_from()
+        });
+        if let Some(idle_from) = idle_from {
+            self.queue_for_deletion(id, idle_from);
         }
-        self.accounts.upsert(id, change);
     }
 
     /// An account's balance: zero if it doesn't exist.
@@ -47,7 +53,9 @@ impl State {
     pub(crate) fn debit(&mut self, account: AccountId, amount: Amount) -> Result<(), Refusal> {
         let balance = self.balance(&account);
         let left = balance.checked_sub(amount).ok_or(Refusal::Overdraft { balance, amount })?;
-        self.accounts.update(&account, |account| account.balance = left);
+        if amount > Amount::ZERO {
+            self.change_account(account, |account| account.balance = left);
+        }
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use crate::{
     AccountId, Action, Amount, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES,
     Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
     Writes,
+    authority::Authority,
     bridge::{BridgeAction, Facts, Step, Tallied},
     budget::Budget,
     codec,
@@ -125,9 +126,9 @@ impl Execution {
     /// Applies the next request. An error changes nothing, so a proposer can leave that request
     /// out and go on.
     pub fn apply(&mut self, request: &Request) -> Result<(), InvalidBody> {
-        let id = request.id();
-        self.state.admit(request).map_err(|reason| InvalidBody::Inadmissible { id, reason })?;
-        let size_bytes = request.size_bytes();
+        let (id, size_bytes) = (request.id(), request.size_bytes());
+        let authority = self.state.admit_sized(request, size_bytes);
+        let authority = authority.map_err(|reason| InvalidBody::Inadmissible { id, reason })?;
         let room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(InvalidBody::TooLarge)?;
         let large = self.new_large_accounts(request);
         if !large.is_empty() && self.nonce_runs_budget.is_spent() {
@@ -138,6 +139,8 @@ impl Execution {
         {
             let budget = match action {
                 BridgeAction::OpenAddress { .. }
+                | BridgeAction::OpenAddressFor { .. }
+                | BridgeAction::Cancel { .. }
                 | BridgeAction::Withdraw { .. }
                 | BridgeAction::WithdrawWithoutDeadline { .. }
                 | BridgeAction::Advance(_) => &mut self.users_budget,
@@ -165,7 +168,7 @@ impl Execution {
         if let Action::Bridge(BridgeAction::Advance(_)) = request.action {
             self.state.add_to_tally(request.account, Tallied::OfferFees, request.fee);
         }
-        let outcome = match self.act(request.account, &request.action) {
+        let outcome = match self.act_within(authority, request) {
             Ok(number) => Outcome::Accepted { number },
             Err(refusal) => Outcome::Refused(refusal),
         };
@@ -188,6 +191,25 @@ impl Execution {
             .collect()
     }
 
+    /// Carries out a request, and counts what a hot key spends.
+    fn act_within(
+        &mut self,
+        authority: Authority,
+        request: &Request,
+    ) -> Result<Option<u64>, Refusal> {
+        if authority == Authority::Owners {
+            return self.act(request.account, &request.action);
+        }
+        let mut spent = request.fee;
+        let result = self.state.outlay(request, authority).and_then(|amount| {
+            self.act(request.account, &request.action).inspect(|_| spent += amount)
+        });
+        if spent > Amount::ZERO {
+            self.state.hot_spending.upsert(request.account, |it| it.add(spent, self.slot.time_ms));
+        }
+        result
+    }
+
     /// Carries out an action whose fee is paid. An action that refuses must have changed nothing.
     fn act(&mut self, from: AccountId, action: &Action) -> Result<Option<u64>, Refusal> {
         match *action {
@@ -199,6 +221,10 @@ impl Execution {
             }
             Action::Bridge(ref action) => self.bridge().act(from, action),
             Action::Endorse(ref candidacy) => Ok(Some(self.endorse(from, candidacy.as_deref())?)),
+            Action::SetPolicy(ref policy) => {
+                self.state.set_policy(from, policy);
+                Ok(None)
+            }
         }
     }
 
@@ -242,6 +268,7 @@ impl Execution {
             let new_tip = self.new_tip;
             self.bridge().close(new_tip);
         }
+        self.state.delete_empty_accounts();
         let writes = Writes::default();
         let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];
         let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);

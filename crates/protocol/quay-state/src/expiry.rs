@@ -43,3 +43,24 @@ impl fmt::Display for Expiry {
         self.0.fmt(formatter)
     }
 }
+
+/// Whole days of Unix time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Day(pub u16);
+
+impl Day {
+    const SECONDS: u32 = 86_400;
+
+    pub(crate) fn of(time_ms: u64) -> Self {
+        Self((time_ms / 1_000 / u64::from(Self::SECONDS)).try_into().unwrap_or(u16::MAX))
+    }
+
+    /// The first day that starts later than `expiry`.
+    pub(crate) fn after(expiry: Expiry) -> Self {
+        Self(Self::of(expiry.time_ms()).0 + 1)
+    }
+
+    pub(crate) fn start(self) -> Expiry {
+        Expiry(u32::from(self.0).saturating_mul(Self::SECONDS))
+    }
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use crate::{Expiry, MAX_LIFETIME};
+use crate::{Day, Expiry, MAX_LIFETIME};
 
 /// The most runs an account keeps. While none of them has expired, it can't begin another.
 pub const MAX_NONCE_RUNS: usize = 8192;
@@ -22,6 +22,15 @@ pub const NONCE_RUNS_KEPT: usize = 16;
 pub struct Nonce(pub u64);
 
 impl Nonce {
+    /// A hot key may spend only nonces below this, so a thief with one can't use up the nonce of a
+    /// request that the owners are signing.
+    pub const OWNERS: Self = Self(3 << 51);
+
+    /// One that no hot key can spend, given random bits. JavaScript's numbers hold it.
+    pub fn for_owners(random: u64) -> Self {
+        Self(Self::OWNERS.0 + (random >> 14))
+    }
+
     /// Where a new signer starts, given random bits. Two signers of one key then all but never meet,
     /// and JavaScript's numbers hold all that they count up to.
     pub fn first(random: u64) -> Self {
@@ -51,12 +60,15 @@ pub struct Nonces(Packed);
 /// A compact form of a [`Record`], because a write to one account clones its neighbours in the table
 /// too. Nearly all accounts have one short run or none, and those are copied without touching other
 /// memory. At 16 bytes, a node of accounts fits in a kibibyte.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 enum Packed {
-    #[default]
-    None,
+    None {
+        known_from: Day,
+    },
     One {
-        first: u64,
+        known_from: Day,
+        /// Little-endian. Signers start below 2^53.
+        first: [u8; 7],
         extent: u16,
         expiry: Expiry,
     },
@@ -65,12 +77,22 @@ enum Packed {
 
 const _: () = assert!(size_of::<Nonces>() == 16);
 
+impl Default for Packed {
+    fn default() -> Self {
+        Self::None { known_from: Day(0) }
+    }
+}
+
 impl Packed {
     fn inline(Record { known_from, runs }: &Record) -> Option<Self> {
-        match (known_from, &**runs) {
-            (Expiry(0), []) => Some(Self::None),
-            (Expiry(0), &[Run { first, last, expiry }]) => {
-                Some(Self::One { first, extent: (last - first).try_into().ok()?, expiry })
+        let known_from =
+            Some(Day::of(known_from.time_ms())).filter(|it| it.start() == *known_from)?;
+        match **runs {
+            [] => Some(Self::None { known_from }),
+            [Run { first, last, expiry }] => {
+                let extent = (last - first).try_into().ok()?;
+                let [first @ .., 0] = first.to_le_bytes() else { return None };
+                Some(Self::One { known_from, first, extent, expiry })
             }
             _ => None,
         }
@@ -91,8 +113,11 @@ impl Nonces {
 
     fn read<T>(&self, read: impl FnOnce(&[Run]) -> T) -> T {
         match self.0 {
-            Packed::None => read(&[]),
-            Packed::One { first, extent, expiry } => {
+            Packed::None { .. } => read(&[]),
+            Packed::One { first, extent, expiry, .. } => {
+                let mut bytes = [0; 8];
+                bytes[..first.len()].copy_from_slice(&first);
+                let first = u64::from_le_bytes(bytes);
                 read(&[Run { first, last: first + u64::from(extent), expiry }])
             }
             Packed::Many(ref record) => read(&record.runs),
@@ -103,8 +128,13 @@ impl Nonces {
     pub fn known_from(&self) -> Expiry {
         match &self.0 {
             Packed::Many(record) => record.known_from,
-            _ => Expiry(0),
+            Packed::None { known_from } | Packed::One { known_from, .. } => known_from.start(),
         }
+    }
+
+    /// No executed request has a later expiry.
+    pub(crate) fn latest_expiry(&self) -> Expiry {
+        self.read(|runs| runs.iter().map(|run| run.expiry).fold(self.known_from(), Expiry::max))
     }
 
     /// Whether a request with `nonce` was executed, as far as the account remembers.
@@ -130,12 +160,13 @@ impl Nonces {
         self.read(<[Run]>::len)
     }
 
-    /// Whether a block dated `time_ms` can spend `nonce` within [`MAX_NONCE_RUNS`].
-    pub(crate) fn has_room_for(&self, nonce: Nonce, time_ms: u64) -> bool {
+    /// Whether a block dated `time_ms` can spend `nonce` and begin no unexpired run past `runs_max`.
+    pub(crate) fn has_room_for(&self, nonce: Nonce, time_ms: u64, runs_max: usize) -> bool {
+        let is_live = |run: &&Run| !run.expiry.has_passed(time_ms);
         self.read(|runs| {
-            runs.len() < MAX_NONCE_RUNS
-                || neighbours(runs, nonce) != (None, None)
-                || runs.iter().any(|run| run.expiry.has_passed(time_ms))
+            runs.len() < runs_max
+                || <[_; 2]>::from(neighbours(runs, nonce)).iter().flatten().any(|it| is_live(&it))
+                || runs.iter().filter(is_live).count() < runs_max
         })
     }
 
@@ -149,7 +180,8 @@ impl Nonces {
                 self.0 = inline;
             }
         } else {
-            let mut record = Record { known_from: Expiry(0), runs: self.read(<[Run]>::to_vec) };
+            let mut record =
+                Record { known_from: self.known_from(), runs: self.read(<[Run]>::to_vec) };
             record.add(run, time_ms);
             *self = record.into();
         }
@@ -225,7 +257,7 @@ impl Serialize for Steps<'_> {
 impl Serialize for Nonces {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
-            Packed::None => serializer.serialize_none(),
+            Packed::None { known_from: Day(0) } => serializer.serialize_none(),
             _ => self.read(|runs| serializer.serialize_some(&(self.known_from(), Steps(runs)))),
         }
     }

@@ -5,7 +5,7 @@ use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CommitteeRefusal,
+    AccountId, CommitteeRefusal, PolicyRefusal,
     bridge::{BridgeEvent, BridgeRefusal},
 };
 
@@ -47,6 +47,17 @@ pub enum Refusal {
     /// The rules for replacing a sequencer forbid it.
     #[error(transparent)]
     Committee(#[from] CommitteeRefusal),
+    /// The account can't have that policy.
+    #[error(transparent)]
+    Policy(#[from] PolicyRefusal),
+    /// The hot key has spent too much in the last 24 hours.
+    #[error("needs {}, but the hot key has {} left of its daily limit", coins(*amount), coins(*left))]
+    OverLimit {
+        /// What was left once the fee was paid.
+        left: Amount,
+        /// What the action needed.
+        amount: Amount,
+    },
 }
 
 /// Something that a block did, for those who follow the chain. Events are not stored or hashed:

@@ -4,8 +4,8 @@ use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Authorization, Candidacy, Digest, Expiry, Nonce, RequestId, bridge::BridgeAction,
-    codec,
+    AccountId, Authorization, Candidacy, Digest, Expiry, KeySignature, Nonce, Policy, RequestId,
+    bridge::BridgeAction, codec,
 };
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
@@ -19,7 +19,21 @@ const BYTES_A_FEE: u64 = 128;
 
 /// The least fee for a transfer with `memo`, where one with none costs `fee`.
 pub fn transfer_fee(fee: Amount, memo: &str) -> Amount {
-    let extra = fee.to_sat().saturating_mul(memo.len() as u64).div_ceil(BYTES_A_FEE);
+    fee_with_bytes(fee, memo.len())
+}
+
+/// The least fee for setting `policy`, with one signature.
+pub fn policy_fee(fee: Amount, policy: &Policy) -> Amount {
+    fee_with_bytes(fee, codec::encoded_bytes(policy))
+}
+
+/// What a paying request adds to its fee for having so many signatures: one fee for each but the first.
+pub fn signatures_fee(fee: Amount, signatures: usize) -> Amount {
+    fee * signatures.saturating_sub(1) as u64
+}
+
+fn fee_with_bytes(fee: Amount, bytes: usize) -> Amount {
+    let extra = fee.to_sat().saturating_mul(bytes as u64).div_ceil(BYTES_A_FEE);
     Amount::from_sat(fee.to_sat().saturating_add(extra))
 }
 
@@ -42,6 +56,9 @@ pub enum Action {
     /// A sequencer, free: back this candidate for a seat, or nobody. The outcome's number is how
     /// many sequencers now do.
     Endorse(Option<Box<Candidacy>>),
+    /// The account's owners: from now on only these keys act for it. Its id stays, and so do its
+    /// deposit addresses.
+    SetPolicy(Box<Policy>),
 }
 
 impl Action {
@@ -60,7 +77,7 @@ impl From<BridgeAction> for Action {
 /// An action, signed by the account that pays for it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// The signer.
+    /// The account that acts.
     pub account: AccountId,
     /// Any nonce that the account hasn't spent. Consecutive ones keep the account small.
     pub nonce: Nonce,
@@ -81,6 +98,11 @@ impl Request {
     pub fn id(&self) -> RequestId {
         let Self { account, nonce, expiry_s, fee, action, signature: _ } = self;
         RequestId(Digest::of("quay/request/2", &(account, nonce, expiry_s, fee, action)).0)
+    }
+
+    /// Its signatures, each with the key that is said to have made it.
+    pub fn signatures(&self) -> impl Iterator<Item = KeySignature> + Clone {
+        self.signature.of(self.account)
     }
 
     /// Whether it is a free request that anyone may send. That spends no nonce, so it neither

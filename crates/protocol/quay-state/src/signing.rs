@@ -9,8 +9,8 @@ use bitcoin::Amount;
 use ed25519_zebra::batch;
 
 use crate::{
-    AccountId, Action, Authorization, Expiry, NetworkId, Nonce, Request, Signature, USUAL_LIFETIME,
-    account_key::AccountKey,
+    AccountId, Action, Authorization, Expiry, KeySignature, NetworkId, Nonce, Request,
+    USUAL_LIFETIME, account_key::AccountKey,
 };
 
 /// A signed message starts with the length of this, in one byte, and then this.
@@ -58,10 +58,11 @@ impl Signer {
     }
 }
 
-fn batch_item(network: NetworkId, request: &Request) -> batch::Item {
-    let Authorization::Key(signature) = request.signature;
-    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-    (request.account.0.into(), signature, &signed_message(network, request)).into()
+fn batch_items(network: NetworkId, request: &Request) -> impl Iterator<Item = batch::Item> {
+    let message = signed_message(network, request);
+    request.signatures().map(move |KeySignature { key, signature }| {
+        (key.0.into(), ed25519_zebra::Signature::from_bytes(&signature.0), &message).into()
+    })
 }
 
 impl Request {
@@ -70,9 +71,11 @@ impl Request {
         [network.0, self.id().0].concat()
     }
 
-    /// Whether the account signed this request for `network`.
+    /// Whether it has signatures, and each is good for `network`. That says nothing of whether
+    /// their keys may act for the account: see [`State::admit`](crate::State::admit).
     pub fn is_signed(&self, network: NetworkId) -> bool {
-        batch_item(network, self).verify_single().is_ok()
+        self.signatures().next().is_some()
+            && batch_items(network, self).all(|item| item.verify_single().is_ok())
     }
 }
 
@@ -83,8 +86,9 @@ pub fn all_signed<'a>(network: NetworkId, requests: impl IntoIterator<Item = &'a
         return requests.iter().all(|request| request.is_signed(network));
     }
     let mut verifier = batch::Verifier::new();
-    requests.into_iter().for_each(|request| verifier.queue(batch_item(network, request)));
-    verifier.verify(rand::rng()).is_ok()
+    requests.iter().flat_map(|it| batch_items(network, it)).for_each(|it| verifier.queue(it));
+    requests.iter().all(|it| it.signatures().next().is_some())
+        && verifier.verify(rand::rng()).is_ok()
 }
 
 impl AccountKey {
@@ -96,10 +100,24 @@ impl AccountKey {
         fee: Amount,
         action: Action,
     ) -> Request {
-        let signature = Signature([0; 64]).into();
+        let signature = Authorization::default();
         let mut request = Request { account: self.id(), nonce, expiry_s, fee, action, signature };
-        request.signature = self.sign_bytes(&signed_message(network, &request)).into();
+        self.approve(network, &mut request);
         request
+    }
+
+    /// Adds this key's signature to those that `request` has.
+    pub fn approve(&self, network: NetworkId, request: &mut Request) {
+        let (key, signature) =
+            (self.public_key(), self.sign_bytes(&signed_message(network, request)));
+        let mut all = Vec::from_iter(request.signatures().filter(|it| it.key != key));
+        request.signature = if all.is_empty() && key == request.account {
+            Authorization::Key(signature)
+        } else {
+            all.push(KeySignature { key, signature });
+            all.sort_by_key(|it| it.key);
+            Authorization::Keys(all)
+        };
     }
 
     /// For tests and benchmarks that make their own blocks, at any date. The request has the

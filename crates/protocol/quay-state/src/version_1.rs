@@ -3,6 +3,7 @@
 //! Nothing else knows the old formats, and nothing executes the old rules. Whoever changes a row's
 //! encoding maps the old one to it here. A row that isn't named here is encoded as it was then.
 
+mod empty_accounts;
 mod escape_outputs;
 mod migrations;
 mod stakes;
@@ -39,6 +40,7 @@ pub fn state<'a>(
         return Err(EntryError::NotOld);
     }
     stakes::restore(&mut state, &stocks)?;
+    empty_accounts::queue(&mut state);
     // With this row the root changes whatever else does, so no block is valid under both rules.
     state.upgrades.insert((), Upgrades::at(RULES_VERSION));
     state.forget_writes();

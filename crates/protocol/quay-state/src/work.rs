@@ -14,6 +14,8 @@ const TRANSFER_US: u64 = 800;
 const ADDRESS_US: u64 = 2_000;
 /// With its part of a Payout, and of the claim that repays that.
 const WITHDRAWAL_US: u64 = 3_000;
+/// Each of a request's signatures but the first. Checking one is most of a transfer's price.
+const SIGNATURE_US: u64 = 600;
 const ADVANCE_US: u64 = 300;
 /// Any other request costs this, and a microsecond for each byte.
 const DUTY_US: u64 = 1_000;
@@ -78,9 +80,11 @@ impl WorkBudget {
 impl Request {
     /// The share that it is charged to, and its price.
     pub fn work_us(&self) -> (Share, u64) {
-        match &self.action {
+        let (share, action_us) = match &self.action {
             Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
-            Action::Bridge(BridgeAction::OpenAddress { .. }) => (Share::Addresses, ADDRESS_US),
+            Action::Bridge(
+                BridgeAction::OpenAddress { .. } | BridgeAction::OpenAddressFor { .. },
+            ) => (Share::Addresses, ADDRESS_US),
             Action::Bridge(
                 BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },
             ) => (Share::Withdrawals, WITHDRAWAL_US),
@@ -88,7 +92,8 @@ impl Request {
                 (Share::Withdrawals, DUTY_US + ADVANCE_US * offer.deposits.len() as u64)
             }
             _ => (Share::Duties, DUTY_US + self.size_bytes() as u64),
-        }
+        };
+        (share, action_us + SIGNATURE_US * self.signatures().skip(1).count() as u64)
     }
 }
 

@@ -6,7 +6,7 @@ pub(crate) use indexer::schema::{Account, Hex32, OutPointText};
 use utoipa::ToSchema;
 
 /// 64 bytes, in hexadecimal.
-#[derive(ToSchema)]
+#[derive(serde::Serialize, ToSchema)]
 #[schema(pattern = "^[0-9a-fA-F]{128}$")]
 pub(crate) struct Hex64(String);
 
@@ -29,6 +29,55 @@ pub(crate) enum Action {
         memo: String,
     },
     Bridge(BridgeAction),
+    /// From now on only these keys act for the account. Each byte of the policy adds to the fee as
+    /// a memo's does.
+    SetPolicy(Policy),
+}
+
+/// One signature by the key that is the account's id, or those of its policy's keys.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum Authorization {
+    Key(Hex64),
+    /// The hot key's, or those of exactly as many owners as the threshold, in ascending order of keys.
+    Keys(Vec<KeySignature>),
+}
+
+#[derive(serde::Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct KeySignature {
+    #[schema(value_type = Hex32)]
+    key: String,
+    signature: Hex64,
+}
+
+/// Who may sign for an account.
+#[derive(ToSchema)]
+pub(crate) struct Policy {
+    /// How many owners must sign a request.
+    #[schema(maximum = 15)]
+    threshold: u8,
+    /// Their ed25519 public keys: at most 15.
+    owners: Vec<Hex32>,
+    hot_key: Option<HotKey>,
+}
+
+/// A key that may transfer, withdraw, cancel and reclaim alone, with nonces below 3 * 2^51.
+#[derive(ToSchema)]
+pub(crate) struct HotKey {
+    key: Hex32,
+    /// The most that it takes from the account in any 24 hours, fees included.
+    daily_limit: u64,
+    /// The only ones that it may pay: at most 16. With none, it may pay anyone.
+    #[schema(required = false)]
+    payees: Vec<Payee>,
+}
+
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum Payee {
+    Account(Hex32),
+    Script(Hex),
 }
 
 #[derive(ToSchema)]
@@ -49,6 +98,11 @@ pub(crate) enum BridgeAction {
     WithdrawWithoutDeadline { script: Hex, amount: u64, fee_max: u64 },
     /// Free: takes the timeout path.
     Reclaim { withdrawal: u64, form: ReclaimForm },
+    /// Free: opens or renews a deposit address of another account's. Any key may sign this for its own
+    /// account, which needs no coins.
+    OpenAddressFor { account: Hex32, roster: u32, refund_key: Hex32 },
+    /// Free: returns the amount and the fee of a withdrawal that is still queued.
+    Cancel { withdrawal: u64 },
 }
 
 /// Back in the account, or paid on Keelchain out of the vault.

@@ -8,6 +8,7 @@ mod advances;
 mod committee;
 mod facts;
 mod lag;
+mod policies;
 mod requests;
 mod room;
 mod rows;
@@ -28,7 +29,7 @@ use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::{DepositTerms, OperatorId};
 
-use self::{committee::Committee, lag::Lag, tariff::Tariff};
+use self::{committee::Committee, lag::Lag, policies::Policies, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
@@ -92,6 +93,7 @@ pub struct Books<'a> {
     pub requests: HashMap<RequestId, Landed>,
     pub succession: Succession,
     committee: Committee,
+    policies: Policies,
     /// The most credit that an operator had at any time when it asked for a lot.
     credit_shown: HashMap<(OperatorId, u64), SignedAmount>,
     /// The same for its Redeems, by the first receipt that each named.
@@ -147,6 +149,7 @@ impl<'a> Books<'a> {
             requests: HashMap::new(),
             succession: Succession::new(founding.network.clone()),
             committee: Committee::new(&founding.network.sequencers),
+            policies: Policies::default(),
             credit_shown: HashMap::new(),
             credit_redeemed: HashMap::new(),
             page,
@@ -254,6 +257,7 @@ impl<'a> Books<'a> {
         }
         let proposer = self.committee.key(block.header.proposer);
         let proposer = proposer.with_context(|| format!("Quay block {height} has no proposer"))?;
+        self.policies.time_ms = block.header.time_ms;
         block.body.requests.iter().for_each(|it| self.enter_request(it, proposer, found));
         if let Some(successor) = &block.header.successor
             && !self.committee.hand_over(successor)

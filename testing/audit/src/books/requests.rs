@@ -31,7 +31,12 @@ impl Books<'_> {
             let text = format!("request {id} in Quay block {at} pays a fee that it doesn't have");
             return found.add(Promise::Backed, text);
         }
+        if !self.policies.authorize(request) || !self.policies.cover(request, request.fee) {
+            let text = format!("request {id} in Quay block {at} is against its account's policy");
+            found.add(Promise::Final, text);
+        }
         if request.fee > Amount::ZERO {
+            self.policies.spend(request, request.fee);
             self.accounts.change(payer).balance -= signed(request.fee);
             let burned = signed(request.fee.min(self.founding.network.fee / 2));
             self.accounts.credit(proposer, signed(request.fee) - burned);
@@ -52,7 +57,7 @@ impl Books<'_> {
         found: &mut Violations,
     ) -> Verdict {
         match &request.action {
-            Action::Transfer { to, amount, .. } if self.debit(id, payer, *amount) => {
+            Action::Transfer { to, amount, .. } if self.pay((id, request), payer, *amount) => {
                 self.accounts.credit(*to, signed(*amount));
                 Verdict::Transferred
             }
@@ -67,7 +72,7 @@ impl Books<'_> {
                 if !parts.is_empty()
                     && (!has_deadline || !self.had_no_room((id, request.account), &parts, found))
                     && fee <= *fee_max
-                    && self.debit(id, payer, *amount + fee)
+                    && self.pay((id, request), payer, *amount + fee)
                 {
                     self.tariff.so_far += if has_deadline { parts.len() as u64 } else { 0 };
                     self.escrow(payer, script, &parts, has_deadline)
@@ -91,7 +96,25 @@ impl Books<'_> {
                 self.committee.endorse(request.account, candidacy.as_deref());
                 Verdict::Unjudged
             }
+            Action::SetPolicy(policy) => {
+                self.policies.set(request.account, policy);
+                Verdict::Unjudged
+            }
         }
+    }
+
+    /// A debit that counts towards a hot key's limit.
+    fn pay(
+        &mut self,
+        (id, request): (RequestId, &Request),
+        payer: AccountIndex,
+        amount: Amount,
+    ) -> bool {
+        let is_paid = self.policies.cover(request, amount) && self.debit(id, payer, amount);
+        if is_paid {
+            self.policies.spend(request, amount);
+        }
+        is_paid
     }
 
     /// Where it depends on whether Quay has paid out what is due, the certified outcome decides.
@@ -145,6 +168,7 @@ impl Books<'_> {
         let founding = self.founding;
         match *action {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
+            BridgeAction::Cancel { withdrawal } => self.cancel(index, withdrawal),
             BridgeAction::OpenAddress { refund_key, fast: true, .. } => {
                 self.fast.insert(DepositTerms { account: from.0, refund_key });
             }

@@ -36,11 +36,25 @@ impl Books<'_> {
         Verdict::Escrowed { first, parts: parts.len() as u32 }
     }
 
-    pub(super) fn ask_back(&mut self, by: AccountIndex, id: WithdrawalId) {
+    /// Marks an unpaid withdrawal of `by`'s as asked back, and returns it, the first time.
+    fn mark_asked_back(&mut self, by: AccountIndex, id: WithdrawalId) -> Option<Part> {
         let part = self.withdrawals.parts.get_mut(id.0 as usize);
         let is_new = |it: &&mut Part| it.asked_back_at.is_none() && it.payout.is_none();
-        let Some(part) = part.filter(|part| part.account == by).filter(is_new) else { return };
+        let part = part.filter(|part| part.account == by).filter(is_new)?;
         part.asked_back_at = Some(self.height);
+        Some(*part)
+    }
+
+    /// The escrow returns at once, so any later payout of it is a second one.
+    pub(super) fn cancel(&mut self, by: AccountIndex, id: WithdrawalId) {
+        let Some(part) = self.mark_asked_back(by, id) else { return };
+        self.withdrawals.end(id);
+        self.accounts.change(by).balance += signed(part.amount + part.fee);
+        self.tariff.so_far = self.tariff.so_far.saturating_sub(part.has_deadline.into());
+    }
+
+    pub(super) fn ask_back(&mut self, by: AccountIndex, id: WithdrawalId) {
+        let Some(part) = self.mark_asked_back(by, id) else { return };
         self.accounts.change(by).due += signed(part.amount + part.fee);
         if let Some(WithdrawalStatus::Reclaimed(height)) = self.notes.endings.get(&id) {
             self.withdrawals.returning.insert((height.0, id));

@@ -106,7 +106,10 @@ fn a_request_that_is_replayed_or_forged() {
     assert_broke(&story.audit(), &[Backed, Paid, Final], "uses a nonce a second time");
 
     let mut story = both_ways();
-    let quay_state::Authorization::Key(signature) = &mut story.quay[0].body.requests[0].signature;
+    let quay_state::Authorization::Key(signature) = &mut story.quay[0].body.requests[0].signature
+    else {
+        unreachable!()
+    };
     signature.0[0] ^= 1;
     assert_broke(&story.audit(), &[Final], "has a forgery");
 }

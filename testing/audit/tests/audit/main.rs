@@ -9,6 +9,7 @@ mod doctored_ledgers;
 mod doctored_waits;
 mod honest;
 mod plays;
+mod policies;
 mod rescued_lots;
 mod room;
 mod story;

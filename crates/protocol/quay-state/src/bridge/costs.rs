@@ -30,6 +30,7 @@ impl State {
         let parts = |amount: Amount| amount.to_sat() / self.settings().batch_max.to_sat();
         let own = match action {
             Reclaim { .. } | ReportClaim { .. } => return 0,
+            Cancel { .. } => return 4 * WRITE + ARCHIVE,
             Withdraw { script, amount, .. } | WithdrawWithoutDeadline { script, amount, .. } => {
                 // A withdrawal that the sender can't afford is charged only for pricing its parts.
                 // Otherwise overdrafts could use up the block's budget.

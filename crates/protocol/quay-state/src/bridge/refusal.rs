@@ -85,6 +85,8 @@ pub enum BridgeRefusal {
     DeepReorg,
     #[error("comes from an operator that waits to rotate to another key")]
     RotationPending,
+    #[error("names a withdrawal that has left the queue, and that may be paid at any moment")]
+    NotQueued,
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

@@ -21,4 +21,5 @@ pub enum Task {
     ForgetFinished,
     NotePace,
     WriteOffOverduePlans,
+    FreeCancelledRoom,
 }

@@ -6,8 +6,8 @@ use axum::response::{IntoResponse, Response};
 use quay_client::wire::Submit;
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{
-    AccountId, Action, Amount, Blob, Expiry, Fate, Nonce, Outcome, QuayHeight, Rejection, Request,
-    RequestId, Signature, codec,
+    AccountId, Action, Amount, Authorization, Blob, Expiry, Fate, Nonce, Outcome, QuayHeight,
+    Rejection, Request, RequestId, codec,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::TurnedAway;
 use crate::error::ApiError;
-use crate::schema::{self, Hex, Hex32, Hex64};
+use crate::schema::{self, Hex, Hex32};
 use crate::service::Service;
 use crate::submission::Submission;
 
@@ -26,7 +26,7 @@ use crate::submission::Submission;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct SignedRequest {
-    /// The signer's ed25519 public key.
+    /// The account's id, which is its first ed25519 public key.
     #[schema(value_type = Hex32)]
     account: AccountId,
     /// Any number that the account hasn't used. Count up from a random one below 2^52: an account
@@ -37,15 +37,15 @@ pub(super) struct SignedRequest {
     /// so from then on sending it gives a final answer. Two minutes ahead suits a request sent at once.
     #[schema(value_type = u32)]
     expiry_s: Expiry,
-    /// At least the network's fee.
+    /// At least the network's fee, for each signature.
     #[schema(value_type = u64)]
     fee: Amount,
     /// What to do.
     #[schema(value_type = schema::Action)]
     action: Action,
     /// Over the byte 24, `ferrybridge/quay/request`, the network's id and the request's id.
-    #[schema(value_type = Hex64)]
-    signature: Signature,
+    #[schema(value_type = schema::Authorization)]
+    signature: Authorization,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -169,7 +169,7 @@ pub(super) async fn submit(
     Body(signed): Body<SignedRequest>,
 ) -> Result<Response, ApiError> {
     let SignedRequest { account, nonce, expiry_s, fee, action, signature } = signed;
-    let request = Request { account, nonce, expiry_s, fee, action, signature: signature.into() };
+    let request = Request { account, nonce, expiry_s, fee, action, signature };
     let id = request.id();
     let call = Submit::new(floor.min_height, vec![request.clone()]);
     let mut submission = Submission::start(service.0.clone(), call).await?;

@@ -36,7 +36,7 @@ async fn a_resend_gets_the_first_outcome_and_a_rival_or_a_forgery_does_not() {
     let rival = client.submit(chain.pay(1, 51)).await;
     assert!(matches!(rival, Err(Error::Undetermined(Fate::NonceSpent))), "{rival:?}");
     let mut forgery = request;
-    let quay_state::Authorization::Key(signature) = &mut forgery.signature;
+    let quay_state::Authorization::Key(signature) = &mut forgery.signature else { unreachable!() };
     signature.0[0] ^= 1;
     let forgery = client.submit(forgery).await;
     assert!(matches!(forgery, Err(Error::Rejected(Rejection::BadSignature))), "{forgery:?}");

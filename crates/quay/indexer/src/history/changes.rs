@@ -253,7 +253,7 @@ impl Executed<'_> {
         (!is_approved).then_some(Claim { state: ClaimStep::Reorged, ..claim })
     }
 
-    /// The block's transfers and other requests. Free ones are left out, but for reclaims: anyone
+    /// The block's transfers and other requests. Free ones are left out, but for reclaims and cancels: anyone
     /// could fill a disk with them.
     fn requests(&self) -> impl Iterator<Item = Record> {
         self.outcomes().filter_map(|(id, request, outcome)| {
@@ -279,12 +279,14 @@ impl Executed<'_> {
                     return None;
                 }
                 Action::Bridge(Reclaim { .. }) => "reclaim",
+                Action::Bridge(Cancel { .. }) => "cancel",
                 _ if fee == 0 => return None,
                 Action::Transfer { .. } => "transfer",
                 Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. }) => "withdraw",
                 Action::Bridge(OpenAddress { .. }) => "open_address",
                 Action::Bridge(Advance(_)) => "advance",
                 Action::Bridge(Seat(_)) => "seat",
+                Action::SetPolicy(_) => "set_policy",
                 _ => "other",
             };
             let refusal =

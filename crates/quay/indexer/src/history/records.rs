@@ -186,7 +186,7 @@ pub struct Request {
     pub request: RequestId,
     #[schema(value_type = Account)]
     pub account: AccountAddress,
-    /// `transfer`, `withdraw`, `reclaim`, `open_address`, `advance`, `seat` or `other`.
+    /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy` or `other`.
     pub action: String,
     pub fee: u64,
     /// Why it changed nothing, if it was refused.

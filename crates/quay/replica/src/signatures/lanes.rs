@@ -30,7 +30,8 @@ fn has_wide_lanes() -> bool {
 pub(super) fn passes_in_lanes(network: NetworkId, requests: &[&Request]) -> bool {
     let item = |request: &&Request| {
         let key = VerifyingKey::decode(Copying(&request.account.0)).ok()?;
-        let quay_state::Authorization::Key(signature) = &request.signature;
+        // A batch with any other kind is left to the usual library.
+        let quay_state::Authorization::Key(signature) = &request.signature else { return None };
         let signature = Signature::decode(Copying(&signature.0)).ok()?;
         Some((key, signature, request.signed_bytes(network)))
     };

@@ -35,7 +35,7 @@ fn one_changed_bit_of_a_key_or_signature_fails_the_batch_in_any_lane() {
     let good = batch().remove(0);
     for bit in 0..8 * 96 {
         let (mut bent, byte) = (good.clone(), bit / 8);
-        let Authorization::Key(signature) = &mut bent.signature;
+        let Authorization::Key(signature) = &mut bent.signature else { unreachable!() };
         let mut bytes = bent.account.0.iter_mut().chain(&mut signature.0);
         *bytes.nth(byte).expect("there are 96") ^= 1 << (bit % 8);
         assert!(!verdict(bent, bit));
@@ -46,7 +46,7 @@ fn one_changed_bit_of_a_key_or_signature_fails_the_batch_in_any_lane() {
 fn a_scalar_with_the_order_added_is_refused() {
     let mut request = batch().remove(0);
     let mut carry = 1;
-    let Authorization::Key(signature) = &mut request.signature;
+    let Authorization::Key(signature) = &mut request.signature else { unreachable!() };
     for (byte, order) in signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
         let sum = u16::from(*byte) + u16::from(order) + carry;
         (*byte, carry) = (sum as u8, sum >> 8);
@@ -74,7 +74,7 @@ fn both_libraries_take_every_spelling_of_the_points_of_small_order() {
     for key in &spellings {
         for (place, point) in spellings.iter().enumerate() {
             request.account.0 = *key;
-            let Authorization::Key(signature) = &mut request.signature;
+            let Authorization::Key(signature) = &mut request.signature else { unreachable!() };
             signature.0 = [0; 64];
             signature.0[..32].copy_from_slice(point);
             assert!(verdict(request.clone(), place));

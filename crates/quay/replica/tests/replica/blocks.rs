@@ -71,7 +71,10 @@ fn each_kind_of_invalid_block_is_refused() {
     assert_eq!(check(|block| block.header.outcomes_root.0[9] ^= 1), wrong);
     assert_eq!(check(|block| block.header.proposer.0 = 1), wrong);
     let forged = check(|block| {
-        let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature;
+        let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature
+        else {
+            unreachable!()
+        };
         signature.0[0] ^= 1;
         block.header.body = block.body.digest();
     });

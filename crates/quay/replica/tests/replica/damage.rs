@@ -13,7 +13,10 @@ use crate::chain::*;
 /// Spoils the first request of each run.
 fn flip_signatures(folder: &Path, runs: &[Run]) {
     let signatures = Vec::from_iter(runs.iter().map(|run| {
-        let quay_state::Authorization::Key(signature) = run.blocks[0].body.requests[0].signature;
+        let quay_state::Authorization::Key(signature) = run.blocks[0].body.requests[0].signature
+        else {
+            unreachable!()
+        };
         signature.0
     }));
     let path = folder.join("blocks.v2.redb");

@@ -107,7 +107,10 @@ fn forged_signatures_and_outcomes_are_still_refused_at_once() {
     let spoilers: [fn(&mut quay_state::Block); 2] = [
         |block| block.header.outcomes_root.0[9] ^= 1,
         |block| {
-            let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature;
+            let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature
+            else {
+                unreachable!()
+            };
             signature.0[0] ^= 1;
             block.header.body = block.body.digest();
         },

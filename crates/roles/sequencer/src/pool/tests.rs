@@ -65,7 +65,7 @@ fn a_copy_with_another_signature_is_not_taken_as_checked() {
     let mut request = transfer(1, 0, 1);
     pool.insert((Seat(0), NOW), request.clone(), &rich()).unwrap();
     assert!(pool.holds(&request));
-    let quay_state::Authorization::Key(signature) = &mut request.signature;
+    let quay_state::Authorization::Key(signature) = &mut request.signature else { unreachable!() };
     signature.0[0] ^= 1;
     assert!(!pool.holds(&request));
 }

@@ -7,7 +7,7 @@
 use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
-use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Step};
+use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Settings, Step};
 use crate::{AccountId, OutputKey, State};
 
 /// How many of its deposits an address lists.
@@ -19,6 +19,13 @@ pub(crate) const SCANNED_MAX: usize = 3_072;
 /// Added to the place in `address_order` of an address that has had a deposit large enough to sweep.
 const PAID: u64 = 1 << 63;
 
+impl Address {
+    /// Whether Quay takes another opening of it, once it has counted `opened` of them in all.
+    pub fn is_renewable(&self, opened: u64, settings: &Settings) -> bool {
+        opened.saturating_sub(self.serial) > settings.addresses_max / 2
+    }
+}
+
 impl State {
     /// The addresses whose earlier payments the next facts find.
     pub(crate) fn keys_to_scan(&self) -> Vec<OutputKey> {
@@ -28,24 +35,27 @@ impl State {
     /// The fee for opening an address, or why it can't be opened. Opening is free, but anyone can
     /// replay a free request, so changing `fast` costs a fee, which spends a nonce. An account that
     /// has never spent a nonce may turn `fast` on for free: it has never turned it off, so a replay
-    /// undoes nothing.
+    /// undoes nothing. With no `fast` the opening is a stranger's, which has no say in that.
     pub(crate) fn opening_fee(
         &self,
         roster: RosterId,
         account: AccountId,
         refund_key: XOnlyPublicKey,
-        fast: bool,
+        fast: Option<bool>,
     ) -> Result<Amount, BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
         let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
         let opened = self.next_numbers().addresses;
         match self.addresses.get(&id) {
-            Some(address) if address.fast != fast => {
+            Some(address)
+                if let Some(fast) = fast
+                    && address.fast != fast =>
+            {
                 let is_new =
                     self.accounts.get(&account).is_none_or(|it| it.nonces.highest().is_none());
                 Ok(if fast && is_new { Amount::ZERO } else { self.rules().fee })
             }
-            Some(address) if opened - address.serial <= self.settings().addresses_max / 2 => {
+            Some(address) if !address.is_renewable(opened, self.settings()) => {
                 Err(BridgeRefusal::AlreadyDone)
             }
             _ => Ok(Amount::ZERO),
@@ -59,17 +69,19 @@ impl Step<'_> {
         roster: RosterId,
         account: AccountId,
         refund_key: XOnlyPublicKey,
-        fast: bool,
+        fast: Option<bool>,
     ) -> Result<(), BridgeRefusal> {
         let terms = DepositTerms { account: account.0, refund_key };
         let id = AddressId::of(roster, &terms);
-        if self.addresses.update(&id, |address| address.fast = fast).is_some() {
+        if let Some(key) = self.addresses.get(&id).map(|address| address.key) {
+            let fast = fast.unwrap_or_else(|| self.is_fast(key));
+            self.addresses.update(&id, |address| address.fast = fast);
             self.renew_address(id, None);
             return Ok(());
         }
         let output = DepositOutput::new(self.context(roster)?, &terms);
         let key = OutputKey::of(output.script_pubkey()).ok_or(BridgeRefusal::Unbuildable)?;
-        let serial = self.enlist(id, false);
+        let (fast, serial) = (fast.unwrap_or_else(|| self.is_fast(key)), self.enlist(id, false));
         self.addresses
             .insert(id, Address { roster, terms, key, serial, deposits: Vec::new(), fast });
         self.address_keys.insert(key, id);
@@ -78,6 +90,11 @@ impl Step<'_> {
             self.close_oldest_address();
         }
         Ok(())
+    }
+
+    /// Whether lenders may advance a payment to this script, under whichever roster it is open.
+    fn is_fast(&self, key: OutputKey) -> bool {
+        self.address_keys.get(&key).and_then(|id| self.addresses.get(id)).is_some_and(|it| it.fast)
     }
 
     /// Marks an address as just used, so that it is the last to be evicted. Two rosters with the

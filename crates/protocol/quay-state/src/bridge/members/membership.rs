@@ -192,8 +192,9 @@ impl Step<'_> {
         self.operators.update(&operator, |old| old.bond = Amount::ZERO);
         let url = Some(rotated_to.url.clone());
         self.operators.insert(id, Operator { url, barred_until, ..Operator::new(account, bond) });
-        let balance = self.accounts.update(&old_account, |old| std::mem::take(&mut old.balance));
-        self.credit(account, balance.unwrap_or_default());
+        let balance = self.balance(&old_account);
+        self.change_account(old_account, |old| old.balance = Amount::ZERO);
+        self.credit(account, balance);
         self.emit(BridgeEvent::Rotated { operator, rotated_to: id, account });
         Ok(Some(id))
     }

@@ -11,6 +11,7 @@
 //! | `Batched` | its Void is buried, or it is reclaimed and no Payout of it can be mined | `Queued`, or where a reclaim asked |
 //! | `Batched` | a split leaves it no lane | `Queued` |
 //! | `Queued`, `Escaping` | it is reclaimed on Quay | `Reclaimed` |
+//! | `Queued` | it is cancelled (`cancels`) | `Reclaimed` |
 //! | `Queued` | it is reclaimed out of the vault | `Escaping` |
 //! | `Escaping` | an escape batch is cut | `Batched` |
 //! | `Escaping` | the Escape is vetoed, or no lot can escape | `Reclaimed` |
@@ -56,6 +57,7 @@
 //!   lane's batons, which rules out all of its payouts. So none is both paid and reclaimed.
 
 mod backlog;
+mod cancels;
 mod escape_fees;
 mod escapes;
 mod funding_locks;

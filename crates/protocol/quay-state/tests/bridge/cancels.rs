@@ -1,0 +1,38 @@
+//! Taking back a withdrawal that is still queued.
+
+use quay_state::bridge::{BridgeAction::Cancel, BridgeRefusal, WithdrawalId, WithdrawalStatus};
+use testkit::world::{By, World, coins};
+
+/// Each lane has a batch that nobody pays, so the next withdrawal stays queued.
+fn with_busy_lanes() -> World {
+    let mut world = World::new();
+    for _ in 1..world.state.lanes.len() {
+        world.withdraw(coins(1));
+        world.mine(1);
+    }
+    world
+}
+
+#[test]
+fn a_queued_withdrawal_comes_back_at_once_with_its_fee_and_frees_its_room() {
+    let mut world = with_busy_lanes();
+    let (balance, fee) = (world.balance(By::User), world.state.rules().fee);
+    let load = (world.state.waiting(), world.state.traffic());
+    let queued = [world.withdraw(coins(3)), world.withdraw_without_deadline(coins(2))];
+    assert_ne!(world.state.waiting(), load.0);
+    for withdrawal in queued {
+        assert_eq!(world.ask(By::Stranger, Cancel { withdrawal }), Err(BridgeRefusal::NotYours));
+        world.ask(By::User, Cancel { withdrawal }).unwrap();
+        assert!(matches!(world.status(withdrawal), WithdrawalStatus::Reclaimed(_)));
+        assert_eq!(world.ask(By::User, Cancel { withdrawal }), Err(BridgeRefusal::Unknown));
+    }
+    assert_eq!(world.balance(By::User), balance - fee * 2);
+    assert_eq!((world.state.waiting(), world.state.traffic()), load);
+}
+
+#[test]
+fn one_that_an_operator_may_be_paying_is_not_cancelled() {
+    let mut world = with_busy_lanes();
+    let answer = world.ask(By::User, Cancel { withdrawal: WithdrawalId(0) });
+    assert_eq!(answer, Err(BridgeRefusal::NotQueued));
+}
