@@ -243,3 +243,18 @@ The trie and execution are 2.6 of that, and over three quarters of both is in th
 The trie is the disappointment: [arenas](state-in-arenas.md) gained a quarter by themselves, and only a tenth here.
 
 Fewer signers, or operators that check less, would lower the floor itself. Both lean on [K46](bugs/K46-nine-and-an-operator.md), and neither was built.
+
+### The C compiler's flags
+
+Signing is nearly all libsecp256k1, so we timed its three main steps in a small C program, built six ways with GCC 12. Each figure is the mean CPU time of 15 rounds taken in turn, on a busy EPYC.
+
+| µs | a nonce | a session | a Schnorr check |
+| --- | ---: | ---: | ---: |
+| `-O3`, as cargo builds it | 31.7 | 31.5 | 32.7 |
+| `-O2` | 32.1 | 30.1 | 31.7 |
+| `-O2` with the library's assembly | 30.6 | 30.9 | 31.8 |
+| `-O3 -fno-tree-slp-vectorize` | 29.0 | 30.3 | 30.0 |
+| `-O3 -march=x86-64-v3` | 30.0 | 29.4 | 31.5 |
+| `-O2 -march=x86-64-v3` | 27.8 | 26.5 | 29.5 |
+
+The best would save about 3% of a crossing (derived), and wouldn't start on older processors, so the build is unchanged. The bindings already choose the largest tables.
