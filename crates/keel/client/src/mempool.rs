@@ -1,9 +1,9 @@
 //! Calls about the mempool: its transactions, the spenders of outputs, and fee rates.
 
 use crate::error::{check, found};
-use crate::types::rate;
+use crate::types::{Hex, rate};
 use crate::{Client, Error, MempoolEntry, Spender};
-use bitcoin::{FeeRate, OutPoint, Txid};
+use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use corepc_types::v31;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -27,6 +27,13 @@ impl Client {
     /// The ids of all waiting transactions.
     pub async fn mempool(&self) -> Result<Vec<Txid>, Error> {
         self.transport.call("getrawmempool", json!([])).await
+    }
+
+    /// These transactions, in one round trip. One that has left the mempool may not be found.
+    pub async fn transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Transaction>>, Error> {
+        let calls = Vec::from_iter(txids.iter().map(|txid| json!([txid, 0])));
+        let answers = self.transport.batch::<Hex<Transaction>>("getrawtransaction", calls).await?;
+        answers.into_iter().map(|answer| Ok(found(answer)?.map(|it| it.0))).collect()
     }
 
     /// A waiting transaction's fees and relatives.

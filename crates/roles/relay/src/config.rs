@@ -67,6 +67,12 @@ pub struct Config {
     /// since an event has no proof. See `journal/history.md`.
     #[serde(default)]
     pub webhooks: Vec<crate::webhooks::Config>,
+    /// The memory for wallets that listen. With the limit on open files, it sets how many are taken.
+    #[serde(default = "Config::default_listeners_bytes")]
+    pub listeners_bytes: usize,
+    /// The most of Keelchain's unspent outputs that it keeps an index of.
+    #[serde(default = "Config::default_coins_max")]
+    pub coins_max: usize,
     /// Threads that serve calls.
     #[serde(default = "Config::default_threads")]
     pub threads: usize,
@@ -101,6 +107,14 @@ impl Config {
         let sources = [&self.other_indexers, &self.trusted_indexers];
         let is_plain = self.index.is_none() && self.index_url.is_none() && self.webhooks.is_empty();
         is_plain && sources.iter().all(|urls| urls.is_empty())
+    }
+
+    fn default_listeners_bytes() -> usize {
+        1536 << 20
+    }
+
+    fn default_coins_max() -> usize {
+        4_000_000
     }
 
     /// The default of [`Config::threads`].

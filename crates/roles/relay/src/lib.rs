@@ -9,11 +9,13 @@ pub mod webhooks;
 use std::path::Path;
 use std::sync::Arc;
 
+use axum::Extension;
+use coin_index::CoinIndex;
 pub use config::Config;
 use follower::{Forwarder, follow_into, open_replica};
 pub use indexing::{check_index, has_index};
 use network_file::Public;
-use node_runtime::{Monitor, Shutdown};
+use node_runtime::{Limits, Monitor, Shutdown};
 use quay_client::Client;
 
 /// The relay as a process, until SIGINT or SIGTERM. `index` stands for `index = true`.
@@ -45,7 +47,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let listener = node_runtime::listen(config.api_listen)?;
     let certificate = node_runtime::Certificate::load(config.tls.as_ref(), &monitor)?;
     tracing::info!(listen = %config.api_listen, height = %replica.head().height(), "relay started");
-    let (mut documented, mut site) = Default::default();
+    let limits = Limits::for_listeners(config.listeners_bytes, certificate.is_some());
+    monitor.show("listeners_max", limits.listeners);
+    let (mut documented, mut site, mut coins) = Default::default();
     if let Some(url) = config.keelchain_url {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
@@ -54,12 +58,18 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let known = follower::keelchain_known(replica.clone());
         let watching = monitor.clone().watch_keelchain(keel_client::Client::new(&url), known);
         monitor.spawn("checking Keelchain", shutdown.clone().run_until_cancelled_owned(watching));
+        coins = Some(index_coins(&url, config.coins_max, &monitor, &shutdown));
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }
-    let routes = quay_api::router_with(replica.clone(), sink, &monitor, index.clone(), documented)
-        .merge(site);
-    node_runtime::serve_with(
+    let mut routes =
+        quay_api::router_with(replica.clone(), sink, &monitor, index.clone(), documented)
+            .merge(site);
+    if let Some(coins) = coins {
+        routes = routes.layer(Extension(coins));
+    }
+    node_runtime::serve_within(
+        limits,
         listener,
         certificate,
         routes.merge(hooks.unwrap_or_default()),
@@ -71,4 +81,18 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         index.close().await?;
     }
     Ok(())
+}
+
+/// Without its index the relay passes scans on to its node again, and `/health` says that it stopped.
+fn index_coins(url: &str, coins_max: usize, monitor: &Monitor, shutdown: &Shutdown) -> CoinIndex {
+    let index = CoinIndex::new(keel_client::Client::new(url));
+    let following = index.clone().follow(coins_max);
+    let (monitor, shutdown) = (monitor.clone(), shutdown.clone());
+    monitor.clone().spawn("indexing coins", async move {
+        if shutdown.run_until_cancelled(following).await.is_some() {
+            let why = format!("Keelchain has over {coins_max} coins to index: raise `coins_max`");
+            monitor.set(node_runtime::Alarm::DutyFailing, "indexing coins", Some(why));
+        }
+    });
+    index
 }

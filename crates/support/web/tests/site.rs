@@ -250,3 +250,27 @@ async fn a_large_scan_comes_whole_in_pages_with_only_its_first_dust() {
     let kept = (0..24_000u32).filter(|nth| *nth < 1_000 || nth.is_multiple_of(2));
     assert!(found.into_iter().eq(kept));
 }
+
+#[tokio::test]
+async fn a_relay_answers_a_scan_as_its_node_would_while_the_node_finishes_none() {
+    let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+    let direct = keel_client::Client::new(node.rpc_url());
+    let controls = keel_client::Controls::new(node.control_url());
+    let [own, other] = ["own", "other"].map(keelchain::Purse::new);
+    let index = coin_index::CoinIndex::new(direct.clone());
+    tokio::spawn(index.clone().follow(usize::MAX));
+    while !index.is_level().await {
+        tokio::task::yield_now().await;
+    }
+    let routes = web::keelchain(&node.rpc_url()).layer(axum::Extension(index));
+    let relay = keel_client::Client::new(serve(routes).await + "/keelchain");
+
+    let amount = bitcoin::Amount::from_sat;
+    let outputs = [own.output(amount(546)), other.output(amount(7_000)), own.output(amount(9_001))];
+    controls.fund(&outputs).await.unwrap();
+    let wanted = direct.scan(&[own.script().into()]).await.unwrap();
+    assert_eq!(wanted.unspents.len(), 2);
+    let quirks = keel_client::Quirks { aborted_scans: 1_000_000, ..<_>::default() };
+    controls.set_quirks(&quirks).await.unwrap();
+    assert_eq!(relay.scan(&[own.script().into()]).await.unwrap(), wanted);
+}

@@ -92,8 +92,8 @@ impl Service {
     ) -> Result<Vec<Cursor>, ApiError> {
         self.reach(min_height).await?;
         let seat = self.history_worker.sit(&self.replica).await;
-        let found = seat.work(move |head, index| {
-            let all = index.deposits_of(head.state(), account, Cursor::deposits());
+        let found = seat.work(move |_, index| {
+            let all = index.deposits_of(account, Cursor::deposits());
             all.take(ListDeposits::FOUND_MAX).collect()
         });
         found.await

@@ -16,7 +16,7 @@ pub(crate) trait Crossing: Sized + Send + 'static {
     /// An account's crossings in the state, newest first, starting at `from`.
     fn in_state(
         state: &State,
-        index: &mut DepositIndex,
+        index: &DepositIndex,
         account: AccountId,
         from: Cursor,
     ) -> impl Iterator<Item = Cursor>;
@@ -87,12 +87,12 @@ impl Crossing for DepositView {
     }
 
     fn in_state(
-        state: &State,
-        index: &mut DepositIndex,
+        _: &State,
+        index: &DepositIndex,
         account: AccountId,
         from: Cursor,
     ) -> impl Iterator<Item = Cursor> {
-        index.deposits_of(state, account, from)
+        index.deposits_of(account, from)
     }
 
     fn current(state: &State, id: CrossingId) -> Option<Self> {
@@ -118,7 +118,7 @@ impl Crossing for WithdrawalView {
 
     fn in_state(
         state: &State,
-        _: &mut DepositIndex,
+        _: &DepositIndex,
         account: AccountId,
         from: Cursor,
     ) -> impl Iterator<Item = Cursor> {

@@ -1,6 +1,7 @@
 //! The bridge's rows, put in a user's terms. Nothing here runs unless somebody asks, so a node
 //! that nobody asks pays nothing for it.
 
+mod any_crossing;
 mod archive;
 mod deposits;
 mod index;
@@ -9,6 +10,7 @@ mod withdrawals;
 
 use std::sync::Arc;
 
+pub(crate) use any_crossing::AnyCrossing;
 pub use deposits::{DepositState, DepositView};
 pub(crate) use index::DepositIndex;
 pub(crate) use listing::{Crossing, Page, text_of};
@@ -65,9 +67,12 @@ impl Seat {
     /// Runs `job` on a blocking thread, and ends the turn.
     pub(crate) async fn work<T: Send + 'static>(
         mut self,
-        job: impl FnOnce(&Head, &mut DepositIndex) -> T + Send + 'static,
+        job: impl FnOnce(&Head, &DepositIndex) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let done = tokio::task::spawn_blocking(move || job(&self.head, &mut self.index));
+        let done = tokio::task::spawn_blocking(move || {
+            self.index.update(self.head.state());
+            job(&self.head, &self.index)
+        });
         done.await.map_err(|error| ApiError::new(Code::Internal, error))
     }
 }

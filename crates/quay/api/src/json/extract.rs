@@ -3,6 +3,9 @@
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts};
+use axum::http::{header, request::Parts};
+use axum::response::{IntoResponse, Response};
+use node_runtime::Caller;
 use quay_client::wire::Code;
 use quay_state::QuayHeight;
 use replica::Head;
@@ -25,6 +28,25 @@ pub(super) struct Path<T>(pub(super) T);
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Query), rejection(ApiError))]
 pub(super) struct Query<T>(pub(super) T);
+
+/// A caller that has a place among the node's listeners, if the call came through the limiter.
+pub(super) struct Listening(pub(super) Option<Caller>);
+
+impl<S: Sync> FromRequestParts<S> for Listening {
+    type Rejection = Response;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Response> {
+        let caller = request.extensions.get::<Caller>().cloned();
+        if let Some(caller) = &caller
+            && !caller.start_listening().await
+        {
+            // Left open, the connections of those turned away would fill the room kept for calls.
+            let full = ApiError::new(Code::Busy, "the node has all the listeners that it takes");
+            return Err(([(header::CONNECTION, "close")], full).into_response());
+        }
+        Ok(Self(caller))
+    }
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -5,6 +5,7 @@ mod bounds;
 mod bridge;
 mod extract;
 mod history;
+mod news;
 pub(crate) mod reference;
 mod requests;
 mod state;
@@ -41,6 +42,7 @@ pub(crate) fn routes(has_bridge: bool, has_index: bool) -> OpenApiRouter<Arc<Ser
         .routes(routes!(blocks::handovers))
         .routes(routes!(blocks::blocks))
         .routes(routes!(blocks::updates))
+        .merge(news::routes())
         .merge(if has_bridge { bridge::routes() } else { OpenApiRouter::new() })
         .merge(if has_index { history::routes() } else { OpenApiRouter::new() })
 }

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::{
     Problem,
-    extract::{Answer, Body, Floor, Path, Query, Shared},
+    extract::{Answer, Body, Floor, Listening, Path, Query, Shared},
 };
 use crate::error::ApiError;
 use crate::schema::Hex;
@@ -76,11 +76,22 @@ async fn view_account(
     min_height: QuayHeight,
 ) -> Result<AccountView, ApiError> {
     let proof = service.read(min_height, vec![keys::accounts(id).bytes().clone()]).await?;
-    let row = proof.values.first().and_then(|row| row.value.as_deref());
-    let account: Account = row.map(codec::decode).transpose()?.unwrap_or_default();
-    let (balance, highest_nonce) = (account.balance, account.nonces.highest());
-    let account = service.replica.network().address_of(*id);
-    Ok(AccountView { account, balance, highest_nonce, height: proof.head.header.height, proof })
+    AccountView::new(service, *id, proof)
+}
+
+impl AccountView {
+    /// `proof` is of the account's row.
+    pub(super) fn new(
+        service: &Service,
+        id: AccountId,
+        proof: ProvenRead,
+    ) -> Result<Self, ApiError> {
+        let row = proof.values.first().and_then(|row| row.value.as_deref());
+        let account: Account = row.map(codec::decode).transpose()?.unwrap_or_default();
+        let (balance, highest_nonce) = (account.balance, account.nonces.highest());
+        let account = service.replica.network().address_of(id);
+        Ok(Self { account, balance, highest_nonce, height: proof.head.header.height, proof })
+    }
 }
 
 /// An account.
@@ -115,6 +126,7 @@ pub(super) async fn account_updates(
     service: Shared,
     Path(address): Path<AccountAddress>,
     Query(floor): Query<Floor>,
+    _: Listening,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, ApiError> {
     let id = address.on(service.replica.network())?;
     service.reach(floor.min_height).await?;

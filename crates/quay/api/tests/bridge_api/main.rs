@@ -11,6 +11,7 @@ mod heads;
 mod history;
 mod indexers;
 mod invariants;
+mod news;
 mod pages;
 mod room;
 mod served;

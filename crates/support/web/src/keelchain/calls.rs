@@ -6,10 +6,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{BlockHash, OutPoint, Txid};
+use bitcoin::{Address, BlockHash, OutPoint, ScriptBuf, Txid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use super::indexed::Scan;
 
 const BODY_BYTES_MAX: usize = 256 << 10;
 const BATCH_CALLS_MAX: usize = 256;
@@ -42,6 +44,8 @@ pub(super) struct Checked {
     pub(super) is_batch: bool,
     /// Where a lone scan's page begins. That is its third parameter here, which Core doesn't have.
     pub(super) after: Option<OutPoint>,
+    /// The same call, if an index of coins could answer it.
+    pub(super) scan: Option<Scan>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,10 +103,30 @@ pub(super) fn read(body: &[u8]) -> anyhow::Result<Checked> {
     };
     all.iter_mut().try_for_each(Call::rewrite)?;
     let has_scan = all.iter().any(|call| call.method == SCAN);
-    Ok(Checked { has_scan, is_batch, after, json: serde_json::to_vec(&calls)? })
+    let scan = all.first().filter(|_| has_scan && !is_batch).and_then(Call::as_scan);
+    Ok(Checked { has_scan, is_batch, after, scan, json: serde_json::to_vec(&calls)? })
 }
 
 impl Call {
+    /// The node is left to check a checksum, and to word its refusal of a bad descriptor.
+    fn as_scan(&self) -> Option<Scan> {
+        let named = |descriptor: &Value| {
+            let descriptor = descriptor.as_str()?;
+            let script = match descriptor.strip_suffix(')')?.split_once('(')? {
+                ("raw", hex) => ScriptBuf::from_hex(hex).ok()?,
+                (_, text) => {
+                    let address = text.parse::<Address<_>>().ok()?;
+                    address.require_network(keel_client::NETWORK).ok()?.script_pubkey()
+                }
+            };
+            Some((script, descriptor.to_owned()))
+        };
+        let descriptors = self.params.as_ref()?.get(1)?.as_array()?;
+        let scripts = descriptors.iter().map(named).collect::<Option<_>>()?;
+        let id = Some(&self.id).filter(|id| !id.is_array() && !id.is_object())?.clone();
+        Some(Scan { scripts, id })
+    }
+
     fn rewrite(&mut self) -> anyhow::Result<()> {
         let (method, given) = (&self.method, self.params.take().unwrap_or_default());
         let parsers = parameters_of(method)?;

@@ -1,18 +1,20 @@
 //! A browser's proxy to Keelchain: the few of Bitcoin Core's RPC calls that a wallet needs, passed
-//! to this node's own Keelchain node.
+//! to this node's own Keelchain node. A relay answers scans from its index of coins.
 
 mod calls;
+mod indexed;
 mod sifting;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::post;
+use axum::{Extension, Json, Router};
+use coin_index::CoinIndex;
 use node_runtime::Job;
 use tokio::sync::Semaphore;
 
@@ -36,6 +38,7 @@ struct Passage {
 }
 
 /// `POST /keelchain`, in front of the node at `url`. Pages of other origins may use it too.
+/// A [`CoinIndex`] among the request's extensions spares the node its scans.
 pub fn keelchain(url: &str) -> Router {
     let passage = Arc::new(Passage {
         http: http::client(),
@@ -57,13 +60,19 @@ pub fn keelchain(url: &str) -> Router {
         .with_state(passage)
 }
 
-async fn handle(State(passage): State<Arc<Passage>>, body: Bytes) -> Response {
+async fn handle(
+    State(passage): State<Arc<Passage>>,
+    index: Option<Extension<CoinIndex>>,
+    body: Bytes,
+) -> Response {
     let in_turn = async {
         match read(&body) {
-            Ok(checked) => passage.pass(checked).await.unwrap_or_else(|error| {
-                tracing::debug!(%error, "a call to Keelchain failed");
-                problem(StatusCode::BAD_GATEWAY, "behind", "Keelchain gave no usable answer")
-            }),
+            Ok(checked) => {
+                passage.pass(checked, index.map(|it| it.0)).await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, "a call to Keelchain failed");
+                    problem(StatusCode::BAD_GATEWAY, "behind", "Keelchain gave no usable answer")
+                })
+            }
             Err(reason) => problem(StatusCode::BAD_REQUEST, "malformed", reason),
         }
     };
@@ -74,14 +83,26 @@ async fn handle(State(passage): State<Arc<Passage>>, body: Bytes) -> Response {
 impl Passage {
     /// Waits for one of the caller's own places first, so that it has few calls in the queue that all
     /// share. Keelchain goes on with a call whose caller has left, so that keeps its places to the end.
-    async fn pass(self: Arc<Self>, checked: Checked) -> anyhow::Result<Response> {
+    async fn pass(
+        self: Arc<Self>,
+        checked: Checked,
+        index: Option<CoinIndex>,
+    ) -> anyhow::Result<Response> {
         let shared = if checked.has_scan { &self.scans } else { &self.requests }.clone();
         let places = (Job::Keelchain.place().await, shared.acquire_owned().await);
-        tokio::spawn(async move { (self.ask(checked).await, places) }).await?.0
+        tokio::spawn(async move { (self.ask(checked, index).await, places) }).await?.0
     }
 
-    async fn ask(&self, checked: Checked) -> anyhow::Result<Response> {
-        let Checked { json, has_scan, is_batch, after } = checked;
+    async fn ask(&self, checked: Checked, index: Option<CoinIndex>) -> anyhow::Result<Response> {
+        let Checked { json, has_scan, is_batch, after, scan } = checked;
+        if let Some((scan, index)) = scan.zip(index)
+            && index.is_level().await
+        {
+            let read = move || index.read(|coins| scan.reply(coins, after)).flatten();
+            if let Some(reply) = tokio::task::spawn_blocking(read).await? {
+                return Ok(Json(reply).into_response());
+            }
+        }
         let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
         let answer = self.cookie.add_to(request)?.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();

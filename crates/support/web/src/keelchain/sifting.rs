@@ -64,36 +64,75 @@ impl<'de> Visitor<'de> for Sieve {
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Value, A::Error> {
         let mut object = Map::new();
         while let Some(key) = fields.next_key::<String>()? {
-            let is_sifted = key == "result" || key == "unspents";
-            let mut value =
-                if is_sifted { fields.next_value_seed(self)? } else { fields.next_value()? };
-            if let Some(page) = value.as_array_mut().filter(|it| is_sifted && it.len() > PAGE) {
-                page.truncate(PAGE);
-                let last = &page[PAGE - 1];
-                let next_after = json!({ "txid": last["txid"], "vout": last["vout"] });
-                object.insert("next_after".into(), next_after);
-            }
+            let value = match key.as_str() {
+                "result" => fields.next_value_seed(self)?,
+                "unspents" => {
+                    let (page, next_after) =
+                        fields.next_value_seed(Page::after(self.after))?.finish();
+                    object.extend(next_after.map(|it| ("next_after".into(), it)));
+                    page.into()
+                }
+                _ => fields.next_value()?,
+            };
             object.insert(key, value);
         }
         Ok(object.into())
     }
+}
 
-    /// Keeps one output more than a page, which shows that another page follows.
-    fn visit_seq<A: SeqAccess<'de>>(self, mut outputs: A) -> Result<Value, A::Error> {
-        let (mut kept, mut seen) = (BTreeMap::new(), 0);
+/// The lowest outpoints above `after`, of all the outputs that it is offered.
+pub(super) struct Page<T> {
+    after: Option<OutPoint>,
+    /// Up to one output more than a page, which shows that another page follows.
+    kept: BTreeMap<OutPoint, T>,
+    seen: usize,
+}
+
+impl<T> Page<T> {
+    pub(super) fn after(after: Option<OutPoint>) -> Self {
+        Self { after, kept: BTreeMap::new(), seen: 0 }
+    }
+
+    pub(super) fn offer(&mut self, outpoint: OutPoint, coins: f64, output: T) {
+        let is_dust = coins < SIFTED_VALUE_MIN.to_btc();
+        if Some(outpoint) > self.after && (self.seen < UNSIFTED || !is_dust) {
+            self.kept.insert(outpoint, output);
+        }
+        if self.kept.len() > PAGE + 1 {
+            self.kept.pop_last();
+        }
+        self.seen += 1;
+    }
+
+    /// The outputs, and the reply's `next_after` if there are more.
+    pub(super) fn finish(self) -> (Vec<T>, Option<Value>) {
+        let last = self.kept.keys().nth(PAGE - 1).filter(|_| self.kept.len() > PAGE);
+        let next_after = last.map(|it| json!({ "txid": it.txid, "vout": it.vout }));
+        (self.kept.into_values().take(PAGE).collect(), next_after)
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Page<Value> {
+    type Value = Self;
+
+    fn deserialize<D: Deserializer<'de>>(self, outputs: D) -> Result<Self, D::Error> {
+        outputs.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Page<Value> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a list of outputs")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut outputs: A) -> Result<Self, A::Error> {
         while let Some(output) = outputs.next_element::<Value>()? {
             let Place { txid, vout } = Place::deserialize(&output).map_err(A::Error::custom)?;
-            let outpoint = OutPoint { txid, vout };
-            let is_dust = output["amount"].as_f64() < Some(SIFTED_VALUE_MIN.to_btc());
-            if Some(outpoint) > self.after && (seen < UNSIFTED || !is_dust) {
-                kept.insert(outpoint, output);
-            }
-            if kept.len() > PAGE + 1 {
-                kept.pop_last();
-            }
-            seen += 1;
+            self.offer(OutPoint { txid, vout }, output["amount"].as_f64().unwrap_or(0.0), output);
         }
-        Ok(kept.into_values().collect())
+        Ok(self)
     }
 }
 

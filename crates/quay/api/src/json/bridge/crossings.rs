@@ -16,7 +16,7 @@ use crate::json::extract::{Answer, Path, Query, Shared, head_from};
 use crate::schema::{Hex, OutPointText};
 use crate::service::Service;
 
-pub(super) const PAGE_MAX: usize = 100;
+pub(crate) const PAGE_MAX: usize = 100;
 const PAGE_DEFAULT: usize = 25;
 
 #[derive(Deserialize, IntoParams)]
@@ -57,7 +57,7 @@ pub(crate) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
 
 /// When an answer held.
 #[derive(Serialize, ToSchema)]
-struct AsOf {
+pub(crate) struct AsOf {
     /// The block of Quay after which this holds.
     #[schema(value_type = u64)]
     height: QuayHeight,
@@ -89,7 +89,7 @@ struct ProvenRows {
 }
 
 impl AsOf {
-    fn new(
+    pub(crate) fn new(
         head: &Head,
         proof: bool,
         keys: impl IntoIterator<Item = Blob>,

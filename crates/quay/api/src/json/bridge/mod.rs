@@ -7,7 +7,7 @@ mod updates;
 
 use std::sync::Arc;
 
-pub(super) use crossings::page_size;
+pub(super) use crossings::{AsOf, PAGE_MAX, page_size};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 

@@ -12,13 +12,13 @@ use quay_client::wire::{Problem, Search};
 use quay_state::bridge::{CrossingId, Cursor, Finished};
 use quay_state::{AccountAddress, AccountId, QuayHeight, State};
 use replica::Head;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::crossings::page_size;
 use crate::bridge::{
-    Crossing as _, DepositIndex, DepositState, DepositView, WithdrawalState, WithdrawalView,
+    AnyCrossing as Crossing, Crossing as _, DepositIndex, DepositView, WithdrawalView,
 };
 use crate::error::ApiError;
 use crate::json::extract::{Path, Query, Shared, head_from};
@@ -41,49 +41,22 @@ pub(super) struct Window {
     limit: Option<usize>,
 }
 
-#[derive(Clone, PartialEq, Serialize, ToSchema)]
-#[serde(untagged)]
-enum Crossing {
-    Deposit(DepositView),
-    Withdrawal(WithdrawalView),
+fn event_of(crossing: &Crossing, height: QuayHeight) -> Result<Event, axum::Error> {
+    let name = match crossing {
+        Crossing::Deposit(_) => "deposit",
+        Crossing::Withdrawal(_) => "withdrawal",
+    };
+    Event::default().event(name).id(height.to_string()).json_data(crossing)
 }
 
-impl Crossing {
-    fn event(&self, height: QuayHeight) -> Result<Event, axum::Error> {
-        let name = match self {
-            Self::Deposit(_) => "deposit",
-            Self::Withdrawal(_) => "withdrawal",
-        };
-        Event::default().event(name).id(height.to_string()).json_data(self)
-    }
-
-    fn id(&self) -> CrossingId {
-        match self {
-            Self::Deposit(it) => CrossingId::Deposit(it.outpoint),
-            Self::Withdrawal(it) => CrossingId::Withdrawal(it.id),
-        }
-    }
-
-    fn has_ended(&self) -> bool {
-        match self {
-            Self::Deposit(it) => matches!(it.state, DepositState::Minted | DepositState::Refunded),
-            Self::Withdrawal(it) => {
-                matches!(it.state, WithdrawalState::Paid | WithdrawalState::Reclaimed)
-            }
-        }
-    }
-
-    /// How it ended, if the node's index can say.
-    async fn archived(service: &Service, head: &Head, id: CrossingId) -> Option<Self> {
-        let (leaves, _) = service.archived(head, &Search::One(id), 1, false).await.ok()?;
-        let (state, row) = (head.state(), Finished::of(&leaves.first()?.entry)?);
-        let deposit = DepositView::finished(state, &row).map(Self::Deposit);
-        deposit.or_else(|| WithdrawalView::finished(state, &row).map(Self::Withdrawal))
-    }
+/// How a crossing ended, if the node's index can say.
+async fn archived(service: &Service, head: &Head, id: CrossingId) -> Option<Crossing> {
+    let (leaves, _) = service.archived(head, &Search::One(id), 1, false).await.ok()?;
+    Crossing::finished(head.state(), &Finished::of(&leaves.first()?.entry)?)
 }
 
 fn is_in(state: &State, id: CrossingId) -> bool {
-    DepositView::current(state, id).is_some() || WithdrawalView::current(state, id).is_some()
+    Crossing::current(state, id).is_some()
 }
 
 /// How many of the endings since `shown` the stream is sure to tell of.
@@ -161,8 +134,8 @@ pub(super) async fn updates(
             unended.extend(lost.map(|it| (it.id(), looks)));
             unended.retain(|(id, _)| !is_in(head.state(), *id));
             for (id, looks) in std::mem::take(&mut unended) {
-                match Crossing::archived(&service, &head, id).await {
-                    Some(crossing) => events.push(crossing.event(height)?),
+                match archived(&service, &head, id).await {
+                    Some(crossing) => events.push(event_of(&crossing, height)?),
                     None if looks == 0 => events.push(gone(id, height)?),
                     None => unended.push((id, looks - 1)),
                 }
@@ -174,7 +147,7 @@ pub(super) async fn updates(
             }
             if now != shown {
                 for crossing in now.iter().rev().filter(|crossing| !shown.contains(*crossing)) {
-                    yield crossing.event(height)?;
+                    yield event_of(crossing, height)?;
                 }
                 shown = now;
             }
@@ -184,11 +157,11 @@ pub(super) async fn updates(
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }
 
-fn newest(state: &State, index: &mut DepositIndex, of: AccountId, size: usize) -> Vec<Crossing> {
+fn newest(state: &State, index: &DepositIndex, of: AccountId, size: usize) -> Vec<Crossing> {
     let withdrawals = WithdrawalView::in_state(state, index, of, Cursor::WITHDRAWALS).take(size);
     let withdrawals = withdrawals.filter_map(|it| WithdrawalView::current(state, it.id()));
     let mut all: Vec<_> = withdrawals.map(Crossing::Withdrawal).collect();
-    let deposits = index.deposits_of(state, of, Cursor::deposits()).take(size);
+    let deposits = index.deposits_of(of, Cursor::deposits()).take(size);
     all.extend(
         deposits.filter_map(|it| DepositView::current(state, it.id())).map(Crossing::Deposit),
     );

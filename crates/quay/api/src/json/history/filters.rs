@@ -19,7 +19,7 @@ pub(super) fn kinds(list: Option<&str>) -> Result<Vec<Kind>, ApiError> {
 }
 
 /// The lists of an account that a filter picks. `term` is [`Term::Account`] or [`Term::movements`].
-pub(super) fn lists_of(
+pub(crate) fn lists_of(
     account: AccountId,
     kind: Option<&str>,
     direction: Option<Direction>,

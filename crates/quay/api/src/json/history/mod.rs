@@ -26,7 +26,8 @@ use super::{
 };
 use crate::error::ApiError;
 use crate::service::Service;
-use filters::{cursor_of, kinds, lists_of};
+pub(super) use filters::lists_of;
+use filters::{cursor_of, kinds};
 use timeouts::with_timeouts;
 
 const BUCKETS_MAX: usize = 400;
