@@ -57,6 +57,11 @@ fn the_promises_hold_through_every_fault() {
 }
 
 #[test]
+fn a_crowd_misses_no_news_when_its_relays_are_killed() {
+    assert_passes("tests/crowd.toml");
+}
+
+#[test]
 fn reorgs_that_double_spend_advanced_deposits_cost_lenders_no_more_than_their_limits() {
     assert_passes("tests/advance-reorgs.toml");
 }

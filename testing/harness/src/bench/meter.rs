@@ -8,6 +8,7 @@ use keel_client::BestChainTimes;
 
 use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::cluster::{Cluster, Links, MachineUse, NodeId, Usage};
+use crate::quay::RELAY;
 
 /// The roles whose time counts as the bridge's.
 pub(super) const ROLES: [&str; 3] = [SEQUENCER, OPERATOR, WATCHER];
@@ -104,7 +105,7 @@ impl Meter {
 
 pub(super) fn usage(cluster: &Cluster) -> BTreeMap<&'static str, Usage> {
     let of_role = |role| cluster.nodes_of(role).into_iter().map(|id| cluster.usage(id));
-    let roles = ROLES.into_iter().chain([LENDER, KEELCHAIN]);
+    let roles = ROLES.into_iter().chain([LENDER, RELAY, KEELCHAIN]);
     let nodes = roles.map(|role| (role, of_role(role).fold(Usage::default(), Usage::and)));
     let proxies = cluster.links().map(Links::usage).unwrap_or_default();
     nodes.chain([(HARNESS, Usage::of_process(std::process::id()).and(proxies))]).collect()

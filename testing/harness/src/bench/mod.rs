@@ -2,6 +2,7 @@
 
 mod capacity;
 mod clock;
+mod crowd;
 mod evidence;
 mod faults;
 mod ledger_recorder;

@@ -9,8 +9,10 @@ use adversary::Cheat;
 use anyhow::ensure;
 use serde_json::Value;
 
+use super::crowd::Hearing;
 use super::meter::{HARNESS, ROLES, Reading};
 use crate::bridge::{Blueprint, KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
+use crate::quay::RELAY;
 use crate::scenario::{Effect, Fault, Scenario};
 
 /// The report, in a run's folder.
@@ -29,6 +31,7 @@ const MIB: f64 = (1 << 20) as f64;
 #[derive(Debug, Default)]
 pub(super) struct Measured {
     pub reading: Reading,
+    pub hearing: Hearing,
     pub pace: Duration,
     /// Planned, then injected.
     pub faults: (usize, usize),
@@ -90,6 +93,8 @@ impl Report {
         let must_be_zero = [
             "violations",
             "unfinished",
+            "news_missed",
+            "news_wrong",
             "false_claims_reimbursed",
             "honest_operator_loss_coins",
             "lender_loss_over_limits_coins",
@@ -180,8 +185,9 @@ fn own_numbers(
         ("drain_blocks_used", measured.drained_blocks.into()),
         ("load", scenario.load),
     ];
-    let by_role =
-        [SEQUENCER, OPERATOR, WATCHER, LENDER, KEELCHAIN, HARNESS].into_iter().flat_map(|role| {
+    let by_role = [SEQUENCER, OPERATOR, WATCHER, LENDER, RELAY, KEELCHAIN, HARNESS]
+        .into_iter()
+        .flat_map(|role| {
             [
                 (format!("rss_mib_max_{role}"), usage(role).peak_rss_bytes as f64 / MIB),
                 (format!("cpu_seconds_{role}"), cpu_ms(role) / 1e3),
@@ -191,7 +197,7 @@ fn own_numbers(
         (format!("attempts_{how}"), measured.attempts.get(how).copied().unwrap_or(0) as f64)
     });
     let by_role = by_role.chain(reading.machine_numbers(scenario.block()));
-    let named = numbers.into_iter().chain(settings(blueprint));
+    let named = numbers.into_iter().chain(settings(blueprint)).chain(measured.hearing.numbers());
     named.map(|(key, number)| (key.to_owned(), number)).chain(by_role).chain(attempts).collect()
 }
 

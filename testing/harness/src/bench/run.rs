@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tx_graph::Coin;
 
 use super::clock::{Clock, now_ms};
+use super::crowd::Crowd;
 use super::evidence::{CLUSTER_FOLDER, Evidence};
 use super::faults::{FaultPlan, Faults};
 use super::ledger_recorder::{LedgerRecorder, record_archive};
@@ -133,6 +134,7 @@ impl Run {
         let recorder = Arc::new(Recorder::create(folder)?);
         let mut ledger_recorder = LedgerRecorder::start(&bridge, recorder.clone())?;
         self.start_nodes(&bridge).await?;
+        let crowd = Crowd::gather(&self.scenario, &bridge, &self.plan).await?;
 
         let meter = Meter::start(&bridge.cluster);
         bridge.start_mining().await?;
@@ -174,6 +176,7 @@ impl Run {
         faults.finish();
         let measured = Measured {
             reading,
+            hearing: crowd.disperse(users.take_payments()).await?,
             drained_blocks,
             ..wind_up(&stage, ledger_recorder, statements, &users, &faults).await?
         };

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::cluster::{Disk, NodeId, SlowSyncs};
+use crate::quay::RELAY;
 
 /// Something that goes wrong, once or again and again.
 #[derive(Debug, Clone)]
@@ -92,6 +93,7 @@ pub enum Role {
     Operator,
     Watcher,
     Lender,
+    Relay,
     Keelchain,
 }
 
@@ -115,6 +117,7 @@ impl Role {
             Self::Operator => OPERATOR,
             Self::Watcher => WATCHER,
             Self::Lender => LENDER,
+            Self::Relay => RELAY,
             Self::Keelchain => KEELCHAIN,
         };
         NodeId { role, index }

@@ -4,6 +4,7 @@
 //! A file is checked whole before anything starts, and a key that isn't known is an error: a fault
 //! that was skipped would be a false pass.
 
+mod crowd;
 mod fault;
 mod fault_table;
 mod ranges;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, FeeRate};
+pub use crowd::Crowd;
 pub use fault::{Cheating, Effect, Fault, Reorg, Role, Victims};
 use keelchain::Floor;
 use params::Params;
@@ -64,6 +66,8 @@ pub struct Scenario {
     pub links: Vec<Link>,
     /// The state before block 0.
     pub ledger: Ledger,
+    /// The wallets that listen, and their relays.
+    pub crowd: Crowd,
     /// The load. Phases that overlap add up.
     pub traffic: Vec<Phase>,
     /// The faults. Those due in one block start in this order.
@@ -177,6 +181,7 @@ impl Default for Scenario {
             regions: Vec::new(),
             links: Vec::new(),
             ledger: Ledger::default(),
+            crowd: Crowd::default(),
             traffic: Vec::new(),
             faults: Vec::new(),
             expect: BTreeMap::new(),
@@ -261,6 +266,7 @@ impl Scenario {
             Role::Operator => self.cluster.operators,
             Role::Watcher => self.cluster.watchers,
             Role::Lender => self.cluster.lenders,
+            Role::Relay => self.crowd.relays,
             Role::Keelchain => 1,
         };
         (0..count).map(|index| role.node(index)).collect()
@@ -394,6 +400,7 @@ impl Scenario {
         let left =
             (left - cluster.lender_coins * cluster.lenders as f64) / cluster.operators as f64;
         within("operator_coins", cluster.operator_coins, 0.0, left)?;
+        self.crowd.check(ledger.wallets).context("in [crowd]")?;
         for (phase, number) in self.traffic.iter().zip(1..) {
             phase.check().with_context(|| format!("in [[traffic]] number {number}"))?;
         }

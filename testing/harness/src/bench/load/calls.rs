@@ -62,6 +62,12 @@ impl Users {
             self.confirmed.add(request.clone());
             self.lateness.confirming.note(now_ms().saturating_sub(due_ms) as f64);
         }
+        if let Action::Transfer { to, .. } = request.action
+            && self.scenario.crowd.wallets > 0
+            && outcome.as_ref().is_ok_and(Outcome::is_accepted)
+        {
+            self.payments.lock().extend([request.account, to].map(|side| (side, request.id())));
+        }
         let submission = Submission { due_ms, ended_ms: now_ms(), hostile, request, answer };
         self.recorder.write(&Entry::Submission(submission));
         outcome

@@ -50,6 +50,21 @@ fn refund_key(rank: usize, fast: bool) -> signing::Keypair {
     Wallets::refund_key(if fast { !rank } else { rank })
 }
 
+/// Gives the scripts of a wallet's two deposit addresses, under the founders' roster.
+pub(in crate::bench) fn deposit_scripts(
+    bridge: &crate::bridge::Bridge,
+) -> impl Fn(usize) -> [bitcoin::ScriptBuf; 2] {
+    let ((roster, version), accounts) =
+        (super::UserView::new(bridge).roster, &bridge.wallets.accounts);
+    move |rank| {
+        [false, true].map(|fast| {
+            let refund_key = refund_key(rank, fast).x_only_public_key().0;
+            let terms = DepositTerms { account: accounts[rank].0, refund_key };
+            DepositAddress::new(roster, context(&version), terms).script
+        })
+    }
+}
+
 impl Users {
     /// Pays a wallet's address, and opens it meanwhile unless `open_at_depth` puts that off.
     pub(super) async fn deposit(

@@ -22,11 +22,12 @@ use audit::record::Recorder;
 use balances::Balances;
 use bitcoin::{Amount, ScriptBuf};
 pub(super) use demand::Demand;
+pub(super) use deposits::deposit_scripts;
 use keelchain::Purse;
 use node_runtime::Shutdown;
 use parking_lot::{Mutex, RwLock};
 use quay_state::bridge::Settings;
-use quay_state::{AccountId, AccountKey, Blob, Request, Signer};
+use quay_state::{AccountId, AccountKey, Blob, Request, RequestId, Signer};
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 pub(super) use user_view::OpenClaim;
@@ -66,6 +67,8 @@ pub(super) struct Users {
     statuses: records::Recent<Blob>,
     /// Recent confirmed requests, to be replayed.
     confirmed: records::Recent<Request>,
+    /// Each side of each confirmed transfer, if a crowd should hear of them.
+    payments: Mutex<Vec<(AccountId, RequestId)>>,
     /// Keeps a fork from being recorded by every request that meets it.
     forked: parking_lot::Once,
     errands: TaskTracker,
@@ -89,6 +92,11 @@ impl Users {
     /// How many requests were left out because no wallet could afford them.
     pub fn unfunded(&self) -> u64 {
         self.unfunded.load(Ordering::Relaxed)
+    }
+
+    /// Each side of each transfer that was confirmed, in a run with a crowd.
+    pub fn take_payments(&self) -> Vec<(AccountId, RequestId)> {
+        std::mem::take(&mut self.payments.lock())
     }
 
     /// The newest Quay block that any user has been shown.

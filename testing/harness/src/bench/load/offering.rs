@@ -51,6 +51,7 @@ impl Users {
             statuses: records::Recent::default(),
             confirmed: records::Recent::default(),
 
+            payments: Mutex::default(),
             forked: parking_lot::Once::new(),
             errands: TaskTracker::new(),
             stop: Shutdown::new(),
