@@ -10,8 +10,14 @@ const BYTES_A_CONTAINER = 32;
 const ALL_UNITS = 21e14;
 const [BRACKET, BRACE] = [0x5b, 0x7b];
 
-/** A body's text, piece by piece. Past `bytesMax` it hangs up, and throws a `ProofError`. */
-export async function* textOf(response: Response, bytesMax = ANSWER_BYTES_MAX) {
+/**
+ * A body's text, piece by piece. Past `bytesMax` it hangs up, and throws a `ProofError`. A reader of a
+ * stream passes true to `next` when it has let go of what came before, and the count starts again.
+ */
+export async function* textOf(
+  response: Response,
+  bytesMax = ANSWER_BYTES_MAX,
+): AsyncGenerator<string, void, boolean | undefined> {
   const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
   let [bytes, containers] = [0, 0];
   try {
@@ -19,7 +25,7 @@ export async function* textOf(response: Response, bytesMax = ANSWER_BYTES_MAX) {
       bytes += read.value.length;
       for (const byte of read.value) if (byte === BRACKET || byte === BRACE) containers++;
       demand(Math.max(bytes, containers * BYTES_A_CONTAINER) <= bytesMax, "its answer is too long");
-      yield decoder.decode(read.value, { stream: true });
+      if (yield decoder.decode(read.value, { stream: true })) [bytes, containers] = [0, 0];
     }
   } finally {
     void reader?.cancel().catch(() => {});

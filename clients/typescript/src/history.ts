@@ -11,10 +11,13 @@ import {
   UnreachableError,
 } from "./errors.ts";
 import { checkGoesOn, paymentsAfter, placeOf } from "./payments.ts";
-import type { Quay } from "./quay/client.ts";
+import type { Quay, Status } from "./quay/client.ts";
 import { Node } from "./quay/nodes.ts";
 import { requestId } from "./quay/requests.ts";
 import type { Hex, Network } from "./types.ts";
+
+/** A transfer's proof that came with it, and so needn't be asked for. */
+type Given = { node: Node; status: Status };
 
 const PATIENCE_MS = 5_000;
 /** How many proven transfers are remembered, for a caller that asks for the newest again and again. */
@@ -324,11 +327,11 @@ export class History {
    * Checks a transfer's sender, receiver, amount, memo and block against the sequencers' certificate.
    * False means that nobody has its proof. It throws if the transfer is shown to be false.
    */
-  prove(transfer: TransferItem): Promise<boolean> {
-    return this.#prove(transfer);
+  prove(transfer: TransferItem, given?: Given): Promise<boolean> {
+    return this.#prove(transfer, undefined, given);
   }
 
-  async #prove(transfer: TransferItem, firstUrl?: string): Promise<boolean> {
+  async #prove(transfer: TransferItem, firstUrl?: string, given?: Given): Promise<boolean> {
     const { request, from, to, amount, memo, fee, salt, expiry_s, exact_nonce } = transfer;
     // The id covers the sender's key, and not how its account is spelt.
     demand(transfer.kind === "transfer" && from === from.toLowerCase(), "the transfer is misspelt");
@@ -346,7 +349,9 @@ export class History {
     demand(id === request, `the transfer is not what request ${request} says`);
     let height = this.#proven.get(id);
     if (height === undefined) {
-      const outcome = await this.#outcome(id, firstUrl);
+      const outcome = await (given
+        ? this.quay.checkOutcome(given.node, id, given.status)
+        : this.#outcome(id, firstUrl));
       demand(!(outcome instanceof RefusedError), `request ${id} was refused`);
       if (outcome === null) return false;
       this.#proven.set(id, (height = outcome.height));

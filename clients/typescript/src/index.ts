@@ -24,6 +24,7 @@ export type { Unsigned } from "./keelchain/transactions.ts";
 export type { SentPayment } from "./keelchain/unburied.ts";
 export { type Payee, payeeIn, uriOf } from "./keelchain/uris.ts";
 export { Keys, newMnemonic } from "./keys.ts";
+export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";
 export type { Fate } from "./quay/fate.ts";
 export {
@@ -35,6 +36,5 @@ export {
 } from "./quay/requests.ts";
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
-export type { Update } from "./updates.ts";
-export { type Paying, Wallet, type Withdrawing } from "./wallet.ts";
+export { type Listening, type Paying, Wallet, type Withdrawing } from "./wallet.ts";
 export { mnemonicIn } from "./words.ts";

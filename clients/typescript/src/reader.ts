@@ -189,16 +189,21 @@ export class Reader {
       proof: true,
     });
     if (answer === null) return null;
-    const [leaves, reads] = [answer.proof.archived, answer.proof.earlier ?? []];
+    return { answer, proven: await this.checkRows(node, floor, answer.proof) };
+  }
+
+  /** The rows behind some crossings, from the state or the archive, in a proof that `node` gave. */
+  async checkRows(node: Node, floor: number, proof: any): Promise<rows.Rows> {
+    const [leaves, reads] = [proof.archived, proof.earlier ?? []];
     const isPadded = [leaves, reads].some((it) => !Array.isArray(it) || it.length > LEAVES_MAX);
     demand(!isPadded, "the proof has more than a page needs");
-    const proven = await this.quay.check(node, floor, answer.proof.keys, answer.proof);
+    const proven = await this.quay.check(node, floor, proof.keys, proof);
     const earlier = [];
     for (const read of reads) {
       earlier.push(await this.quay.check(node, 0, [rows.archive.key], read));
     }
     proven.addArchived(leaves, earlier);
-    return { answer, proven };
+    return proven;
   }
 
   async #find<T>(path: string, row: rows.Row<unknown>, check: (told: T, proven: rows.Rows) => T) {

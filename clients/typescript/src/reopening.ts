@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import { outpointOf } from "./keelchain/transactions.ts";
 import type { Keys } from "./keys.ts";
+import type { News } from "./news.ts";
 import * as rows from "./quay/rows.ts";
 import type { Reader } from "./reader.ts";
 
@@ -30,4 +31,25 @@ export async function rostersToReopen(
     if (found.every((it) => it === null)) closed.push(ids.at(-1)!);
   }
   return closed;
+}
+
+/** Calls `reopen` whenever the news could mean that a closed address was paid, and never twice at once. */
+export class Reopener {
+  #isDue = false;
+  #isBusy = false;
+  #tip?: number;
+
+  constructor(private readonly reopen: () => Promise<void>) {}
+
+  hear(news: News): void {
+    if (news.kind === "bridge" || news.kind === "coins") this.#isDue = true;
+    // With no news of coins, any block may hold such a payment.
+    if (news.kind === "head" && news.coins_height === null && news.keelchain_height !== this.#tip)
+      [this.#isDue, this.#tip] = [true, news.keelchain_height];
+    if (!this.#isDue || this.#isBusy) return;
+    [this.#isDue, this.#isBusy] = [false, true];
+    void this.reopen()
+      .catch(() => (this.#isDue = true))
+      .finally(() => (this.#isBusy = false));
+  }
 }

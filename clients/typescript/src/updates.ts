@@ -1,68 +1,40 @@
-// Following an account's crossings. Pushed events carry no proofs, so each is only a bell that says
-// when to read again, and a node that rings no bell delays the news by a few seconds at most.
+// Following the newest of an account's crossings. Its lists are read again whenever its news says that
+// they have changed, and every few seconds only while no node gives news.
 
-import { createParser } from "eventsource-parser";
-import { textOf } from "./answers.ts";
-import type { Reader } from "./reader.ts";
 import { UnreachableError } from "./errors.ts";
-import type { Deposit, Withdrawal } from "./types.ts";
+import { listen } from "./listening.ts";
+import type { News, Update } from "./news.ts";
+import type { Reader } from "./reader.ts";
+import { sleep } from "./sleep.ts";
 
-const UNPROMPTED_MS = 5_000;
-/** How often Keelchain is asked for payments to an address that Quay has closed. */
-const REOPEN_MS = 10_000;
-const RECONNECT_MS = 1_000;
-/** However often the bell rings. */
+const WHILE_QUIET_MS = 5_000;
+/** A node that keeps a crossing's news back delays it by this much. */
+const UNPROMPTED_MS = 300_000;
+/** However often news comes. */
 const BETWEEN_READS_MS = 100;
 
-export type Update = { kind: "deposit"; item: Deposit } | { kind: "withdrawal"; item: Withdrawal };
-
-function sleep(durationMs: number, ...signals: AbortSignal[]): Promise<void> {
-  return new Promise((resolve) => {
-    const wake = () => {
-      clearTimeout(timer);
-      signals.forEach((signal) => signal.removeEventListener("abort", wake));
-      resolve();
-    };
-    const timer = setTimeout(wake, signals.some((signal) => signal.aborted) ? 0 : durationMs);
-    signals.forEach((signal) => signal.addEventListener("abort", wake));
-  });
-}
-
-async function listen(url: () => string, ring: () => void, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted) {
-    try {
-      // A stream that outgrows any one answer is simply opened again.
-      const parser = createParser({ onEvent: ring });
-      for await (const text of textOf(await fetch(url(), { signal }))) parser.feed(text);
-    } catch {
-      // Reading goes on without the bell.
-    }
-    await sleep(RECONNECT_MS, signal);
-  }
-}
-
-async function repeat(work: () => Promise<void>, signal: AbortSignal): Promise<void> {
-  while ((await sleep(REOPEN_MS, signal), !signal.aborted)) {
-    // The reads report an outage of Quay, and need no Keelchain node.
-    await work().catch(() => {});
-  }
+interface Following {
+  account: string;
+  limit: number;
+  news?: (signal: AbortSignal) => AsyncIterable<News>;
 }
 
 /** The newest `limit` crossings of each kind as they are now, and then each that changes. */
 export async function* updates(
   bridge: Reader,
-  { account, limit, reopen }: { account: string; limit: number; reopen?: () => Promise<void> },
+  { account, limit, news = (it) => listen(bridge, { account, scripts: () => [] }, it) }: Following,
   signal: AbortSignal,
 ): AsyncGenerator<Update> {
   const ended = new AbortController();
-  let [bell, shown] = [new AbortController(), new Set<string>()];
-  const url = () => `${bridge.quay.nodes.urls[0]}/v1/bridge/accounts/${account}/updates`;
-  void listen(
-    () => `${url()}?limit=${limit}`,
-    () => bell.abort(),
-    ended.signal,
-  );
-  if (reopen) void repeat(reopen, ended.signal);
+  let [bell, shown, isQuiet] = [new AbortController(), new Set<string>(), false];
+  const ring = async () => {
+    for await (const { kind } of news(ended.signal)) {
+      if (kind === "quiet" || kind === "head") isQuiet = kind === "quiet";
+      if (["deposit", "withdrawal", "gap", "quiet"].includes(kind)) bell.abort();
+    }
+  };
+  // Only a fork ends the news, and the next read throws for that too.
+  ring().catch(() => bell.abort());
   try {
     while (!signal.aborted) {
       bell = new AbortController();
@@ -70,7 +42,7 @@ export async function* updates(
       yield* now?.filter((update) => !shown.has(JSON.stringify(update))) ?? [];
       if (now) shown = new Set(now.map((update) => JSON.stringify(update)));
       await sleep(BETWEEN_READS_MS, signal);
-      await sleep(UNPROMPTED_MS, bell.signal, signal);
+      await sleep(isQuiet || !now ? WHILE_QUIET_MS : UNPROMPTED_MS, bell.signal, signal);
     }
   } finally {
     ended.abort();

@@ -32,6 +32,8 @@ import { finalized } from "./keelchain/psbts.ts";
 import { exported, feeOf, refund, total, type Unsigned } from "./keelchain/transactions.ts";
 import type { SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
+import { listen } from "./listening.ts";
+import type { News, Update } from "./news.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { Rejections } from "./quay/rejections.ts";
 import {
@@ -43,13 +45,24 @@ import {
   transferFee,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
-import { rostersToReopen } from "./reopening.ts";
+import { Reopener, rostersToReopen } from "./reopening.ts";
 import { Kept } from "./storage.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
-import { type Update, updates } from "./updates.ts";
+import { updates } from "./updates.ts";
 
 const QUOTE_ROUNDS = 6;
 const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
+
+/** A stream follows the deposit addresses of this many of the newest rosters. */
+const ROSTERS_FOLLOWED = 63;
+
+export interface Listening {
+  /** From the last `cursor` news of an earlier run. Without one, only payments from now on are told. */
+  cursor?: string;
+  signal?: AbortSignal;
+  /** False keeps the user's own Keelchain address from the node, and takes no `coins` from it. */
+  coins?: boolean;
+}
 
 export interface Paying {
   /** The most to pay miners, such as a `paymentFee` that a person has seen. */
@@ -173,7 +186,7 @@ export class Wallet {
 
   /**
    * Opens again each address that Keelchain shows paid and Quay has evicted, so that Quay finds the
-   * deposit. {@link updates} does this by itself.
+   * deposit. {@link news} and {@link updates} do this by themselves.
    */
   async reopenPaid(): Promise<void> {
     const { quay, rosters } = this.bridge;
@@ -346,11 +359,38 @@ export class Wallet {
     return this.bridge.withdrawals(this.account, paging);
   }
 
+  /**
+   * The balance, crossings and Keelchain coins as they stand, and then each payment and each change,
+   * until `signal` or a `break`. It moves to another node if one fails, lies or goes quiet.
+   */
+  async *news({
+    cursor,
+    signal = new AbortController().signal,
+    coins = true,
+  }: Listening = {}): AsyncGenerator<News> {
+    const scripts = () => {
+      const newest = this.bridge.rosters.announcements.slice(-ROSTERS_FOLLOWED);
+      const deposits = newest.map((it) => hex.encode(this.#outputOf(it).script));
+      return coins ? [scriptHexOf(this.keys.address), ...deposits] : deposits;
+    };
+    const reopener = new Reopener(() => this.reopenPaid());
+    for await (let news of listen(
+      this.bridge,
+      { account: this.account, scripts, cursor },
+      signal,
+    )) {
+      if (!coins && news.kind === "coins") continue;
+      if (!coins && news.kind === "head") news = { ...news, coins_height: null };
+      reopener.hear(news);
+      yield news;
+    }
+  }
+
   /** The newest crossings as they are, and then as they change, until `signal` or a `break`. */
   updates(signal = new AbortController().signal, limit = 25): AsyncGenerator<Update> {
     return updates(
       this.bridge,
-      { account: this.account, limit, reopen: () => this.reopenPaid() },
+      { account: this.account, limit, news: (signal) => this.news({ signal }) },
       signal,
     );
   }

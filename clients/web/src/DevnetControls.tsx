@@ -14,7 +14,10 @@ const OUTAGES: Record<Outage, { button: string; outcome: string }> = {
 /** Attacks for a newcomer to watch. Only a devnet's own server has the route behind them. */
 export function DevnetControls() {
   const { pollMs } = useSite();
-  const devnet = useLive(() => ask<Devnet>("devnet"), 4 * pollMs);
+  const devnet = useLive(
+    () => ask<Devnet>("devnet"),
+    (hasFailed) => (hasFailed ? 4 * pollMs : Infinity),
+  );
   const task = useTask();
   const act = (act: DevnetAct, outcome: string) => () =>
     task.run(async () => {

@@ -5,9 +5,9 @@ import { UNITS_PER_COIN } from "../amounts.ts";
 
 const COINS_MAX = 21_000_000;
 
-const whole = v.pipe(v.number(), v.safeInteger(), v.minValue(0));
-const bytes = v.pipe(v.string(), v.regex(/^([0-9a-f]{2})*$/, "Expected hexadecimal"));
-const hash = v.pipe(bytes, v.length(64));
+export const whole = v.pipe(v.number(), v.safeInteger(), v.minValue(0));
+export const bytes = v.pipe(v.string(), v.regex(/^([0-9a-f]{2})*$/, "Expected hexadecimal"));
+export const hash = v.pipe(bytes, v.length(64));
 const units = v.pipe(
   v.number(),
   v.minValue(0),

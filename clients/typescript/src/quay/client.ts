@@ -38,7 +38,7 @@ interface ProvenRead {
   values: rows.ProvenValue[];
 }
 
-interface Status {
+export interface Status {
   encoded_outcome: Hex;
   reason: string | null;
   proof: { ancestors: Header[]; head: CertifiedHeader; outcomes: { proof: Proof }[] };

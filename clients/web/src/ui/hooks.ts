@@ -7,10 +7,16 @@ export interface Live<T> {
   refresh: () => void;
 }
 
-/** Calls `load` again `pauseMs` after each answer, never twice at once. A hidden tab rests, unless it `isAwaited`. */
+/** The pause after an answer. It may depend on whether that was a failure, and may be `Infinity`. */
+type Pause = number | ((hasFailed: boolean) => number);
+
+/**
+ * Calls `load` again `pauseMs` after each answer, never twice at once. A hidden tab rests, unless it
+ * `isAwaited`, and loads when it is shown again.
+ */
 export function useLive<T>(
   load: () => Promise<T>,
-  pauseMs: number,
+  pauseMs: Pause,
   keys: unknown[] = [],
   isAwaited = () => false,
 ): Live<T> {
@@ -20,22 +26,43 @@ export function useLive<T>(
     let isOver = false;
     const loop = async () => {
       while (!isOver) {
-        const woken = new Promise<void>((resolve) => (wake.current = resolve));
+        let ring = () => {};
+        const woken = new Promise<void>((resolve) => (wake.current = ring = resolve));
+        let hasFailed = false;
         if (!document.hidden || isAwaited()) {
           const next = await load().then(
             (value) => ({ value, error: undefined }),
             (error: unknown) => ({ error }),
           );
+          hasFailed = next.error !== undefined;
           if (!isOver) setLatest((old) => ({ ...old, ...next }));
         }
-        await Promise.race([woken, sleep(pauseMs)]);
+        const restMs = typeof pauseMs === "number" ? pauseMs : pauseMs(hasFailed);
+        const timer = restMs < Infinity ? setTimeout(() => ring(), restMs) : undefined;
+        await woken;
+        clearTimeout(timer);
       }
     };
     setLatest({});
     void loop();
-    return () => void (isOver = true);
+    const onShown = () => document.hidden || wake.current();
+    document.addEventListener("visibilitychange", onShown);
+    return () => {
+      isOver = true;
+      document.removeEventListener("visibilitychange", onShown);
+    };
   }, keys);
   return { ...latest, refresh: useCallback(() => wake.current(), []) };
+}
+
+/** Calls `act` every `everyMs`, for as long as `isOn`. */
+export function useInterval(act: () => void, everyMs: number, isOn: boolean): void {
+  useEffect(() => {
+    if (!isOn) return;
+    act();
+    const timer = setInterval(act, everyMs);
+    return () => clearInterval(timer);
+  }, [isOn]);
 }
 
 /** `value`, once it has stayed the same for `pauseMs`. */

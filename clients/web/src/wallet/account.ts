@@ -17,12 +17,15 @@ import {
 import { useEffect, useMemo, useRef } from "preact/hooks";
 import { followPayments } from "../model/payments.ts";
 import { useSite } from "../site.ts";
-import { type Live, sleep, useLive } from "../ui/hooks.ts";
+import { type Live, useInterval, useLive } from "../ui/hooks.ts";
+import { useNews } from "./news.ts";
 import { type Resending, useResending } from "./resending.ts";
 import { type Trial, useTrial } from "./Trial.tsx";
 
 const PAGE_SIZE = 20;
 const PAGE_SIZE_MAX = 100;
+/** Quay is read this often with no news, so a node that keeps some back can't do so for long. */
+const UNPROMPTED_MS = 300_000;
 const AWAITED = ["signing", "swept", "unsweepable", "expiring", "queued", "batched"];
 
 export type Ledger = "Quay" | "Keelchain";
@@ -76,53 +79,86 @@ export function useAccount(keys: Keys): Account {
   const [pages, settled] = [useRef(1), useRef(new Set<string>())];
   // A hidden tab goes on reading for as long as it may have something to notify of.
   const isAwaited = useRef(false);
-  const quay = useLive(
-    async () => {
-      const [read, hasDeepReorg] = await Promise.all([
-        readQuay(wallet, pages.current),
-        bridge.hasDeepReorg(),
-      ]);
-      return { ...read, hasDeepReorg };
-    },
-    pollMs,
+  const untilNews = (polls: number) => (hasFailed: boolean) =>
+    hasFailed ? polls * pollMs : Infinity;
+  const lists = useLive(
+    () => readQuay(wallet, pages.current),
+    (hasFailed) => (hasFailed ? pollMs : UNPROMPTED_MS),
     [wallet],
     () => isAwaited.current,
   );
+  const deepReorg = useLive(() => bridge.hasDeepReorg(), untilNews(1));
   const batched = useRef<Withdrawal[]>([]);
-  batched.current = quay.value?.withdrawals.filter((it) => it.state === "batched") ?? [];
-  const keelchain = useLive(
+  batched.current = lists.value?.withdrawals.filter((it) => it.state === "batched") ?? [];
+  const coins = useLive(
     () => readKeelchain(bridge, wallet, settled.current, batched.current),
-    pollMs,
+    untilNews(1),
     [wallet],
     () => isAwaited.current,
   );
+  const { payments = [], lost = [] } = coins.value ?? {};
   isAwaited.current =
-    (keelchain.value?.payments.length ?? 0) > 0 ||
-    [...(quay.value?.deposits ?? []), ...(quay.value?.withdrawals ?? [])].some((it) =>
+    payments.length > 0 ||
+    [...(lists.value?.deposits ?? []), ...(lists.value?.withdrawals ?? [])].some((it) =>
       AWAITED.includes(it.state),
     );
   const readTransfers = () => bridge.history.transfers(wallet.account, { limit: PAGE_SIZE });
-  const transfers = useLive(readTransfers, 12 * pollMs, [wallet]);
-  useEffect(transfers.refresh, [quay.value?.balance]);
+  const transfers = useLive(readTransfers, untilNews(12), [wallet]);
+  useEffect(transfers.refresh, [lists.value?.balance]);
   const keeper = useMemo(() => new AddressKeeper(bridge, wallet), [wallet]);
-  const address = { ...useLive(() => keeper.renew(), 4 * pollMs, [wallet]), value: keeper.address };
-  const isFast = useLive(() => wallet.isFast(), 4 * pollMs, [wallet, address.value]);
-  // Reads stay with a node for as long as its proofs hold, and an old block's hold for ever.
-  useLive(() => bridge.quay.refresh(), 12 * pollMs);
+  const address = {
+    ...useLive(() => keeper.renew(), untilNews(4), [wallet]),
+    value: keeper.address,
+  };
+  const isFast = useLive(() => wallet.isFast(), untilNews(4), [wallet, address.value]);
+  // A proof doesn't say that it is recent, so the first node could show a page with no floor the past.
+  const floor = useLive(() => bridge.quay.refresh().then(lists.refresh), untilNews(12));
   const resending = useResending(wallet);
   const trial = useTrial(wallet);
 
-  const ended = quay.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
+  const ended = lists.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
-  const refresh = () => [quay, keelchain].forEach((live) => live.refresh());
+  const readAgain = (...lives: Live<unknown>[]) => lives.forEach((live) => live.refresh());
+  const refresh = () => readAgain(lists, coins);
+  const { pulse, quietAt } = useNews(wallet, ({ kind }) => {
+    if (["balance", "deposit", "withdrawal", "gap"].includes(kind)) lists.refresh();
+    if (kind === "payment" || kind === "gap") transfers.refresh();
+    if (kind === "bridge") readAgain(deepReorg, address, isFast);
+    if (kind === "coins") coins.refresh();
+  });
+  // What is under way on Keelchain gets deeper with each block, and so does a new roster's announcement.
+  const { refund_blocks } = bridge.params;
+  const isMoving =
+    lost.length > 0 || payments.some((it) => (it.spender?.confirmations ?? 0) <= refund_blocks);
   useEffect(() => {
-    const closing = new AbortController();
-    void listen(wallet, closing.signal, refresh, pollMs);
-    return () => closing.abort();
-  }, [wallet]);
+    if (isMoving) coins.refresh();
+    if (keeper.isStandIn) address.refresh();
+  }, [pulse?.coins_height, settled.current.size]);
+  // The stream doesn't follow the address that a withdrawal pays, and some nodes tell of no coins.
+  useInterval(coins.refresh, pollMs, pulse?.coins_height === null || batched.current.length > 0);
+  const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address, isFast);
+  useInterval(readAll, 6 * pollMs, quietAt !== undefined);
 
-  const lagBlocks = (keelchain.value?.height ?? 0) - (quay.value?.keelchainHeight ?? Infinity);
-  const isQuayDown = quay.error !== undefined || lagBlocks >= lateBlocks;
+  const quay = {
+    ...lists,
+    error: lists.error ?? deepReorg.error,
+    value: lists.value && {
+      ...lists.value,
+      hasDeepReorg: deepReorg.value,
+      keelchainHeight: Math.max(lists.value.keelchainHeight, pulse?.keelchain_height ?? 0),
+    },
+  };
+  const keelchain = {
+    ...coins,
+    value: coins.value && {
+      ...coins.value,
+      height: Math.max(coins.value.height, pulse?.coins_height ?? 0),
+    },
+  };
+  const lagBlocks =
+    (pulse?.coins_height ?? coins.value?.height ?? 0) - (quay.value?.keelchainHeight ?? Infinity);
+  const isStalled = quietAt !== undefined && bridge.quay.floor <= quietAt;
+  const isQuayDown = quay.error !== undefined || lagBlocks >= lateBlocks || isStalled;
   const addressToPay = async () => {
     if (!isQuayDown) await keeper.renew().catch(() => {});
     if (keeper.address === undefined) throw new Error("there is no deposit address just now");
@@ -165,6 +201,12 @@ export class AddressKeeper {
   /** It outlasts an outage of Quay, but no other failure: that may be why it is not safe to pay. */
   get address(): string | undefined {
     return this.#opened?.address;
+  }
+
+  /** Whether it is an older roster's, until the newest one's announcement is buried. */
+  get isStandIn(): boolean {
+    const roster = this.#opened?.roster ?? Infinity;
+    return this.bridge.rosters.numbered.some(([id]) => id > roster);
   }
 
   async renew(): Promise<string> {
@@ -253,16 +295,4 @@ async function readPages<P extends Page<unknown>>(
     all = { ...page, items: [...all.items, ...page.items] };
   }
   return all;
-}
-
-/** Pushed news only hurries the next read, so a broken stream costs nothing but time. */
-async function listen(wallet: Wallet, signal: AbortSignal, onNews: () => void, pauseMs: number) {
-  while (!signal.aborted) {
-    try {
-      for await (const _news of wallet.updates(signal)) onNews();
-    } catch {
-      // The reads report any outage.
-    }
-    await sleep(4 * pauseMs);
-  }
 }

@@ -47,6 +47,8 @@ test("the browser catches a lying node, and keeps what was proven", (t) =>
         doctor(answer);
         await route.fulfill({ json: answer });
       });
+      // An idle page reads when its user comes back to it.
+      await user.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
       await user.sees("This node is lying.");
       await user.sees("Last proven balance");
       assert.equal(await user.balance("Quay", () => true), proven, name);

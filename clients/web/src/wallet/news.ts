@@ -1,0 +1,35 @@
+// The wallet's one stream, which says when each of the page's reads is worth making again.
+
+import type { News, Pulse, Wallet } from "@ferrybridge/client";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { chosenNode } from "../model/saved.ts";
+import { useSite } from "../site.ts";
+
+export interface Hearing {
+  /** The last that the node sent, unless it has gone quiet. */
+  pulse?: Pulse;
+  /** While no node gives news: the highest block that the page knew when the last one went quiet. */
+  quietAt?: number;
+}
+
+export function useNews(wallet: Wallet, onNews: (news: News) => void): Hearing {
+  const { bridge } = useSite();
+  const [[hearing, setHearing], handler] = [useState<Hearing>({}), useRef(onNews)];
+  handler.current = onNews;
+  useEffect(() => {
+    // A user who has chosen a Keelchain node takes nothing about Keelchain from this site.
+    const [closing, coins] = [new AbortController(), chosenNode() === null];
+    const goQuiet = () => setHearing(({ quietAt = bridge.quay.floor }) => ({ quietAt }));
+    const hear = async () => {
+      for await (const news of wallet.news({ signal: closing.signal, coins })) {
+        if (news.kind === "head") setHearing({ pulse: news });
+        else if (news.kind === "quiet") goQuiet();
+        else handler.current(news);
+      }
+    };
+    // Only a fork ends the news, and the reads report that.
+    hear().catch(goQuiet);
+    return () => closing.abort();
+  }, [wallet]);
+  return hearing;
+}
