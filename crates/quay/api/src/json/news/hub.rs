@@ -9,7 +9,7 @@ use node_runtime::Topics;
 use quay_client::wire::Code;
 use quay_state::{AccountId, State, keys};
 use replica::{Head, Replica};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, interval, sleep};
 
@@ -25,6 +25,8 @@ const PULSE_GAP: Duration = Duration::from_secs(15);
 /// The streams get it a few at a time, or news would wait behind thousands of writes.
 const PULSE_STEP: Duration = Duration::from_millis(50);
 const PULSES_A_STEP_MIN: usize = 50;
+/// Fewer than the index has readers.
+const LATECOMERS_AT_ONCE: usize = 3;
 
 /// What a stream can wait for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +58,8 @@ pub(super) struct Hub {
     /// The newest `head` event.
     pub(super) pulse: watch::Sender<Bytes>,
     pub(super) coins: Option<CoinIndex>,
+    /// Streams that are catching up queue here for the index, so that news doesn't wait behind a crowd.
+    pub(super) latecomers: Semaphore,
     has_payments: bool,
 }
 
@@ -80,7 +84,8 @@ impl Slot {
             let mut view = View { head: hashed(replica.head()), deposits: <_>::default() };
             view.deposits.update(view.head.state());
             let (topics, view, pulse) = (<_>::default(), watch::Sender::new(view), <_>::default());
-            let hub = Arc::new(Hub { topics, view, pulse, coins, has_payments });
+            let latecomers = Semaphore::new(LATECOMERS_AT_ONCE);
+            let hub = Arc::new(Hub { topics, view, pulse, coins, latecomers, has_payments });
             *slot = Arc::downgrade(&hub);
             tokio::spawn(follow(slot.clone(), replica));
             tokio::spawn(pulse_all(slot.clone()));

@@ -36,6 +36,7 @@ pub(super) struct Listener {
     account: AccountId,
     scripts: Vec<ScriptBuf>,
     cursor: Cursor,
+    is_caught_up: bool,
     shown: Shown,
     /// Pays for `shown`.
     share: Option<Share>,
@@ -114,8 +115,8 @@ impl Listener {
             payments: end_of(head.height().0),
             endings: Endings::of(head.state(), account),
         });
-        let (shown, share) = Default::default();
-        Self { service, hub, caller, account, scripts, cursor, shown, share, wakers }
+        let (is_caught_up, shown, share) = Default::default();
+        Self { service, hub, caller, account, scripts, cursor, is_caught_up, shown, share, wakers }
     }
 
     /// Everything as it stands and all that was missed, then a `head`, and then each change.
@@ -132,6 +133,7 @@ impl Listener {
                 owed = Vec::from_iter(more_payments.filter(is_due).map(|_| Payments));
                 owed.extend(more_crossings.map(|_| Crossings));
             }
+            self.is_caught_up = true;
             let mut caught_up = Events::default();
             caught_up.push(&self.hub.head_news());
             yield caught_up.reaching(self.cursor).finish();
@@ -191,8 +193,9 @@ impl Listener {
         let lists = lists_of(self.account, Some("transfer"), None, Term::movements)?;
         let paging = Paging { cursor: Some(after), limit: PAGE_MAX, order: Order::Oldest };
         let place = node_runtime::worker_place().await;
+        let turn = if self.is_caught_up { None } else { Some(self.hub.latecomers.acquire().await) };
         let page = index.changes(&lists, paging).await?;
-        drop(place);
+        drop((place, turn));
         let whole_to = end_of(page.coverage.height.min(height));
         let next = page.next_cursor.and_then(|it| it.parse().ok()).filter(|it| *it < whole_to);
         let reached = next.unwrap_or(whole_to).max(after);
