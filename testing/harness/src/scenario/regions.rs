@@ -42,7 +42,7 @@ impl Region {
             Role::Operator => self.operators,
             Role::Watcher => self.watchers,
             Role::Lender => self.lenders,
-            Role::Keelchain => 0,
+            Role::Relay | Role::Keelchain => 0,
         })
     }
 }
