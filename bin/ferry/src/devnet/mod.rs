@@ -251,6 +251,7 @@ impl Devnet {
             no_wait: false,
             again: 0,
             id: None,
+            unsigned: <_>::default(),
             command,
         })
         .await

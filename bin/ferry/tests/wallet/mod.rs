@@ -1,6 +1,7 @@
 //! `ferry wallet` and `ferry devnet`, run as a user would, against real processes.
 
 mod advances;
+mod custody;
 mod devnet;
 mod dropped;
 mod expiry;

@@ -68,6 +68,11 @@ impl Town {
         self.make(name, "restore --no-passphrase", of.identity["mnemonic"].as_str().unwrap()).await
     }
 
+    /// A new key that acts for `of`'s account.
+    pub async fn key_for(&self, name: &str, of: &User) -> User {
+        self.make(name, &format!("new --no-passphrase --account {}", of.account()), "").await
+    }
+
     /// A user with 10 coins on Keelchain.
     pub async fn funded_user(&self, name: &str) -> User {
         let user = self.user(name).await;

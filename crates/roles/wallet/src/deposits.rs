@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet, fmt, time::Duration};
 use bitcoin::{Address, Amount, FeeRate, OutPoint, ScriptBuf, Transaction, Txid, key::Keypair};
 use params::KeelHeight;
 use quay_state::{
-    Action, Key, Refusal, Rejection, Request, Signer,
+    AccountId, Action, Key, Refusal, Rejection, Request, Signer,
     bridge::{self, AddressId, BridgeAction, BridgeRefusal, CrossingId, DepositStatus, Finished},
     keys,
 };
@@ -48,7 +48,13 @@ impl DepositAddress {
         BridgeAction::OpenAddress { roster, refund_key, fast }.into()
     }
 
-    fn row(&self) -> Key<bridge::Address> {
+    /// The same for any signer, which leaves that as it is.
+    pub(crate) fn renewal(&self) -> Action {
+        let Self { roster, terms: DepositTerms { account, refund_key }, .. } = *self;
+        BridgeAction::OpenAddressFor { account: AccountId(account), roster, refund_key }.into()
+    }
+
+    pub(crate) fn row(&self) -> Key<bridge::Address> {
         keys::addresses(&AddressId::of(self.roster, &self.terms))
     }
 
@@ -150,7 +156,9 @@ impl Bridge {
 
     /// Makes sure that Quay looks out for an address. It then finds earlier payments too.
     pub async fn open(&self, signer: &Signer, address: &DepositAddress) -> Result<(), Error> {
-        let opening = address.opening(self.is_fast(address).await?);
+        // A hot key may renew a fast address, but not ask for one.
+        let opening =
+            if self.is_fast(address).await? { address.renewal() } else { address.opening(false) };
         self.send_opening(signer.sign(Amount::ZERO, opening)).await
     }
 
@@ -221,7 +229,7 @@ impl Bridge {
     /// named all that it has. An address's row lists only its latest, and Keelchain only those unswept.
     pub async fn other_deposits(
         &self,
-        account: quay_state::AccountId,
+        account: AccountId,
         known: &BTreeSet<OutPoint>,
     ) -> Result<(Vec<(OutPoint, DepositProgress)>, bool), Error> {
         let (named, mut found) = (self.quay.deposits_of(account).await?, Vec::new());

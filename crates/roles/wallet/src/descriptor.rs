@@ -1,22 +1,32 @@
 //! The public side of a user's Keelchain key, in the forms that other wallets read: output
 //! descriptors (BIP 380 and 386) and PSBTs (BIP 174 and 371).
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::LazyLock};
 
 use bitcoin::{
-    Address, NetworkKind, Psbt, TapLeafHash, XOnlyPublicKey, bip32::KeySource, key::Secp256k1,
+    Address, NetworkKind, Psbt, TapLeafHash, XOnlyPublicKey,
+    bip32::{ChildNumber, KeySource, Xpub},
+    key::Secp256k1,
+    secp256k1::VerifyOnly,
 };
-use miniscript::{DescriptorPublicKey, descriptor::checksum};
+use miniscript::{
+    DescriptorPublicKey,
+    descriptor::{Wildcard, checksum},
+};
 use tx_graph::{Draft, output::KeyOutput};
 
 use crate::Error;
 
-/// A single-key taproot wallet, of which only the first receiving address is used.
+static CURVE: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verification_only);
+
+/// A single-key taproot wallet. Its coins are at its first receiving address.
 #[derive(Clone, Debug)]
 pub struct Descriptor {
     text: String,
     key: XOnlyPublicKey,
     source: KeySource,
+    /// The parent of its receiving keys, if it has more than one.
+    receiving: Option<Xpub>,
 }
 
 impl Descriptor {
@@ -28,6 +38,19 @@ impl Descriptor {
     /// The fingerprint of the wallet's master key, and the path from it to that key.
     pub fn source(&self) -> &KeySource {
         &self.source
+    }
+
+    /// Its receiving key number `index`, which is below 2^31.
+    pub(crate) fn key_at(&self, index: u32) -> Option<XOnlyPublicKey> {
+        let child = self.receiving?.ckd_pub(&CURVE, ChildNumber::from_normal_idx(index).ok()?);
+        Some(child.ok()?.to_x_only_pub())
+    }
+
+    /// The same wallet, as if that key were its first.
+    pub(crate) fn at(&self, index: u32) -> Option<Self> {
+        let (fingerprint, path) = &self.source;
+        let path = [path.as_ref().split_last()?.1, &[index.into()]].concat();
+        Some(Self { key: self.key_at(index)?, source: (*fingerprint, path.into()), ..self.clone() })
     }
 
     /// A draft for an outside signer, which finds its key and its change by their BIP 32 paths.
@@ -61,10 +84,17 @@ impl FromStr for Descriptor {
                 return None;
             }
             let receiving = keys.clone().into_single_keys().into_iter().next()?;
+            let parent = match &receiving {
+                DescriptorPublicKey::XPub(it) if it.wildcard == Wildcard::Unhardened => {
+                    Some(it.xkey.derive_pub(&CURVE, &it.derivation_path).ok()?)
+                }
+                _ => None,
+            };
             let first = receiving.at_derivation_index(0).ok()?;
             Some(Self {
                 text: whole.to_string(),
-                key: first.derive_public_key(&Secp256k1::verification_only()).into(),
+                key: first.derive_public_key(&CURVE).into(),
+                receiving: parent,
                 source: (first.master_fingerprint(), first.full_derivation_path()?),
             })
         };

@@ -49,6 +49,12 @@ pub enum Error {
          tr([fingerprint/86h/1h/0h]tpub…/0/*), or its checksum is wrong"
     )]
     Descriptor,
+    #[error("the descriptor gives only one key; customers' addresses need one that ends in /*")]
+    NoWildcard,
+    #[error("Quay keeps at most {0} of an account's addresses open at once")]
+    TooManyAddresses(u64),
+    #[error("it has good signatures of {got} of the account's owners, and needs {needed}")]
+    TooFewSignatures { got: usize, needed: usize },
 }
 
 impl From<BridgeRefusal> for Error {

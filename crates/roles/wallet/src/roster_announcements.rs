@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::Context;
 use tx_graph::{Roster, RosterAnnouncement, RosterId};
 
 use crate::{Bridge, Error};
@@ -17,6 +18,21 @@ impl Bridge {
             .iter()
             .filter_map(|(height, it)| Some((*height, RosterAnnouncement::read(it)?)))
             .collect())
+    }
+
+    /// Those and the rosters that this client knows, and whether those could be read. Anyone can
+    /// flood the announcement script, so the known ones don't depend on it.
+    pub(crate) async fn all_announcements(
+        &self,
+    ) -> (BTreeSet<RosterAnnouncement>, anyhow::Result<()>) {
+        let (roster_chain, posted) = (self.roster_chain(), self.postings().await);
+        let known = (0..).map_while(|id| roster_chain.get(RosterId(id)));
+        let mut all: BTreeSet<_> =
+            known.filter_map(|it| Some(RosterAnnouncement::of(it.context().ok()?))).collect();
+        all.extend(posted.iter().flatten().map(|(_, roster_announcement)| *roster_announcement));
+        let unread =
+            "can't read the roster announcements, so deposits under later rosters may be due";
+        (all, posted.map(drop).context(unread))
     }
 
     /// The roster to make an address under: the newest whose roster announcement is buried, or the

@@ -151,6 +151,16 @@ impl Bridge {
         signer.sign(Amount::ZERO, BridgeAction::Reclaim { withdrawal, form }.into())
     }
 
+    /// Gets back a withdrawal that is still queued, with its operator's fee. It is free.
+    pub async fn cancel_withdrawal(
+        &self,
+        signer: &Signer,
+        withdrawal: WithdrawalId,
+    ) -> Result<(), Error> {
+        let request = signer.sign(Amount::ZERO, BridgeAction::Cancel { withdrawal }.into());
+        self.carry_out(request).await.map(drop)
+    }
+
     /// The account's newest withdrawals in Quay's state, newest first. All that are open are there.
     pub async fn withdrawals_of(
         &self,

@@ -5,9 +5,14 @@ use std::{fmt, path::PathBuf};
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, Denomination, Txid};
 use clap::{Args, Subcommand};
-use quay_state::AccountAddress;
+use quay_state::{AccountAddress, bridge::WithdrawalId};
 
-use super::NetworkOptions;
+use super::{
+    NetworkOptions,
+    amounts::parse_coins,
+    customers::Addresses,
+    policy_arguments::{PolicyCommand, Rotation, Unsigned},
+};
 use crate::{Descriptor, Link, coins};
 
 /// The arguments of `ferry wallet`. Other crates add commands by naming a `C` of their own.
@@ -37,6 +42,9 @@ pub struct Arguments<C: Subcommand = Command> {
     /// is run with it, it pays once and prints the same result.
     #[arg(long, global = true, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub id: Option<String>,
+    /// For an account with several owners.
+    #[command(flatten)]
+    pub unsigned: Unsigned,
     /// What to do.
     #[command(subcommand)]
     pub command: C,
@@ -89,7 +97,8 @@ pub enum Command {
         #[arg(long)]
         from_amount: bool,
     },
-    /// Stop a deposit or payment on Keelchain that is not mined, by spending its coins to this wallet.
+    /// Get back a withdrawal that is still queued. Or stop a deposit or payment on Keelchain that is
+    /// not mined, by spending its coins to this wallet.
     Cancel(Replace),
     /// Show how far each deposit and withdrawal has come, newest first.
     Status {
@@ -130,6 +139,26 @@ pub enum Command {
         /// The PSBT in base64, or a file that holds it in base64 or binary.
         psbt: String,
     },
+    /// Show this wallet's key, for an account's policy. It needs no network.
+    Key,
+    /// Give the account several owners, and a hot key with a daily limit.
+    #[command(subcommand)]
+    Policy(PolicyCommand),
+    /// Replace one of the account's keys. The account and its deposit addresses stay as they are.
+    Rotate(Rotation),
+    /// Add this wallet's signature to a request that --unsigned wrote. It needs no network.
+    Sign {
+        /// The request's file.
+        file: PathBuf,
+    },
+    /// Send a request that enough owners have signed. It needs no wallet, and lands only once.
+    Submit {
+        /// The request's file, or the copies that different owners have signed.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// List customers' deposit addresses, and open or renew them. It needs no wallet and no secret.
+    Addresses(Box<Addresses>),
 }
 
 impl Command {
@@ -160,14 +189,24 @@ impl Command {
 #[derive(Debug, Args)]
 pub struct Replace {
     /// The payment's txid, or a deposit's outpoint. It isn't needed if only one waits for a block.
-    #[arg(value_parser = parse_txid)]
-    pub txid: Option<Txid>,
+    /// `cancel` also takes a withdrawal's number.
+    #[arg(value_name = "ID", value_parser = parse_target)]
+    pub target: Option<Target>,
     /// Units to pay for each vbyte, in place of the going rate.
     #[arg(long)]
     pub fee_rate: Option<u32>,
     /// If it needs a new signature, print a PSBT for an outside wallet to sign.
     #[arg(long)]
     pub psbt: bool,
+}
+
+/// What `bump` or `cancel` is about.
+#[derive(Debug, Clone, Copy)]
+pub enum Target {
+    /// A deposit or a payment on Keelchain.
+    Payment(Txid),
+    /// A withdrawal.
+    Withdrawal(WithdrawalId),
 }
 
 /// The arguments of `ferry wallet new` and `restore`.
@@ -180,6 +219,9 @@ pub struct Making {
     /// as PSBTs. This is its descriptor: tr([fingerprint/86h/1h/0h]tpub…/0/*).
     #[arg(long, value_name = "DESCRIPTOR")]
     pub signer: Option<Descriptor>,
+    /// Act for this existing account, once `rotate` or `policy set` has given it this wallet's key.
+    #[arg(long)]
+    pub account: Option<AccountAddress>,
 }
 
 /// The arguments of `ferry wallet deposit`.
@@ -195,6 +237,9 @@ pub struct Deposit {
     /// Undo --fast: wait for the mint, and pay no lender.
     #[arg(long)]
     pub slow: bool,
+    /// Units to pay miners for each vbyte, in place of the going rate. `bump` raises it later.
+    #[arg(long, requires = "amount", conflicts_with_all = ["quote", "uri"], value_parser = clap::value_parser!(u32).range(1..))]
+    pub fee_rate: Option<u32>,
     /// Only show what a lender would charge.
     #[arg(long, requires = "amount", group = "instead")]
     pub quote: bool,
@@ -267,14 +312,10 @@ impl Payee {
     }
 }
 
-fn parse_txid(text: &str) -> anyhow::Result<Txid> {
-    text.split_once(':').map_or(text, |(txid, _)| txid).parse().context("that is not a txid")
-}
-
-/// Reads an argument that is a number of coins.
-pub fn parse_coins(text: &str) -> Result<Amount, String> {
-    Amount::from_str_in(text, Denomination::Bitcoin)
-        .map_err(|error| format!("{error}; give coins with at most 8 decimals, such as 0.25"))
+fn parse_target(text: &str) -> anyhow::Result<Target> {
+    let payment = text.split_once(':').map_or(text, |(txid, _)| txid).parse().map(Target::Payment);
+    let withdrawal = |_| text.parse().map(WithdrawalId).map(Target::Withdrawal);
+    payment.or_else(withdrawal).ok().context("that is not a txid, or a withdrawal's number")
 }
 
 fn parse_size(text: &str) -> Result<Size, String> {

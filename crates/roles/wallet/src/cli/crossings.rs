@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use anyhow::{Context, ensure};
-use bitcoin::{Address, Amount, OutPoint};
+use bitcoin::{Address, Amount, FeeRate, OutPoint};
 use params::fee_at;
 use quay_state::{
     Action,
@@ -47,7 +47,8 @@ impl Session {
         };
         let payment = |amount| Payment::Deposit { amount };
         let size = if asked.psbt { size } else { self.size_to_finish(size, payment) };
-        let (output, draft) = self.draft(size, &address.script).await?;
+        let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
+        let (output, draft) = self.draft(size, &address.script, fee_rate).await?;
         self.check_deposit(output.value)?;
         if asked.psbt {
             self.check_settled(&[output.script_pubkey]).await?;
@@ -143,7 +144,7 @@ impl Session {
         let amount = match size {
             Size::Coins(amount) => amount,
             // The wallet's own script gives the right fee, since it is as long as a deposit's.
-            Size::All => self.draft(size, &self.keys.script()).await?.0.value,
+            Size::All => self.draft(size, &self.keys.script(), None).await?.0.value,
         };
         Ok(self.quote_advance(amount).await)
     }
@@ -299,7 +300,7 @@ impl Session {
 
     /// A withdrawal's fee, and whether it will have a deadline. It goes without one only if Quay has
     /// no room for it, and its owner has said that it may.
-    async fn quote_withdrawal(
+    pub(super) async fn quote_withdrawal(
         &self,
         script: &bitcoin::Script,
         amount: bitcoin::Amount,

@@ -1,4 +1,4 @@
-//! A wallet on disk. Only the mnemonic and an outside signer's descriptor can't be replaced.
+//! A wallet on disk. Only the mnemonic, its account and an outside signer's descriptor can't be replaced.
 
 use std::{
     collections::BTreeMap,
@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use bip39::Mnemonic;
 use node_runtime::Passphrase;
 use params::formats::{Stamp, WALLET_FILE};
-use quay_state::NetworkId;
+use quay_state::{AccountId, NetworkId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -27,6 +27,9 @@ pub struct WalletFile {
     /// The descriptor of the outside wallet that has the Keelchain key, if one does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signer: Option<String>,
+    /// The account that it acts for, if that is not the one whose id is its key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    account: Option<AccountId>,
     #[serde(default)]
     pub(super) networks: BTreeMap<NetworkId, Memory>,
 }
@@ -52,7 +55,7 @@ impl Words {
 impl WalletFile {
     /// Writes a new wallet with no passphrase.
     pub fn create(path: &Path, mnemonic: &Mnemonic) -> anyhow::Result<Keys> {
-        Self::create_with(path, mnemonic, None, None)
+        Self::create_with(path, mnemonic, None, (None, None))
     }
 
     /// Writes a new wallet. An existing file is never replaced: it may hold the only copy of a key.
@@ -60,14 +63,19 @@ impl WalletFile {
         path: &Path,
         mnemonic: &Mnemonic,
         passphrase: Option<&Passphrase>,
-        signer: Option<Descriptor>,
+        (signer, account): (Option<Descriptor>, Option<AccountId>),
     ) -> anyhow::Result<Keys> {
         std::fs::create_dir_all(folder_of(path)).with_context(|| unwritable(path))?;
         let _lock = Self::lock_name(path)?;
         Self::check_absent(path)?;
         let (words, signer) = (Words::new(mnemonic, passphrase), signer.map(|it| it.to_string()));
-        let wallet =
-            Self { version: WALLET_FILE.version, words, signer, networks: BTreeMap::new() };
+        let wallet = Self {
+            version: WALLET_FILE.version,
+            words,
+            signer,
+            account,
+            networks: BTreeMap::new(),
+        };
         wallet.write_beside(path)?.persist_noclobber(path)?;
         File::open(folder_of(path))?.sync_all()?;
         wallet.keys(mnemonic)
@@ -127,7 +135,10 @@ impl WalletFile {
     }
 
     fn keys(&self, mnemonic: &Mnemonic) -> anyhow::Result<Keys> {
-        let keys = Keys::from_mnemonic(mnemonic);
+        let mut keys = Keys::from_mnemonic(mnemonic);
+        if let Some(account) = self.account {
+            keys.account = keys.account.acting_for(account);
+        }
         Ok(match &self.signer {
             Some(signer) => keys.with_signer(signer.parse()?),
             None => keys,
@@ -186,6 +197,6 @@ fn damaged(path: &Path) -> String {
     format!("{} is damaged; use `ferry wallet restore`", path.display())
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub(super) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

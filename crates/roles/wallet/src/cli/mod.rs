@@ -1,8 +1,11 @@
 //! `ferry wallet`: one command for each thing that a user does.
 
+mod amounts;
 mod arguments;
 mod asking;
+mod cancelling;
 mod crossings;
+mod customers;
 mod estimates;
 mod file;
 mod memory;
@@ -11,6 +14,10 @@ mod on_keelchain;
 mod outside;
 mod overview;
 mod payments;
+mod policies;
+mod policy_arguments;
+mod proposal_file;
+mod proposals;
 mod record;
 mod replacing;
 mod report;
@@ -19,21 +26,25 @@ mod session;
 mod timeouts;
 mod trial;
 mod unburied;
+mod wording;
 
 use std::{
     io::{IsTerminal, Read, read_to_string, stdin},
     path::Path,
+    time::Duration,
 };
 
+pub use amounts::parse_coins;
 use anyhow::Context;
-pub use arguments::{
-    Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw, parse_coins,
-};
+use arguments::Target;
+pub use arguments::{Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw};
 pub use asking::confirm;
 use bip39::Mnemonic;
 pub use file::WalletFile;
 pub use network_file::NetworkOptions;
 use node_runtime::Passphrase;
+use policy_arguments::{PolicyCommand, Unsigned};
+use quay_state::AccountAddress;
 use replacing::Aim;
 use report::Report;
 use serde_json::json;
@@ -42,6 +53,8 @@ use session::Session;
 use crate::{Keys, coins, words};
 
 const WORDS_BYTES_MAX: u64 = 65_536;
+/// How long owners have to sign a request: over a weekend.
+const VALID_HOURS: u64 = 72;
 
 /// Runs one command, and prints its result.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -54,8 +67,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn perform(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { wallet, network, json, yes, no_wait, again, id, command } = arguments;
+    let Arguments { wallet, network, json, yes, no_wait, again, id, unsigned, command } = arguments;
+    let Unsigned { unsigned, valid_hours } = unsigned;
+    anyhow::ensure!(
+        unsigned.is_some() || valid_hours.is_none(),
+        "--valid-hours goes with --unsigned"
+    );
     let report = match command {
+        command if let Some(path) = &unsigned => {
+            anyhow::ensure!(id.is_none(), "--unsigned needs no --id: its file lands only once");
+            let lifetime = Duration::from_hours(valid_hours.unwrap_or(VALID_HOURS));
+            let mut session = Session::open(&wallet, network.load()?, false)?;
+            session.online().await?.propose(command, path, lifetime).await?
+        }
+        Command::Key => {
+            let key = network.address_of(WalletFile::load(&wallet)?.1.account.public_key());
+            Report { text: key.to_string(), json: json!({ "key": key }) }
+        }
+        Command::Sign { file } => {
+            proposal_file::sign(&file, &WalletFile::load(&wallet)?.1.account, !yes)?
+        }
+        Command::Submit { files } => proposals::submit(network.load()?, &files).await?,
+        Command::Addresses(addresses) => addresses.run(network.load()?).await?,
         Command::New(making) => {
             let (mnemonic, has_signer) = (Keys::new_mnemonic(), making.signer.is_some());
             make(&wallet, &network, &mnemonic, making)?.with_mnemonic(&mnemonic, has_signer)
@@ -89,7 +122,14 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<Report> {
     match command {
-        Command::New(_) | Command::Restore(_) | Command::Encrypt | Command::Decrypt => {
+        Command::New(_)
+        | Command::Restore(_)
+        | Command::Encrypt
+        | Command::Decrypt
+        | Command::Key
+        | Command::Sign { .. }
+        | Command::Submit { .. }
+        | Command::Addresses(_) => {
             unreachable!("they need no session")
         }
         Command::Balance => session.balance().await,
@@ -103,6 +143,13 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Status { all } => session.status(all).await,
         Command::Bump { replace, from_amount: false } => session.replace(Aim::Pay, replace).await,
         Command::Bump { replace, .. } => session.replace(Aim::PayLess, replace).await,
+        Command::Cancel(Replace { target: Some(Target::Withdrawal(id)), fee_rate, psbt }) => {
+            anyhow::ensure!(
+                fee_rate.is_none() && !psbt,
+                "a withdrawal is cancelled on Quay, with no fee and no PSBT"
+            );
+            session.online().await?.cancel_withdrawal(id).await
+        }
         Command::Cancel(replace) => session.replace(Aim::Cancel, replace).await,
         Command::Refund { trial: true, .. } => session.export_trial(),
         Command::Refund { fee_rate, psbt, .. } => session.refund(fee_rate, psbt).await,
@@ -111,6 +158,15 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         }
         Command::Descriptors => session.descriptors().await,
         Command::Broadcast { psbt } => session.broadcast(&psbt).await,
+        Command::Policy(PolicyCommand::Show) => session.online().await?.show_policy().await,
+        Command::Policy(PolicyCommand::Set(asked)) => {
+            let policy = session.policy_from(asked)?;
+            session.online().await?.set_policy(policy).await
+        }
+        Command::Rotate(rotation) => {
+            let policy = session.online().await?.policy_after(&rotation).await?;
+            session.set_policy(policy).await
+        }
     }
 }
 
@@ -126,8 +182,16 @@ fn make(
     if making.signer.is_some() {
         eprintln!("Keep the descriptor with the words: `restore` needs the same --signer.");
     }
-    let keys = WalletFile::create_with(path, mnemonic, passphrase.as_ref(), making.signer)?;
-    Ok(Report::identity(network.address_of(keys.account.id()), &keys))
+    let outside = (making.signer, making.account.map(AccountAddress::id));
+    let keys = WalletFile::create_with(path, mnemonic, passphrase.as_ref(), outside)?;
+    let key = network.address_of(keys.account.public_key());
+    let mut report = Report::identity(making.account.unwrap_or(key), &keys);
+    if making.account.is_some() {
+        eprintln!("Keep the account with the words: `restore` needs the same --account.");
+        report.text += &format!("\nThis wallet's key:  {key}");
+        report.json["key"] = json!(key);
+    }
+    Ok(report)
 }
 
 fn set_passphrase(path: &Path, is_wanted: bool) -> anyhow::Result<Report> {

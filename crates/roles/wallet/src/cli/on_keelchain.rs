@@ -1,7 +1,7 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{Script, TxOut, Txid};
+use bitcoin::{FeeRate, Script, TxOut, Txid};
 use serde_json::json;
 use tx_graph::{Coin, Draft};
 
@@ -28,7 +28,7 @@ impl Session {
         let script = to.script_pubkey();
         let payment = |amount| Payment::OnKeelchain { script: script.clone(), amount };
         let size = if as_psbt { size } else { self.size_to_finish(size, payment) };
-        let (output, draft) = self.draft(size, &script).await?;
+        let (output, draft) = self.draft(size, &script, None).await?;
         let is_begun = !as_psbt && self.resume(payment(output.value))?.is_some();
         let (txid, amount) = if is_begun {
             (self.send_again().await?, self.own_versions()?.payments(&self.keys.script())[0].value)
@@ -62,9 +62,12 @@ impl Session {
         &self,
         size: Size,
         to: &Script,
+        fee_rate: Option<FeeRate>,
     ) -> anyhow::Result<(TxOut, anyhow::Result<Draft>)> {
-        let (coins, fee_rate) =
-            (self.free_coins().await?, paying::fee_rate(&self.bridge.keelchain).await?);
+        let (coins, fee_rate) = (
+            self.free_coins().await?,
+            paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
+        );
         let draft = |outputs: Outputs| match Order::new(coins, outputs, fee_rate).draft(&self.keys)
         {
             Err(error) if self.open_payments().next().is_some() => Err(error).context(IS_RESERVED),

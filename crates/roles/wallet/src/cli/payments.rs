@@ -13,7 +13,7 @@ use bitcoin::{
     Amount, Txid,
     hashes::{Hash, sha256},
 };
-use quay_state::{AccountAddress, Action, Fate, Request, RequestId, transfer_fee};
+use quay_state::{AccountAddress, Action, Fate, Rejection, Request, RequestId, transfer_fee};
 use serde_json::json;
 
 use super::{
@@ -256,6 +256,9 @@ impl Session {
             && Payment::of(&request.action).is_some()
         {
             eprintln!("{NOT_FINAL}");
+        }
+        if let Err(Error::Quay(quay_client::Error::Rejected(Rejection::Unauthorized))) = outcome {
+            eprintln!("`ferry wallet policy show` names the keys, and --unsigned asks the owners.");
         }
         Ok(outcome?)
     }

@@ -6,7 +6,7 @@ use quay_state::keys;
 use serde_json::json;
 use tx_graph::Draft;
 
-use super::{Replace, Report, Session, coins, record::Made};
+use super::{Replace, Report, Session, arguments::Target, coins, record::Made};
 use crate::{
     Error,
     paying::{self, Order, Outputs},
@@ -34,7 +34,14 @@ pub(super) enum Resent {
 
 impl Session {
     pub(super) async fn replace(&mut self, aim: Aim, asked: Replace) -> anyhow::Result<Report> {
-        let versions = self.payment_named(asked.txid).await?;
+        let txid = match asked.target {
+            Some(Target::Withdrawal(_)) => {
+                bail!("a withdrawal's fee on Keelchain is for its operator to raise")
+            }
+            Some(Target::Payment(txid)) => Some(txid),
+            None => None,
+        };
+        let versions = self.payment_named(txid).await?;
         // A deposit may get ahead of its cancellation, and be advanced.
         let is_cancelled = versions.is_cancelled(&self.keys.script())
             && !matches!(self.advanced(&versions).await, Ok(Some(_)));

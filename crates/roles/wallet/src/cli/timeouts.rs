@@ -6,13 +6,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use bitcoin::{FeeRate, ScriptBuf};
 use keel_client::Client;
 use params::{KeelHeight, fee_at};
 use quay_state::bridge::{ReclaimForm, WithdrawalId};
 use serde_json::json;
-use tx_graph::{Coin, Refund, RosterAnnouncement, RosterId};
+use tx_graph::{Coin, Refund, RosterAnnouncement};
 
 use super::{Report, Session};
 use crate::{
@@ -121,16 +121,9 @@ impl Session {
     pub(super) async fn known_announcements(
         &self,
     ) -> (BTreeMap<ScriptBuf, RosterAnnouncement>, anyhow::Result<()>) {
-        let (roster_chain, posted) = (self.bridge.roster_chain(), self.bridge.postings().await);
-        let known = (0..).map_while(|id| roster_chain.get(RosterId(id)));
-        let mut all: BTreeSet<_> =
-            known.filter_map(|it| Some(RosterAnnouncement::of(it.context().ok()?))).collect();
-        all.extend(posted.iter().flatten().map(|(_, roster_announcement)| *roster_announcement));
+        let (all, posted) = self.bridge.all_announcements().await;
         let (params, terms) = (&self.bridge.settings().params, self.keys.terms());
-        let unread =
-            "can't read the roster announcements, so deposits under later rosters may be due";
-        let by_script = all.into_iter().map(|it| (it.address(params, &terms), it)).collect();
-        (by_script, posted.map(drop).context(unread))
+        (all.into_iter().map(|it| (it.address(params, &terms), it)).collect(), posted)
     }
 
     pub(super) async fn reclaim(

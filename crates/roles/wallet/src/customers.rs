@@ -1,0 +1,182 @@
+//! Watch-only deposit addresses: one for each of a business's customers, with no secret key.
+//!
+//! All of them credit one account, and each has a refund key of its own, which tells whose a
+//! deposit is. See `journal/watch-only.md`.
+
+use std::{collections::HashMap, ops::Range};
+
+use bitcoin::{Amount, FeeRate, Psbt, ScriptBuf, secp256k1::rand};
+use futures::{StreamExt, TryStreamExt, stream};
+use params::{KeelHeight, Params};
+use quay_state::{AccountId, AccountKey, keys};
+use rayon::prelude::*;
+use tx_graph::{Coin, DepositTerms, Refund, RosterAnnouncement, RosterId};
+
+use crate::{Bridge, DepositAddress, Descriptor, Error, deposits::SCRIPTS_A_SCAN};
+
+/// Addresses are read, and then opened, this many at a time.
+const ADDRESSES_A_BATCH: usize = 256;
+/// Together they are about as many as one Quay block opens.
+const BATCHES_IN_FLIGHT: usize = 8;
+
+/// All that is needed to derive an account's numbered addresses. None of it can spend.
+#[derive(Clone, Debug)]
+pub struct Customers {
+    account: AccountId,
+    descriptor: Descriptor,
+}
+
+/// A mined payment to a customer's address that nothing has spent.
+#[derive(Clone, Copy, Debug)]
+pub struct StrayPayment {
+    /// The customer's number.
+    pub index: u32,
+    /// The payment.
+    pub coin: Coin,
+    /// The Keelchain height from which it can be refunded.
+    pub refund_height: KeelHeight,
+    roster: RosterAnnouncement,
+}
+
+impl Customers {
+    /// Customers' numbers are below this, as are those of a descriptor's keys.
+    pub const INDEX_END: u32 = 1 << 31;
+
+    /// The wallet that `descriptor` describes has the refund keys.
+    pub fn new(account: AccountId, descriptor: Descriptor) -> Result<Self, Error> {
+        descriptor.key_at(0).ok_or(Error::NoWildcard)?;
+        Ok(Self { account, descriptor })
+    }
+
+    /// What a customer's addresses commit to.
+    ///
+    /// # Panics
+    /// Unless `index` is below [`Self::INDEX_END`].
+    pub fn terms(&self, index: u32) -> DepositTerms {
+        let refund_key = self.descriptor.key_at(index).expect("the index is below 2^31");
+        DepositTerms { account: self.account.0, refund_key }
+    }
+
+    /// A Refund for the descriptor's wallet to sign, which finds the customer's key by its path.
+    pub fn refund(
+        &self,
+        stray: &StrayPayment,
+        (destination, fee_rate): (ScriptBuf, FeeRate),
+        params: &Params,
+    ) -> Result<Psbt, Error> {
+        let signer = self.descriptor.at(stray.index).ok_or(Error::NoWildcard)?;
+        let refund =
+            Refund { deposit: stray.coin, terms: self.terms(stray.index), destination, fee_rate };
+        Ok(signer.psbt(&refund.draft_by(stray.roster, params)?))
+    }
+
+    /// Works on every customer's terms, on all cores.
+    async fn map<T: Send + 'static>(
+        &self,
+        indexes: Range<u32>,
+        work: impl Fn(DepositTerms) -> T + Send + Sync + 'static,
+    ) -> Vec<T> {
+        let customers = self.clone();
+        let all = move || indexes.into_par_iter().map(|it| work(customers.terms(it))).collect();
+        tokio::task::spawn_blocking(all).await.expect("the indexes are below 2^31")
+    }
+}
+
+impl Bridge {
+    /// These customers' addresses under a roster, in order. Show none until it is
+    /// [open](Self::open_all).
+    pub async fn customer_addresses(
+        &self,
+        customers: &Customers,
+        roster: RosterId,
+        indexes: Range<u32>,
+    ) -> Result<Vec<DepositAddress>, Error> {
+        self.check_address_count(indexes.len())?;
+        let context = self.roster(roster).await?.context()?.clone();
+        Ok(customers.map(indexes, move |terms| DepositAddress::new(roster, &context, terms)).await)
+    }
+
+    /// Opens those of `addresses` that are closed, and renews those that soon could be. Quay then
+    /// finds earlier payments too, unless they can be refunded already. Returns how many needed it.
+    pub async fn open_all(&self, addresses: &[DepositAddress]) -> Result<usize, Error> {
+        self.check_address_count(addresses.len())?;
+        let signer = &self.quay.signer(AccountKey::from_seed(rand::random()));
+        let opened =
+            self.quay.read(&keys::counters(&())).await?.value.unwrap_or_default().addresses;
+        let open_batch = |first: usize| async move {
+            let batch = &addresses[first..addresses.len().min(first + ADDRESSES_A_BATCH)];
+            let keys = Vec::from_iter(batch.iter().map(DepositAddress::row));
+            let mut openings = Vec::new();
+            for (address, row) in batch.iter().zip(self.quay.read_many(&keys).await?.value) {
+                if row.is_none_or(|row| row.is_renewable(opened, self.settings())) {
+                    openings.push(self.send_opening(signer.sign(Amount::ZERO, address.renewal())));
+                }
+            }
+            Ok(futures::future::try_join_all(openings).await?.len())
+        };
+        let batches = stream::iter((0..addresses.len()).step_by(ADDRESSES_A_BATCH)).map(open_batch);
+        batches
+            .buffer_unordered(BATCHES_IN_FLIGHT)
+            .try_fold(0, |sum, it| async move { Ok(sum + it) })
+            .await
+    }
+
+    /// Opening more would close the first of them.
+    fn check_address_count(&self, count: usize) -> Result<(), Error> {
+        let most = self.settings().addresses_max / 2;
+        (count as u64 <= most).then_some(()).ok_or(Error::TooManyAddresses(most))
+    }
+
+    /// The payments that wait at these customers' addresses under one roster. It needs no Quay.
+    pub async fn stray_payments(
+        &self,
+        customers: &Customers,
+        roster: RosterAnnouncement,
+        indexes: Range<u32>,
+    ) -> Result<Vec<StrayPayment>, Error> {
+        self.check_address_count(indexes.len())?;
+        let params = self.settings().params.clone();
+        let refund_blocks = params.refund_blocks;
+        let scripts = customers.map(indexes.clone(), move |it| roster.address(&params, &it)).await;
+        let (index_of, mut strays) =
+            (HashMap::<_, _>::from_iter(scripts.iter().zip(indexes)), Vec::new());
+        for scripts in scripts.chunks(SCRIPTS_A_SCAN) {
+            strays.extend(self.keelchain.scan(scripts).await?.unspents.iter().filter_map(|it| {
+                Some(StrayPayment {
+                    index: *index_of.get(&it.output.script_pubkey)?,
+                    coin: Coin { outpoint: it.outpoint, value: it.output.value },
+                    refund_height: KeelHeight(it.height) + (refund_blocks - 1),
+                    roster,
+                })
+            }));
+        }
+        Ok(strays)
+    }
+
+    /// Opens the addresses that customers have paid under rosters other than `current`. Keeping all
+    /// of those open would fill Quay's list, once for each change of operators.
+    pub async fn open_paid_addresses(
+        &self,
+        customers: &Customers,
+        current: RosterId,
+        indexes: Range<u32>,
+    ) -> Result<usize, Error> {
+        let mut seen = vec![RosterAnnouncement::of(self.roster(current).await?.context()?)];
+        let mut paid = Vec::new();
+        for id in (0..=self.current_roster().await?.0).rev().map(RosterId) {
+            let version = self.roster(id).await?;
+            let Ok(context) = version.context() else { continue };
+            let roster = RosterAnnouncement::of(context);
+            if !seen.contains(&roster) {
+                seen.push(roster);
+                let strays = self.stray_payments(customers, roster, indexes.clone()).await?;
+                paid.extend(
+                    strays
+                        .iter()
+                        .map(|it| DepositAddress::new(id, context, customers.terms(it.index))),
+                );
+            }
+        }
+        self.open_all(&paid).await
+    }
+}

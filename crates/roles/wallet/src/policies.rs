@@ -1,0 +1,58 @@
+//! Requests that several owners sign, each in its own time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bitcoin::{Amount, secp256k1::rand};
+use quay_state::{
+    AccountId, Action, Authorization, Expiry, Nonce, Policy, Request, keys, policy_fee,
+    signatures_fee, transfer_fee,
+};
+
+use crate::{Bridge, Error};
+
+impl Bridge {
+    /// The keys that act for an account now.
+    pub async fn policy(&self, account: AccountId) -> Result<Policy, Error> {
+        let row = self.quay.read(&keys::policies(&account)).await?.value;
+        Ok(row.unwrap_or(Policy::of_one_key(account)))
+    }
+
+    /// An unsigned request for the account's owners to [approve](quay_state::AccountKey::approve).
+    /// Its fee is the least for as many signatures as the account's policy needs.
+    pub async fn propose(
+        &self,
+        account: AccountId,
+        action: Action,
+        lifetime: Duration,
+    ) -> Result<Request, Error> {
+        let usual = self.quay.network().fee;
+        let policy = self.quay.read(&keys::policies(&account)).await?;
+        let extra = signatures_fee(usual, policy.value.map_or(1, |it| it.threshold.into()));
+        let fee = match &action {
+            Action::Transfer { memo, .. } => transfer_fee(usual, memo) + extra,
+            Action::SetPolicy(policy) => policy_fee(usual, policy) + extra,
+            Action::Bridge(action) if action.withdrawing().is_some() => usual + extra,
+            _ => Amount::ZERO,
+        };
+        let nonce = Nonce::for_owners(rand::random());
+        let now_ms = quay_client::wall_clock_ms().max(policy.evidence.head.header.time_ms);
+        let expiry_s = Expiry::after(now_ms, lifetime);
+        Ok(Request { account, nonce, expiry_s, fee, action, signature: Authorization::default() })
+    }
+
+    /// `request` with just the signatures that Quay wants, out of any that its `copies` have.
+    pub async fn complete(&self, request: &Request, copies: &[Request]) -> Result<Request, Error> {
+        let policy = self.policy(request.account).await?;
+        let signed_by = |keys| Request { signature: Authorization::Keys(keys), ..request.clone() };
+        let good = copies.iter().flat_map(Request::signatures).filter(|it| {
+            policy.owners.contains(&it.key)
+                && signed_by(vec![*it]).is_signed(self.quay.network().id)
+        });
+        let good = BTreeMap::from_iter(good.map(|it| (it.key, it)));
+        let (got, needed) = (good.len(), policy.threshold.into());
+        if got < needed {
+            return Err(Error::TooFewSignatures { got, needed });
+        }
+        Ok(signed_by(good.into_values().take(needed).collect()))
+    }
+}
