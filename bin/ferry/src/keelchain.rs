@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Serve no test controls
     #[arg(long, conflicts_with = "control")]
     no_controls: bool,
+    /// Follow the node at this URL, and mine nothing. Repeat it for more
+    #[arg(long, value_name = "URL")]
+    follow: Option<Vec<String>>,
     /// Milliseconds between blocks [default: 2000]
     #[arg(long)]
     block_ms: Option<u64>,
@@ -69,6 +72,7 @@ impl Arguments {
             rpc: self.rpc.unwrap_or(file.rpc),
             control: self.control.unwrap_or(file.control),
             has_controls: file.has_controls && !self.no_controls,
+            follow: self.follow.unwrap_or(file.follow),
             block_ms: self.block_ms.unwrap_or(file.block_ms),
             spacing: self.spacing.unwrap_or(file.spacing),
             background_fill: self.background_fill.unwrap_or(file.background_fill),

@@ -2,7 +2,7 @@
 //! market. It knows nothing of the bridge.
 //!
 //! [`Ledger`] is all of its rules, with no I/O and no clock. [`Node`] adds a disk, a miner that
-//! keeps a pace, Bitcoin Core's JSON-RPC, and test controls on a second port.
+//! keeps a pace or other nodes to follow, Bitcoin Core's JSON-RPC, and test controls on a second port.
 //!
 //! ```
 //! let node = keelchain::Node::start(keelchain::Config::for_tests())?;
@@ -13,8 +13,10 @@
 pub mod chain;
 mod encoding;
 mod error;
+mod gossip;
 mod ledger;
 pub mod mempool;
+mod network;
 mod node;
 mod rejection;
 mod rpc;

@@ -1,6 +1,8 @@
 //! Reading Keelchain through Bitcoin Core's calls.
 
+use crate::endpoint::Endpoint;
 use crate::error::{check, found};
+use crate::nodes::Nodes;
 use crate::transport::Transport;
 use crate::types::Hex;
 use crate::{Activity, Coin, Cookie, Error, HeaderInfo, Located, RpcBlockId, Scan};
@@ -31,8 +33,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Takes a timeout of 5 seconds past 20 minutes, which is enough for a scan of any set of coins.
 pub(crate) const DOUBLINGS_MAX: u32 = 8;
 
-/// A client of one Keelchain node. Clones share their connections. No call but a scan is ever
-/// repeated here: that is the caller's choice.
+/// A client of a Keelchain node, with any others to move on to if that one falls silent or behind.
+/// Clones share their connections and that choice. No call but a scan is repeated for having
+/// failed at the same node: that is the caller's choice.
 #[derive(Debug, Clone)]
 pub struct Client {
     pub(crate) transport: Transport,
@@ -45,10 +48,11 @@ struct FoundActivity {
 }
 
 impl Client {
-    /// Connects on first use. `url` may be just a host and a port.
-    pub fn new(url: impl ToString) -> Self {
+    /// Connects on first use. `urls` is one URL, or several with commas between them, the preferred
+    /// one first. Each may be just a host and a port.
+    pub fn new(urls: impl ToString) -> Self {
         Self {
-            transport: Transport::new(url.to_string(), DEFAULT_TIMEOUT),
+            transport: Transport::new(urls.to_string(), DEFAULT_TIMEOUT),
             normal_fee_rate: NORMAL_FEE_RATE,
         }
     }
@@ -60,8 +64,26 @@ impl Client {
 
     /// Logs in with this cookie file, and not with the one that the environment names.
     pub fn with_cookie_file(mut self, file: PathBuf) -> Self {
-        self.transport.cookie = Cookie::new(&self.transport.url, Some(file));
+        let mut all = self.transport.nodes.all.clone();
+        all.iter_mut().for_each(|node| node.cookie = Cookie::new(&node.url, Some(file.clone())));
+        self.transport.nodes = Nodes::new(all);
         self
+    }
+
+    /// A POST to the node in use, logged in, for a proxy that passes on others' calls.
+    pub fn raw_request(&self) -> Result<reqwest::RequestBuilder, Error> {
+        let nodes = &self.transport.nodes;
+        nodes.all[*nodes.choice().borrow()].request()
+    }
+
+    /// A client of each of its nodes alone, after that node's URL without the password.
+    pub fn each_node(&self) -> Vec<(String, Self)> {
+        let alone = |node: &Endpoint| {
+            let mut client = self.clone();
+            client.transport.nodes = Nodes::new(vec![node.clone()]);
+            (node.origin(), client)
+        };
+        self.transport.nodes.all.iter().map(alone).collect()
     }
 
     /// How long a call may take before it counts as unanswered; 30 s unless set.

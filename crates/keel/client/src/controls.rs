@@ -54,6 +54,25 @@ pub struct Quirks {
     pub login: Option<String>,
 }
 
+/// A fault between a node and all those that it follows. The default is none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Link {
+    /// Nothing passes either way. What the node is sent meanwhile is relayed afterwards.
+    pub is_cut: bool,
+    /// The node takes a block only once this many more are on top of it.
+    pub lag_blocks: u32,
+}
+
+impl Link {
+    /// Leaves the node stuck, or on a branch of its own if it mines.
+    pub const CUT: Self = Self { is_cut: true, lag_blocks: 0 };
+
+    /// Keeps the node this far behind.
+    pub fn lagging(lag_blocks: u32) -> Self {
+        Self { is_cut: false, lag_blocks }
+    }
+}
+
 /// What a reorg did. Both lists start with the oldest block.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct Reorged {
@@ -126,6 +145,16 @@ impl Controls {
     /// Replaces the quirks, until Keelchain restarts.
     pub async fn set_quirks(&self, quirks: &Quirks) -> Result<(), Error> {
         self.transport.call("setquirks", json!([quirks])).await
+    }
+
+    /// Replaces the fault on the node's links to those that it follows, until it restarts.
+    pub async fn set_link(&self, link: Link) -> Result<(), Error> {
+        self.transport.call("setlink", json!([link])).await
+    }
+
+    /// Empties the node's mempool. Its peers don't send those transactions again.
+    pub async fn clear_mempool(&self) -> Result<(), Error> {
+        self.transport.call("clearmempool", json!([])).await
     }
 
     /// Injects a reorg, whole or not at all.

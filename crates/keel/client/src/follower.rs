@@ -33,6 +33,8 @@ const WHOLE_BLOCKS_AHEAD: usize = 16;
 /// A block that did more than this to a follower's scripts is crowded. A busy node serves a long
 /// batch a little at a time, so such a block is fetched whole, which is one call.
 const CROWDED_ACTIVITY: usize = 256;
+/// How many blocks a follower can take back by itself, after a move to a node that never had them.
+const TRAIL_BLOCKS: u32 = 288;
 
 /// How much of each block a follower takes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -91,6 +93,8 @@ impl Event {
 pub struct Follower {
     client: Client,
     cursor: RpcBlockId,
+    /// The last blocks below the cursor that it has stood on, oldest first.
+    trail: VecDeque<RpcBlockId>,
     mode: Mode,
     /// The events after the cursor that are already known.
     ahead: VecDeque<Event>,
@@ -111,6 +115,7 @@ impl Follower {
         Self {
             client,
             cursor,
+            trail: VecDeque::new(),
             mode,
             ahead: VecDeque::new(),
             is_strained: false,
@@ -188,7 +193,7 @@ impl Follower {
                 .as_ref()
                 .map_or(true, |blocks| blocks.iter().any(|it| is_crowded(&it.activity)));
             if !read.as_ref().is_ok_and(|blocks| !blocks.is_empty()) {
-                self.ahead = self.find_lost().await?;
+                self.ahead = self.find_lost(tip).await?;
             }
             if self.ahead.is_empty() {
                 self.failures = match read {
@@ -199,8 +204,16 @@ impl Follower {
             }
         }
         let event = self.ahead.pop_front();
-        self.cursor = event.as_ref().map_or(self.cursor, Event::cursor);
+        if let Some(event) = &event {
+            self.step_to(event.cursor());
+        }
         Ok(event)
+    }
+
+    fn step_to(&mut self, next: RpcBlockId) {
+        self.trail.push_back(std::mem::replace(&mut self.cursor, next));
+        let kept = next.height.saturating_sub(TRAIL_BLOCKS)..next.height;
+        self.trail.retain(|block| kept.contains(&block.height));
     }
 
     async fn next_tip(&mut self, wait: Duration) -> Result<RpcBlockId, Error> {
@@ -301,20 +314,31 @@ impl Follower {
     }
 
     /// Every block from the cursor back that a reorg has taken, newest first.
-    async fn find_lost(&self) -> Result<VecDeque<Event>, Error> {
+    async fn find_lost(&self, tip: RpcBlockId) -> Result<VecDeque<Event>, Error> {
         let (mut lost, mut block) = (VecDeque::new(), self.cursor);
         loop {
             let info = self.client.header_info(block.hash).await?;
-            let info = info.filter(|info| info.id == block).ok_or(Error::UnknownCursor(block))?;
-            match (info.confirmations, info.parent.zip(block.height.checked_sub(1))) {
-                (None, Some((hash, height))) => {
-                    let parent = RpcBlockId { height, hash };
-                    lost.push_back(Event::Disconnected { block, parent });
-                    block = parent;
-                }
-                _ => return Ok(lost),
-            }
+            let parent = match info.filter(|info| info.id == block) {
+                None => self.parent_of_unknown(block, tip)?,
+                Some(it) => match (it.confirmations, it.parent.zip(block.height.checked_sub(1))) {
+                    (None, Some((hash, height))) => RpcBlockId { height, hash },
+                    _ => return Ok(lost),
+                },
+            };
+            lost.push_back(Event::Disconnected { block, parent });
+            block = parent;
         }
+    }
+
+    /// The parent of a block that came from another of the client's nodes. The block is lost only if
+    /// this one's chain, which ends at `tip`, is the longer: until then it may just be behind.
+    fn parent_of_unknown(&self, block: RpcBlockId, tip: RpcBlockId) -> Result<RpcBlockId, Error> {
+        let has_several = self.client.transport.nodes.are_several();
+        if has_several && tip.height <= self.cursor.height {
+            return Err(Error::Unreachable(format!("it has only reached block {}", tip.height)));
+        }
+        let parent = self.trail.iter().find(|it| has_several && it.height + 1 == block.height);
+        parent.copied().ok_or(Error::UnknownCursor(block))
     }
 }
 

@@ -5,17 +5,19 @@
 
 mod client;
 mod controls;
+mod endpoint;
 mod error;
 mod follower;
 mod handoff;
 mod login;
 mod mempool;
+mod nodes;
 mod submit;
 mod transport;
 mod types;
 
 pub use client::Client;
-pub use controls::{BestChainTimes, Controls, MiningPace, Quirks, Reorg, Reorged};
+pub use controls::{BestChainTimes, Controls, Link, MiningPace, Quirks, Reorg, Reorged};
 pub use error::{Error, Refusal, faults};
 pub use follower::{Connected, Event, Follower, Mode};
 pub use handoff::{BlockGiver, BlockTaker};

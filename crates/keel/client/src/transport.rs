@@ -1,22 +1,20 @@
 //! JSON-RPC 2.0 over HTTP.
 
-use crate::login::COOKIE_VARIABLE;
-use crate::{Cookie, Error};
-use reqwest::StatusCode;
+use crate::Error;
+use crate::endpoint::{Endpoint, Limit};
+use crate::nodes::Nodes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
+use std::sync::Arc;
 use std::time::Duration;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Half of what Keelchain takes in one request.
 const MAX_BATCH_CALLS: usize = 10_000;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Transport {
-    http: reqwest::Client,
-    pub url: String,
-    pub cookie: Cookie,
+    pub nodes: Arc<Nodes>,
     pub timeout: Duration,
     /// Whether `timeout` bounds each silence, and not the whole call.
     pub is_patient: bool,
@@ -39,11 +37,8 @@ struct Fault {
 }
 
 impl Transport {
-    pub fn new(url: String, timeout: Duration) -> Self {
-        let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
-        let http = builder.build().expect("its TLS is already set up");
-        let url = if url.contains("://") { url } else { format!("http://{url}") };
-        Self { http, cookie: Cookie::from_environment(&url), url, timeout, is_patient: false }
+    pub fn new(urls: String, timeout: Duration) -> Self {
+        Self { nodes: Nodes::new(Endpoint::list(&urls)), timeout, is_patient: false }
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {
@@ -87,34 +82,44 @@ impl Transport {
         Ok(replies.into_iter().map(Reply::into_result).collect())
     }
 
+    /// Asks the chosen node, and then each of the others until one answers.
     async fn post<T: DeserializeOwned>(
         &self,
         body: &(impl serde::Serialize + Sync),
         wait: Duration,
     ) -> Result<T, Error> {
-        let (mut request, limit) = (
-            self.cookie.add_to(self.http.post(&self.url).json(body))?,
-            self.timeout.saturating_add(wait),
-        );
-        if !self.is_patient {
-            request = request.timeout(limit);
+        let limit =
+            Limit { time: self.timeout.saturating_add(wait), is_of_silence: self.is_patient };
+        let mut choice = self.nodes.choice();
+        loop {
+            let chosen = *choice.borrow_and_update();
+            tokio::select! {
+                biased;
+                outcome = self.post_from(chosen, body, limit) => return outcome,
+                // A long poll of a node that is stuck would last to its end.
+                _ = choice.changed() => {}
+            }
         }
-        let mut response = within(limit, request.send()).await?;
-        let status = response.status();
-        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
-            return Err(Error::Unreachable(status.to_string()));
-        } else if status == StatusCode::UNAUTHORIZED {
-            return Err(Error::Login(format!(
-                "{status}. Put `user:password@` in its URL or, for a node on this machine, \
-                 set {COOKIE_VARIABLE}"
-            )));
+    }
+
+    async fn post_from<T: DeserializeOwned>(
+        &self,
+        chosen: usize,
+        body: &(impl serde::Serialize + Sync),
+        limit: Limit,
+    ) -> Result<T, Error> {
+        let all = &self.nodes.all;
+        let error = match all[chosen].post(body, limit).await {
+            Ok(answer) => return Ok(answer),
+            Err(error) => error,
+        };
+        for other in (chosen + 1..all.len()).chain(0..chosen) {
+            if let Ok(answer) = all[other].post(body, limit).await {
+                self.nodes.move_on(chosen, other, &error.to_string());
+                return Ok(answer);
+            }
         }
-        let mut chunks = Vec::new();
-        while let Some(chunk) = within(limit, response.chunk()).await? {
-            chunks.push(chunk);
-        }
-        serde_json::from_slice(&chunks.concat())
-            .map_err(|error| Error::Malformed(format!("{status}: {error}")))
+        Err(error)
     }
 }
 
@@ -137,19 +142,4 @@ fn request(id: usize, method: &str, params: Value) -> Value {
     let mut request = json!({ "jsonrpc": "2.0", "id": id, "method": method });
     request["params"] = params;
     request
-}
-
-async fn within<T>(
-    limit: Duration,
-    step: impl Future<Output = reqwest::Result<T>>,
-) -> Result<T, Error> {
-    let silent = |_| Error::Unreachable("operation timed out".to_owned());
-    tokio::time::timeout(limit, step).await.map_err(silent)?.map_err(unreachable)
-}
-
-/// The outer error only says that a request failed; the innermost says how.
-fn unreachable(error: reqwest::Error) -> Error {
-    let outer: &dyn std::error::Error = &error;
-    let innermost = std::iter::successors(Some(outer), |error| error.source()).last();
-    Error::Unreachable(innermost.unwrap_or(outer).to_string())
 }

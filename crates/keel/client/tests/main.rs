@@ -4,4 +4,5 @@
 mod client;
 mod follower;
 mod funded;
+mod network;
 mod quirks;

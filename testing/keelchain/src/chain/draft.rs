@@ -3,7 +3,8 @@
 use super::{Block, Chain, Change, Origin, Position, check_maturity, timelock};
 use crate::Rejection;
 use crate::transaction::Verified;
-use bitcoin::{OutPoint, Script, TxOut, Txid, Weight};
+use bitcoin::block::Header;
+use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid, Weight};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -65,13 +66,29 @@ impl<'a> Draft<'a> {
 
     /// Mines the open block, with its fees paid to `miner`, and opens the next.
     pub fn close(&mut self, miner: &Script) {
-        let height = self.open_height();
         let now_s = u32::try_from(self.at_ms / 1000).unwrap_or(u32::MAX);
+        self.mine(miner, now_s, self.chain.history().len() + self.closed.len());
+    }
+
+    /// Closes the open block as another node's. A miner chooses only its script, the time and a serial
+    /// number, so mining the block again with those checks its parent, Merkle root, witness
+    /// commitment, reward, time and work at once.
+    pub fn close_as(&mut self, header: &Header, coinbase: &Transaction) -> Result<(), Rejection> {
+        let serial = coinbase.input.first().and_then(|it| it.script_sig.as_bytes().last_chunk());
+        let chosen = serial.zip(coinbase.output.first()).filter(|_| coinbase.weight() < RESERVED);
+        let (serial, reward) = chosen.ok_or(Rejection::Invalid("bad-cb-length"))?;
+        self.mine(&reward.script_pubkey, header.time, u64::from_le_bytes(*serial) as usize);
+        let is_same = self.closed.last().is_some_and(|block| block.header == *header);
+        is_same.then_some(()).ok_or(Rejection::Invalid("bad-blk, its header is not its contents'"))
+    }
+
+    fn mine(&mut self, miner: &Script, time_s: u32, serial: usize) {
+        let height = self.open_height();
         let position = Position {
             parent: self.closed.last().map_or(self.fork.hash, |block| block.hash),
             height,
-            time_s: now_s.max(self.median_time_s(height - 1).saturating_add(1)),
-            serial: self.chain.history().len() + self.closed.len(),
+            time_s: time_s.max(self.median_time_s(height - 1).saturating_add(1)),
+            serial,
         };
         let transactions = std::mem::take(&mut self.open);
         let value = transactions.iter().map(|transaction| transaction.fee).sum();

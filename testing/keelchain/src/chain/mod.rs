@@ -16,10 +16,10 @@ pub use saved::DecodeError;
 pub(crate) use timelock::{Origin, check_maturity};
 
 use bitcoin::{BlockHash, OutPoint, Script, ScriptBuf, TxOut, Txid};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-/// When a block was part of the best chain. An orphan never returns to it.
+/// When a block was part of the best chain. On a miner's, an orphan never returns.
 #[derive(Debug, Clone)]
 pub struct BestChainSpan {
     /// The block.
@@ -40,7 +40,8 @@ pub struct Chain {
     spenders: HashMap<OutPoint, Mined>,
     unspent: HashMap<ScriptBuf, BTreeSet<OutPoint>>,
     unspent_count: usize,
-    dropped: HashSet<Txid>,
+    /// What injected reorgs dropped, each with the length of `history` before its reorg.
+    dropped: HashMap<Txid, usize>,
 }
 
 impl Chain {
@@ -53,7 +54,7 @@ impl Chain {
             spenders: HashMap::new(),
             unspent: HashMap::new(),
             unspent_count: 0,
-            dropped: HashSet::new(),
+            dropped: HashMap::new(),
         };
         chain.connect(Arc::new(genesis), 0);
         chain
@@ -124,7 +125,26 @@ impl Chain {
     }
 
     pub(crate) fn is_dropped(&self, txid: &Txid) -> bool {
-        self.dropped.contains(txid)
+        self.dropped.contains_key(txid)
+    }
+
+    /// What injected reorgs have dropped since `block` joined the best chain.
+    pub(crate) fn dropped_since(&self, block: &Block) -> Vec<Txid> {
+        let joined = self.places[&block.hash];
+        self.dropped.iter().filter(|(_, at)| **at > joined).map(|(txid, _)| *txid).collect()
+    }
+
+    /// The block with this hash, if it is in the best chain.
+    pub(crate) fn best(&self, hash: &BlockHash) -> Option<&Arc<Block>> {
+        self.block(hash).filter(|block| self.confirmations(block).is_some())
+    }
+
+    /// Blocks from the tip back to genesis, at gaps that double, by which another node can find
+    /// where its chain parts from this one.
+    pub(crate) fn locator(&self) -> Vec<BlockHash> {
+        let depths = (0..u32::BITS).map(|doublings| (1 << doublings) - 1);
+        let heights = depths.map_while(|depth| self.tip().height.checked_sub(depth));
+        heights.chain([0]).map(|height| self.best[height as usize].hash).collect()
     }
 
     /// An output that was unspent when the best chain was this high.
@@ -137,6 +157,7 @@ impl Chain {
 
     /// Applies a change planned on the present tip. Returns the lost blocks, oldest first.
     pub(crate) fn apply(&mut self, change: &Change) -> Vec<Arc<Block>> {
+        self.dropped.extend(change.dropped.iter().map(|txid| (*txid, self.history.len())));
         let lost = self.best.split_off(change.fork_height() as usize + 1);
         for block in lost.iter().rev() {
             self.disconnect(block, change.at_ms);
@@ -145,7 +166,6 @@ impl Chain {
             assert_eq!(block.header.prev_blockhash, self.tip().hash, "the change is stale");
             self.connect(block.clone(), change.at_ms);
         }
-        self.dropped.extend(&change.dropped);
         lost
     }
 

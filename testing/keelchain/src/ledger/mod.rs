@@ -2,12 +2,14 @@
 
 mod demand;
 mod faucet;
+mod following;
 mod purse;
 mod reorg;
 mod strangers;
 mod submit;
 
 pub use faucet::FaucetError;
+pub(crate) use following::ForeignBlock;
 pub use purse::Purse;
 pub use reorg::{Reorg, ReorgError};
 pub use strangers::Strangers;
@@ -62,6 +64,7 @@ pub struct Ledger {
     crowd: Purse,
     strangers: Strangers,
     estimate_units_per_vbyte: u64,
+    is_follower: bool,
 }
 
 impl Ledger {
@@ -81,6 +84,7 @@ impl Ledger {
             crowd,
             strangers: Strangers::NONE,
             estimate_units_per_vbyte: rules.normal_units_per_vbyte.into(),
+            is_follower: false,
         }
     }
 
@@ -178,6 +182,9 @@ impl Ledger {
     /// next block is nearly full already, the estimate outbids its middle: later arrivals will
     /// push its last places out.
     fn estimate(&mut self) {
+        if self.is_follower {
+            return;
+        }
         let block_vbytes = u64::from(self.rules.block_vbytes);
         let is_contested = self.mempool.vbytes() >= block_vbytes * 3 / 4;
         let contested =

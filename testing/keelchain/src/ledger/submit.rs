@@ -21,6 +21,13 @@ pub struct PackageOutcome {
     pub replaced: BTreeSet<Txid>,
 }
 
+impl PackageOutcome {
+    /// The members that are now in the mempool.
+    pub(crate) fn admitted(&self) -> Vec<Arc<Verified>> {
+        self.members.iter().flatten().cloned().collect()
+    }
+}
+
 impl Ledger {
     /// All three steps for one transaction. One that is waiting already is no error.
     pub fn submit(&mut self, transaction: Transaction) -> Result<Txid, Rejection> {

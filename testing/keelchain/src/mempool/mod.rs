@@ -5,6 +5,7 @@ mod bid;
 mod floor;
 pub mod policy;
 mod ranking;
+mod relay;
 mod replacement;
 
 pub use bid::Bid;
@@ -43,6 +44,7 @@ pub struct Mempool {
     floor_units_per_vbyte: u64,
     arrivals: u64,
     entries: BTreeMap<Txid, Entry>,
+    by_arrival: BTreeMap<u64, Txid>,
     spenders: BTreeMap<OutPoint, Txid>,
     priorities: BTreeMap<Txid, i128>,
 }
@@ -57,6 +59,7 @@ impl Mempool {
             floor_units_per_vbyte: RELAY_UNITS_PER_VBYTE,
             arrivals: 0,
             entries: BTreeMap::new(),
+            by_arrival: BTreeMap::new(),
             spenders: BTreeMap::new(),
             priorities: BTreeMap::new(),
         }
@@ -159,6 +162,7 @@ impl Mempool {
         let waiting = waiting.map(|entry| (entry.transaction.clone(), entry.height));
         let all: Vec<_> = returning.chain(waiting).collect();
         self.entries.clear();
+        self.by_arrival.clear();
         self.spenders.clear();
         (self.vbytes, self.fees) = (0, Amount::ZERO);
         for (transaction, height) in all {
@@ -212,6 +216,7 @@ impl Mempool {
 
     fn insert(&mut self, transaction: Arc<Verified>, height: u32) {
         self.arrivals += 1;
+        self.by_arrival.insert(self.arrivals, transaction.txid);
         self.vbytes += transaction.vbytes();
         self.fees += transaction.fee;
         for outpoint in transaction.spent() {
@@ -223,7 +228,8 @@ impl Mempool {
     }
 
     fn remove(&mut self, txid: &Txid) {
-        if let Some(Entry { transaction, .. }) = self.entries.remove(txid) {
+        if let Some(Entry { transaction, arrival, .. }) = self.entries.remove(txid) {
+            self.by_arrival.remove(&arrival);
             self.vbytes -= transaction.vbytes();
             self.fees -= transaction.fee;
             for outpoint in transaction.spent() {

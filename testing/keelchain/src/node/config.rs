@@ -17,6 +17,12 @@ pub struct Config {
     pub has_controls: bool,
     /// The chain's folder. With none, the chain ends with the process.
     pub data: Option<PathBuf>,
+    /// The URLs of the nodes that it follows. With any, it mines only when its controls say so.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub follow: Vec<String>,
+    /// Each `user:password` whose holder has turns of its own, whoever else calls from its address.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub logins: Vec<String>,
     /// The pace.
     pub block_ms: u64,
     /// How blocks keep it.
@@ -55,6 +61,8 @@ impl Default for Config {
             control: (Ipv4Addr::LOCALHOST, 18453).into(),
             has_controls: true,
             data: None,
+            follow: Vec::new(),
+            logins: Vec::new(),
             block_ms: 2_000,
             spacing: Spacing::Fixed,
             block_vbytes: rules.block_vbytes,
@@ -87,6 +95,12 @@ impl Config {
             stranger_patience_blocks: self.background_blocks,
             seed: self.seed,
         })
+    }
+
+    pub(super) fn peers(&self) -> Result<Vec<reqwest::Url>, NodeError> {
+        let parse = |url: &String| reqwest::Url::parse(url).ok().filter(|it| it.scheme() == "http");
+        let peers: Option<_> = self.follow.iter().map(parse).collect();
+        peers.ok_or(NodeError::Config("`follow` takes URLs such as http://127.0.0.1:18443"))
     }
 
     pub(super) fn strangers(&self) -> Result<Strangers, NodeError> {

@@ -1,4 +1,4 @@
-//! A running Keelchain: the ledger with a disk, a miner and two ports.
+//! A running Keelchain: the ledger with a disk, a miner or peers, and two ports.
 
 mod config;
 
@@ -6,11 +6,15 @@ pub use config::Config;
 
 use crate::rpc::{self, Port};
 use crate::service::{BlockPace, Schedule, Service, Store};
-use crate::{Ledger, NodeError};
+use crate::{Ledger, NodeError, Spacing, network};
 use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::map_request_with_state;
 use axum::serve::ListenerExt;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -32,13 +36,18 @@ pub struct Node {
 }
 
 impl Node {
-    /// Loads the chain and returns once both ports answer.
+    /// Loads the chain and returns once both ports are open. A node that follows others gives status
+    /// 503 on its RPC port until it has caught up with one of them.
     pub fn start(config: Config) -> Result<Self, NodeError> {
         Self::start_with(config, Router::new())
     }
 
     /// Also serves `routes`, such as a health check, on the RPC port.
-    pub fn start_with(config: Config, routes: Router) -> Result<Self, NodeError> {
+    pub fn start_with(mut config: Config, routes: Router) -> Result<Self, NodeError> {
+        let peers = config.peers()?;
+        if !peers.is_empty() {
+            (config.spacing, config.background_fill) = (Spacing::OnDemand, 0.0);
+        }
         if !config.control.ip().is_loopback() {
             return Err(NodeError::Config(
                 "the controls ask for no password, so they need loopback",
@@ -49,7 +58,9 @@ impl Node {
         let store = config.data.as_ref().map(|data| Store::open(data, &mut ledger)).transpose()?;
         ledger.set_floor(config.floor);
         ledger.set_strangers(config.strangers()?);
-        let service = Arc::new(Service::new(ledger, store, pace));
+        let mut service = Service::new(ledger, store, pace);
+        let peers = Vec::from_iter(peers.into_iter().map(|url| (url, service.add_peer())));
+        let service = Arc::new(service);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(NETWORK_THREADS)
             .max_blocking_threads(CALL_THREADS)
@@ -64,10 +75,12 @@ impl Node {
         let Config { rpc, control, has_controls, .. } = config;
         let mut node = Self { rpc, control, failure, runtime: Some(runtime) };
         let router = |port| rpc::router(service.clone(), port, &config);
-        node.rpc = serve(rpc, router(Port::Core).merge(routes))?;
+        let gate = map_request_with_state(service.clone(), refuse_until_caught_up);
+        node.rpc = serve(rpc, router(Port::Core).merge(routes).layer(gate))?;
         if has_controls {
             node.control = serve(control, router(Port::Controls))?;
         }
+        peers.into_iter().for_each(|(url, outbox)| network::follow(&service, url, outbox));
         handle.spawn(async move { report.send(keep_pace(service, config.seed).await) });
         Ok(node)
     }
@@ -101,6 +114,15 @@ impl Drop for Node {
         let runtime = self.runtime.take();
         std::thread::spawn(move || drop(runtime)).join().ok();
     }
+}
+
+/// A node on an old or empty disk would show spent coins as unspent.
+async fn refuse_until_caught_up(
+    State(service): State<Arc<Service>>,
+    request: Request,
+) -> Result<Request, (StatusCode, &'static str)> {
+    let refusal = (StatusCode::SERVICE_UNAVAILABLE, "Catching up with the nodes that it follows");
+    service.has_caught_up.load(Relaxed).then_some(request).ok_or(refusal)
 }
 
 fn serve(address: SocketAddr, router: Router) -> Result<SocketAddr, NodeError> {

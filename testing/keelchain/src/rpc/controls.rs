@@ -41,6 +41,14 @@ pub(super) fn run(service: &Service, call: &Call) -> Answer {
             *service.quirks.write() = call.optional(0, "quirks")?.unwrap_or_default();
             answer(())
         }
+        "setlink" => {
+            service.link.send_replace(call.optional(0, "link")?.unwrap_or_default());
+            answer(())
+        }
+        "clearmempool" => {
+            service.ledger.write().clear_mempool();
+            answer(())
+        }
         "reorg" => reorg(service, call.required(0, "reorg")?),
         "history" => history(service),
         _ => Err(Code::UnknownMethod.because("Method not found")),

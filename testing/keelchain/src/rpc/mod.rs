@@ -2,11 +2,13 @@
 
 mod blocks;
 mod call;
+mod caller;
 mod coins;
 mod controls;
 mod job;
 mod line;
 mod mempool;
+mod peers;
 mod quirks;
 mod render;
 mod reply;
@@ -27,6 +29,7 @@ use axum::routing::post;
 use bitcoin::Amount;
 use bytes::Bytes;
 use call::{Call, Code};
+use caller::Logins;
 use job::Job;
 use reply::Reply;
 use request::{Request, write_reply};
@@ -51,6 +54,7 @@ struct Server {
     port: Port,
     has_controls: bool,
     favours_payers: bool,
+    logins: Logins,
     /// Each kind of request has turns of its own, so that no follower waits behind senders.
     reads: Turns,
     lone_writes: Turns,
@@ -62,11 +66,16 @@ struct Server {
 pub(crate) fn router(service: Arc<Service>, port: Port, config: &Config) -> Router {
     let Config { has_controls, favours_payers, .. } = *config;
     let ledger = service.clone();
+    let peers = match port {
+        Port::Core => peers::router(service.clone(), Logins::new(&config.logins)),
+        Port::Controls => Router::new(),
+    };
     let server = Server {
         service,
         port,
         has_controls,
         favours_payers,
+        logins: Logins::new(&config.logins),
         reads: Turns::new(SLIGHT_TURNS),
         lone_writes: Turns::new(SLIGHT_TURNS),
         batched_writes: Turns::new(HEAVY_TURNS),
@@ -81,6 +90,7 @@ pub(crate) fn router(service: Arc<Service>, port: Port, config: &Config) -> Rout
         .route("/", calls)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(Arc::new(server))
+        .merge(peers)
 }
 
 /// Lets a wallet in a browser use this node. Core needs a proxy in front of it for that.
@@ -111,7 +121,7 @@ async fn handle(
         _ if writes => &server.batched_writes,
         _ => &server.reads,
     };
-    let Some(place) = turns.enter(caller.ip()) else {
+    let Some(place) = turns.enter(server.logins.caller(caller.ip(), &headers)) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded").into_response();
     };
     let reply = match request {

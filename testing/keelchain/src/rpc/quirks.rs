@@ -1,17 +1,17 @@
 //! Answers that Bitcoin Core gives when it is new, busy or set up otherwise, for tests to ask for.
 
 use super::call::{Answer, Call, answer};
+use super::caller::authorization;
 use super::coins;
 use crate::Ledger;
 use crate::service::Quirks;
 use axum::http::{HeaderMap, header};
-use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 
 impl Quirks {
     pub(super) fn admits(&self, headers: &HeaderMap) -> bool {
         self.login.as_ref().is_none_or(|login| {
-            let wanted = format!("Basic {}", BASE64_STANDARD.encode(login));
+            let wanted = authorization(login);
             headers.get(header::AUTHORIZATION).is_some_and(|given| given == &wanted)
         })
     }

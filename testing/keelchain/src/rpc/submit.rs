@@ -27,6 +27,9 @@ pub(super) fn package(service: &Service, call: &Call) -> Answer {
     let ids = Vec::from_iter(transactions.iter().map(|it| (it.compute_txid(), it.compute_wtxid())));
     let verified = service.verify(transactions);
     let outcome = service.ledger.write().admit_package(verified);
+    // Without their child, the parents that got in are no package.
+    let together = if matches!(outcome.members.last(), Some(Ok(_))) { usize::MAX } else { 1 };
+    outcome.admitted().chunks(together).for_each(|package| service.relay(package));
     let results = ids.into_iter().zip(&outcome.members).map(|((txid, wtxid), member)| {
         let result = match member {
             Ok(admitted) if admitted.wtxid != wtxid => json!({ "other-wtxid": admitted.wtxid }),

@@ -1,16 +1,16 @@
 //! Making each request wait for its turn in the [`Line`].
 
+use super::caller::Caller;
 use super::line::Line;
 use bitcoin::Amount;
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
 /// Each follower holds one while it waits for a block.
 const REQUESTS_MAX: usize = 16_384;
-/// Beyond that, an address is let in only while it has fewer than this many, up to as many again in
+/// Beyond that, a caller is let in only while it has fewer than this many, up to as many again in
 /// all. So those who took all the places can't shut others out.
 const MODEST_REQUESTS: usize = 64;
 
@@ -22,13 +22,13 @@ struct Books {
     line: Line<oneshot::Sender<RpcSlot>>,
     free_turns: usize,
     places: usize,
-    places_by_caller: HashMap<IpAddr, usize>,
+    places_by_caller: HashMap<Caller, usize>,
 }
 
 /// A request's right to ask for turns, until it is dropped.
 pub(super) struct Place {
     turns: Turns,
-    caller: IpAddr,
+    caller: Caller,
 }
 
 /// The right to work, until it is dropped.
@@ -45,7 +45,7 @@ impl Turns {
     }
 
     /// Nothing if there is no room for another request of this caller's.
-    pub fn enter(&self, caller: IpAddr) -> Option<Place> {
+    pub fn enter(&self, caller: Caller) -> Option<Place> {
         let mut books = self.0.lock();
         let own = books.places_by_caller.get(&caller).copied().unwrap_or(0);
         let most = if own < MODEST_REQUESTS { 2 * REQUESTS_MAX } else { REQUESTS_MAX };

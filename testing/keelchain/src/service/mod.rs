@@ -4,6 +4,7 @@
 
 mod cache;
 mod pace;
+mod peering;
 mod quirks;
 mod store;
 
@@ -13,23 +14,41 @@ pub(crate) use quirks::{Quirks, ScanSlot};
 pub(crate) use store::Store;
 
 use crate::chain::{Block, Change, Touch};
-use crate::{Candidate, Ledger, NodeError, Rejection, Submission};
+use crate::gossip::Relayed;
+use crate::{Candidate, Ledger, NodeError, Rejection, Submission, Verified};
 use bitcoin::{Amount, BlockHash, Transaction, Txid};
 use cache::Cache;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{SystemTime, UNIX_EPOCH};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 /// Waking other threads for this few signatures costs about as much as checking them.
 const UNSHARED_INPUTS_MAX: usize = 16;
+/// More packages than this that wait for one peer are not relayed until they are sent again.
+const OUTBOX_PACKAGES_MAX: usize = 100_000;
+
+/// What waits to be sent to one node that this one follows.
+pub(crate) type Outbox = mpsc::Receiver<Relayed>;
+
+/// What the control `setlink` takes: a fault between this node and all those that it follows.
+#[derive(Debug, Clone, Copy, Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Link {
+    pub is_cut: bool,
+    pub lag_blocks: u32,
+}
 
 pub(crate) struct Service {
     pub ledger: RwLock<Ledger>,
     pub tip: watch::Sender<Arc<Block>>,
     pub pace: watch::Sender<BlockPace>,
+    pub link: watch::Sender<Link>,
+    /// Whether it has been level with a peer since it started, or follows none.
+    pub has_caught_up: AtomicBool,
     pub quirks: RwLock<Quirks>,
     pub scan_slot: ScanSlot,
     pub blocks: Cache<BlockHash>,
@@ -37,6 +56,11 @@ pub(crate) struct Service {
     pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
     /// Held from planning a change to applying it, so that no plan goes stale.
     store: Mutex<Option<Store>>,
+    /// Held while one peer's news is taken.
+    hearing: Mutex<()>,
+    outboxes: Vec<mpsc::Sender<Relayed>>,
+    /// Tells this start of the node from others.
+    life: u64,
 }
 
 impl Service {
@@ -50,6 +74,28 @@ impl Service {
             scan_slot: ScanSlot::default(),
             blocks: Cache::new(),
             activity: Cache::new(),
+            link: watch::Sender::default(),
+            has_caught_up: true.into(),
+            hearing: Mutex::default(),
+            outboxes: Vec::new(),
+            life: bitcoin::secp256k1::rand::random(),
+        }
+    }
+
+    /// Prepares to follow one more node.
+    pub fn add_peer(&mut self) -> Outbox {
+        let (sender, outbox) = mpsc::channel(OUTBOX_PACKAGES_MAX);
+        self.outboxes.push(sender);
+        self.has_caught_up = false.into();
+        self.ledger.get_mut().become_follower();
+        outbox
+    }
+
+    /// Sends a package to the nodes that this one follows. One that is sent again is relayed again,
+    /// since they may have lost it.
+    pub fn relay(&self, package: &[Arc<Verified>]) {
+        for outbox in self.outboxes.iter().filter(|_| !package.is_empty()) {
+            let _maybe_full = outbox.try_send(package.to_vec());
         }
     }
 
@@ -97,7 +143,9 @@ impl Service {
         let before = ledger.mempool().fees();
         let admit = |submission: Submission| {
             let verified = submission?;
-            ledger.admit(&verified).map(|_| verified.txid)
+            ledger.admit(&verified)?;
+            self.relay(std::slice::from_ref(&verified));
+            Ok(verified.txid)
         };
         let outcomes = submissions.into_iter().map(admit).collect();
         (outcomes, ledger.mempool().fees().checked_sub(before).unwrap_or(Amount::ZERO))

@@ -1,20 +1,20 @@
 //! Scheduling RPC requests when more is asked than the node can do. No I/O.
 //!
-//! Two queues get half of the turns each. In the common one, IP addresses take turns, so that more
+//! Two queues get half of the turns each. In the common one, callers take turns, so that more
 //! connections win no more of it. The other is for requests whose last turn brought the miner new
 //! fees, the most first. Only a verified transaction that the mempool took counts, so a place there
 //! can't be had by calling, only by paying.
 
+use super::caller::Caller;
 use bitcoin::Amount;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
 
 /// Those who wait for a turn.
 pub(super) struct Line<T> {
-    common: BTreeMap<IpAddr, VecDeque<T>>,
+    common: BTreeMap<Caller, VecDeque<T>>,
     /// Each key of `common` once, the next to be served first.
-    rota: VecDeque<IpAddr>,
+    rota: VecDeque<Caller>,
     paying: BTreeMap<(Reverse<Amount>, u64), T>,
     arrivals: u64,
     was_last_paying: bool,
@@ -32,7 +32,7 @@ impl<T> Line<T> {
     }
 
     /// `brought` is what the waiter's last turn added to the mempool's fees.
-    pub fn join(&mut self, caller: IpAddr, brought: Amount, waiter: T) {
+    pub fn join(&mut self, caller: Caller, brought: Amount, waiter: T) {
         if brought > Amount::ZERO {
             self.arrivals += 1;
             self.paying.insert((Reverse(brought), self.arrivals), waiter);

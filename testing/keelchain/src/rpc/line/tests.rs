@@ -1,7 +1,9 @@
 use super::*;
+use crate::rpc::caller::{Logins, authorization};
+use axum::http::{HeaderMap, header};
 
-fn address(last: u8) -> IpAddr {
-    [192, 0, 2, last].into()
+fn address(last: u8) -> Caller {
+    Caller::Address([192, 0, 2, last].into())
 }
 
 fn order<T>(mut line: Line<T>) -> Vec<T> {
@@ -30,15 +32,22 @@ fn those_who_pay_go_by_what_they_paid_and_get_every_other_turn() {
 /// A Payout or a bump is a few calls, and each waits in the common line. This many connections made
 /// withdrawals late.
 #[test]
-#[should_panic(expected = "it waits 1248 turns")] // Known issue K40.
 fn a_caller_waits_no_longer_for_a_flood_from_its_own_address() {
+    let logins = Logins::new(&["watcher:secret".into()]);
+    let at_the_floods_address = |login: &str| {
+        let given = (header::AUTHORIZATION, authorization(login).parse().unwrap());
+        logins.caller([192, 0, 2, 0].into(), &HeaderMap::from_iter([given]))
+    };
     let turns_waited = |honest| {
         let mut line = Line::new();
-        (0..1_248).for_each(|_| line.join(address(0), Amount::ZERO, "flood"));
+        for guess in 0..1_248 {
+            line.join(at_the_floods_address(&format!("watcher:{guess}")), Amount::ZERO, "flood");
+        }
         line.join(honest, Amount::ZERO, "honest");
         order(line).iter().position(|it| *it == "honest").unwrap()
     };
-    let (apart, beside) = (turns_waited(address(1)), turns_waited(address(0)));
+    let (apart, beside) =
+        (turns_waited(address(1)), turns_waited(at_the_floods_address("watcher:secret")));
     assert_eq!(apart, 1);
     assert!(beside <= apart, "it waits {beside} turns");
 }

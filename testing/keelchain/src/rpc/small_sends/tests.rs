@@ -1,4 +1,5 @@
 use super::super::call::{Call, answer};
+use super::super::caller::Caller;
 use super::super::turns::Turns;
 use super::{SMALL_TURNS, SmallSends};
 use std::net::Ipv4Addr;
@@ -16,7 +17,8 @@ async fn sends_that_wait_for_a_slow_ledger_share_one_run_and_each_gets_its_own_a
     }));
     let (turns, mut callers) = (Turns::new(SMALL_TURNS), JoinSet::new());
     for nth in 0..2 * SMALL_TURNS {
-        let (sends, place) = (sends.clone(), turns.enter(Ipv4Addr::LOCALHOST.into()).unwrap());
+        let (sends, place) =
+            (sends.clone(), turns.enter(Caller::Address(Ipv4Addr::LOCALHOST.into())).unwrap());
         callers.spawn(async move {
             let call = Call::read(&format!(r#"{{"method":"{nth}"}}"#)).unwrap();
             let answer = sends.send(call, place).await.ok().unwrap();

@@ -1,0 +1,88 @@
+//! Posting JSON to one node.
+
+use crate::login::COOKIE_VARIABLE;
+use crate::{Cookie, Error};
+use reqwest::{RequestBuilder, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use std::time::Duration;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone)]
+pub(crate) struct Endpoint {
+    http: reqwest::Client,
+    pub url: String,
+    pub cookie: Cookie,
+}
+
+/// When a call counts as unanswered.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limit {
+    pub time: Duration,
+    /// Whether `time` bounds each silence, and not the whole call.
+    pub is_of_silence: bool,
+}
+
+impl Endpoint {
+    /// One for each URL between the commas, and at least one.
+    pub fn list(urls: &str) -> Vec<Self> {
+        let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
+        let http = builder.build().expect("its TLS is already set up");
+        let endpoint = |url: &str| {
+            let url = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
+            Self { http: http.clone(), cookie: Cookie::from_environment(&url), url }
+        };
+        urls.trim_matches([',', ' ']).split(',').map(str::trim).map(endpoint).collect()
+    }
+
+    /// Its URL without the password.
+    pub fn origin(&self) -> String {
+        Url::parse(&self.url).map(|it| it.origin().ascii_serialization()).unwrap_or_default()
+    }
+
+    pub fn request(&self) -> Result<RequestBuilder, Error> {
+        self.cookie.add_to(self.http.post(&self.url))
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        body: &(impl serde::Serialize + Sync),
+        limit: Limit,
+    ) -> Result<T, Error> {
+        let mut request = self.request()?.json(body);
+        if !limit.is_of_silence {
+            request = request.timeout(limit.time);
+        }
+        let mut response = within(limit.time, request.send()).await?;
+        let status = response.status();
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(Error::Unreachable(status.to_string()));
+        } else if status == StatusCode::UNAUTHORIZED {
+            return Err(Error::Login(format!(
+                "{status}. Put `user:password@` in its URL or, for a node on this machine, \
+                 set {COOKIE_VARIABLE}"
+            )));
+        }
+        let mut chunks = Vec::new();
+        while let Some(chunk) = within(limit.time, response.chunk()).await? {
+            chunks.push(chunk);
+        }
+        serde_json::from_slice(&chunks.concat())
+            .map_err(|error| Error::Malformed(format!("{status}: {error}")))
+    }
+}
+
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, Error> {
+    let silent = |_| Error::Unreachable("operation timed out".to_owned());
+    tokio::time::timeout(limit, step).await.map_err(silent)?.map_err(unreachable)
+}
+
+/// The outer error only says that a request failed; the innermost says how.
+fn unreachable(error: reqwest::Error) -> Error {
+    let outer: &dyn std::error::Error = &error;
+    let innermost = std::iter::successors(Some(outer), |error| error.source()).last();
+    Error::Unreachable(innermost.unwrap_or(outer).to_string())
+}
