@@ -1,9 +1,10 @@
-//! `ferry devnet mine` and `faucet`, which ask a devnet that is running.
+//! `ferry devnet mine`, `faucet` and `node`, which ask a devnet that is running.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
+use harness::bridge::NodeFault;
 use serde_json::{Value, json};
 
 use super::folder;
@@ -20,6 +21,13 @@ pub enum Command {
         address: Address<NetworkUnchecked>,
         #[arg(default_value = "10", value_parser = parse_coins)]
         coins: Amount,
+    },
+    /// Put a member's Keelchain node under a fault or, with none, mend it. It needs --own-nodes.
+    Node {
+        /// Such as operator-0.
+        member: String,
+        #[command(subcommand)]
+        fault: Option<NodeFault>,
     },
     /// Convert a devnet that the earlier release kept. It must not be running.
     Upgrade {
@@ -40,6 +48,10 @@ pub(super) async fn run(folder: &Path, command: &Command) -> anyhow::Result<()> 
             let plural = if *blocks == 1 { "" } else { "s" };
             (json!({ "act": "mine", "blocks": blocks }), format!("Mined {blocks} block{plural}."))
         }
+        Command::Node { member, fault } => (
+            json!({ "act": "node", "of": member, "fault": fault }),
+            format!("{} the Keelchain node of {member}.", fault.map_or("Mended", |_| "Spoilt")),
+        ),
         Command::Faucet { address, coins } => (
             json!({ "act": "faucet", "address": address, "amount": coins }),
             format!("Paid {}, to arrive in the next block.", params::coins(*coins)),

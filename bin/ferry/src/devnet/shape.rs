@@ -1,7 +1,7 @@
 //! What kind of devnet to start.
 
 use clap::Args;
-use harness::bridge::{Blueprint, Override};
+use harness::bridge::{Blueprint, KeelchainNodes, Override};
 use serde::{Deserialize, Serialize};
 
 /// What a devnet is founded with.
@@ -22,6 +22,10 @@ pub(super) struct Shape {
     /// Milliseconds between Keelchain blocks.
     #[arg(long, default_value_t = 2_000)]
     block_ms: u64,
+    /// Give each member a Keelchain node of its own, which `ferry devnet node` can spoil.
+    #[arg(long)]
+    #[serde(default)]
+    own_nodes: bool,
     /// Change one of the bridge's settings, such as `take_blocks=144`.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
@@ -32,6 +36,9 @@ impl Shape {
         let Self { sequencers, operators, watchers, lenders, block_ms, .. } = *self;
         let mut blueprint =
             Blueprint { lenders, ..Blueprint::new(sequencers, operators, watchers, block_ms) };
+        if self.own_nodes {
+            blueprint.keelchain_nodes = KeelchainNodes::one_each(blueprint.members());
+        }
         blueprint.set(&self.set)?;
         Ok(blueprint)
     }

@@ -6,6 +6,11 @@ use keelchain::Spacing;
 use params::Params;
 use quay_state::bridge::Settings;
 
+use super::keelchain_nodes::KeelchainNodes;
+use super::roles::{LENDER, OPERATOR, WATCHER};
+use crate::cluster::NodeId;
+use crate::quay::SEQUENCER;
+
 /// A turn is to a block as 30 seconds are to 10 minutes.
 const TURNS_A_BLOCK: u64 = 20;
 
@@ -26,6 +31,8 @@ pub struct Blueprint {
     pub turn_ms: u64,
     /// The simulated chain. Its addresses and folder are ignored.
     pub keelchain: keelchain::Config,
+    /// The nodes that follow its miner.
+    pub keelchain_nodes: KeelchainNodes,
     /// The bridge's constants.
     pub settings: Settings,
     /// How many lanes payouts queue in, the escape lane included.
@@ -66,6 +73,7 @@ impl Blueprint {
                 spacing: Spacing::Fixed,
                 ..Default::default()
             },
+            keelchain_nodes: KeelchainNodes::default(),
             settings: Settings::new(Params::test()),
             lanes: quay_state::bridge::LANES,
             adds_lanes: true,
@@ -78,6 +86,19 @@ impl Blueprint {
             deposits: 1_000,
             inflow: Amount::from_int_btc(10_000),
         }
+    }
+
+    /// Every sequencer, operator, watcher and lender.
+    pub fn members(&self) -> Vec<NodeId> {
+        let Self { sequencers, operators, watchers, lenders, .. } = *self;
+        let counts = [
+            (SEQUENCER, sequencers),
+            (OPERATOR, operators),
+            (WATCHER, watchers),
+            (LENDER, lenders),
+        ];
+        let of_role = |(role, count)| (0..count).map(move |index| NodeId { role, index });
+        counts.into_iter().flat_map(of_role).collect()
     }
 
     /// Changes the settings and the number of lanes.

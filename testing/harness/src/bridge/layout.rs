@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use node_runtime::Secret;
 
+use super::keelchain_nodes::KeelchainNodes;
 use super::members::Members;
 use super::{
     Blueprint, GENESIS_FILE, KEELCHAIN_NODE, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER, WATCHER,
@@ -25,6 +26,7 @@ const SOURCES_OF_A_SHARING_WATCHER: (usize, usize) = (4, 6);
 /// Where the nodes that serve Quay's API listen.
 pub(super) struct Layout<'a> {
     cluster: &'a Cluster,
+    keelchain_nodes: &'a KeelchainNodes,
     sequencers: Vec<NodeId>,
     operators: Vec<NodeId>,
     api: BTreeMap<NodeId, SocketAddr>,
@@ -38,30 +40,33 @@ impl Blueprint {
     }
 }
 
-/// Adds a Keelchain that mines only when told to, and returns the address of its controls.
+/// Adds a Keelchain node that mines only when told to, and returns the address of its controls.
 pub(super) fn add_keelchain(
     cluster: &Cluster,
     blueprint: &Blueprint,
+    id: NodeId,
 ) -> anyhow::Result<SocketAddr> {
+    let miner = Some(KEELCHAIN_NODE).filter(|miner| *miner != id);
     let config = keelchain::Config {
-        rpc: cluster.new_address_of(KEELCHAIN_NODE)?,
+        follow: cluster.routed_urls(id, miner.as_slice())?,
+        rpc: cluster.new_address_of(id)?,
         control: cluster.new_address()?,
         data: Some(DATA_FOLDER.into()),
         spacing: keelchain::Spacing::OnDemand,
         background_fill: 0.0,
         // TOML has no larger integers.
         seed: blueprint.keelchain.seed & i64::MAX.cast_unsigned(),
-        ..blueprint.keelchain
+        ..blueprint.keelchain.clone()
     };
-    cluster.add(KEELCHAIN_NODE, config.rpc, &Secret::generate(), &config)?;
+    cluster.add(id, config.rpc, &Secret::generate(), &config)?;
     Ok(config.control)
 }
 
 impl<'a> Layout<'a> {
-    /// Adds every sequencer, operator, lender and watcher to the cluster.
+    /// Adds every sequencer, operator, lender and watcher to the cluster, and their Keelchain nodes.
     pub fn add_nodes(
         cluster: &'a Cluster,
-        blueprint: &Blueprint,
+        blueprint: &'a Blueprint,
         members: &Members,
     ) -> anyhow::Result<()> {
         let ids = |role, count| Vec::from_iter((0..count).map(|index| NodeId { role, index }));
@@ -69,7 +74,11 @@ impl<'a> Layout<'a> {
         let operators = ids(OPERATOR, blueprint.operators);
         let api = addresses(cluster, sequencers.iter().chain(&operators))?;
         let peers = addresses(cluster, &sequencers)?;
-        let layout = Self { cluster, sequencers, operators, api };
+        let keelchain_nodes = &blueprint.keelchain_nodes;
+        for id in keelchain_nodes.followers() {
+            add_keelchain(cluster, blueprint, id)?;
+        }
+        let layout = Self { cluster, keelchain_nodes, sequencers, operators, api };
         for (id, secret) in layout.sequencers.iter().zip(&members.committee.0) {
             layout.add_sequencer(*id, secret, &peers)?;
         }
@@ -180,7 +189,9 @@ impl<'a> Layout<'a> {
     }
 
     fn keelchain_url(&self, from: NodeId) -> anyhow::Result<String> {
-        routed_url(self.cluster, from, KEELCHAIN_NODE, self.cluster.address(KEELCHAIN_NODE))
+        let mut nodes = vec![self.keelchain_nodes.node_of(from)];
+        nodes.extend(self.keelchain_nodes.has_spare.then_some(KEELCHAIN_NODE));
+        Ok(self.cluster.routed_urls(from, &nodes)?.join(","))
     }
 }
 

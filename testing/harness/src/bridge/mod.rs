@@ -5,6 +5,7 @@
 mod blueprint;
 mod endowment;
 mod genesis;
+mod keelchain_nodes;
 mod layout;
 mod members;
 mod roles;
@@ -21,6 +22,7 @@ use endowment::Endowment;
 use genesis::Makings;
 use keel_client::{Controls, MiningPace};
 use keelchain::Spacing;
+pub use keelchain_nodes::{KeelchainNodes, NodeFault, controls_of};
 use layout::Layout;
 use members::Members;
 use params::KeelHeight;
@@ -49,7 +51,7 @@ pub struct Bridge {
     pub wallets: Wallets,
     /// The Keelchain block that Quay starts from.
     pub founded_on: KeelBlockId,
-    /// Keelchain, with no proxy on the way.
+    /// Keelchain's miner, with no proxy on the way.
     pub keelchain: keel_client::Client,
     /// Keelchain's faucet, miner and reorgs.
     pub controls: Controls,
@@ -63,7 +65,7 @@ impl Bridge {
         blueprint: Blueprint,
         gifts: &[TxOut],
     ) -> anyhow::Result<(Self, Vec<Coin>)> {
-        let controls = Controls::new(layout::add_keelchain(&cluster, &blueprint)?);
+        let controls = Controls::new(layout::add_keelchain(&cluster, &blueprint, KEELCHAIN_NODE)?);
         let keelchain = keel_client::Client::new(cluster.url(KEELCHAIN_NODE));
         cluster.start(&[KEELCHAIN_NODE], Disk::Kept)?;
         let members = Members::generate(&blueprint);
@@ -104,11 +106,12 @@ impl Bridge {
         Ok((Self { cluster, blueprint, public, wallets, founded_on, keelchain, controls }, gifts))
     }
 
-    /// Starts every node but Keelchain, and waits until all are ready. Keelchain
+    /// Starts every node but Keelchain's miner, and waits until all are ready. Keelchain
     /// stands still until [`Bridge::start_mining`].
     pub async fn start_nodes(&self) -> anyhow::Result<()> {
         let followers = [WATCHER, LENDER].map(|role| self.cluster.nodes_of(role)).concat();
-        for nodes in [servers(&self.cluster), followers] {
+        for nodes in [self.blueprint.keelchain_nodes.followers(), servers(&self.cluster), followers]
+        {
             self.cluster.start(&nodes, Disk::Kept)?;
             self.cluster.wait_ready(&nodes, START_TIMEOUT).await?;
         }

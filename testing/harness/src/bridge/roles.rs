@@ -10,7 +10,7 @@ pub const WATCHER: &str = "watcher";
 pub const LENDER: &str = "lender";
 /// The role of the base ledger.
 pub const KEELCHAIN: &str = "keelchain";
-/// Its one node.
+/// Its miner, which users call, and so do members that have no node of their own.
 pub const KEELCHAIN_NODE: NodeId = NodeId { role: KEELCHAIN, index: 0 };
 /// Stands for the users at their end of a link.
 pub const USERS: NodeId = NodeId { role: "users", index: 0 };

@@ -2,15 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use keel_client::Controls;
 use quay_state::bridge::KeelBlockId;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Blueprint, Bridge, KEELCHAIN, KEELCHAIN_NODE, LENDER, OPERATOR, PUBLIC_FILE, SEQUENCER,
-    START_TIMEOUT, WATCHER, Wallets,
+    START_TIMEOUT, WATCHER, Wallets, controls_of,
 };
-use crate::cluster::{CONFIG_FILE, Disk, SavedCluster};
+use crate::cluster::{Disk, SavedCluster};
 use crate::quay::RELAY;
 
 /// What a bridge knows that is not in its folder or its blueprint.
@@ -37,8 +36,6 @@ impl SavedBridge {
     ) -> anyhow::Result<Bridge> {
         let roles = [KEELCHAIN, SEQUENCER, OPERATOR, WATCHER, LENDER, RELAY];
         let cluster = self.cluster.reopen(program, folder, &roles)?;
-        let config_file = cluster.folder_of(KEELCHAIN_NODE).join(CONFIG_FILE);
-        let config: keelchain::Config = node_runtime::config::load(KEELCHAIN, &config_file)?;
         cluster.start(&[KEELCHAIN_NODE], Disk::Kept)?;
         cluster.wait_ready(&[KEELCHAIN_NODE], START_TIMEOUT).await?;
         Ok(Bridge {
@@ -46,7 +43,7 @@ impl SavedBridge {
             wallets: Wallets::new(blueprint.wallets, blueprint.locked),
             founded_on: self.founded_on,
             keelchain: keel_client::Client::new(cluster.url(KEELCHAIN_NODE)),
-            controls: Controls::new(config.control),
+            controls: controls_of(&cluster, KEELCHAIN_NODE)?,
             cluster,
             blueprint,
         })

@@ -1,4 +1,4 @@
-//! `/devnet`: a faucet, a miner, a reorg, a false claim and an outage.
+//! `/devnet`: a faucet, a miner, a reorg, a false claim, an outage and a faulty Keelchain node.
 //!
 //! Each takes a JSON body, which a page of another origin can't send without CORS permission, and
 //! that is never given.
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::Mutex;
 
-use crate::bridge::{Bridge, OPERATOR, SEQUENCER};
+use crate::bridge::{Bridge, NodeFault, OPERATOR, SEQUENCER};
 use crate::cheats::{CheatPlan, Corruptible, Order};
 use crate::cluster::{Disk, NodeId};
 use crate::scenario::Cheating;
@@ -50,6 +50,7 @@ enum Act {
     Reorg { depth: u32 },
     FalseClaim,
     Outage { of: Outage },
+    Node { of: String, fault: Option<NodeFault> },
 }
 
 struct Controls {
@@ -119,6 +120,14 @@ impl Controls {
             }
             Act::FalseClaim => self.corrupt_an_operator(&bridge)?,
             Act::Outage { of } => self.set_outage(&bridge, of)?,
+            Act::Node { of, fault } => {
+                let member = bridge.blueprint.members().into_iter().find(|it| it.to_string() == of);
+                let member =
+                    member.context("no member has that name; try one such as operator-0")?;
+                let node = bridge.blueprint.keelchain_nodes.node_of(member);
+                let block = Duration::from_millis(self.block_ms);
+                NodeFault::impose(fault.as_slice(), &bridge.cluster, node, block).await?;
+            }
         }
         Ok(())
     }

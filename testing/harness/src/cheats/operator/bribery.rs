@@ -24,7 +24,7 @@ pub(super) async fn run(rogue: Arc<Rogue>) {
         let mut payments = Vec::from_iter(wanted.difference(&paid).map(|txid| (*txid, -BRIBE)));
         let new = payments.len();
         payments.extend(paid.difference(&wanted).map(|txid| (*txid, BRIBE)));
-        if !payments.is_empty() && rogue.node.keelchain.prioritise_all(&payments).await.is_ok() {
+        if !payments.is_empty() && rogue.miner.prioritise_all(&payments).await.is_ok() {
             rogue.me.tried(Cheat::BribeMiners, new);
             paid = wanted;
         }

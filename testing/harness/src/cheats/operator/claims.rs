@@ -33,7 +33,7 @@ pub(super) async fn storm(rogue: Arc<Rogue>) -> anyhow::Result<()> {
     let claims = rogue.me.order(Cheat::FalseClaims).and_then(|order| order.claims);
     let (mut storm, mut sightings) =
         (Storm::new(rogue.node.keys, claims), rogue.node.feed.changes());
-    let miner = || Miner::new(rogue.node.keelchain.clone());
+    let miner = || Miner::new(rogue.miner.clone());
     let mut raid = StormPlayer {
         wallet: rogue.new_wallet()?,
         claims: miner(),
@@ -104,7 +104,7 @@ impl StormPlayer {
         if self.unpinned.is_empty() {
             return Ok(());
         }
-        let keelchain = &self.rogue.node.keelchain;
+        let keelchain = &self.rogue.miner;
         let take_connectors: Vec<_> = self.unpinned.iter().map(|it| it.take_connector).collect();
         let mut pins = Vec::new();
         for (killer, spender) in

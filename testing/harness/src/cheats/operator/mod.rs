@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use watcher::{OpenClaim, Watcher};
 
 use super::cheat_plan::Conspirator;
+use crate::bridge::PUBLIC_FILE;
 use rogue::Rogue;
 
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
@@ -25,8 +26,12 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     node_runtime::logs::init(&config.log)?;
     node_runtime::run(config.threads, async |shutdown| {
         let http = reqwest::Client::builder().no_proxy().build()?;
+        let public = wallet::Public::load(&config.genesis_file.with_file_name(PUBLIC_FILE))?;
+        let node = Node::start(config, shutdown)?;
         let rogue = Arc::new(Rogue {
-            node: Node::start(config, shutdown)?,
+            miner: keel_client::Client::new(public.keelchain_url)
+                .with_timeout(node.keelchain.timeout()),
+            node,
             me: me.clone(),
             http,
             challenges: Mutex::default(),

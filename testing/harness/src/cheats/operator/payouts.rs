@@ -27,8 +27,7 @@ const APPROVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Pays the miner to leave outsiders' Payouts out, as soon as Quay shows their ids.
 pub(super) async fn keep_out(rogue: Arc<Rogue>) -> anyhow::Result<()> {
-    let (mut miner, mut heads) =
-        (Miner::new(rogue.node.keelchain.clone()), rogue.node.replica.watch());
+    let (mut miner, mut heads) = (Miner::new(rogue.miner.clone()), rogue.node.replica.watch());
     loop {
         let head = heads.borrow_and_update().clone();
         let bribes = payouts_to_keep_out(head.state(), &rogue.gang(Cheat::Pin, head.state()));
@@ -52,7 +51,7 @@ pub(super) async fn park_and_cycle(rogue: Arc<Rogue>) -> anyhow::Result<()> {
         }
         rogue.level(&mut wallet).await?;
         let batons: Vec<_> = open.iter().map(|open| open.baton.outpoint).collect();
-        for (open, spender) in open.into_iter().zip(rogue.node.keelchain.spenders(&batons).await?) {
+        for (open, spender) in open.into_iter().zip(rogue.miner.spenders(&batons).await?) {
             let attack = Attack { rogue: &rogue, state, gang: &gang, open, wallet: &wallet };
             let outcome = match spender {
                 None if gang.blocks_are_full => attack.park().await,
@@ -109,13 +108,13 @@ impl Attack<'_> {
         let own = self.state.latest_context().wallet(me)?;
         let change = payout.coin(payout.unsigned().output.len() as u32 - 1).context("no change")?;
         let child = self.sign(ballast(own.spend(change), &[own.holding(change.value)])?)?;
-        self.rogue.node.keelchain.send(&self.sign(payout)?).await?;
+        self.rogue.miner.send(&self.sign(payout)?).await?;
         let child = Bribed::up_to(rate, child, Amount::ZERO);
-        Ok(Miner::new(self.rogue.node.keelchain.clone()).send(&[child]).await?)
+        Ok(Miner::new(self.rogue.miner.clone()).send(&[child]).await?)
     }
 
     async fn cycle(&self, txid: bitcoin::Txid) -> anyhow::Result<()> {
-        let (keelchain, me) = (&self.rogue.node.keelchain, self.gang.me);
+        let (keelchain, me) = (&self.rogue.miner, self.gang.me);
         let entry = keelchain.mempool_entry(txid).await?.context("it has left the mempool")?;
         let rival = Rival {
             txid,
@@ -162,7 +161,7 @@ impl Attack<'_> {
 
     async fn purse(&self) -> anyhow::Result<Purse> {
         let outpoints: Vec<_> = self.wallet.coins().map(|coin| coin.outpoint).collect();
-        let spenders = self.rogue.node.keelchain.spenders(&outpoints).await?;
+        let spenders = self.rogue.miner.spenders(&outpoints).await?;
         let unspent = self.wallet.coins().zip(spenders).filter(|(_, spender)| spender.is_none());
         Ok(Purse(unspent.map(|(coin, _)| coin).collect()))
     }

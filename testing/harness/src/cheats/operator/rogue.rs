@@ -19,6 +19,8 @@ use crate::{
 /// What a cheating operator's tasks share.
 pub(super) struct Rogue {
     pub(super) node: Node,
+    /// Keelchain's miner. Side payments aren't relayed, and its mempool is the one worth pinning.
+    pub(super) miner: keel_client::Client,
     pub(super) me: Conspirator,
     pub(super) http: reqwest::Client,
     /// The Challenges to its false claims.
