@@ -5,6 +5,7 @@
 //! then.
 
 use bitcoin::TxOut;
+use node_runtime::KEELCHAIN_LAG_BLOCKS_MAX;
 use params::KeelHeight;
 use quay_state::{
     OutputKey, State,
@@ -20,10 +21,20 @@ use crate::Refusal;
 /// leave its depositors no time to take their Refunds before it is unswept.
 const DUE_AHEAD_BLOCKS_MIN: u32 = 4 * Sweep::DAY_BLOCKS;
 
-/// The view has followed Keelchain at least as far as Quay has, and holds what Quay buried.
+/// The view holds what Quay buried, and is behind Quay's tip by no more than ordinary lag. Nothing's
+/// safety rests on the second part, since a captured Quay can give any tip.
 pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
     view.check(state)?;
-    view.tip().filter(|tip| tip.height >= state.tip()).map(drop).ok_or(Refusal::Behind)
+    let near = view.tip().filter(|tip| state.tip().since(tip.height) <= KEELCHAIN_LAG_BLOCKS_MAX);
+    near.map(drop).ok_or(Refusal::Behind)
+}
+
+/// The view can judge the plan: it has had the block at which the plan was made, or has Quay's tip.
+pub fn view_has_reached(state: &State, view: &View, plan: &SweepPlan) -> Result<(), Refusal> {
+    let lot = plan.lots.first().and_then(|id| state.lots.get(id));
+    let planned = lot.and_then(|lot| view.height_of(lot.output.planned_at));
+    let has_reached = planned.zip(view.tip()).is_some_and(|(planned, tip)| planned <= tip.height);
+    (has_reached || view.holds(state.keelchain().tip)).then_some(()).ok_or(Refusal::Lagging)
 }
 
 /// Checks that a new lot has enough signers. Either every seat's operator signs, or a quorum of
@@ -87,7 +98,9 @@ pub fn plan_fits_chain(
     sweep: &Draft,
 ) -> Result<(), Refusal> {
     view_is_current(state, view)?;
-    let (params, tip) = (state.params(), view.tip().ok_or(Refusal::Behind)?.height);
+    // A view that lags must not make a plan seem younger than it is.
+    let (params, tip) =
+        (state.params(), view.tip().ok_or(Refusal::Behind)?.height.max(state.tip()));
     let age_blocks_max =
         params.take_blocks.saturating_sub(params.release_blocks + params.burial_blocks);
     let is_nearly_due = plan.sweep.due().is_some_and(|due| due < tip + DUE_AHEAD_BLOCKS_MIN);

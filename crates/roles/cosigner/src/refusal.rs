@@ -56,6 +56,8 @@ pub enum Refusal {
     UnprovenEjection(tx_graph::OperatorId),
     #[error("this operator signs lots over alone only on a state of Quay's that it has checked")]
     Unchecked,
+    #[error("this node's Keelchain node has yet to get the block at which the plan was made")]
+    Lagging,
 }
 
 impl From<Unknown> for Refusal {

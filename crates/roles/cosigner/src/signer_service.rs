@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use node_runtime::Monitor;
-use quay_state::{QuayHeight, State, bridge::Approval};
+use quay_state::bridge::{Approval, SweepPlan};
+use quay_state::{QuayHeight, State};
 use replica::{Head, Replica};
 
 use crate::{Answer, Call, Cosigner, Ejections, Envelope, Feed, Funding, Refusal, Workers, checks};
@@ -12,6 +13,9 @@ use crate::{Answer, Call, Cosigner, Ejections, Envelope, Feed, Funding, Refusal,
 /// How long a call is held for this node to reach the caller's height. A caller is often a block
 /// ahead, and holding its call is quicker than having it ask again.
 const CATCH_UP_MAX: Duration = Duration::from_secs(1);
+/// How long a call is held for its plan's Keelchain block. The coordinator must hear that this node
+/// lags before it takes it for silent.
+const LAG_HOLD: Duration = Duration::from_millis(250);
 
 /// Whatever answers authenticated calls.
 pub trait Respond: Send + Sync + 'static {
@@ -73,6 +77,10 @@ impl SignerService {
             self.check_funding(head.state(), approval).await?;
         }
         if let Some(plan) = call.plan().and_then(|id| head.state().plans.get(&id)) {
+            if !matches!(call, Call::Nonces { .. }) {
+                let reached = tokio::time::timeout(LAG_HOLD, self.reach(head.state(), plan)).await;
+                reached.or(Err(Refusal::Lagging))?;
+            }
             self.ejections.check(&self.keelchain, head.state(), plan.signers.roster).await?;
         }
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
@@ -99,6 +107,13 @@ impl SignerService {
             }
         }
         Ok(answer)
+    }
+
+    async fn reach(&self, state: &State, plan: &SweepPlan) {
+        let mut sightings = self.feed.changes();
+        while checks::view_has_reached(state, &self.feed.view(), plan).is_err() {
+            let _never_closed = sightings.changed().await;
+        }
     }
 
     async fn catch_up(&self, height: QuayHeight) -> Result<Head, Refusal> {

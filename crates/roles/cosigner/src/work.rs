@@ -18,6 +18,8 @@ use crate::{Answer, Feed, Part, Refusal, Task, checks, session::Session};
 /// Worked out by the first call that needs it.
 pub(crate) type Derived<T> = OnceLock<Result<T, Refusal>>;
 
+type Tips = (Option<KeelBlockId>, params::KeelHeight);
+
 /// What this signer has derived of one plan. Nothing costly is done twice: the oldest plan's calls
 /// go first, so its coordinator could otherwise keep the signer from every later plan.
 pub(crate) struct Work {
@@ -27,8 +29,8 @@ pub(crate) struct Work {
     /// Stored graphs never change, so one verdict on them serves every call.
     graphs_valid: Derived<()>,
     pub(crate) graphs_kept: Derived<()>,
-    /// The result of [`checks::plan_fits_chain`], and the Keelchain tip at which it was last run.
-    fit: Mutex<Option<(KeelBlockId, Result<(), Refusal>)>>,
+    /// The result of [`checks::plan_fits_chain`], and the view's tip and Quay's when it was last run.
+    fit: Mutex<Option<(Tips, Result<(), Refusal>)>>,
     /// A Keelchain tip at which the view showed every deposit.
     all_seen_at: Mutex<Option<KeelBlockId>>,
     pub(crate) rescue: Derived<Answer>,
@@ -99,9 +101,10 @@ impl Work {
         self.graphs_valid.get_or_init(|| lots.iter().try_for_each(check)).clone()?;
         let (mut fit, view) = (self.fit.lock(), feed.view());
         checks::view_is_current(state, &view)?;
-        let tip = view.tip().ok_or(Refusal::Behind)?;
-        fit.take_if(|(at, _)| *at != tip);
-        let check = || (tip, checks::plan_fits_chain(state, &view, &self.plan, &self.sweep));
+        checks::view_has_reached(state, &view, &self.plan)?;
+        let tips = (view.tip(), state.tip());
+        fit.take_if(|(at, _)| *at != tips);
+        let check = || (tips, checks::plan_fits_chain(state, &view, &self.plan, &self.sweep));
         fit.get_or_insert_with(check).1.clone()
     }
 }

@@ -143,6 +143,21 @@ fn a_lot_planned_too_long_ago_or_at_an_unknown_block_gets_no_sweep() {
 }
 
 #[test]
+fn a_signer_that_lags_signs_once_it_has_the_plans_block_and_no_later_than_any_other() {
+    let mut table = Table::new();
+    table.world.view.disconnect();
+    assert_eq!(table.sign(Part::Graph(table.lot)), Err(Refusal::Lagging));
+
+    let mut table = stored();
+    table.world.mine(18);
+    table.world.view.disconnect();
+    table.sign(SWEEP).unwrap();
+    table.world.mine(1);
+    (0..2).for_each(|_| table.world.view.disconnect());
+    assert_eq!(table.sign(SWEEP), Err(Refusal::Stale(table.lot)));
+}
+
+#[test]
 fn a_deposit_that_is_not_on_the_signers_own_chain_gets_no_sweep() {
     let mut table = stored();
     reorg_unseen(&mut table, 1);
@@ -164,8 +179,15 @@ fn nothing_is_signed_while_behind_or_after_a_deep_reorg() {
     let mut table = stored();
     let seal = Call::Seal(Approval::Sweep { plan: table.id });
     table.ask(sequencer(1), &seal).unwrap();
+    for _ in 0..2 {
+        table.world.view.disconnect();
+        assert_eq!(table.ask(sequencer(1), &seal), Err(Refusal::Lagging));
+        assert_eq!(table.ask(sequencer(1), &Call::Heartbeat), Ok(Answer::Heartbeat));
+    }
     table.world.view.disconnect();
-    assert_eq!(table.ask(sequencer(1), &seal), Err(Refusal::Behind));
+    for call in [&seal, &Call::Heartbeat] {
+        assert_eq!(table.ask(sequencer(1), call), Err(Refusal::Behind));
+    }
     reorg_unseen(&mut table, 6);
     for call in [seal, Call::Heartbeat] {
         assert_eq!(table.ask(sequencer(1), &call), Err(Refusal::DeepReorg));

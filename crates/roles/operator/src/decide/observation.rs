@@ -61,10 +61,15 @@ impl Observation<'_> {
         self.view.tip().map(|tip| tip.height).unwrap_or_default()
     }
 
-    /// Whether the view is as new as Quay's picture of Keelchain. An older one could show coins
-    /// that are already spent.
+    /// Whether the view is within ordinary lag of Quay's picture of Keelchain. An older one would
+    /// show too many coins that are already spent.
     pub(super) fn is_current(&self) -> bool {
-        self.is_near() && self.tip() >= self.state.tip()
+        self.is_near() && !self.lags_far()
+    }
+
+    /// A node may be a block behind at every moment, so no duty waits for it to be level.
+    pub(super) fn lags_far(&self) -> bool {
+        self.state.tip().since(self.tip()) > node_runtime::KEELCHAIN_LAG_BLOCKS_MAX
     }
 
     /// Whether the view is new enough to pay by. On a slow link it is always a little behind Quay,

@@ -34,7 +34,7 @@ impl Takes {
     /// state will do, even after a restart.
     pub(super) fn run(&mut self, turn: &mut DecisionTurn) {
         let (state, view) = (turn.observation.state, turn.observation.view);
-        if turn.observation.tip() < state.tip() {
+        if turn.observation.lags_far() {
             return;
         }
         self.unsealed.retain(|take_connector, _| state.watches.contains(take_connector));

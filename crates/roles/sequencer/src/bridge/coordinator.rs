@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bitcoin::Transaction;
 use keel_client::Refusal;
+use parking_lot::Mutex;
 use quay_state::bridge::{BridgeAction, SweepPlanId};
-use replica::Head;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
+use super::lateness::LagGrace;
 use super::{Bridge, duties, plan};
 use keel_client::faults;
 
@@ -25,8 +26,10 @@ struct Task {
 pub(super) async fn run(bridge: Arc<Bridge>) {
     let mut tasks: BTreeMap<SweepPlanId, Task> = BTreeMap::new();
     let mut heads = bridge.signer_service.replica.watch();
+    let lag_grace = Arc::<Mutex<LagGrace>>::default();
     while heads.changed().await.is_ok() {
         let head = heads.borrow_and_update().clone();
+        lag_grace.lock().note(head.state());
         let to_sign: Vec<_> = duties::plans_to_sign(head.state(), bridge.index).collect();
         tasks.retain(|id, task| {
             let is_wanted = match task.is_signed.load(Ordering::Relaxed) {
@@ -45,16 +48,22 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         for id in to_sign {
             tasks.entry(id).or_insert_with(|| {
                 let is_signed = Arc::new(AtomicBool::new(false));
-                let task = coordinate(bridge.clone(), id, head.clone(), is_signed.clone());
+                let signing = plan::sign(bridge.clone(), lag_grace.clone(), id, head.clone());
+                let task = coordinate(bridge.clone(), id, signing, is_signed.clone());
                 Task { handle: tokio::spawn(task).abort_handle(), is_signed }
             });
         }
     }
 }
 
-async fn coordinate(bridge: Arc<Bridge>, id: SweepPlanId, head: Head, is_signed: Arc<AtomicBool>) {
+async fn coordinate(
+    bridge: Arc<Bridge>,
+    id: SweepPlanId,
+    signing: impl Future<Output = anyhow::Result<Transaction>>,
+    is_signed: Arc<AtomicBool>,
+) {
     let started = Instant::now();
-    let signed = plan::sign(bridge.clone(), id, head).await;
+    let signed = signing.await;
     // A plan is tried once, so only the next one shows whether the failure lasts. A signer's fault
     // is none of this node's: it ends in an accusation, and never gets here.
     bridge.signer_service.monitor.note_round("signing a plan", signed.as_ref());
@@ -79,9 +88,7 @@ async fn keep_sending(bridge: &Bridge, id: SweepPlanId, sweep: &Transaction) {
     let mut sent = bridge.request(BridgeAction::SweepSent { plan: id });
     let mut sightings = bridge.signer_service.feed.changes();
     loop {
-        let plan = bridge.signer_service.replica.head().state().plans.get(&id).cloned();
-        if plan.is_some_and(|plan| duties::awaits_mining(&plan, &bridge.signer_service.feed.view()))
-        {
+        if is_worth_sending(bridge, id) {
             let verdict = bridge.signer_service.keelchain.send(sweep).await;
             if let Err(error) = &verdict
                 && error.refusal() != Some(Refusal::AlreadyMined)
@@ -98,4 +105,14 @@ async fn keep_sending(bridge: &Bridge, id: SweepPlanId, sweep: &Transaction) {
         }
         let _block_or_time = timeout(bridge.patience, sightings.changed()).await;
     }
+}
+
+/// A Keelchain node that lags would refuse the Sweep for its inputs, and so start Quay's wait for it
+/// to be mined too soon.
+fn is_worth_sending(bridge: &Bridge, id: SweepPlanId) -> bool {
+    let (head, view) = (bridge.signer_service.replica.head(), bridge.signer_service.feed.view());
+    head.state().plans.get(&id).is_some_and(|plan| {
+        cosigner::checks::view_has_reached(head.state(), &view, plan).is_ok()
+            && duties::awaits_mining(plan, &view)
+    })
 }

@@ -18,6 +18,7 @@ use cosigner::{Answer, Call, Collector, Part, by_key, checks, duties};
 use cpu_time::ThreadTime;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use quay_state::State;
 use quay_state::bridge::{
     Approval, BridgeAction, LotId, Member, PlanStage, SweepPlan, SweepPlanId,
@@ -29,7 +30,7 @@ use tokio::time::{sleep, timeout};
 use tx_graph::Draft;
 
 use super::Bridge;
-use super::lateness::{RoundFacts, TimeLeft};
+use super::lateness::{LagGrace, RoundFacts, TimeLeft};
 
 /// How many lots' graphs are signed at once. It covers all the lots of a pool, and only one very
 /// large deposit makes more.
@@ -38,8 +39,9 @@ const LOTS_AT_ONCE: usize = 8;
 /// One plan in its coordinator's hands.
 pub(super) struct Signing {
     pub(super) bridge: Arc<Bridge>,
+    pub(super) lag_grace: Arc<Mutex<LagGrace>>,
     id: SweepPlanId,
-    plan: Arc<SweepPlan>,
+    pub(super) plan: Arc<SweepPlan>,
     /// A confirmed block in which the plan is being signed.
     head: Head,
     sweep: Arc<Draft>,
@@ -59,6 +61,7 @@ type Signed = (XOnlyPublicKey, Vec<Signature>);
 /// The plan's Sweep, ready to send. If a signer fails, this accuses it and never returns.
 pub(super) async fn sign(
     bridge: Arc<Bridge>,
+    lag_grace: Arc<Mutex<LagGrace>>,
     id: SweepPlanId,
     head: Head,
 ) -> anyhow::Result<Transaction> {
@@ -70,7 +73,7 @@ pub(super) async fn sign(
         .workers
         .run(Some(id), move || state.state().sweep_draft(&drafted))
         .await?;
-    Signing { bridge, id, plan, head, sweep: Arc::new(sweep) }.run().await
+    Signing { bridge, lag_grace, id, plan, head, sweep: Arc::new(sweep) }.run().await
 }
 
 impl Signing {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cosigner::{Answer, Call, CallError};
+use cosigner::{Answer, Call, CallError, Refusal};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use quay_state::bridge::Member;
+use quay_state::bridge::{KeelBlockId, Member};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::plan::Signing;
@@ -40,6 +40,8 @@ impl Signing {
         let mut missing: BTreeMap<_, _> = members.iter().map(|it| (*it, None)).collect();
         let (mut answers, mut answered_at, mut broken) = (Vec::new(), Vec::new(), BTreeSet::new());
         let (mut waited, mut next_blame) = (Duration::ZERO, Duration::ZERO);
+        // When each signer last pleaded lag and was believed. Its time to answer runs from then.
+        let (mut excused, mut has_logged) = (BTreeMap::new(), false);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while !missing.is_empty() {
@@ -50,6 +52,10 @@ impl Signing {
                         missing.remove(&member);
                         answers.push((member, answer));
                         answered_at.push(waited);
+                    }
+                    Err(CallError::Refused(refusal)) if self.excuses(&refusal) => {
+                        excused.insert(member, waited);
+                        calls.push(ask(member, 1));
                     }
                     Err(error) => {
                         if !matches!(error, CallError::Refused(_)) && failures + 1 >= BROKEN_CALLS_MAX {
@@ -62,8 +68,12 @@ impl Signing {
                 _ = ticks.tick() => {
                     waited += TICK;
                     let limit = round.late_after(bridge.patience, &bridge.strain.lock(), &answered_at);
-                    let is_late = limit.is_some_and(|limit| waited > limit);
-                    let culprits = missing.iter().filter(|(it, _)| is_late || broken.contains(*it));
+                    let is_over = |since: Duration| limit.is_some_and(|limit| waited > since + limit);
+                    if !excused.is_empty() && is_over(Duration::ZERO) && !std::mem::replace(&mut has_logged, true) {
+                        tracing::info!(members = ?excused.keys(), "waiting for signers whose Keelchain nodes lag");
+                    }
+                    let is_late = |member| is_over(excused.get(member).copied().unwrap_or_default());
+                    let culprits = missing.iter().filter(|(it, _)| is_late(*it) || broken.contains(*it));
                     if waited >= next_blame && let Some(reason) = describe(culprits.clone(), waited) {
                         self.blame(culprits.map(|(member, _)| *member).collect(), &reason).await;
                         next_blame = waited + bridge.patience / 2;
@@ -74,6 +84,22 @@ impl Signing {
         let (first, last) = (answered_at.first(), answers.last().map(|(member, _)| member));
         tracing::debug!(plan = ?call.plan(), ?first, ?waited, ?last, "a round is over");
         answers
+    }
+
+    /// Whether an honest signer might give this refusal for nothing worse than ordinary lag.
+    fn excuses(&self, refusal: &Refusal) -> bool {
+        let Self { bridge, plan, .. } = self;
+        let (head, now_ms) = (bridge.signer_service.replica.head(), bridge.block_time.now_ms());
+        match refusal {
+            Refusal::Lagging => self.lag_grace.lock().lasts(head.state(), plan, now_ms),
+            // A reorg took the plan's block, which a node that lagged will now never get.
+            Refusal::Stale(lot) if plan.lots.contains(lot) => {
+                let hash = head.state().lots.get(lot).map(|lot| lot.output.planned_at);
+                let planned = hash.map(|hash| KeelBlockId { height: plan.ordered, hash });
+                planned.is_some_and(|block| !bridge.signer_service.feed.view().holds(block))
+            }
+            _ => false,
+        }
     }
 }
 

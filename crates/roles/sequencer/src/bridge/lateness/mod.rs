@@ -6,6 +6,9 @@
 
 use std::time::Duration;
 
+pub use grace::LagGrace;
+
+mod grace;
 #[cfg(test)]
 mod tests;
 
