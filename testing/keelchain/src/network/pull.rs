@@ -1,6 +1,6 @@
 //! Taking a peer's blocks and waiting transactions.
 
-use super::{Failure, Peer, RETRY_PAUSE};
+use super::peer::{Failure, Peer, RETRY_PAUSE};
 use crate::gossip::{NEWS_PATH, News, NewsRequest, Position};
 use crate::service::{Link, Service};
 use std::sync::Arc;

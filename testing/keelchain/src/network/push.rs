@@ -1,6 +1,6 @@
 //! Sending a peer the transactions that this node was sent.
 
-use super::{Peer, RETRY_PAUSE};
+use super::peer::{Peer, RETRY_PAUSE};
 use crate::gossip::{PACKAGES_BYTES, RELAY_PATH, encode_packages, size_bytes};
 use crate::service::{Outbox, Service};
 use std::sync::Arc;
