@@ -107,7 +107,9 @@ impl Books {
 fn busy_lot(stage: &SimulationStage) -> Option<String> {
     let state = stage.quay.state();
     let (id, lot) = state.lots.iter().find(|(_, lot)| match &lot.status {
-        LotStatus::Free | LotStatus::Planned(_) => false,
+        // A lot stays free until its Redeem is buried.
+        LotStatus::Free => stage.keel.chain().spender(&lot.output.outpoint).is_some(),
+        LotStatus::Planned(_) => false,
         LotStatus::Reserved(held) => stage.is_honest(held.operator),
         LotStatus::Released { operator, .. } => stage.is_honest(*operator),
         LotStatus::Escaping { .. } | LotStatus::Migrating(_) => true,
