@@ -113,7 +113,8 @@ impl Intake {
         let mut pool = self.pool();
         for (position, ((origin, request), checked)) in requests.into_iter().zip(checks).enumerate()
         {
-            if pool.holds(&request) {
+            // The pool keeps a request that can never land until a sweep comes to it.
+            if pool.holds(&request) && checked.as_ref().err().is_none_or(Rejection::can_pass) {
                 continue;
             }
             if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request)) {
@@ -358,6 +359,21 @@ mod tests {
         assert!(intake.take((0..ROOM).map(&sign).collect()).iter().all(Result::is_ok));
         let next = intake.take(vec![sign(ROOM)]).remove(0);
         assert!(matches!(next, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));
+    }
+
+    #[test]
+    fn a_request_that_has_expired_in_the_pool_is_rejected_before_any_sweep() {
+        let (intake, sign, _folder) = overloaded_intake();
+        let Request { expiry_s, .. } = sign(0);
+        assert_eq!(intake.take(vec![sign(0)]), [Ok(())]);
+        let offer_again = |verdict: Rejection| {
+            let (again, client) = (vec![(Seat(0), sign(0))], Sender::Client { is_repeat: false });
+            intake.check_and_pool(again, |_, _| Err(verdict.clone()), client).remove(0)
+        };
+        let expired = Rejection::Expired { expiry_s };
+        assert_eq!(offer_again(expired.clone()), Err(TurnedAway::Rejected(expired)));
+        let passing = Rejection::FeeUnpayable { balance: Amount::ZERO };
+        assert_eq!(offer_again(passing), Ok(()), "the pool's copy could still land");
     }
 
     /// Anyone can call a request a repeat, and so fill their share with free ones.
