@@ -1,9 +1,9 @@
-# K36: Hundreds of addresses can keep large blocks from a node's followers, and several sequencers can grow it past 256 MiB
+# K36: Hundreds of addresses can keep large blocks from a node's followers that are not members, and several sequencers can grow it past 256 MiB
 
 Status: open
 Tests: `a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget` (expected to fail), `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget`, `a_member_keeps_its_room_from_strangers_only_while_members_hold_a_quarter_at_most`
 
-It is fixed for the connections on which members sign and seal.
+It is fixed for the connections on which members sign and seal, and on which operators follow Quay.
 
 ## How it showed
 
@@ -24,8 +24,7 @@ Cheating members can sit on 32 MiB, which leaves 96 for everyone else. By holdin
 
 ## What remains
 
-Only a signed call proves whose a connection is, and following Quay takes none. So a follower, even an operator's, is one address among the hundreds.
-An operator could follow on its signed connection (not tried). A watcher has no key to show.
+An operator follows on [the members' channel](../members-channel.md), so the fix covers its blocks too. A relay, a lender or a watcher has no member's key to show, and is one address among the hundreds.
 
 The console has a limiter of its own, on a port that is for its owner. Sequencers' links have queues of their own. A filled link needs a proxy.
 

@@ -1,7 +1,7 @@
 # K37: Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 
 Status: fixed
-Tests: `over_http::a_stranger_that_replays_a_members_call_costs_it_no_connection` and `no_call_is_new_twice_though_most_are_forgotten` in `cosigner`, and `handshakes::tests` in `consensus`
+Tests: `wiretaps::a_stranger_that_replays_a_members_call_costs_it_no_connection` in `cosigner`, and `handshakes::tests` in `consensus`
 
 ## How it showed
 
@@ -15,6 +15,7 @@ Any copy of a signed call proved whose connection it came on. And once the place
 
 ## Fix
 
+Calls now go on [the members' channel](../members-channel.md), where none can be replayed. That replaced the first fix for replays, and its costs, which were these.
 Only a call's first copy, at one of the last 64 heights or later, makes a connection the member's. A node remembers each key's 256 highest calls, and takes any below those for a replay.
 Calls are signed with fresh randomness, so a member's own repeat is new. A replay is still answered, but among the stranger's connections, and it uses none of the member's places for calls.
 

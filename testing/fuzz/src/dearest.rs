@@ -269,7 +269,7 @@ fn doors() -> Vec<Door> {
     let nonces = codec::decode(&[0; 33]).unwrap();
     let (plan, part) =
         (quay_state::bridge::SweepPlanId(0), Part::Graph(quay_state::bridge::LotId(0)));
-    let envelope = me.address(me.member, min_height, cosigner::Call::Shares { plan, part, nonces });
+    let envelope = me.envelope(min_height, cosigner::Call::Shares { plan, part, nonces });
     let answers = [Answer::Rescue(Vec::new()), Answer::Seal(Vec::new())];
 
     let door = |name, place, limit_bytes, decode, samples| Door {

@@ -54,7 +54,8 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
     let approval =
         Approval::Attempt { batch, txid: head.state().attempts.iter().next().unwrap().0.1 };
     let me = Identity::find(network.id, &genesis, cosigner::keypair(&secret)).unwrap();
-    let peers = Peers::new(me, genesis.sequencers().map(Member::Sequencer).zip(&urls)).unwrap();
+    let peers =
+        Peers::new(me, &genesis, genesis.sequencers().map(Member::Sequencer).zip(&urls)).unwrap();
     peers.seal(&head, approval).await.unwrap();
 
     bridge.controls.reorg(&keel_client::Reorg { depth: 6, ..Default::default() }).await.unwrap();

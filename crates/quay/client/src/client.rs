@@ -51,7 +51,7 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let core = Arc::new(Core::new(network, Transport::new(urls)?, options));
+        let core = Arc::new(Core::new(network, Transport::new(urls, options.member_key)?, options));
         Ok(Self {
             outbox: submitter::spawn(core.clone()),
             wanted: reader::spawn(core.clone()),

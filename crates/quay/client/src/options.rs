@@ -28,6 +28,9 @@ pub struct Options {
     /// default because the caller stays behind while many nodes are down. Operators turn it on. See
     /// `journal/bugs/Q4-no-snapshot-with-nodes-down.md`.
     pub doubts_pruning: bool,
+    /// The Keelchain key of the member whose client this is. Its connections then prove that key, and
+    /// a crowded node makes strangers give way to them.
+    pub member_key: Option<tls::member::Keypair>,
 }
 
 impl Default for Options {
@@ -39,6 +42,7 @@ impl Default for Options {
             first_choices: usize::MAX,
             follows_seats: false,
             doubts_pruning: false,
+            member_key: None,
         }
     }
 }

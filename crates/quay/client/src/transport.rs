@@ -7,12 +7,14 @@ use params::formats;
 use parking_lot::RwLock;
 use quay_state::codec::{self, DecodeError};
 use reqwest::{Response, Url};
+use tls::member::{Expected, Keypair};
 use tokio::task::JoinHandle;
 
 use crate::Error;
 use crate::error::Failure;
 use crate::wire::{Call, Code, Lookup, Problem, Submit};
 
+/// A member's connection has twice this, since its handshake takes a second round trip.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is in use and answers no ping for this long is given up.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,10 +30,14 @@ pub(crate) struct Transport {
     for_requests: reqwest::Client,
     for_the_rest: reqwest::Client,
     urls: RwLock<Vec<Url>>,
+    is_members: bool,
 }
 
 impl Transport {
-    pub(crate) fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+    pub(crate) fn new(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        member_key: Option<Keypair>,
+    ) -> Result<Self, Error> {
         let parse = |url: &str| match Url::parse(url) {
             Ok(parsed) if params::after_scheme(url).is_some() => Ok(parsed),
             _ => Err(Error::Setup(format!("`{url}` is not an http:// or https:// address"))),
@@ -42,9 +48,10 @@ impl Transport {
             return Err(Error::Setup("it needs the address of at least one node".into()));
         }
         Ok(Self {
-            for_requests: connections()?,
-            for_the_rest: connections()?,
+            for_requests: connections(member_key)?,
+            for_the_rest: connections(member_key)?,
             urls: RwLock::new(urls),
+            is_members: member_key.is_some(),
         })
     }
 
@@ -65,6 +72,9 @@ impl Transport {
 
     pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
         let mut url = self.url(node);
+        if self.is_members {
+            url = tls::member::url(url);
+        }
         url.set_path(C::PATH);
         let is_for_a_request = [Submit::PATH, Lookup::PATH].contains(&C::PATH);
         let http = if is_for_a_request { &self.for_requests } else { &self.for_the_rest };
@@ -87,12 +97,18 @@ impl Transport {
     }
 }
 
-fn connections() -> Result<reqwest::Client, Error> {
-    tls::client()
+fn connections(member_key: Option<Keypair>) -> Result<reqwest::Client, Error> {
+    let client = match member_key {
+        // Answers prove themselves, and a follower that is behind doesn't know a new sequencer's key.
+        Some(key) => {
+            tls::member::client(key, Expected::Anyone).connect_timeout(2 * CONNECT_TIMEOUT)
+        }
+        None => tls::client().connect_timeout(CONNECT_TIMEOUT),
+    };
+    client
         .http2_prior_knowledge()
         .http2_keep_alive_interval(PING_INTERVAL)
         .http2_keep_alive_timeout(PING_INTERVAL)
-        .connect_timeout(CONNECT_TIMEOUT)
         .build()
         .map_err(|error| Error::Setup(error.to_string()))
 }

@@ -1,20 +1,12 @@
-//! Authenticating calls between members. A stranger can make a signer check one signature, and
-//! nothing more.
+//! Who a member is, and who a call is from.
 
-use bitcoin::{
-    hashes::{Hash, sha256},
-    secp256k1::{Message, rand},
-};
-use node_runtime::Secret;
-use quay_state::{NetworkId, QuayHeight, State, bridge::Member, codec};
+use bitcoin::XOnlyPublicKey;
+use node_runtime::{ProvenKey, Secret};
+use quay_state::{NetworkId, QuayHeight, State, bridge::Member};
 use serde::{Deserialize, Serialize};
-use signing::{Keypair, SECP, Signature};
+use signing::{Keypair, SECP};
 
 use crate::{Call, Refusal};
-
-/// The prefix of every signed call. No sighash starts like this, so a call's signature is good for
-/// nothing on Keelchain.
-const NAMESPACE: &str = "ferrybridge/cosigner/call";
 
 /// The key with which the node that has this secret signs on Keelchain.
 pub fn keypair(secret: &Secret) -> Keypair {
@@ -33,45 +25,46 @@ pub struct Identity {
     pub keypair: Keypair,
 }
 
-/// A call, signed for one recipient, which therefore can't pass it on as the caller's.
+/// A call and its sender. It bears no signature: the connection that carries it proves the caller's key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Envelope {
+    /// The Quay that it is about, since a key may have a seat on several.
+    pub network: NetworkId,
     /// Who asks.
     pub caller: Member,
     /// The caller's height on Quay. The answer comes from that state or a later one.
     pub height: QuayHeight,
     /// What it asks.
     pub call: Call,
-    pub(crate) signature: Signature,
+}
+
+/// The seat of `key`, if it has ever had one.
+pub(crate) fn seat_of(state: &State, key: XOnlyPublicKey) -> Option<Member> {
+    let operators = state.operators.iter().map(|(id, _)| Member::Operator(*id));
+    let mut members = operators.chain(state.sequencers().map(Member::Sequencer));
+    members.find(|member| state.key_of(*member) == Some(key))
 }
 
 impl Identity {
-    /// The seat of this key, if it has ever had one.
+    /// The member with this key, if it has ever had a seat.
     pub fn find(network: NetworkId, state: &State, keypair: Keypair) -> Option<Self> {
-        let operators = state.operators.iter().map(|(id, _)| Member::Operator(*id));
-        let member = operators
-            .chain(state.sequencers().map(Member::Sequencer))
-            .find(|member| state.key_of(*member) == Some(keypair.x_only_public_key().0))?;
-        Some(Self { network, member, keypair })
+        Some(Self { network, member: seat_of(state, keypair.x_only_public_key().0)?, keypair })
     }
 
-    /// Signs a call to `recipient`. No two signatures are alike, so a repeat is told from a replay.
-    pub fn address(&self, recipient: Member, height: QuayHeight, call: Call) -> Envelope {
-        let message = self.message(recipient, height, &call);
-        let signature = SECP.sign_schnorr_with_aux_rand(&message, &self.keypair, &rand::random());
-        Envelope { caller: self.member, height, call, signature }
+    /// A call from this member.
+    pub fn envelope(&self, height: QuayHeight, call: Call) -> Envelope {
+        Envelope { network: self.network, caller: self.member, height, call }
     }
 
-    /// Checks that the envelope's caller signed it for this member.
-    pub fn authenticate(&self, state: &State, envelope: &Envelope) -> Result<(), Refusal> {
-        let key = state.key_of(envelope.caller).ok_or(Refusal::Unauthenticated)?;
-        let message = self.message(self.member, envelope.height, &envelope.call);
-        let verdict = SECP.verify_schnorr(&envelope.signature, &message, &key);
-        verdict.map_err(|_| Refusal::Unauthenticated)
-    }
-
-    fn message(&self, recipient: Member, height: QuayHeight, call: &Call) -> Message {
-        let bytes = codec::encode(&(NAMESPACE, self.network, recipient, height, call));
-        Message::from_digest(sha256::Hash::hash(&bytes).to_byte_array())
+    /// Checks that an envelope is for this bridge, and came on a connection of its caller's.
+    pub fn authenticate(
+        &self,
+        state: &State,
+        envelope: &Envelope,
+        ProvenKey(key): ProvenKey,
+    ) -> Result<(), Refusal> {
+        let is_true =
+            envelope.network == self.network && state.key_of(envelope.caller) == Some(key);
+        is_true.then_some(()).ok_or(Refusal::Unauthenticated)
     }
 }

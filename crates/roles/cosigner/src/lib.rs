@@ -4,7 +4,7 @@
 //! own confirmed copy, and checks them against its own view of Keelchain.
 //!
 //! ```text
-//! Peers ──HTTP──▶ routes ──▶ SignerService ──▶ Cosigner
+//! Peers ──TLS───▶ routes ──▶ SignerService ──▶ Cosigner
 //! asks            who asks   waits             decides and signs, with no I/O
 //! ```
 //!
@@ -46,7 +46,7 @@ pub use part::Part;
 pub use peers::{CallError, Peers};
 pub use refusal::Refusal;
 pub use resolver::Resolver;
-pub use routes::routes;
+pub use routes::{credentials, routes};
 pub use scheme::{Collector, Task, by_key};
 pub use seals::SealError;
 pub use signer_service::{Respond, SignerService};

@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
+use bitcoin::XOnlyPublicKey;
 use params::{KeelHeight, formats};
 use parking_lot::RwLock;
 use quay_state::{QuayHeight, State, bridge::Member, codec};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use tls::member::Expected;
 
 use crate::{
     Answer, Call, Identity, Refusal, Resolver,
@@ -15,7 +17,8 @@ use crate::{
 
 /// The longest that any call holds memory. Callers judge lateness by their own, shorter, rules.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// For two round trips: TCP's handshake, and then TLS's.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A connection that answers no ping for this long is given up, and the next call makes a new one.
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 /// The most that one member can send ahead of what has been read.
@@ -32,9 +35,12 @@ pub enum CallError {
     Refused(Refusal),
     #[error("its answer is malformed or wrong")]
     Wrong,
+    #[error("the node at its address holds another key")]
+    OtherKey,
 }
 
-/// One member's client of the others: one HTTP/2 connection to each. Clones share them.
+/// One member's client of the others: one connection to each, on which both ends have proved their
+/// keys. Clones share them.
 #[derive(Clone)]
 pub struct Peers {
     me: Identity,
@@ -46,15 +52,21 @@ pub struct Peers {
 #[derive(Clone)]
 struct Link {
     url: Url,
+    /// The only key that it takes answers from, once Quay has one for the member.
+    key: Option<XOnlyPublicKey>,
     http: reqwest::Client,
     resolver: Resolver,
 }
 
 impl Link {
-    fn new(url: Url, resolver: Resolver) -> io::Result<Self> {
-        let http = tls::client()
+    fn new(
+        me: &Identity,
+        url: Url,
+        key: Option<XOnlyPublicKey>,
+        resolver: Resolver,
+    ) -> io::Result<Self> {
+        let http = tls::member::client(me.keypair, Expected::Holder(key))
             .dns_resolver(Arc::new(resolver.clone()))
-            .http2_prior_knowledge()
             .http2_initial_connection_window_size(WINDOW_BYTES)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL)
@@ -62,7 +74,7 @@ impl Link {
             .timeout(CALL_TIMEOUT)
             .build()
             .map_err(io::Error::other)?;
-        Ok(Self { url, http, resolver })
+        Ok(Self { url, key, http, resolver })
     }
 }
 
@@ -72,45 +84,52 @@ fn route_at(url: &str) -> Option<Url> {
 }
 
 impl Peers {
-    /// `urls` are the members' API addresses. Connects on first use.
+    /// `urls` are the members' API addresses, and `state` has their keys. Connects on first use.
     pub fn new(
         me: Identity,
+        state: &State,
         urls: impl IntoIterator<Item = (Member, impl AsRef<str>)>,
     ) -> io::Result<Self> {
         let link = |member, url: &str| match route_at(url) {
-            Some(url) => Ok((member, Link::new(url, Resolver::default())?)),
+            Some(url) => {
+                Ok((member, Link::new(&me, url, state.key_of(member), Resolver::default())?))
+            }
             None => Err(io::Error::other(format!(
                 "`{url}`, for {member}, is not an http:// or https:// address"
             ))),
         };
         let links = urls.into_iter().map(|(member, url)| link(member, url.as_ref()));
-        Ok(Self { me, links: Arc::new(RwLock::new(links.collect::<io::Result<_>>()?)) })
+        let links = Arc::new(RwLock::new(links.collect::<io::Result<_>>()?));
+        Ok(Self { me, links })
     }
 
-    /// Takes the addresses that members have given Quay, in place of any configured ones.
+    /// Takes the members' keys, and the addresses that they have given Quay in place of any
+    /// configured ones.
     pub fn learn(&self, state: &State) {
         self.learn_successors(state);
         for (id, operator) in state.operators.iter() {
-            operator.url.iter().for_each(|url| self.redirect(Member::Operator(*id), url));
+            self.update(state, Member::Operator(*id), operator.url.as_deref());
         }
     }
 
     /// The same for sequencers alone.
     pub fn learn_successors(&self, state: &State) {
-        for (seat, successor) in state.successors.iter() {
-            self.redirect(Member::Sequencer(*seat), &successor.url);
+        for seat in state.sequencers() {
+            let url = state.successors.get(&seat).map(|successor| &*successor.url);
+            self.update(state, Member::Sequencer(seat), url);
         }
     }
 
-    /// Calls `member` at `url` from now on. The connection to the old address closes once its calls
-    /// have ended.
-    fn redirect(&self, member: Member, url: &str) {
-        let Some(url) = route_at(url) else { return };
+    /// Calls `member` by its key in `state` from now on, and at `url` if that is one. An outdated
+    /// connection closes once its calls have ended.
+    fn update(&self, state: &State, member: Member, url: Option<&str>) {
+        let (given, key) = (url.and_then(route_at), state.key_of(member));
         let mut links = self.links.write();
         let old = links.get(&member);
-        if old.is_none_or(|old| old.url != url)
-            && let Ok(link) =
-                Link::new(url, old.map(|old| old.resolver.clone()).unwrap_or_default())
+        let Some(url) = given.as_ref().or(old.map(|old| &old.url)) else { return };
+        let resolver = || old.map(|old| old.resolver.clone()).unwrap_or_default();
+        if old.is_none_or(|old| (&old.url, old.key) != (url, key))
+            && let Ok(link) = Link::new(&self.me, url.clone(), key, resolver())
         {
             links.insert(member, link);
         }
@@ -124,7 +143,7 @@ impl Peers {
     /// The height of `member`'s view of Keelchain, by its own word in `/health`.
     pub async fn keelchain_height_of(&self, member: Member) -> Option<KeelHeight> {
         let Link { url, http, .. } = self.links.read().get(&member).cloned()?;
-        let response = http.get(url.join("/health").ok()?).send().await.ok()?;
+        let response = http.get(tls::member::url(url).join("/health").ok()?).send().await.ok()?;
         let body = read_at_most(response, HEALTH_BYTES_MAX).await.ok()?;
         let health: node_runtime::Health = serde_json::from_slice(&body).ok()?;
         health.details.get("keelchain_height")?.as_u64()?.try_into().ok().map(KeelHeight)
@@ -150,7 +169,8 @@ impl Peers {
     ) -> Result<Answer, CallError> {
         let unlisted = || CallError::Unreachable("no address is configured".to_owned());
         let Link { url, http, .. } = self.links.read().get(&to).cloned().ok_or_else(unlisted)?;
-        let request = http.post(url).body(codec::encode(&self.me.address(to, height, call)));
+        let body = codec::encode(&self.me.envelope(height, call));
+        let request = http.post(tls::member::url(url)).body(body);
         // Dropping a call resets its stream, and a server takes many resets for an attack and
         // hangs up on all the other calls. So a call runs to its end even if nobody waits.
         joined(tokio::spawn(exchange(request, answer_bytes_max(signatures)))).await
@@ -184,5 +204,8 @@ pub(crate) async fn read_at_most(
 }
 
 fn unreachable(error: reqwest::Error) -> CallError {
-    CallError::Unreachable(error.to_string())
+    match tls::member::is_wrong_key(&error) {
+        true => CallError::OtherKey,
+        false => CallError::Unreachable(error.to_string()),
+    }
 }

@@ -6,22 +6,23 @@
 use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
 
-use axum::{Router, body::Bytes, routing::post};
+use axum::{Extension, Router, body::Bytes, routing::post};
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::{Message, rand};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use node_runtime::{Alarm, Monitor, process_id};
+use node_runtime::{Alarm, Monitor, ProvenKey, process_id};
 use quay_state::{QuayHeight, SequencerIndex, State, bridge::Member, codec};
 use replica::Replica;
-use reqwest::Url;
+use reqwest::{ClientBuilder, Url};
 use serde::{Serialize, de::DeserializeOwned};
 use signing::{SECP, Signature};
+use tls::member::Expected;
 
 use crate::{Call, Envelope, Identity, Peers, Resolver, peers::read_at_most};
 
 const PRESENCE_PATH: &str = "/v1/presence";
 const ADDRESS_PATH: &str = "/v1/address";
-/// No sighash or call starts like this, so a proof is good for nothing else.
+/// No sighash or handshake starts like this, so a proof is good for nothing else.
 const NAMESPACE: &str = "ferrybridge/cosigner/presence";
 /// The most that a silent address delays a start. It has room for a TLS handshake across the world.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -78,7 +79,7 @@ impl Search {
     pub async fn process_at(&self, url: &str) -> Option<u64> {
         let challenge: Challenge = rand::random();
         let (process, signature): (u64, Signature) =
-            exchange(url, PRESENCE_PATH, &challenge).await?;
+            exchange(tls::client(), Url::parse(url).ok()?, PRESENCE_PATH, &challenge).await?;
         let (message, key) =
             (proof(&self.me, challenge, process), self.me.keypair.x_only_public_key());
         SECP.verify_schnorr(&signature, &message, &key.0).ok().map(|()| process)
@@ -104,8 +105,10 @@ impl Search {
     /// Where the sequencer in `seat` calls this member.
     async fn ask(&self, state: &State, seat: SequencerIndex) -> Option<String> {
         let sequencer = Member::Sequencer(seat);
-        let envelope = self.me.address(sequencer, QuayHeight::default(), Call::Heartbeat);
-        exchange(&self.urls_of(state, sequencer).pop()?, ADDRESS_PATH, &envelope).await?
+        let envelope = self.me.envelope(QuayHeight::default(), Call::Heartbeat);
+        let http = tls::member::client(self.me.keypair, Expected::Holder(state.key_of(sequencer)));
+        let url = tls::member::url(self.urls_of(state, sequencer).pop()?.parse().ok()?);
+        exchange(http, url, ADDRESS_PATH, &envelope).await?
     }
 
     /// The configured address, and then the one that Quay has.
@@ -136,10 +139,12 @@ pub(crate) fn presence_route(me: Identity) -> Router {
 
 /// A sequencer's route that tells a member, and nobody else, where it calls that member.
 pub fn address_route(me: Identity, replica: Replica, peers: Peers) -> Router {
-    let tell = async move |body: Bytes| {
-        let is_signed = |it: &Envelope| me.authenticate(replica.head().state(), it).is_ok();
+    let tell = async move |key: Option<Extension<ProvenKey>>, body: Bytes| {
+        let is_true = |it: &Envelope| {
+            key.is_some_and(|key| me.authenticate(replica.head().state(), it, key.0).is_ok())
+        };
         let envelope = (body.len() <= BODY_BYTES_MAX).then(|| codec::decode(&body).ok()).flatten();
-        let url = envelope.filter(is_signed).and_then(|it| peers.url_of(it.caller));
+        let url = envelope.filter(is_true).and_then(|it| peers.url_of(it.caller));
         codec::encode(&url.map(String::from))
     };
     Router::new().route(ADDRESS_PATH, post(tell))
@@ -150,9 +155,14 @@ fn proof(me: &Identity, challenge: Challenge, process: u64) -> Message {
     Message::from_digest(sha256::Hash::hash(&bytes).to_byte_array())
 }
 
-async fn exchange<T: DeserializeOwned>(url: &str, path: &str, body: &impl Serialize) -> Option<T> {
-    let http = tls::client().dns_resolver(Arc::new(Resolver::default())).timeout(PATIENCE);
-    let request = http.build().ok()?.post(Url::parse(url).ok()?.join(path).ok()?);
+async fn exchange<T: DeserializeOwned>(
+    http: ClientBuilder,
+    url: Url,
+    path: &str,
+    body: &impl Serialize,
+) -> Option<T> {
+    let http = http.dns_resolver(Arc::new(Resolver::default())).timeout(PATIENCE);
+    let request = http.build().ok()?.post(url.join(path).ok()?);
     let response = request.body(codec::encode(body)).send().await.ok()?;
     codec::decode(&read_at_most(response, BODY_BYTES_MAX).await.ok()?).ok()
 }

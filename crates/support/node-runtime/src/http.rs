@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::Shutdown;
 use crate::limiter::{Caller, Limiter, Limits};
-use crate::secure::{Certificate, TLS_BYTES, needs_handshake};
+use crate::secure::{Certificate, Credentials, ProvenKey, TLS_BYTES, needs_handshake};
 
 /// Room for a member's connections, and as many files and calls of the node's own.
 pub const OPEN_FILES_WANTED: u64 = 2 * Limits::MEMBER.connections as u64;
@@ -63,41 +63,42 @@ pub async fn serve(listener: TcpListener, router: Router, shutdown: Shutdown) {
     serve_with(listener, None, router, shutdown).await;
 }
 
-/// As [`serve`], but over TLS if there is a certificate.
+/// As [`serve`], but as a member, or over `https://` if there is a certificate.
 pub async fn serve_with(
     listener: TcpListener,
-    certificate: Option<Certificate>,
+    credentials: impl Into<Credentials>,
     router: Router,
     shutdown: Shutdown,
 ) {
-    serve_within(Limits::MEMBER, listener, certificate, router, shutdown).await;
+    serve_within(Limits::MEMBER, listener, credentials, router, shutdown).await;
 }
 
 /// As [`serve_with`], with room for so many connections.
 pub async fn serve_at_most(
     most: usize,
     listener: TcpListener,
-    certificate: Option<Certificate>,
+    credentials: impl Into<Credentials>,
     router: Router,
     shutdown: Shutdown,
 ) {
     let limits = Limits { connections: most, ..Limits::MEMBER };
-    serve_within(limits, listener, certificate, router, shutdown).await;
+    serve_within(limits, listener, credentials, router, shutdown).await;
 }
 
 /// As [`serve_with`], for a server of any size.
 pub async fn serve_within(
     limits: Limits,
     listener: TcpListener,
-    certificate: Option<Certificate>,
+    credentials: impl Into<Credentials>,
     router: Router,
     shutdown: Shutdown,
 ) {
     let most = limits.connections;
     let (router, limiter) = (router.with_state(()), Limiter::within(limits));
+    let credentials = Arc::new(credentials.into());
     let mut upkeep = JoinSet::new();
     upkeep.spawn(limiter.clone().keep_sampling());
-    upkeep.extend(certificate.clone().map(Certificate::keep_fresh));
+    upkeep.extend(credentials.certificate.clone().map(Certificate::keep_fresh));
     // The one spare place is for the newcomer that another connection is dropped for.
     let places = Arc::new(Semaphore::new(most + 1));
     let connections = GracefulShutdown::new();
@@ -113,9 +114,10 @@ pub async fn serve_within(
                 let connection = Connection {
                     caller: caller.clone(),
                     router: router.clone(),
+                    credentials: credentials.clone(),
                     drain: connections.watcher(),
                 };
-                let serving = connection.open(stream, from, certificate.clone());
+                let serving = connection.open(stream, from);
                 tokio::spawn(async move {
                     if let Some(Err(error)) = caller.attend(serving).await {
                         tracing::debug!(%error, "a connection ended badly");
@@ -137,24 +139,22 @@ pub async fn serve_within(
 struct Connection {
     caller: Caller,
     router: Router,
+    credentials: Arc<Credentials>,
     drain: Watcher,
 }
 
 impl Connection {
-    async fn open(
-        self,
-        stream: TcpStream,
-        from: SocketAddr,
-        certificate: Option<Certificate>,
-    ) -> Result<(), BoxError> {
-        let Some(certificate) = certificate else { return self.serve(stream).await };
-        if !timeout(SILENCE_MAX, needs_handshake(&stream, from)).await?? {
-            return self.serve(stream).await;
+    async fn open(self, stream: TcpStream, from: SocketAddr) -> Result<(), BoxError> {
+        let has_certificate = self.credentials.certificate.is_some();
+        if !timeout(SILENCE_MAX, needs_handshake(&stream, from, has_certificate)).await?? {
+            return self.serve(stream, None).await;
         }
         let _buffers = self.caller.charge(TLS_BYTES).await.ok_or("there is no room for TLS")?;
         // Boxed, so that connections without TLS are no larger for it.
         Box::pin(async {
-            self.serve(timeout(SILENCE_MAX, certificate.shake_hands(stream)).await??).await
+            let (stream, key) =
+                timeout(SILENCE_MAX, self.credentials.shake_hands(stream)).await??;
+            self.serve(stream, key).await
         })
         .await
     }
@@ -162,11 +162,21 @@ impl Connection {
     async fn serve(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        key: Option<ProvenKey>,
     ) -> Result<(), BoxError> {
-        let Self { caller, router, drain } = self;
+        let Self { caller, router, credentials, drain } = self;
         let protocols = protocols(caller.clone());
         // Tower's adapter would put this off until the call's task first ran.
-        let service = hyper::service::service_fn(move |request: Request<_>| {
+        let service = hyper::service::service_fn(move |mut request: Request<_>| {
+            if let Some(key) = key {
+                request.extensions_mut().insert(key);
+                // A node that is behind may learn of a member after it has connected.
+                if !caller.is_vouched()
+                    && let Some((member, shares)) = (credentials.recognise)(key.0)
+                {
+                    caller.vouch(member, shares);
+                }
+            }
             let answer = caller.clone().call(router.clone(), request.map(Body::new));
             answer.map(Ok::<_, Infallible>)
         });

@@ -36,7 +36,7 @@ pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_id};
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
-pub use secure::Certificate;
+pub use secure::{Certificate, Credentials, ProvenKey};
 pub use topics::{Subscription, Topics};
 pub use unreported::Unreported;
 pub use watchdog::{OUTAGE_MAX, Watchdog};

@@ -1,4 +1,4 @@
-//! Serving `https://`.
+//! Serving `https://` and the members' channel.
 //!
 //! A node does this itself. Behind a proxy, its limiter would take all callers for one.
 
@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use tls::member::{Keypair, XOnlyPublicKey};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 
 use crate::{Alarm, Monitor};
@@ -21,11 +23,65 @@ const RECORD_BYTES: usize = 16 << 10;
 const HANDSHAKE: u8 = 0x16;
 const REREAD_EVERY: Duration = Duration::from_secs(60);
 
+/// The member that holds a key, as the [limiter](crate::Caller::vouch) knows it: its name and shares.
+type Recognise = dyn Fn(XOnlyPublicKey) -> Option<(String, usize)> + Send + Sync;
+
+/// The key that a caller proved on the members' channel. It is in each such call's extensions.
+#[derive(Clone, Copy, Debug)]
+pub struct ProvenKey(pub XOnlyPublicKey);
+
+/// What a server proves itself with, and how it knows members.
+#[derive(Clone)]
+pub struct Credentials {
+    pub(crate) certificate: Option<Certificate>,
+    channel: Arc<ServerConfig>,
+    pub(crate) recognise: Arc<Recognise>,
+}
+
+impl From<Option<Certificate>> for Credentials {
+    /// Those of a server that is no member's, and knows none.
+    fn from(certificate: Option<Certificate>) -> Self {
+        let channel = tls::member::server_config(None).into();
+        Self { certificate, channel, recognise: Arc::new(|_| None) }
+    }
+}
+
+impl Credentials {
+    /// Those of the member that holds `keypair`. `recognise` gives the name and the shares of the
+    /// member that holds a caller's key.
+    pub fn of_member(
+        certificate: Option<Certificate>,
+        keypair: Keypair,
+        recognise: impl Fn(XOnlyPublicKey) -> Option<(String, usize)> + Send + Sync + 'static,
+    ) -> Self {
+        let channel = tls::member::server_config(Some(keypair)).into();
+        Self { certificate, channel, recognise: Arc::new(recognise) }
+    }
+
+    /// Answers a handshake for the members' channel or for `https://`, whichever the caller asks for.
+    pub(crate) async fn shake_hands(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(TlsStream<TcpStream>, Option<ProvenKey>)> {
+        let begun = LazyConfigAcceptor::new(Default::default(), stream).await?;
+        let config = match &self.certificate {
+            _ if tls::member::is_asked_for(&begun.client_hello()) => self.channel.clone(),
+            Some(certificate) => certificate.config.lock().clone(),
+            None => return Err(io::Error::other("this node has no certificate")),
+        };
+        let shaking =
+            begun.into_stream_with(config, |tls| tls.set_buffer_limit(Some(RECORD_BYTES)));
+        let stream = shaking.await?;
+        let key = tls::member::proven_key(stream.get_ref().1);
+        Ok((stream, key.map(ProvenKey)))
+    }
+}
+
 /// A node's certificate. Clones share it.
 #[derive(Clone)]
 pub struct Certificate {
     files: tls::Config,
-    acceptor: Arc<Mutex<TlsAcceptor>>,
+    config: Arc<Mutex<Arc<ServerConfig>>>,
     validity: tls::Validity,
     monitor: Monitor,
 }
@@ -39,8 +95,8 @@ impl Certificate {
     ) -> Result<Option<Self>, tls::Error> {
         let Some(files) = files.cloned() else { return Ok(None) };
         let (config, validity) = files.load()?;
-        let acceptor = Arc::new(TlsAcceptor::from(Arc::new(config)).into());
-        Ok(Some(Self { files, acceptor, validity, monitor: monitor.clone() }))
+        let config = Arc::new(Arc::new(config).into());
+        Ok(Some(Self { files, config, validity, monitor: monitor.clone() }))
     }
 
     /// Takes up a renewed certificate without a restart.
@@ -53,27 +109,26 @@ impl Certificate {
             let files = self.files.clone();
             match tokio::task::spawn_blocking(move || files.load()).await {
                 Ok(Ok((config, renewed))) => {
-                    (*self.acceptor.lock(), validity) = (Arc::new(config).into(), renewed);
+                    (*self.config.lock(), validity) = (Arc::new(config), renewed);
                 }
                 Ok(Err(error)) => tracing::warn!(%error, "keeping the certificate read before"),
                 Err(_the_node_is_stopping) => return,
             }
         }
     }
-
-    pub(crate) async fn shake_hands(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        let acceptor = self.acceptor.lock().clone();
-        acceptor.accept_with(stream, |tls| tls.set_buffer_limit(Some(RECORD_BYTES))).await
-    }
 }
 
-/// Whether a caller of a node that has a certificate must shake hands. One on the node's own machine,
-/// such as a health check, may speak plain HTTP.
-pub(crate) async fn needs_handshake(stream: &TcpStream, from: SocketAddr) -> io::Result<bool> {
+/// Whether a caller shakes hands. At a node that has a certificate it must, unless it is on the node's
+/// own machine, as a health check is.
+pub(crate) async fn needs_handshake(
+    stream: &TcpStream,
+    from: SocketAddr,
+    has_certificate: bool,
+) -> io::Result<bool> {
     let mut first = [0];
     stream.peek(&mut first).await?;
     let is_local = from.ip().is_loopback() || from.ip() == stream.local_addr()?.ip();
-    Ok(first == [HANDSHAKE] || !is_local)
+    Ok(first == [HANDSHAKE] || (has_certificate && !is_local))
 }
 
 #[cfg(test)]
@@ -89,8 +144,10 @@ mod tests {
         let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         caller.write_all(b"GET").await.unwrap();
         let (stream, from) = listener.accept().await.unwrap();
-        assert!(!needs_handshake(&stream, from).await.unwrap());
-        assert!(needs_handshake(&stream, ([192, 0, 2, 1], 1).into()).await.unwrap());
+        assert!(!needs_handshake(&stream, from, true).await.unwrap());
+        let afar = ([192, 0, 2, 1], 1).into();
+        assert!(needs_handshake(&stream, afar, true).await.unwrap());
+        assert!(!needs_handshake(&stream, afar, false).await.unwrap());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,9 @@
 //! The shared parts of a node, used as a role uses them.
 #![allow(clippy::unwrap_used, clippy::result_large_err)]
 
+#[path = "node/crowds.rs"]
+mod crowds;
+
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;

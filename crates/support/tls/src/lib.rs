@@ -1,13 +1,17 @@
 //! TLS for the nodes' servers and for every HTTP client.
 //!
-//! Quay's answers carry their own proofs, and members sign their calls. TLS adds privacy, and
-//! protects what has no proof: the web app's code, an indexer's lists, and a Keelchain node's answers.
+//! Quay's answers carry their own proofs, and members call each other on [a channel](member) of their
+//! own. `https://` adds privacy, and protects what has no proof: the web app's code, an indexer's
+//! lists, and a Keelchain node's answers.
+
+mod common;
+pub mod member;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rustls::crypto::CryptoProvider;
+use common::{client_with, provider};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{
@@ -37,8 +41,7 @@ static CLIENT: LazyLock<ClientConfig> = LazyLock::new(|| {
 /// An HTTP client for `http://` and `https://` addresses. It uses no proxy, and follows no redirect,
 /// by which a node could send it anywhere.
 pub fn client() -> reqwest::ClientBuilder {
-    let builder = reqwest::Client::builder().use_preconfigured_tls(CLIENT.clone());
-    builder.no_proxy().redirect(reqwest::redirect::Policy::none())
+    client_with(CLIENT.clone())
 }
 
 /// A node's certificate and its private key, as PEM files.
@@ -116,10 +119,6 @@ impl Config {
         config.alpn_protocols = PROTOCOLS.map(Vec::from).into();
         Ok((config, validity))
     }
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::aws_lc_rs::default_provider().into()
 }
 
 fn with_versions<S: ConfigSide>(

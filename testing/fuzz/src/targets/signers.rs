@@ -35,9 +35,11 @@ pub fn calls() -> Target {
         let (calls, signers, state) = tape.pick(&scenes);
         let (valid, signer, caller) = (tape.pick(calls), tape.below(2), &members[1]);
         if tape.one_in(16) {
-            let sent = caller.address(members[0].member, QuayHeight(1), valid.clone());
-            let copy = tape.mangled(&sent).filter(|it| members[0].authenticate(state, it).is_ok());
-            assert!(copy.is_none_or(|it| (it.caller, it.call) == (sent.caller, sent.call)));
+            let sent = caller.envelope(QuayHeight(1), valid.clone());
+            let key = node_runtime::ProvenKey(caller.keypair.x_only_public_key().0);
+            let copy =
+                tape.mangled(&sent).filter(|it| members[0].authenticate(state, it, key).is_ok());
+            assert!(copy.is_none_or(|it| (it.caller, it.network) == (sent.caller, sent.network)));
         } else if let Some((from, call)) =
             tape.crossed::<(Member, _)>(&(caller.member, valid.clone()), calls)
             && let Ok(answer) = signers[signer].answer(state, &feed, from, &call)

@@ -104,3 +104,27 @@ async fn a_snapshot_comes_in_chunks_that_never_make_its_follower_greedy() {
         !chunk.last && quay_state::codec::encoded_bytes(&chunk) < node_runtime::UNSAMPLED_BYTES
     );
 }
+
+#[tokio::test]
+async fn a_follower_with_a_members_key_asks_for_blocks_as_that_member() {
+    let (leader, follower) = (Chain::started(), Chain::at_genesis());
+    leader.grow(Vec::new());
+    let key = "01".repeat(32).parse().unwrap();
+    let own = node_runtime::Credentials::of_member(None, key, move |proven| {
+        (proven == key.x_only_public_key().0).then(|| ("operator 7".to_owned(), 1))
+    });
+    let members_only = async |Extension(caller): Extension<Caller>,
+                              call: axum::extract::Request| {
+        caller.is_vouched().then_some(call).ok_or(axum::http::StatusCode::TOO_MANY_REQUESTS)
+    };
+    let routes = leader.router().layer(axum::middleware::map_request(members_only));
+    let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let urls = [format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(node_runtime::serve_with(listener, own, routes, node_runtime::Shutdown::new()));
+
+    let options = quay_client::Options { member_key: Some(key), ..Default::default() };
+    let network = leader.replica.network().clone();
+    let client = quay_client::Client::with_options(network, urls, options).unwrap();
+    tokio::spawn(follower::follow(follower.replica.clone(), client, &Monitor::new("test")));
+    reaches(&follower.replica, &leader.replica).await;
+}

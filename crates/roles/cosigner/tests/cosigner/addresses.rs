@@ -4,13 +4,13 @@ use std::{net::ToSocketAddrs, process::Command, time::Duration};
 
 use cosigner::{Call, Peers};
 use futures::future::join_all;
-use quay_state::{NetworkId, QuayHeight, bridge::SeatAction};
+use quay_state::{QuayHeight, bridge::SeatAction};
 use testkit::world::World;
 use tokio::time::{sleep, timeout};
 
 use crate::cosigner::{
     over_http::Network,
-    table::{identities, operator, sequencer},
+    table::{operator, sequencer},
 };
 
 /// glibc reads this file before it asks a server about a name with no dots. If it is a pipe that
@@ -35,7 +35,8 @@ fn names_that_never_resolve_hold_up_no_seal() {
         let by_name =
             network.urls.iter().map(|(it, url)| (*it, url.replace("127.0.0.1", "localhost")));
         let cheats = (1..40).map(|id| (operator(id), format!("http://cheat{id}")));
-        let peers = Peers::new(network.operator(), by_name.chain(cheats))?;
+        let peers =
+            Peers::new(network.operator(), network.replica.head().state(), by_name.chain(cheats))?;
         join_all((1..40).map(|id| peers.call(operator(id), QuayHeight(0), Call::Heartbeat))).await;
         let head = network.replica.head();
         Ok(timeout(Duration::from_secs(20), peers.seal(&head, network.payout)).await??)
@@ -47,21 +48,19 @@ fn names_that_never_resolve_hold_up_no_seal() {
 #[tokio::test]
 async fn an_operator_that_keeps_moving_is_left_no_more_than_one_connection() {
     let (network, mut world) = (Network::start().await, World::new());
-    let me = identities(&world, NetworkId([0; 32]))[&sequencer(0)].clone();
-    let peers = Peers::new(me, network.urls.clone()).unwrap();
-    let server = network.urls[1].1.trim_start_matches("http://").to_owned();
+    let (peers, server) = (network.peers_of(sequencer(0)), network.serve_forger(operator(1), 100));
     let mut relays = Vec::new();
     for _ in 0..20 {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let mut outward = tokio::net::TcpStream::connect(&server).await.unwrap();
+        let mut outward = tokio::net::TcpStream::connect(server).await.unwrap();
         relays.push(tokio::spawn(async move {
             let (mut inward, _) = listener.accept().await.unwrap();
             let _closed = tokio::io::copy_bidirectional(&mut inward, &mut outward).await;
         }));
         world.about_seat(1, SeatAction::Announce(url)).unwrap();
         peers.learn(&world.state);
-        let _refused = peers.call(operator(1), QuayHeight(0), Call::Heartbeat).await;
+        peers.call(operator(1), QuayHeight(0), Call::Heartbeat).await.unwrap();
     }
     let open = || relays.iter().filter(|it| !it.is_finished()).count();
     let closing = async {

@@ -13,4 +13,5 @@ mod refusals;
 mod resweeps;
 mod rounds;
 pub(crate) mod table;
+mod wiretaps;
 mod workers;

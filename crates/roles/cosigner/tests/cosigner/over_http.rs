@@ -1,6 +1,6 @@
 //! Sequencers' routes on real sockets, each with a replica that starts at the world's state.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bitcoin::{Amount, TxOut, Txid, hashes::Hash};
 use cosigner::{
@@ -17,7 +17,7 @@ use quay_state::{
 use replica::{Options, Replica};
 use testkit::world::{World, coins};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::Semaphore,
     task::JoinSet,
@@ -84,8 +84,9 @@ impl Network {
                 if index == 0 { Arc::new(Forger(me.clone())) } else { Arc::new(signer_service) };
             let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
             urls.push((me.member, format!("http://{}", listener.local_addr().unwrap())));
+            let own = cosigner::credentials(None, me.keypair, replica.clone());
             let routes = cosigner::routes(me, replica.clone(), responder);
-            tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+            tokio::spawn(node_runtime::serve_with(listener, own, routes, Shutdown::new()));
         }
         let (payout, _held) = (Approval::Attempt { batch, txid }, (keelchain, folder));
         Self { world, replica, monitor, identities, urls, payout, controls, _held }
@@ -95,8 +96,23 @@ impl Network {
         self.identities[&operator(0)].clone()
     }
 
+    pub fn peers_of(&self, member: Member) -> Peers {
+        Peers::new(self.identities[&member].clone(), &self.world.state, self.urls.clone()).unwrap()
+    }
+
+    /// One more server with `member`'s key, which has room for so many connections.
+    pub fn serve_forger(&self, member: Member, connections_max: usize) -> SocketAddr {
+        let (me, stop) = (self.identities[&member].clone(), Shutdown::new());
+        let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let own = cosigner::credentials(None, me.keypair, self.replica.clone());
+        let routes = cosigner::routes(me.clone(), self.replica.clone(), Arc::new(Forger(me)));
+        tokio::spawn(node_runtime::serve_at_most(connections_max, listener, own, routes, stop));
+        address
+    }
+
     async fn call(&self, me: Identity, height: u64, call: Call) -> Result<Answer, CallError> {
-        Peers::new(me, self.urls.clone())
+        Peers::new(me, &self.world.state, self.urls.clone())
             .unwrap()
             .call(sequencer(1), QuayHeight(height), call)
             .await
@@ -106,8 +122,7 @@ impl Network {
 #[tokio::test]
 async fn a_payout_is_sealed_once_its_funding_is_confirmed_despite_a_forged_share() {
     let mut network = Network::start().await;
-    let (head, peers) =
-        (network.replica.head(), Peers::new(network.operator(), network.urls.clone()).unwrap());
+    let (head, peers) = (network.replica.head(), network.peers_of(operator(0)));
     let Err(SealError::NoQuorum(failures)) = peers.seal(&head, network.payout).await else {
         panic!("sealed with unconfirmed funding")
     };
@@ -128,7 +143,7 @@ async fn a_payout_is_sealed_once_its_funding_is_confirmed_despite_a_forged_share
 }
 
 #[tokio::test]
-async fn a_call_must_be_signed_by_its_caller_for_this_node_and_network() {
+async fn a_call_must_come_from_its_callers_key_and_be_for_this_node_and_network() {
     let network = Network::start().await;
     let (me, refused) = (network.operator(), Err(CallError::Refused(Refusal::Unauthenticated)));
     assert_eq!(network.call(me.clone(), 0, Call::Heartbeat).await, Ok(Answer::Heartbeat));
@@ -141,11 +156,18 @@ async fn a_call_must_be_signed_by_its_caller_for_this_node_and_network() {
     for impostor in impostors {
         assert_eq!(network.call(impostor, 0, Call::Heartbeat).await, refused);
     }
-    let passing_on = Peers::new(me, [(sequencer(2), &network.urls[1].1)]).unwrap();
-    assert_eq!(passing_on.call(sequencer(2), QuayHeight(0), Call::Heartbeat).await, refused);
+    let url = &network.urls[1].1;
+    let body = quay_state::codec::encode(&me.envelope(QuayHeight(0), Call::Heartbeat));
+    let in_the_clear = tls::client().build().unwrap().post(format!("{url}/v1/cosign")).body(body);
+    let answer = in_the_clear.send().await.unwrap().bytes().await.unwrap();
+    let answer: Result<Answer, Refusal> = quay_state::codec::decode(&answer).unwrap();
+    assert_eq!(answer, Err(Refusal::Unauthenticated));
+
+    let misled = Peers::new(me, &network.world.state, [(sequencer(2), url)]).unwrap();
+    let answer = misled.call(sequencer(2), QuayHeight(0), Call::Heartbeat).await;
+    assert_eq!(answer, Err(CallError::OtherKey));
 }
 
-/// A refusal of the signature would tell the newcomer that its list of sequencers is out of order.
 #[tokio::test]
 async fn a_node_that_is_too_far_behind_to_know_a_newcomer_says_that_it_is_behind() {
     let network = Network::start().await;
@@ -191,7 +213,7 @@ async fn members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it()
     network.controls.mine(1).await.unwrap();
     let (mut flood, answered) = (JoinSet::new(), Arc::new(Semaphore::new(0)));
     for (cheat, calls) in [(operator(1), 80), (operator(2), 80), (sequencer(0), 600)] {
-        let peers = Peers::new(network.identities[&cheat].clone(), network.urls.clone()).unwrap();
+        let peers = network.peers_of(cheat);
         for _ in 0..calls {
             let (peers, answered, payout) = (peers.clone(), answered.clone(), network.payout);
             flood.spawn(async move {
@@ -203,48 +225,6 @@ async fn members_that_ask_for_a_seal_without_end_keep_no_other_from_getting_it()
         }
     }
     let _under_way = answered.acquire_many(1_000).await.unwrap();
-    let peers = Peers::new(network.operator(), network.urls.clone()).unwrap();
+    let peers = network.peers_of(operator(0));
     peers.seal(&network.replica.head(), network.payout).await.unwrap();
-}
-
-/// Makes one call on a connection that stays open. Returns nothing if the server has hung up.
-async fn post(connection: &mut BufReader<TcpStream>, body: &[u8]) -> Option<()> {
-    let head = format!("POST /v1/cosign HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
-    connection.write_all(&[head.as_bytes(), body].concat()).await.ok()?;
-    let (mut line, mut answer_bytes) = (String::new(), 0);
-    while line != "\r\n" {
-        line.clear();
-        connection.read_line(&mut line).await.ok().filter(|bytes| *bytes > 0)?;
-        if let Some(length) = line.strip_prefix("content-length: ") {
-            answer_bytes = length.trim().parse().unwrap();
-        }
-    }
-    connection.read_exact(&mut vec![0; answer_bytes]).await.ok().map(drop)
-}
-
-/// A full server drops the oldest connection of the party that has the most.
-#[tokio::test]
-async fn a_stranger_that_replays_a_members_call_costs_it_no_connection() {
-    const CONNECTIONS_MAX: usize = 4;
-    let network = Network::start().await;
-    let me = &network.identities[&sequencer(1)];
-    let call = network.operator().address(me.member, QuayHeight(0), Call::Heartbeat);
-    let overheard = quay_state::codec::encode(&call);
-    let stays_connected_beside = async |strangers_call: &[u8]| {
-        let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr().unwrap();
-        let routes =
-            cosigner::routes(me.clone(), network.replica.clone(), Arc::new(Forger(me.clone())));
-        let stop = Shutdown::new();
-        tokio::spawn(node_runtime::serve_at_most(CONNECTIONS_MAX, listener, None, routes, stop));
-        let mut connections = Vec::new();
-        for body in [&overheard[..]].into_iter().chain([strangers_call; 2 * CONNECTIONS_MAX]) {
-            let mut connection = BufReader::new(TcpStream::connect(address).await.unwrap());
-            post(&mut connection, body).await.unwrap();
-            connections.push(connection);
-        }
-        post(&mut connections[0], &overheard).await.is_some()
-    };
-    assert!(stays_connected_beside(b"unsigned").await, "strangers crowd out only each other");
-    assert!(stays_connected_beside(&overheard).await, "the replays count as the member's");
 }

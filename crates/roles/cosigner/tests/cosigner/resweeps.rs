@@ -64,6 +64,6 @@ async fn but_not_if_the_signers_keelchain_node_lacks_it() {
     };
     let call = Call::Seal(Approval::Sweep { plan: table.id });
     assert!(table.ask(me.member, &call).is_ok(), "it passes every other check");
-    let envelope = identities[&table.coordinator].address(me.member, QuayHeight(0), call);
+    let envelope = identities[&table.coordinator].envelope(QuayHeight(0), call);
     assert_eq!(signer.respond(envelope).await, Err(Refusal::NoDeposit(stale.outpoint)));
 }

@@ -21,16 +21,19 @@ async fn no_more_of_an_answer_is_read_than_an_honest_one_takes() {
     let call = Call::Nonces { plan: table.id, part };
     let Ok(Answer::Nonces(honest)) = table.ask(operator(0), &call) else { panic!("no nonces") };
     let swollen = signing::Nonces { bytes: honest.bytes.repeat(2).into(), ..honest.clone() };
+    let identities = identities(&table.world, NetworkId([0; 32]));
     let urls = [(operator(0), &honest), (operator(1), &swollen)].map(|(member, nonces)| {
         let body = codec::encode(&Ok::<_, Refusal>(Answer::Nonces(nonces.clone())));
         let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let routes = Router::new().route("/v1/cosign", post(async move || body.clone()));
-        tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+        let own = node_runtime::Credentials::of_member(None, identities[&member].keypair, |_| None);
+        tokio::spawn(node_runtime::serve_with(listener, own, routes, Shutdown::new()));
         (member, url)
     });
-    let me = identities(&table.world, NetworkId([0; 32]))[&sequencer(0)].clone();
-    let (peers, most) = (Peers::new(me, urls).unwrap(), part.signatures_max(state, table.plan()));
+    let me = identities[&sequencer(0)].clone();
+    let (peers, most) =
+        (Peers::new(me, state, urls).unwrap(), part.signatures_max(state, table.plan()));
     let ask = |id| peers.call_for(most, operator(id), QuayHeight(0), call.clone());
     assert_eq!(ask(0).await, Ok(Answer::Nonces(honest)));
     assert_eq!(ask(1).await.err(), Some(CallError::Wrong));

@@ -1,11 +1,10 @@
 //! Checking that `sequencers` is in the order of the seats.
 //!
-//! A call is signed for one seat, and any other sequencer refuses it. Trying each address under
-//! every seat would hand a cheat calls with which to use up this operator's places at the others.
+//! A call is made only to the holder of its seat's key, so a sequencer in another's place gets none.
 
 use std::time::Duration;
 
-use cosigner::{Call, CallError, Peers, Refusal};
+use cosigner::{Call, CallError, Peers};
 use futures::future::join_all;
 use node_runtime::{Alarm, Monitor};
 use quay_state::bridge::Member;
@@ -26,7 +25,7 @@ pub(super) async fn run(sequencers: Peers, replica: Replica, monitor: Monitor) {
         if answers.iter().filter(|it| it.is_err()).count() <= cheats_max {
             return monitor.clear(Alarm::SequencersMisplaced);
         }
-        let refusal = Err(CallError::Refused(Refusal::Unauthenticated));
+        let refusal = Err(CallError::OtherKey);
         let refusing = seats.iter().zip(answers).filter(|(_, answer)| *answer == refusal);
         let refusing = Vec::from_iter(refusing.map(|(seat, _)| seat.0));
         if refusing.len() > cheats_max {

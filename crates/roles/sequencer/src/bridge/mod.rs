@@ -135,7 +135,7 @@ impl Bridge {
             (quay_state::Nonce::first(fastrand::u64(..)), node.sequencer.block_time.clone());
         Ok(Self {
             signer_service: Arc::new(signer_service),
-            peers: Peers::new(me.clone(), config.urls())?,
+            peers: Peers::new(me.clone(), state, config.urls())?,
             me,
             index,
             patience: Duration::from_millis(config.tuning.patience_ms.get()),

@@ -78,6 +78,7 @@ impl Caller {
     /// the future is first polled, which may be long after.
     pub(crate) fn call(self, routes: Router, request: Request) -> impl Future<Output = Response> {
         let (head, body) = request.into_parts();
+        self.line.is_new.fetch_and(head.uri.path() == "/health", Ordering::Relaxed);
         let Some(share) = self.reserve(head_bytes(&head)) else {
             return Either::Left(std::future::ready(self.refuse(&Refusal::NoRoom)));
         };

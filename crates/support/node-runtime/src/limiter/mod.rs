@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{cmp::Reverse, task::Poll};
@@ -40,6 +40,11 @@ pub use workers::{Job, worker_place};
 const MEMBERS_BYTES: usize = BUDGET_BYTES / 4;
 /// What a connection costs before its first call: its task and its buffers.
 const CONNECTION_BYTES: usize = 24 << 10;
+/// So much of what a party's new connections hold is no greed: enough for one to shake hands, or to
+/// ask for `/health`. A member is a stranger until it has shaken hands, so a full server must let it.
+const NEWCOMER_BYTES: usize = 96 << 10;
+/// So many of a member's connections don't count against it, when there is no room for another.
+const MEMBER_CONNECTIONS: usize = 8;
 /// How many refusals may wait for their callers to take them. Each holds a stream and a task.
 const REFUSALS_MAX: usize = 4096;
 /// For the calls of a connection that was hung up on to end.
@@ -90,6 +95,8 @@ struct Line {
     owner: Mutex<(Party, Arc<Processor>)>,
     /// When the present second began, and the calls that were counted in it.
     counted: Mutex<(Instant, u32)>,
+    /// Whether it is being served, and has called nothing but `/health`.
+    is_new: AtomicBool,
     held_bytes: AtomicUsize,
     streams: AtomicUsize,
     /// Its place among the listeners, once it has asked for one.
@@ -140,6 +147,20 @@ impl Party {
 }
 
 impl Account {
+    /// What its new connections hold.
+    fn new_bytes(&self) -> usize {
+        self.lines.values().filter(|line| line.is_new()).map(|line| line.held_bytes()).sum()
+    }
+
+    fn greed_bytes(&self) -> usize {
+        self.past_bytes + self.held_bytes().saturating_sub(self.new_bytes().min(NEWCOMER_BYTES))
+    }
+
+    /// Among equals, the party with the oldest connection gives way.
+    fn age(&self) -> Option<Reverse<u64>> {
+        self.lines.keys().next().copied().map(Reverse)
+    }
+
     fn held_bytes(&self) -> usize {
         self.lines.values().map(|line| line.held_bytes()).sum()
     }
@@ -199,7 +220,10 @@ impl Limiter {
         }
         self.lines_at_most.store(lines + 1, Ordering::Relaxed);
         if lines >= connections_max {
-            let most = accounts.iter_mut().max_by_key(|(party, it)| party.weigh(it.lines.len()));
+            let most = accounts.iter_mut().max_by_key(|(party, it)| {
+                let free = if party.is_member() { MEMBER_CONNECTIONS } else { 0 };
+                (party.weigh(it.lines.len().saturating_sub(free)), it.age())
+            });
             let oldest = most.and_then(|(_, account)| account.lines.pop_first());
             oldest.inspect(|(_, line)| line.hung_up.cancel());
         }
@@ -208,6 +232,7 @@ impl Limiter {
             counted: Mutex::new((Instant::now(), 0)),
             serial: self.accepted.fetch_add(1, Ordering::Relaxed),
             owner: Mutex::new((party, account.processor.clone())),
+            is_new: AtomicBool::new(false),
             held_bytes: AtomicUsize::new(0),
             streams: AtomicUsize::new(0),
             listening: OnceLock::new(),
@@ -230,10 +255,10 @@ impl Caller {
         counted.1
     }
 
-    /// Counts this connection as `member`'s from now on, once a call on it has proved that.
+    /// Counts this connection as `member`'s from now on, once its handshake has proved that.
     /// A member may hold as much as `shares` addresses, so cheats among them can crowd out as many.
     pub fn vouch(&self, member: impl Display, shares: usize) {
-        if self.line.owner.lock().0.is_member() {
+        if self.is_vouched() {
             return;
         }
         let party = Party::Member { name: member.to_string().into(), shares };
@@ -245,9 +270,9 @@ impl Caller {
         }
     }
 
-    /// Whether this connection counts as `member`'s.
-    pub fn is_vouched_as(&self, member: impl Display) -> bool {
-        matches!(&self.line.owner.lock().0, Party::Member { name, .. } if **name == member.to_string())
+    /// Whether this connection counts as a member's.
+    pub fn is_vouched(&self) -> bool {
+        self.line.owner.lock().0.is_member()
     }
 
     /// The memory that all of the server's calls hold now.
@@ -262,6 +287,7 @@ impl Caller {
 
     /// Pays for the connection, and drives it until it ends or has to make room for another.
     pub(crate) async fn attend<T>(self, connection: impl Future<Output = T>) -> Option<T> {
+        self.line.is_new.store(true, Ordering::Relaxed);
         let paid_for = async {
             let _share = self.charge(CONNECTION_BYTES).await?;
             Some(self.line.run(Work::Connection, Box::pin(connection)).await)
@@ -306,31 +332,34 @@ impl Caller {
     }
 
     /// Hangs up on enough connections to free `size_bytes`, if parties far greedier than this
-    /// caller's hold that much, or strangers hold it out of [`MEMBERS_BYTES`]. Returns whether it did.
+    /// caller's hold that much, or strangers hold it out of [`MEMBERS_BYTES`]. A newcomer
+    /// takes it from the greediest party, even its own. Returns whether it did.
     fn make_room(&self, size_bytes: usize) -> bool {
-        let greed = |party: &Party, it: &Account| party.weigh(it.past_bytes + it.held_bytes());
+        let greed = |party: &Party, it: &Account| party.weigh(it.greed_bytes());
         let mut accounts = self.limiter.accounts.lock();
         let party = self.line.owner.lock().0.clone();
         let is_connected = |account: &&Account| account.lines.contains_key(&self.line.serial);
         let Some(own) = accounts.get(&party).filter(is_connected) else { return false };
         let own_greed = greed(&party, own);
+        let is_newcomer = self.line.is_new() && own.new_bytes() <= NEWCOMER_BYTES;
         let members = accounts.iter().filter(|(party, _)| party.is_member());
         let is_reserved = members.map(|(_, it)| it.held_bytes()).sum::<usize>() <= MEMBERS_BYTES;
         let others = accounts.iter_mut().filter(|(other, it)| {
             if is_reserved && other.is_member() != party.is_member() {
                 party.is_member()
             } else {
-                greed(other, it) > GREED * own_greed
+                greed(other, it) > GREED * own_greed || is_newcomer
             }
         });
         let mut greedy = Vec::from_iter(others.map(|(other, it)| (greed(other, it), it)));
         if greedy.iter().map(|(_, account)| account.held_bytes()).sum::<usize>() < size_bytes {
             return false;
         }
-        greedy.sort_unstable_by_key(|(greed, _)| Reverse(*greed));
+        greedy.sort_by_cached_key(|(greed, account)| Reverse((*greed, account.age())));
         let mut freed_bytes = 0;
         for (_, Account { lines, .. }) in greedy {
             let mut largest = Vec::from_iter(lines.iter().map(|(at, it)| (it.held_bytes(), *at)));
+            largest.retain(|(_, serial)| *serial != self.line.serial);
             largest.sort_unstable_by_key(|line| Reverse(*line));
             for (line_bytes, serial) in largest {
                 if freed_bytes >= size_bytes {
@@ -363,6 +392,10 @@ impl Line {
                 Poll::Pending => futures::pending!(),
             }
         }
+    }
+
+    fn is_new(&self) -> bool {
+        self.is_new.load(Ordering::Relaxed)
     }
 
     fn processor(&self) -> Arc<Processor> {

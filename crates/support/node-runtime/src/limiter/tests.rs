@@ -160,7 +160,7 @@ fn a_member_keeps_its_room_from_strangers_only_while_members_hold_a_quarter_at_m
     }
 }
 
-/// A follower proves nothing of who it is, even if it is an operator's.
+/// A relay or a lender follows with no member's key to prove.
 #[test]
 #[should_panic(expected = "hundreds of addresses crowd it out")] // Known issue K36.
 fn a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget() {
