@@ -134,8 +134,10 @@ export function useAccount(keys: Keys): Account {
     if (isMoving) coins.refresh();
     if (keeper.isStandIn) address.refresh();
   }, [pulse?.coins_height, settled.current.size]);
-  // The stream doesn't follow the address that a withdrawal pays, and some nodes tell of no coins.
-  useInterval(coins.refresh, pollMs, pulse?.coins_height === null || batched.current.length > 0);
+  // No stream tells of the going fee, or of the address that a withdrawal pays. Some tell of no coins.
+  const isUnmined = batched.current.length > 0 || payments.some((it) => it.mined_height === null);
+  useInterval(coins.refresh, pollMs, isUnmined);
+  useInterval(coins.refresh, 6 * pollMs, pulse?.coins_height === null);
   const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address, isFast);
   useInterval(readAll, 6 * pollMs, quietAt !== undefined);
 
