@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, Txid, WScriptHash};
 use keel_client::RpcBlockId;
+use serde::{Deserialize, Serialize};
 
 /// A deeper reorg than this has the index built again.
 pub(crate) const UNDONE_BLOCKS_MAX: usize = 24;
@@ -24,7 +25,7 @@ pub struct Coin {
     pub spender: Option<Txid>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Row {
     /// A hash has one size, however long a script a stranger pays.
     script: WScriptHash,
@@ -34,6 +35,7 @@ struct Row {
 }
 
 /// A transaction in the mempool.
+#[derive(Serialize, Deserialize)]
 struct Waiting {
     inputs: Vec<OutPoint>,
     outputs: u32,
@@ -43,9 +45,10 @@ struct Waiting {
 type Undo = Vec<(OutPoint, Option<Row>)>;
 
 /// Every unspent output of the best chain and the mempool, at one moment.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Coins {
     rows: HashMap<OutPoint, Row>,
+    #[serde(skip)]
     by_script: BTreeSet<(WScriptHash, OutPoint)>,
     /// The best chain, from block 0.
     blocks: Vec<BlockHash>,
@@ -53,6 +56,7 @@ pub struct Coins {
     waiting: HashMap<Txid, Waiting>,
     spenders: HashMap<OutPoint, Txid>,
     /// The scripts whose coins have changed since this was last emptied.
+    #[serde(skip)]
     pub(crate) touched: HashSet<WScriptHash>,
 }
 
@@ -81,6 +85,11 @@ impl Coins {
 
     fn block_at(&self, height: u32) -> Option<RpcBlockId> {
         Some(RpcBlockId { height, hash: *self.blocks.get(height as usize)? })
+    }
+
+    /// Works out again what a checkpoint leaves out.
+    pub(crate) fn reindexed(self) -> Self {
+        Self { by_script: self.rows.iter().map(|(at, row)| (row.script, *at)).collect(), ..self }
     }
 
     /// Forgets everything, and frees its memory.

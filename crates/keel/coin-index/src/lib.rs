@@ -1,12 +1,14 @@
 //! Keelchain's unspent outputs by script, so that a relay can tell thousands of wallets of their
 //! coins. Bitcoin Core has no such index: it reads all outputs for each scan, for one caller at a time.
 //!
-//! The index is in memory, and is built from block 0 at each start. It is as true as its node.
+//! The index is in memory, with a checkpoint on disk. It is as true as its node.
 
+mod checkpoint;
 mod coins;
 #[cfg(test)]
 mod tests;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use keel_client::{Client, Error, Event, Follower, Mode, RpcBlockId};
 use node_runtime::{Subscription, Topics};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The least pause between two readings of the mempool. A new block ends it.
@@ -26,6 +29,8 @@ const MEMPOOL_GAPS_A_LISTING: u32 = 4;
 const FETCHED_MAX: usize = 500;
 /// How long a caller waits for the index to reach the node's tip.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
+/// A day of blocks, which a restart reads again in seconds.
+const CHECKPOINT_BLOCKS: u32 = 144;
 
 /// The index. Clones share it.
 #[derive(Clone)]
@@ -67,11 +72,18 @@ impl CoinIndex {
         matches!(timeout(CATCH_UP_WAIT, self.tip.subscribe().wait_for(has_it)).await, Ok(Ok(_)))
     }
 
-    /// Follows the node through outages and reorgs. It returns, and leaves the index empty, only if
-    /// there are over `coins_max` coins.
-    pub async fn follow(self, coins_max: usize) {
-        let (mut follower, mut wait) = (None, Duration::ZERO);
+    /// Follows the node through outages and reorgs, from the checkpoint in `file` if there is one. It
+    /// returns, and leaves the index empty, only if there are over `coins_max` coins.
+    pub async fn follow(self, file: PathBuf, coins_max: usize) {
+        let saved = self.load(file.clone()).await;
+        let mut follower = saved.map(|tip| Follower::new(self.node.clone(), tip, Mode::Full));
+        let (mut saved_height, mut wait) = (saved.map_or(0, |tip| tip.height), Duration::ZERO);
         while self.coins.read().count() <= coins_max {
+            if let Some(tip) = self.tip().filter(|it| it.height >= saved_height + CHECKPOINT_BLOCKS)
+            {
+                saved_height = tip.height;
+                self.save(file.clone()).await;
+            }
             match self.step(&mut follower, wait).await {
                 Ok(next_wait) => wait = next_wait,
                 Err(error) => {
@@ -84,6 +96,21 @@ impl CoinIndex {
             }
         }
         self.clear();
+    }
+
+    async fn load(&self, file: PathBuf) -> Option<RpcBlockId> {
+        let saved = spawn_blocking(move || checkpoint::load(&file)).await.ok()??;
+        let tip = saved.tip();
+        *self.coins.write() = saved;
+        tip
+    }
+
+    async fn save(&self, file: PathBuf) {
+        let coins = self.coins.clone();
+        if let Ok(Err(error)) = spawn_blocking(move || checkpoint::save(&coins.read(), &file)).await
+        {
+            tracing::warn!(%error, "can't save the index of coins, so a restart will take longer");
+        }
     }
 
     /// Takes one block, or else reads the mempool. Returns how long the next step may wait for a block.

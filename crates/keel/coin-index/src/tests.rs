@@ -11,6 +11,7 @@ type Seen = (OutPoint, Option<u32>, Option<Txid>);
 
 struct Rig {
     _node: Node,
+    folder: tempfile::TempDir,
     client: Client,
     controls: Controls,
     purse: Purse,
@@ -24,7 +25,19 @@ impl Rig {
         let (client, controls) = (Client::new(node.rpc_url()), Controls::new(node.control_url()));
         let index = CoinIndex::new(client.clone());
         let changes = index.subscribe(&[purse.script().into()]);
-        Self { _node: node, client, controls, purse, index, changes }
+        Self {
+            _node: node,
+            folder: tempfile::tempdir().unwrap(),
+            client,
+            controls,
+            purse,
+            index,
+            changes,
+        }
+    }
+
+    fn file(&self) -> PathBuf {
+        self.folder.path().join("coins")
     }
 
     async fn fund(&self) -> (OutPoint, u32) {
@@ -51,7 +64,7 @@ impl Rig {
 #[tokio::test]
 async fn a_subscriber_follows_a_coin_through_a_replacement_a_block_and_a_reorg() {
     let rig = Rig::new();
-    tokio::spawn(rig.index.clone().follow(usize::MAX));
+    tokio::spawn(rig.index.clone().follow(rig.file(), usize::MAX));
     let (coin, height) = rig.fund().await;
     rig.is_told(&[(coin, Some(height), None)]).await;
     let mut change = coin;
@@ -72,7 +85,7 @@ async fn a_subscriber_follows_a_coin_through_a_replacement_a_block_and_a_reorg()
 #[tokio::test]
 async fn a_reorg_deeper_than_it_can_undo_has_it_built_again() {
     let (rig, depth) = (Rig::new(), coins::UNDONE_BLOCKS_MAX as u32);
-    tokio::spawn(rig.index.clone().follow(usize::MAX));
+    tokio::spawn(rig.index.clone().follow(rig.file(), usize::MAX));
     let ((kept, first), (lost, second)) = (rig.fund().await, rig.fund().await);
     rig.controls.mine(depth).await.unwrap();
     let (newest, tip) = rig.fund().await;
@@ -87,7 +100,37 @@ async fn a_reorg_deeper_than_it_can_undo_has_it_built_again() {
 async fn past_its_limit_it_stops_and_shows_nothing() {
     let rig = Rig::new();
     rig.controls.fund(&vec![rig.purse.output(Amount::ONE_BTC); 11]).await.unwrap();
-    rig.index.clone().follow(10).await;
+    rig.index.clone().follow(rig.file(), 10).await;
     assert_eq!(rig.index.read(Coins::count), None);
     assert_eq!(rig.index.coins.read().count(), 0);
+}
+
+#[tokio::test]
+async fn a_restart_goes_on_from_the_checkpoint_through_a_reorg_and_takes_no_damaged_one() {
+    let rig = Rig::new();
+    let (kept, height) = rig.fund().await;
+    rig.controls.mine(CHECKPOINT_BLOCKS).await.unwrap();
+    let (lost, saved_height) = rig.fund().await;
+    let first = tokio::spawn(CoinIndex::new(rig.client.clone()).follow(rig.file(), usize::MAX));
+    while !rig.file().exists() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    first.abort();
+    let saved = checkpoint::load(&rig.file()).unwrap();
+    assert_eq!(
+        (saved.tip().unwrap().height, saved.of(rig.purse.script()).count()),
+        (saved_height, 2)
+    );
+
+    rig.controls
+        .reorg(&Reorg { depth: 1, drop: vec![lost.txid], ..Reorg::default() })
+        .await
+        .unwrap();
+    tokio::spawn(rig.index.clone().follow(rig.file(), usize::MAX));
+    rig.is_told(&[(kept, Some(height), None)]).await;
+
+    let mut bytes = std::fs::read(rig.file()).unwrap();
+    bytes[10] ^= 1;
+    std::fs::write(rig.file(), bytes).unwrap();
+    assert!(checkpoint::load(&rig.file()).is_none());
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use node_runtime::{Caller, Counter, Job, Metrics, Share};
+use node_runtime::{Caller, Counter, Gauge, Job, Metrics, Share};
 use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{Blob, QuayHeight, RequestId};
@@ -32,6 +32,7 @@ pub(crate) struct Service {
     pub(crate) sink: Arc<dyn Sink>,
     pub(crate) submitted: Counter,
     pub(crate) rejected: Counter,
+    pub(crate) listeners: Gauge,
     pub(crate) history_worker: HistoryWorker,
     pub(crate) index: Option<indexer::Index>,
     rows_read: Counter,
@@ -53,6 +54,7 @@ impl Service {
             sink,
             submitted: metrics.counter("api_requests", "Signed requests sent to this node"),
             rejected: metrics.counter("api_requests_rejected", "Signed requests that it rejected"),
+            listeners: metrics.gauge("api_wallet_streams", "Wallets' streams that are open"),
             history_worker: HistoryWorker::new(),
             index,
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),

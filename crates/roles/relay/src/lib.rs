@@ -18,6 +18,9 @@ use network_file::Public;
 use node_runtime::{Limits, Monitor, Shutdown};
 use quay_client::Client;
 
+/// The checkpoint of the index of coins, in `data_dir`.
+const COINS_FILE: &str = "coins";
+
 /// The relay as a process, until SIGINT or SIGTERM. `index` stands for `index = true`.
 pub fn main(config_file: &Path, index: bool) -> anyhow::Result<()> {
     let mut config = Config::load(config_file)?;
@@ -50,7 +53,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let limits = Limits::for_listeners(config.listeners_bytes, certificate.is_some());
     monitor.show("listeners_max", limits.listeners);
     let (mut documented, mut site, mut coins) = Default::default();
-    if let Some(url) = config.keelchain_url {
+    if let Some(url) = config.keelchain_url.clone() {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
         let (overview, refreshing) = web::overview::start(replica.clone(), &url, monitor.clone());
@@ -58,7 +61,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let known = follower::keelchain_known(replica.clone());
         let watching = monitor.clone().watch_keelchain(keel_client::Client::new(&url), known);
         monitor.spawn("checking Keelchain", shutdown.clone().run_until_cancelled_owned(watching));
-        coins = Some(index_coins(&url, config.coins_max, &monitor, &shutdown));
+        coins = Some(index_coins(&url, &config, &monitor, &shutdown));
         let public = Public::new(network, head.state(), Vec::new(), url);
         (documented, site) = (overview, web::site(public));
     }
@@ -84,9 +87,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
 }
 
 /// Without its index the relay passes scans on to its node again, and `/health` says that it stopped.
-fn index_coins(url: &str, coins_max: usize, monitor: &Monitor, shutdown: &Shutdown) -> CoinIndex {
+fn index_coins(url: &str, config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> CoinIndex {
     let index = CoinIndex::new(keel_client::Client::new(url));
-    let following = index.clone().follow(coins_max);
+    let coins_max = config.coins_max;
+    let following = index.clone().follow(config.data_dir.join(COINS_FILE), coins_max);
     let (monitor, shutdown) = (monitor.clone(), shutdown.clone());
     monitor.clone().spawn("indexing coins", async move {
         if shutdown.run_until_cancelled(following).await.is_some() {

@@ -258,7 +258,8 @@ async fn a_relay_answers_a_scan_as_its_node_would_while_the_node_finishes_none()
     let controls = keel_client::Controls::new(node.control_url());
     let [own, other] = ["own", "other"].map(keelchain::Purse::new);
     let index = coin_index::CoinIndex::new(direct.clone());
-    tokio::spawn(index.clone().follow(usize::MAX));
+    let folder = tempfile::tempdir().unwrap();
+    tokio::spawn(index.clone().follow(folder.path().join("coins"), usize::MAX));
     while !index.is_level().await {
         tokio::task::yield_now().await;
     }

@@ -24,6 +24,9 @@ use crate::service::{Service, charge};
 
 /// An account with more crossings than this has them read on a blocking thread.
 const QUICK_CROSSINGS_MAX: usize = 16;
+/// The memory that a stream takes beyond any call's, and that each of its scripts takes.
+const STREAM_BYTES: usize = 2 << 10;
+const SCRIPT_BYTES: usize = 400;
 /// Strangers choose how many coins a script has.
 const COINS_MAX: usize = 1_000;
 /// The pause before asking again an index that trails the state.
@@ -38,7 +41,7 @@ pub(super) struct Listener {
     cursor: Cursor,
     is_caught_up: bool,
     shown: Shown,
-    /// Pays for `shown`.
+    /// Pays for the stream's own memory, `shown` included.
     share: Option<Share>,
     wakers: Wakers,
 }
@@ -115,6 +118,7 @@ impl Listener {
             payments: end_of(head.height().0),
             endings: Endings::of(head.state(), account),
         });
+        service.listeners.inc();
         let (is_caught_up, shown, share) = Default::default();
         Self { service, hub, caller, account, scripts, cursor, is_caught_up, shown, share, wakers }
     }
@@ -233,7 +237,8 @@ impl Listener {
             if is_quick { update() } else { self.service.slowly(|_| update()).await? };
         events.append(&changed);
         self.share = None;
-        self.share = charge(self.caller.as_ref(), shown.size_bytes()).await?;
+        let size_bytes = STREAM_BYTES + self.scripts.len() * SCRIPT_BYTES + shown.size_bytes();
+        self.share = charge(self.caller.as_ref(), size_bytes).await?;
         self.wakers.tip = shown.has_one_under_way().then_some(tip);
         self.wakers.more_crossings = (!is_all).then(Instant::now);
         self.shown = shown;
@@ -265,6 +270,12 @@ impl Listener {
         let news = index.read(|all| coins_of(all, &self.scripts));
         self.wakers.owes_coins = news.is_none();
         news.inspect(|news| events.push(news));
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.service.listeners.dec();
     }
 }
 
