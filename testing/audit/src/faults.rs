@@ -12,13 +12,17 @@ const SEQUENCER: &str = "sequencer";
 const OPERATOR: &str = "operator";
 const KEELCHAIN: &str = "keelchain";
 
-/// The faults that take a node away or turn it hostile. Delays, reorgs and fees excuse nothing.
+/// The faults that take a node away or turn it hostile. Delays, lag, reorgs and fees excuse nothing.
 pub struct Faults(Vec<Fault>);
 
 impl Faults {
     pub fn new(mut faults: Vec<Fault>) -> Self {
-        use FaultKind::{Cheat, Cut, Kill, Pause};
-        faults.retain(|it| matches!(it.kind, Kill { .. } | Pause | Cut { .. } | Cheat { .. }));
+        use FaultKind::{Cheat, Cut, Kill, Pause, Split, Stick};
+        faults.retain(|it| {
+            matches!(it.kind, Kill { .. } | Pause | Cut { .. } | Cheat { .. } | Stick | Split)
+        });
+        // Only a fault on the miner, which is node 0, takes Keelchain away from everyone.
+        faults.retain(|it| it.role != KEELCHAIN || it.victims.iter().all(|index| *index == 0));
         Self(faults)
     }
 

@@ -185,6 +185,10 @@ pub enum FaultKind {
     Reorg { depth: u32 },
     Fees { times: f64 },
     SlowSyncs { delay_ms: u32, stall_ms: u32 },
+    Lag { blocks: u32 },
+    Stick,
+    Split,
+    LoseMempool,
 }
 
 /// A Keelchain block of any branch. These are in the order in which they were mined, from genesis.

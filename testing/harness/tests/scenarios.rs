@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use harness::bench::{FaultPlan, Run, Search, Step};
 use harness::bridge::Wallets;
 use harness::cluster::{Disk, HostList};
-use harness::scenario::{Effect, Scenario, coins};
+use harness::scenario::{Effect, NodeOwners, Scenario, coins};
 
 fn shipped(name: &str) -> Scenario {
     let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -217,4 +217,21 @@ fn slowing_every_disk_changes_no_other_faults_victims() {
     let [plain, slowed] = [plain, slowed].map(|it| FaultPlan::draw(&it).unwrap());
     assert_eq!(slowed.nodes_with_slow_syncs().len(), 12);
     assert_eq!(slowed.occurrences[1..], plain.occurrences);
+}
+
+#[test]
+fn a_keelchain_node_is_in_its_members_region_and_faults_on_it_need_one() {
+    let mut scenario = shipped("three-continents");
+    for (owners, count) in [(NodeOwners::EachRegion, 3), (NodeOwners::EachMember, 64)] {
+        scenario.keelchain.nodes = owners;
+        let blueprint = scenario.blueprint(&[]).unwrap();
+        assert_eq!(blueprint.keelchain_nodes.followers().len(), count);
+        for member in blueprint.members() {
+            let node = blueprint.keelchain_nodes.node_of(member);
+            assert_eq!(scenario.region_of(node).unwrap(), scenario.region_of(member).unwrap());
+        }
+    }
+    assert_refused("[keelchain]\nnodes = 'each_region'", "[[region]]");
+    assert_refused(&with_fault("do = 'lag'; role = 'operator'"), "`nodes`");
+    assert_refused(&with_fault("do = 'stick'; role = 'keelchain'"), "`role`");
 }

@@ -93,7 +93,11 @@ impl Run {
     }
 
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
-    pub fn on_hosts(self, hosts: HostList) -> anyhow::Result<Self> {
+    pub fn on_hosts(self, mut hosts: HostList) -> anyhow::Result<Self> {
+        let nodes = &self.blueprint.keelchain_nodes;
+        hosts.beside.extend(
+            nodes.followers().into_iter().filter_map(|id| Some((id, nodes.member_of(id)?))),
+        );
         ensure!(
             self.scenario.regions.is_empty(),
             "with --hosts there is no [[region]]; the machines' own links count"

@@ -6,7 +6,7 @@ use std::time::Duration;
 use adversary::Cheat;
 use serde::{Deserialize, Serialize};
 
-use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
+use crate::bridge::{KEELCHAIN, LENDER, NodeFault, OPERATOR, SEQUENCER, WATCHER};
 use crate::cluster::{Disk, NodeId, SlowSyncs};
 use crate::quay::RELAY;
 
@@ -41,6 +41,8 @@ pub enum Effect {
     Slow(Duration),
     /// Each of the victims' syncs takes longer, and some stall.
     SlowSyncs(SlowSyncs),
+    /// The victims' own Keelchain nodes go wrong.
+    OwnNode(NodeFault),
     /// The victims run hostile code with their real keys.
     Cheat(Cheating),
     /// A sequencer loses its machine and its key, and the others vote a newcomer into its seat.
@@ -98,10 +100,11 @@ pub enum Role {
 }
 
 impl Effect {
-    /// Whether it keeps other faults off its victims. A node with a slow disk is still sound, and
-    /// can be killed, cut off or corrupted like any other.
+    /// Whether it keeps other faults off its victims. A node with a slow disk, or whose Keelchain
+    /// node lags or forgets, is still sound, and can be killed, cut off or corrupted like any other.
     pub fn is_exclusive(&self) -> bool {
-        !matches!(self, Self::SlowSyncs(_))
+        use NodeFault::{Lag, LoseMempool};
+        !matches!(self, Self::SlowSyncs(_) | Self::OwnNode(Lag { .. } | LoseMempool))
     }
 }
 
@@ -109,6 +112,9 @@ impl Role {
     /// Every role.
     pub const ALL: [Self; 5] =
         [Self::Sequencer, Self::Operator, Self::Watcher, Self::Lender, Self::Keelchain];
+
+    /// Those that call a Keelchain node for the bridge.
+    pub const MEMBERS: [Self; 4] = [Self::Sequencer, Self::Operator, Self::Watcher, Self::Lender];
 
     /// The node of this role with this index.
     pub fn node(self, index: usize) -> NodeId {

@@ -11,6 +11,7 @@ use super::{
     fault::{Cheating, Effect, Fault, Reorg, Role, Victims},
     ranges::within,
 };
+use crate::bridge::NodeFault;
 use crate::cluster::{Disk, SlowSyncs};
 
 /// A fault as it is written. Each key is taken out as it is used, and any that remain are errors.
@@ -54,6 +55,13 @@ impl Table {
             },
             "slow" => Effect::Slow(Duration::from_millis(self.required::<u32>("delay_ms")?.into())),
             "slow_syncs" => Effect::SlowSyncs(self.slow_syncs()?),
+            "lag" => {
+                let blocks = self.optional("blocks")?.map_or(1, NonZeroU32::get);
+                Effect::OwnNode(NodeFault::Lag { blocks })
+            }
+            "stick" => Effect::OwnNode(NodeFault::Stick),
+            "split" => Effect::OwnNode(NodeFault::Split),
+            "lose_mempool" => Effect::OwnNode(NodeFault::LoseMempool),
             "cheat" => Effect::Cheat(self.cheat()?),
             "reorg" => {
                 let depth = self.required::<NonZeroU32>("depth")?.get();
@@ -68,7 +76,8 @@ impl Table {
                 Effect::Fees { times }
             }
             _ => bail!(
-                "`{verb}` is not kill, pause, cut, slow, slow_syncs, cheat, replace, reorg or fees"
+                "`{verb}` is not kill, pause, cut, slow, slow_syncs, lag, stick, split, \
+                 lose_mempool, cheat, replace, reorg or fees"
             ),
         })
     }
@@ -145,7 +154,7 @@ impl Table {
 
 impl Fault {
     fn check_region(&self) -> anyhow::Result<()> {
-        use Effect::{Cut, Kill, Pause, Slow, SlowSyncs};
+        use Effect::{Cut, Kill, OwnNode, Pause, Slow, SlowSyncs};
         match self.victims {
             Victims::Region => ensure!(
                 matches!(
@@ -154,6 +163,7 @@ impl Fault {
                         | Pause
                         | Cut { keelchain_only: false, .. }
                         | Slow(_)
+                        | OwnNode(_)
                         | SlowSyncs(_)
                 ),
                 "this fault can't fall on a whole `region`"
@@ -179,6 +189,11 @@ impl Fault {
             }
             (Effect::Cut { keelchain_only: true, .. }, Some(Role::Keelchain)) => {
                 bail!("Keelchain can't be cut `from` itself")
+            }
+            (Effect::OwnNode(_), Some(role)) if !Role::MEMBERS.contains(&role) => {
+                bail!(
+                    "this fault's `role` is that of the members whose Keelchain nodes it falls on"
+                )
             }
             (Effect::Replace, _) => {
                 let is_one = self.victims == Victims::Drawn(Role::Sequencer, 1);

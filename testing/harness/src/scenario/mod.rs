@@ -26,7 +26,7 @@ pub use regions::{Link, Region};
 use serde::Deserialize;
 pub use traffic::{Amounts, Phase};
 
-use crate::bridge::{Blueprint, Override};
+use crate::bridge::{Blueprint, KEELCHAIN_NODE, KeelchainNodes, Override};
 use crate::cluster::{Geography, NodeId};
 use ranges::within;
 
@@ -105,6 +105,25 @@ pub struct Keelchain {
     /// off by default because a real node has no such line. Turn it on only to measure what it
     /// would give. See `journal/swamped-node.md`.
     pub favours_payers: bool,
+    /// Who has a node that follows the miner.
+    pub nodes: NodeOwners,
+    /// Whether members list the miner after their own node.
+    ///
+    /// A fault on a member's node then costs it about a second. It is off by default so that such
+    /// faults are felt in full. Turn it on to test moving on. See `journal/keelchain-network.md`.
+    pub spare_node: bool,
+}
+
+/// Who has a Keelchain node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeOwners {
+    /// Everyone calls the miner.
+    One,
+    /// The members of a region share one.
+    EachRegion,
+    /// Every sequencer, operator, watcher and lender.
+    EachMember,
 }
 
 /// How the times of blocks are spread.
@@ -202,6 +221,8 @@ impl Default for Keelchain {
             mempool_vbytes: 50_000_000,
             floor: Floor::Sound,
             favours_payers: false,
+            nodes: NodeOwners::One,
+            spare_node: false,
         }
     }
 }
@@ -267,9 +288,21 @@ impl Scenario {
             Role::Watcher => self.cluster.watchers,
             Role::Lender => self.cluster.lenders,
             Role::Relay => self.crowd.relays,
-            Role::Keelchain => 1,
+            Role::Keelchain => 1 + self.keelchain_nodes().members.len(),
         };
         (0..count).map(|index| role.node(index)).collect()
+    }
+
+    /// Who uses which Keelchain node.
+    pub fn keelchain_nodes(&self) -> KeelchainNodes {
+        let all = || Role::MEMBERS.into_iter().flat_map(|role| self.nodes_of(role));
+        let in_region = |region| all().filter(|id| self.region_of(*id) == Some(region)).collect();
+        let members = match self.keelchain.nodes {
+            NodeOwners::One => Vec::new(),
+            NodeOwners::EachRegion => (0..self.regions.len()).map(in_region).collect(),
+            NodeOwners::EachMember => KeelchainNodes::one_each(all()).members,
+        };
+        KeelchainNodes { members, has_spare: self.keelchain.spare_node }
     }
 
     /// The number of a node's region. The users and Keelchain's miner have none: they are as near as
@@ -277,7 +310,7 @@ impl Scenario {
     pub fn region_of(&self, id: NodeId) -> Option<usize> {
         let role = Role::ALL.into_iter().find(|role| role.node(id.index) == id)?;
         if role == Role::Keelchain {
-            return id.index.checked_sub(1).filter(|region| *region < self.regions.len());
+            return self.region_of(self.keelchain_nodes().member_of(id)?);
         }
         let mut placed = 0;
         self.regions.iter().position(|region| {
@@ -290,6 +323,7 @@ impl Scenario {
     pub fn candidates(&self, fault: &Fault) -> anyhow::Result<Vec<NodeId>> {
         let mut nodes = match fault.victims {
             Victims::Region => self.nodes().collect(),
+            Victims::Drawn(Role::Keelchain, _) => vec![KEELCHAIN_NODE],
             victims => victims.role().map_or_else(Vec::new, |role| self.nodes_of(role)),
         };
         if let Some(name) = &fault.region {
@@ -312,9 +346,28 @@ impl Scenario {
         Role::ALL.into_iter().flat_map(|role| self.nodes_of(role))
     }
 
+    fn check_keelchain_nodes(&self) -> anyhow::Result<()> {
+        let Keelchain { nodes, spare_node, .. } = self.keelchain;
+        let has_regions = !self.regions.is_empty();
+        ensure!(nodes != NodeOwners::EachRegion || has_regions, "`each_region` needs a [[region]]");
+        ensure!(
+            nodes != NodeOwners::One || !spare_node,
+            "`spare_node` needs more `nodes` than one"
+        );
+        for fault in self.faults.iter().filter(|it| matches!(it.effect, Effect::OwnNode(_))) {
+            ensure!(
+                nodes == NodeOwners::EachMember
+                    || (nodes == NodeOwners::EachRegion && fault.victims == Victims::Region),
+                "the victims of the fault at block {} have no Keelchain `nodes` of their own",
+                fault.at_block
+            );
+        }
+        Ok(())
+    }
+
     fn check_regions(&self) -> anyhow::Result<()> {
         regions::trunks(&self.regions, &self.links)?;
-        for role in [Role::Sequencer, Role::Operator, Role::Watcher, Role::Lender] {
+        for role in Role::MEMBERS {
             let placed: usize = self.regions.iter().map(|region| region.count(role)).sum();
             let (name, count) = (role.node(0).role, self.nodes_of(role).len());
             ensure!(
@@ -360,6 +413,7 @@ impl Scenario {
             seed: self.seed,
             ..blueprint.keelchain
         };
+        blueprint.keelchain_nodes = self.keelchain_nodes();
         blueprint.adds_lanes = cluster.adds_lanes;
         blueprint.settings = Settings::new(match cluster.timeouts {
             Timeouts::Test => Params::test(),
@@ -404,6 +458,7 @@ impl Scenario {
         for (phase, number) in self.traffic.iter().zip(1..) {
             phase.check().with_context(|| format!("in [[traffic]] number {number}"))?;
         }
+        self.check_keelchain_nodes()?;
         self.check_regions()
     }
 }

@@ -19,7 +19,7 @@ use node_runtime::Job;
 use tokio::sync::Semaphore;
 
 use self::calls::{Checked, read};
-use crate::http::{self, problem};
+use crate::http::problem;
 
 pub(crate) const PATH: &str = "/keelchain";
 const REPLY_BYTES_MAX: usize = 2 << 20;
@@ -30,9 +30,7 @@ const SCANS_AT_ONCE: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Passage {
-    http: reqwest::Client,
-    url: String,
-    cookie: keel_client::Cookie,
+    node: keel_client::Client,
     requests: Arc<Semaphore>,
     scans: Arc<Semaphore>,
 }
@@ -41,9 +39,7 @@ struct Passage {
 /// A [`CoinIndex`] among the request's extensions spares the node its scans.
 pub fn keelchain(url: &str) -> Router {
     let passage = Arc::new(Passage {
-        http: http::client(),
-        url: url.to_owned(),
-        cookie: keel_client::Cookie::from_environment(url),
+        node: keel_client::Client::new(url),
         requests: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
         scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
     });
@@ -103,8 +99,8 @@ impl Passage {
                 return Ok(Json(reply).into_response());
             }
         }
-        let request = self.http.post(&self.url).header(header::CONTENT_TYPE, "application/json");
-        let answer = self.cookie.add_to(request)?.body(json).timeout(TIMEOUT).send().await?;
+        let request = self.node.raw_request()?.header(header::CONTENT_TYPE, "application/json");
+        let answer = request.body(json).timeout(TIMEOUT).send().await?;
         let status = answer.status();
         anyhow::ensure!(status != StatusCode::UNAUTHORIZED, "it refuses this node's login");
         let reply = if has_scan && !is_batch {

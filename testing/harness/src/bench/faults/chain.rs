@@ -1,5 +1,6 @@
-//! The faults that happen to Keelchain itself: reorgs and fee spikes.
+//! The faults that happen to Keelchain itself: reorgs, fee spikes, and members' nodes gone wrong.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use backon::Retryable;
@@ -9,6 +10,8 @@ use node_runtime::retry;
 use rand::RngExt;
 
 use super::Faults;
+use crate::bridge::{Bridge, KEELCHAIN_NODE, NodeFault};
+use crate::cluster::NodeId;
 use crate::scenario::Reorg;
 
 /// What strangers ask for of every block during a fee spike.
@@ -29,6 +32,19 @@ impl Faults {
             self.stage.bridge.controls.set_strangers(fill, times)
         })
         .await?)
+    }
+
+    /// Puts these members' nodes under the faults that are in force on them, and under no others.
+    pub(super) async fn impose_on_own_nodes(&self, members: &[NodeId]) -> anyhow::Result<()> {
+        let Bridge { cluster, blueprint, .. } = &*self.stage.bridge;
+        let with_node = |member: &NodeId| (blueprint.keelchain_nodes.node_of(*member), *member);
+        let mut nodes = BTreeMap::from_iter(members.iter().map(with_node));
+        nodes.remove(&KEELCHAIN_NODE);
+        let impose = async |(node, member)| {
+            let faults = self.in_force.lock().on_node_of(member);
+            NodeFault::impose(&faults, cluster, node, self.stage.clock.block).await
+        };
+        futures::future::try_join_all(nodes.into_iter().map(impose)).await.map(drop)
     }
 
     /// A Keelchain that has restarted has forgotten its pace and its strangers.

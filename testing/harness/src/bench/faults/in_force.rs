@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::plan::{self, Occurrence};
+use crate::bridge::NodeFault;
 use crate::cheats::{CheatPlan, Order};
 use crate::cluster::{Disk, LinkFault, NodeId, SlowSyncs};
 use crate::scenario::Effect;
@@ -45,6 +46,15 @@ impl InForce {
             _ => None,
         };
         self.effects_on(node).filter_map(on_disk).collect()
+    }
+
+    /// What is wrong with a member's Keelchain node.
+    pub fn on_node_of(&self, member: NodeId) -> Vec<NodeFault> {
+        let on_node = |effect: &Effect| match effect {
+            Effect::OwnNode(fault) => Some(*fault),
+            _ => None,
+        };
+        self.effects_on(member).filter_map(on_node).collect()
     }
 
     pub fn is_paused(&self, node: NodeId) -> bool {

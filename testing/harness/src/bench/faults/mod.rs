@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::clock::now_ms;
 use super::load::Users;
 use super::stage::BenchStage;
-use crate::bridge::{KEELCHAIN, KEELCHAIN_NODE, USERS};
+use crate::bridge::{KEELCHAIN, KEELCHAIN_NODE, NodeFault, USERS};
 use crate::cluster::{Disk, LinkFault, NodeId, SlowSyncs};
 use crate::scenario::{Effect, Victims};
 
@@ -137,8 +137,9 @@ impl Faults {
         eprintln!("block {start}: {:?} on {}", kind(effect), names(&victims));
         self.injected.lock().insert(index);
         self.in_force.lock().active.entry(index).and_modify(|active| active.link = link);
-        // These two are over as soon as they have happened.
-        if let Effect::Reorg(_) | Effect::Replace = effect {
+        // These are over as soon as they have happened.
+        if let Effect::Reorg(_) | Effect::Replace | Effect::OwnNode(NodeFault::LoseMempool) = effect
+        {
             self.undo(index).await?;
         }
         Ok(())
@@ -156,11 +157,12 @@ impl Faults {
             Effect::Pause => block_in_place(|| cluster.pause(victims))?,
             Effect::Cut { keelchain_only, one_way } => {
                 let everyone = [cluster.nodes(), vec![USERS]].concat();
-                let others = if *keelchain_only { vec![KEELCHAIN_NODE] } else { everyone };
+                let others = if *keelchain_only { cluster.nodes_of(KEELCHAIN) } else { everyone };
                 return Ok(Some(cluster.links()?.cut(victims, &others, *one_way)));
             }
             Effect::Slow(delay) => return Ok(Some(cluster.links()?.delay(victims, *delay))),
             Effect::SlowSyncs(_) => self.publish_slow_syncs(victims)?,
+            Effect::OwnNode(_) => self.impose_on_own_nodes(victims).await?,
             Effect::Cheat(_) => self.publish_cheat_plan()?,
             Effect::Replace => self.replace(*victims.first().context("it has no victim")?).await?,
             Effect::Reorg(reorg) => self.reorg(*reorg).await?,
@@ -193,6 +195,7 @@ impl Faults {
             }
             Effect::Fees { .. } => self.set_strangers().await,
             Effect::SlowSyncs(_) => self.publish_slow_syncs(victims),
+            Effect::OwnNode(_) => self.impose_on_own_nodes(victims).await,
             Effect::Cheat(_) => self.publish_cheat_plan(),
             Effect::Reorg(_) | Effect::Replace => Ok(()),
         }
@@ -262,6 +265,10 @@ fn kind(effect: &Effect) -> FaultKind {
         Effect::Cheat(it) => {
             FaultKind::Cheat { how: it.how.iter().map(ToString::to_string).collect() }
         }
+        &Effect::OwnNode(NodeFault::Lag { blocks }) => FaultKind::Lag { blocks },
+        Effect::OwnNode(NodeFault::Stick) => FaultKind::Stick,
+        Effect::OwnNode(NodeFault::Split) => FaultKind::Split,
+        Effect::OwnNode(NodeFault::LoseMempool) => FaultKind::LoseMempool,
         Effect::Reorg(reorg) => FaultKind::Reorg { depth: reorg.depth },
         Effect::Fees { times } => FaultKind::Fees { times: *times },
     }

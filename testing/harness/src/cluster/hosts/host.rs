@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Disk, NodeId};
 
 const RETRY: Duration = Duration::from_millis(250);
 /// The only programs that a host runs.
-const ROLES: [&str; 4] = ["sequencer", "operator", "watcher", "lender"];
+const ROLES: [&str; 5] = ["keelchain", "sequencer", "operator", "watcher", "lender"];
 
 /// Run this machine's nodes of a `ferry bench --hosts` run, until that run ends.
 ///

@@ -1,6 +1,6 @@
 //! The file that says which nodes run where. `config/hosts.toml` is a commented example.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
@@ -17,6 +17,9 @@ pub struct HostList {
     pub(super) listen: String,
     #[serde(rename = "host")]
     pub(super) hosts: Vec<Entry>,
+    /// Nodes that run wherever another does, as a member's Keelchain node does.
+    #[serde(skip)]
+    pub(crate) beside: BTreeMap<NodeId, NodeId>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -48,7 +51,7 @@ impl HostList {
 
     /// Each role's nodes fill the hosts in the file's order.
     pub(crate) fn host_of(&self, id: NodeId) -> Option<&str> {
-        let mut placed = 0;
+        let (id, mut placed) = (self.beside.get(&id).unwrap_or(&id), 0);
         let host = self.hosts.iter().find(|host| {
             placed += match id.role {
                 "sequencer" => host.sequencers,
