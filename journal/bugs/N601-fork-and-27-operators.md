@@ -1,7 +1,7 @@
 # N601: Six sequencers and 27 operators can rob the vault, though an honest operator is running
 
-Status: open
-Tests: `nor_does_a_side_that_has_two_thirds_of_the_operators` (expected to fail)
+Status: fixed
+Tests: `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
 
 ## How it shows
 
@@ -13,9 +13,18 @@ Four weeks after the Escapes began, the cheats spend the escape outputs by the r
 
 The recovery leaves rely on any honest operator being able to veto. A rescue lets one side of a fork make lots whose graphs none of them has.
 
-## What to try
+## Fix
 
-- A Veto that needs no graph. Failing that, a command that loads graphs from the other side, whose honest sequencers hold them.
-- No recovery leaf on the escape output until a command needs it. That restores bb0feab3's bound at once, but every lot must then migrate again to gain it.
-- Not enough, by reasoning: a leaf only on lots that every operator signed. An operator gives its shares of a graph on one side, and only the other stores their sum.
-  There a cheat has just left, so the same Sweep's fee and lots are all rescued without it.
+The leaves on the connector and the escape output take every operator of the lot's roster. An honest one stops a robbery by not signing, and needs no graph, alarm or running node. It leaves a roster only by its own signature, or by an ejection, after which the leaves take 9 sequencers ([N600](N600-fork-ejects-and-recovers.md)).
+That is bb0feab3's bound again. Stake outputs keep two thirds, since their roster may be years older than the lot's.
+
+**The price:** a bridge that has lost its seal and an operator's key can't recover. The aim was to survive 13. One active cheat could already block a recovery, by its Vetoes.
+
+| option | why not |
+| --- | --- |
+| A Veto that needs no graph | Spending any leaf takes the connector's whole script tree, which has the other side's roster, signers and block hash. The claim would have to publish them, and the vetoer to work from witnesses. It is the likely way back to two thirds. |
+| A command that loads graphs from the other side | With 8 cheats one honest sequencer has them, and an owner must find it within two weeks. |
+| A longer wait for two thirds | Nobody could act in it. |
+| A leaf only on lots that every operator signed | An operator gives its shares of a graph on one side, and only the other stores their sum. There a cheat has just left, so the same Sweep's fee and lots are all rescued without it. |
+| Two thirds only on lots whose Sweep spends no coin of the vault | It seems sound, since a fork can already take new deposits. But a lot's row must then say which it is, and every migration would lose the gain. |
+| No leaf on the escape output | As safe, and no lost seal could be survived at all. |

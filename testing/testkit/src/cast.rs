@@ -115,11 +115,10 @@ impl Cast {
         [&self.operators[..], &self.sequencers].concat()
     }
 
-    /// Signs a recovery leaf with no more keys than it takes.
+    /// Signs a recovery leaf with no more sequencers than it takes.
     pub fn sign_recovery(&self, draft: Draft) -> Result<Draft, Error> {
         let sequencers = &self.sequencers[params::quorum(self.sequencers.len()) - 1..];
-        let operators = &self.operators[..params::quorum(self.operators.len())];
-        sequencers.iter().chain(operators).try_fold(draft, Draft::sign)
+        sequencers.iter().chain(&self.operators).try_fold(draft, Draft::sign)
     }
 
     /// Seals a draft with a quorum of the sequencers.

@@ -558,7 +558,6 @@ fn a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf() {
 }
 
 #[test]
-#[should_panic(expected = "a fork and two thirds of the operators took a lot")] // Known issue N601.
 fn nor_does_a_side_that_has_two_thirds_of_the_operators() {
     let mut fork = Fork::of(world());
     for accuser in (0..2).map(By::Sequencer) {

@@ -55,9 +55,10 @@ pub struct EscapePaths {
 }
 
 impl EscapePaths {
-    /// A recovery leaf takes so many `sequencers`, and over two thirds of the
-    /// operators. An escape output's waits as the connector's does: nobody can veto its spend, so
-    /// Quay must have time to pay users from it, or to sweep it back.
+    /// A recovery leaf takes so many `sequencers`. One that moves a lot's coins also takes every
+    /// operator: one side of a fork can make lots whose Vetoes no honest operator holds, so only its
+    /// refusal to sign guards those. A stake output's takes over two thirds, since it may be under
+    /// an older roster. An escape output's waits, so that Quay has time to pay users from it.
     pub(crate) fn new(
         kind: EscapeKind,
         (roster, sequencers): (&Roster, usize),
@@ -65,17 +66,18 @@ impl EscapePaths {
         sealer: &Sealer,
     ) -> Self {
         let wait = Condition::Older(params.escape_blocks);
-        let signers = [
-            Condition::Threshold(sequencers, roster.sequencers.clone()),
-            Condition::Threshold(quorum(roster.operators.len()), roster.operator_keys()),
-        ];
-        let leaf = |wait: Option<Condition>| {
-            let conditions = wait.into_iter().chain(signers.clone()).collect();
+        let leaf = |wait: Option<Condition>, operators| {
+            let signers = [
+                Condition::Threshold(sequencers, roster.sequencers.clone()),
+                Condition::Threshold(operators, roster.operator_keys()),
+            ];
+            let conditions = wait.into_iter().chain(signers).collect();
             (kind == EscapeKind::Recoverable).then(|| Leaf::new(conditions, None))
         };
-        let recovery_leaf = leaf(Some(wait.clone()));
+        let operators = roster.operators.len();
+        let recovery_leaf = leaf(Some(wait.clone()), operators);
         Self {
-            stake_output: SealedOutput::new("quay-seed", sealer, leaf(None)),
+            stake_output: SealedOutput::new("quay-seed", sealer, leaf(None, quorum(operators))),
             escape_output: SealedOutput::new("harbour", sealer, recovery_leaf.clone()),
             sealed_leaf: Leaf::new(vec![wait], Some(sealer)),
             recovery_leaf,

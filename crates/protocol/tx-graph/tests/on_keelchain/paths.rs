@@ -40,7 +40,7 @@ fn every_path_with_takes_that_need_no_seal() {
 
 /// Each step's trial shows that none of these signatures can be left out, or be a stranger's.
 #[test]
-fn recovery_takes_4_sequencers_and_27_operators_and_neither_makes_up_for_the_other() {
+fn recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other() {
     let cast = cast(0).without_sessions();
     let play = |story: testkit::Story| story(&cast, &mut testkit::imaginary_faucet()).unwrap();
     let mut steps = Vec::from_iter(stories(&cast).into_iter().flat_map(play));
@@ -53,10 +53,11 @@ fn recovery_takes_4_sequencers_and_27_operators_and_neither_makes_up_for_the_oth
                 keys.iter().flat_map(|it| draft.signatures_of(&it.x_only_public_key().0));
             signatures.filter(|it| witnesses().any(|item| item == it.serialize())).count()
         });
-        assert_eq!(signers, [4, 27], "{name}");
+        let moves_only_a_stake = name.contains("Quay's");
+        assert_eq!(signers, [4, if moves_only_a_stake { 27 } else { 40 }], "{name}");
     }
     let coin = tx_graph::Coin { outpoint: bitcoin::OutPoint::null(), value: Amount::ONE_BTC };
-    for (sequencers, operators, is_enough) in [(3, 40, false), (12, 26, false), (4, 27, true)] {
+    for (sequencers, operators, is_enough) in [(3, 40, false), (12, 39, false), (4, 40, true)] {
         let input = cast.context.recover_escape_output(coin).unwrap();
         let draft =
             tx_graph::Draft::v2(vec![input], vec![cast.context.baton().holding(coin.value)]);
