@@ -14,12 +14,35 @@ Keelchain takes the seal's word for who is owed.
 
 ## What to try
 
-An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. [The argument](../signatures-alone.md) covers only designs in which any secret can be revealed whatever Quay's history is.
+Two independent studies weighed the cures, and neither is built. [Our own argument](../signatures-alone.md) that none exists covers only designs in which every secret can be revealed whatever Quay's history is.
 
-1. **The robbery (months).** Make a claimant commit, by hashlocks, to a proof that its Payouts are on Keelchain and that the users' own signatures gave up those balances. A challenger learns a preimage only from a false proof,
-   and kills the claim with it. BitVM's garbled-circuit designs do this with signatures, hashlocks and timelocks alone. The proof must cover Quay's execution, and Keelchain must fix which history counts. The Redeem would have to go.
-   It is possible, and not built.
-2. **Forged requests (small).** Have every operator check every signature, as with the veto on, in place of taking [attestations](../attestations.md). It costs CPU, and saves no lot by itself.
+### A proof of Quay's history
+
+A claimant would prove that users' own signatures gave up what its Payouts paid, and a false proof would hand the challenger the secret that kills the claim. The pieces were timed on six cores of a busy machine, so they may be up to twice as fast.
+
+| piece | figure | |
+| --- | --- | --- |
+| A transfer, with keys and hashes that suit a circuit | 31,489 constraints | measured |
+| The same with our ed25519 and SHA-256, so every account's key must change | about 8 million | derived |
+| One large Payout's txid, in Groth16 | 4.8 million constraints, 24 s, 6.3 GB | measured |
+| A block of the peak, folded by Nova | 275 s: enough for ten-minute blocks, and 140 times too slow for our tests | derived |
+| Nova's compressed proof | 13 kB, where the garbled lock reads 128 bytes | measured |
+| One dispute | 52,000 vbytes for today's 293, so the worst storm fills 8,000 blocks for 59 | derived |
+| The code | 40,000 lines or more, and a trusted set-up | a guess |
+
+Cost is not the main obstacle. **Nobody found a way to prove which history counts.** Nine sequencers can make 4,000 valid histories, and withdraw one deposit in each. A circuit can't tell a mined transaction from a signed one, and Keelchain's headers cost nothing to forge.
+Nor is there a useful first stage: a proof of Payouts alone is met by thieves who pay themselves, and a fraud proof needs blocks that they can withhold. A limit on the rate must allow the peak's 620 coins a block, which empties the vault in 22 days.
+
+### Making the loss smaller
+
+Both designs are reasoned, and untested.
+
+| design | gains | costs |
+| --- | --- | --- |
+| **Two tiers.** A float of about 120,000 coins keeps today's rules. Any operator can veto a claim on the rest, which moves with the seal and 27 operators. Quay takes a withdrawal only while the float covers it. | Nine sequencers and up to 26 operators take 6% of the vault, and new deposits. | 14 absent or hostile operators can stop withdrawals beyond the float. The veto's open bugs reach every bridge. A repayment is 1,041 vbytes. Perhaps 6,000 to 10,000 lines. |
+| **A day's notice.** A lot moves at once only with the seal and 27 operators. Any other way starts with a public notice, which 4 sequencers can freeze for 144 blocks. | Thieves who merely copy all the sequencers' keys and 26 operators' take about 6%, while 7 sequencers run. | Nothing against nine who really cheat. 144 signatures a lot, 1,150 vbytes a repayment, and another migration of every lot. |
+
+The first is the one to build, since only it touches this bug. A later proof would replace just its 27 signatures. Either needs every operator to check every request's signature, in place of [attestations](../attestations.md).
 
 What has no fix is that nine sequencers can stop Quay, or confirm two histories.
 
