@@ -6,7 +6,7 @@ use std::path::Path;
 use harness::bridge::{Blueprint, KEELCHAIN_NODE, OPERATOR, SEQUENCER, WATCHER};
 use harness::cluster::{Disk, NodeId};
 use harness::quay::RELAY;
-use keel_client::{Quirks, Reorg};
+use keel_client::Quirks;
 use tokio::process::Command;
 
 use crate::operating::doctor::{doctor, failures, healthy};
@@ -142,7 +142,7 @@ async fn every_role_shows_a_deep_reorg_even_after_a_restart() {
     let tip = site.bridge.keelchain.tip().await.unwrap().height;
     let seen = async || cluster.get_text(first(SEQUENCER), "/metrics").await.unwrap();
     until(seen, |it| it.contains(&format!("ferry_quay_keelchain_height {tip}\n"))).await;
-    site.bridge.controls.reorg(&Reorg { depth: 7, ..Reorg::default() }).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(&site.bridge).await;
     let nodes = [SEQUENCER, OPERATOR, RELAY, WATCHER].map(first);
     for node in nodes {
         site.until_raised(node, "deep_reorg").await;

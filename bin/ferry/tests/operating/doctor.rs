@@ -8,7 +8,7 @@ use bitcoin::Amount;
 use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR, SEQUENCER, WATCHER};
 use harness::cluster::{Disk, KEY_FILE};
 use harness::quay::RELAY;
-use keel_client::{Controls, Reorg};
+use keel_client::Controls;
 use quay_state::{Genesis, Rules};
 use serde_json::Value;
 use tokio::process::Command;
@@ -115,7 +115,7 @@ async fn bad_peers_clocks_and_chains_fail_their_own_checks() {
     Controls::new(rival.control_url()).mine(height).await.unwrap();
     assert_eq!(with_chain(&rival.rpc_url()).await, ["keelchain"], "it is another chain");
 
-    bridge.controls.reorg(&Reorg { depth: 7, ..Reorg::default() }).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(bridge).await;
     let look = async || failures(&mut doctor(&site.config(first(SEQUENCER)))).await;
     until(look, |failed| failed == &["keelchain", "health"]).await;
 }

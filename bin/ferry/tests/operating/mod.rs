@@ -8,7 +8,7 @@ mod doctor;
 mod ejected;
 mod lending;
 mod monitoring;
-mod site;
+pub mod site;
 mod status;
 mod stopping;
 mod units;

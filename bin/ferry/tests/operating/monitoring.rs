@@ -120,8 +120,7 @@ async fn a_running_bridge_serves_all_that_rules_and_panels_ask_for() {
 
     site.bridge.cluster.kill(&[first(WATCHER)]);
     prometheus.until_series(r#"ALERTS{alertname="NodeDown"}"#, |count| count == 1).await;
-    let reorg = keel_client::Reorg { depth: 12, ..Default::default() };
-    site.bridge.controls.reorg(&reorg).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(&site.bridge).await;
     let operator = site.bridge.cluster.address(first(OPERATOR));
     let firing =
         format!(r#"ALERTS{{name="deep_reorg",instance="{operator}",alertstate="firing"}}"#);

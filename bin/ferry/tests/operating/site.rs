@@ -56,6 +56,18 @@ impl Site {
     }
 }
 
+/// A reorg that no bridge goes on from, since it takes every block that Quay remembers.
+pub async fn reorg_past_the_founding(bridge: &Bridge) {
+    let burial_blocks = u32::from(bridge.public.settings.params.burial_blocks);
+    let tip = bridge.keelchain.tip().await.unwrap().height;
+    let depth = tip - bridge.founded_on.height.0 + burial_blocks;
+    bridge
+        .controls
+        .reorg(&keel_client::Reorg { depth, remine: true, ..<_>::default() })
+        .await
+        .unwrap();
+}
+
 pub fn first(role: &'static str) -> NodeId {
     NodeId { role, index: 0 }
 }

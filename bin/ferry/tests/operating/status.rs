@@ -103,7 +103,7 @@ async fn status_is_content_with_a_healthy_bridge_and_says_what_has_failed() {
     until_concern(&site, "status", "doesn't answer").await;
     until_concern(&site, "status", "operator 0 is suspended").await;
     until_concern(&site, "status --keelchain http://127.0.0.1:9", "can't read Keelchain").await;
-    bridge.controls.reorg(&keel_client::Reorg { depth: 7, ..Default::default() }).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(bridge).await;
     until_concern(&site, "status", "operator 1 raises deep_reorg").await;
     until_concern(&site, "status", "lacks a block that Quay took as buried").await;
     cluster.kill(&cluster.nodes());

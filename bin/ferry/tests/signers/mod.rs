@@ -151,9 +151,9 @@ async fn quays_fee_rate_follows_the_market() {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_deep_reorg_every_signer_raises_an_alarm_and_quay_stays_where_it_was() {
     let yard = Yard::start().await;
-    yard.cross().await;
+    let drop = vec![yard.cross().await.txid];
     let before = yard.read(keys::keelchain(&())).await.unwrap().tip;
-    yard.bridge.controls.reorg(&Reorg { depth: 6, ..Reorg::default() }).await.unwrap();
+    yard.bridge.controls.reorg(&Reorg { depth: 6, drop, ..Reorg::default() }).await.unwrap();
     let deposit = yard.deposit(&[2]).await[0];
     let tip = yard.bridge.keelchain.tip().await.unwrap().height;
     for node in (0..4).flat_map(|index| [sequencer(index), operator(index)]) {

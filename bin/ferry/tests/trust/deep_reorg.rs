@@ -58,7 +58,7 @@ async fn deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved() {
         Peers::new(me, &genesis, genesis.sequencers().map(Member::Sequencer).zip(&urls)).unwrap();
     peers.seal(&head, approval).await.unwrap();
 
-    bridge.controls.reorg(&keel_client::Reorg { depth: 6, ..Default::default() }).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(&bridge).await;
     for node in sequencers {
         let has_alarm = async || {
             cluster.health(node).await.is_ok_and(|it| it.alarms.contains_key("deep_reorg"))

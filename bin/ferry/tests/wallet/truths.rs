@@ -138,7 +138,7 @@ async fn after_a_deep_reorg_a_withdrawal_has_no_time_left_and_is_not_called_earl
     controls.mine(8).await.unwrap();
     alice.until("status", |it| it["warnings"].is_null()).await;
     alice.run("withdraw 1 --no-wait").await;
-    controls.reorg(&keel_client::Reorg { depth: 8, ..<_>::default() }).await.unwrap();
+    crate::operating::site::reorg_past_the_founding(&town.bridge).await;
     controls.mine(24).await.unwrap();
 
     alice.until("status", |it| it["warnings"] == json!(["deep_reorg"])).await;

@@ -165,7 +165,9 @@ test("after a deep reorg the wallet says so, and gives no wait", (t) =>
     await user.reviewWithdrawal("1");
     await user.press("Confirm withdrawal");
     await user.sees(/^About \d+ seconds? left/, user.crossing("Withdrawal of 1 coin"));
-    await devnet.control("reorg", { depth: 8 });
+    // The bridge would go on after a reorg that left it any block in common.
+    const blocks = (await devnet.control("history")) as unknown[];
+    await devnet.control("reorg", { depth: blocks.length - 1, remine: true });
     await user.sees("A deep reorg of Keelchain has stopped the bridge.");
     await user.sees("Stopped by a deep reorg", user.crossing("Withdrawal of 1 coin"));
     assert.doesNotMatch(

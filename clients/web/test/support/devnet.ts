@@ -43,11 +43,11 @@ export class Devnet {
   }
 
   /** One of the simulated Keelchain's controls, which no page can reach. */
-  async control(method: string, ...params: unknown[]): Promise<void> {
+  async control(method: string, ...params: unknown[]): Promise<unknown> {
     const config = readFileSync(join(this.folder, "devnet/keelchain-0/config.toml"), "utf8");
     const address = config.match(/^control = "(.*)"/m)?.[1];
     assert(address, "Keelchain's configuration names no control port");
-    await new Keelchain(address).call(method, params);
+    return await new Keelchain(address).call(method, params);
   }
 
   /** Starts `ferry web`, and returns where it serves. */

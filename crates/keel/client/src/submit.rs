@@ -2,9 +2,10 @@
 
 use crate::types::to_hex;
 use crate::{Client, Error, Refusal};
-use bitcoin::{SignedAmount, Transaction, Txid};
+use bitcoin::{BlockHash, SignedAmount, Transaction, Txid};
 use corepc_types::v31;
 use serde_json::{Value, json};
+use std::collections::HashSet;
 
 /// Bitcoin Core refuses high fee rates as mistakes unless told so. A challenge's is no mistake.
 const NO_FEE_RATE_LIMIT: u32 = 0;
@@ -49,6 +50,44 @@ impl Client {
             _ => 0,
         });
         Err(Error::refused(cause.unwrap_or(outcome.package_msg)))
+    }
+
+    /// Those of `wanted` that are in the orphaned blocks up to `newest`, with all that they descend
+    /// from there, parents first. It finds none if the node never had that branch.
+    pub async fn lost_transactions(
+        &self,
+        newest: BlockHash,
+        mut wanted: HashSet<Txid>,
+    ) -> Result<Vec<Transaction>, Error> {
+        let (mut found, mut hash) = (Vec::new(), newest);
+        while self.header_info(hash).await?.is_some_and(|it| it.confirmations.is_none()) {
+            let block = self.patient(0).block(hash).await?;
+            for transaction in block.txdata.into_iter().rev() {
+                if wanted.contains(&transaction.compute_txid()) && !transaction.is_coinbase() {
+                    wanted.extend(transaction.input.iter().map(|it| it.previous_output.txid));
+                    found.push(transaction);
+                }
+            }
+            hash = block.header.prev_blockhash;
+        }
+        found.reverse();
+        Ok(found)
+    }
+
+    /// Sends `transactions`, which list parents first. One that is refused is tried again in a package
+    /// with its refused parents, since a Claim pays no fee of its own. A refusal is no error.
+    pub async fn send_again(&self, transactions: &[Transaction]) -> Result<(), Error> {
+        let outcomes = self.send_all(transactions).await?;
+        let refused = transactions.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
+        let refused = Vec::from_iter(refused.map(|(it, _)| (it.compute_txid(), it)));
+        for (_, child) in &refused {
+            let spends = |txid| child.input.iter().any(|it| it.previous_output.txid == txid);
+            for (_, parent) in refused.iter().filter(|(txid, _)| spends(*txid)) {
+                let _may_be_refused =
+                    self.send_package(&[(*parent).clone(), (*child).clone()]).await;
+            }
+        }
+        Ok(())
     }
 
     /// Whether `send` would take it now. Nothing is sent.

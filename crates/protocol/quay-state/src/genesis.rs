@@ -203,6 +203,16 @@ impl GenesisBuilder {
         self.0.found_bridge(founding)
     }
 
+    /// Adds coins that an earlier bridge has moved to the founders' escape script.
+    pub fn add_escape_output(&mut self, coin: tx_graph::Coin) {
+        self.0.add_escape_output(coin, tx_graph::EscapeScript::default());
+    }
+
+    /// Sets how much of the vault is owed to nobody.
+    pub fn burn(&mut self, amount: Amount) {
+        self.0.burned.insert((), amount);
+    }
+
     /// Stores the signatures of a founding lot's [`State::lot_graph`].
     pub fn add_graph(&mut self, lot: LotId, signatures: GraphSignatures) {
         self.0.graphs.insert(lot, signatures.into());

@@ -1,6 +1,7 @@
 //! Sequencers' reports of a reorg that removed a buried block.
 
-use quay_state::bridge::{BridgeAction, BridgeRefusal};
+use keelchain::Reorg;
+use quay_state::bridge::{Aftermath, BridgeAction, BridgeRefusal, Unknown};
 use testkit::world::{Answer, By, World, coins};
 
 fn report(world: &mut World, by: By) -> Answer {
@@ -41,4 +42,80 @@ fn a_report_that_was_held_back_counts_for_no_later_block() {
     world.mine(6);
     let answer = world.ask(By::Sequencer(0), BridgeAction::ReportDeepReorg { buried });
     assert_eq!(answer, Err(BridgeRefusal::Outdated));
+}
+
+/// A world whose last 8 blocks, which hold a deposit, its buried Sweep and a buried Payout, are lost.
+fn after_a_reorg(drops_the_sweep: bool) -> World {
+    let mut world = World::with(|settings| settings.finished_blocks = 1);
+    world.must_be_solvent = false;
+    world.open().unwrap();
+    let funding = world.operator_coin(0);
+    world.mine(8);
+    let (id, [deposit]) = (world.withdraw(coins(3)), world.deposit([coins(5)]));
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    let payout = world.payout(0, world.batch_of(id), funding).unwrap();
+    [&sweep, &payout].into_iter().for_each(|it| world.send(it));
+    world.mine(7);
+    assert!(world.credit(0) > coins(3) && world.state.deposits.is_empty());
+    let drop = Vec::from_iter(drops_the_sweep.then(|| sweep.compute_txid()));
+    world.reorg(Reorg { depth: 8, drop, ..Reorg::default() });
+    world
+}
+
+fn report_reburial(world: &mut World) {
+    let Aftermath::Reburied(report) = world.view.aftermath(&world.state) else { panic!() };
+    for seat in 0..world.state.quorum() as u8 {
+        assert_eq!(world.view.check(&world.state), Err(Unknown::DeepReorg));
+        world.ask(By::Sequencer(seat), BridgeAction::ReportReburial(report.into())).unwrap();
+    }
+}
+
+#[test]
+fn quay_goes_on_once_a_quorum_has_seen_all_buried_again_and_settles_nothing_twice() {
+    let mut world = after_a_reorg(false);
+    let books = |it: &World| (it.balance(By::User), it.credit(0), it.state.archive().leaves);
+    let before = books(&world);
+    assert!(matches!(world.view.aftermath(&world.state), Aftermath::Missing(it) if it.len() == 2));
+    world.mine(5);
+    assert_eq!(world.view.aftermath(&world.state), Aftermath::Shallow);
+    world.mine(1);
+    world.must_be_solvent = true;
+    report_reburial(&mut world);
+    world.mine(8);
+    assert_eq!(Some(world.state.keelchain().tip), world.view.tip());
+    assert_eq!(books(&world), before);
+    assert!(world.state.alarms.is_empty() && world.state.deposits.is_empty());
+}
+
+#[test]
+fn it_stays_stopped_while_a_minted_sweep_is_gone() {
+    let mut world = after_a_reorg(true);
+    world.mine(20);
+    assert!(matches!(world.view.aftermath(&world.state), Aftermath::Missing(it) if it.len() == 1));
+}
+
+#[test]
+fn a_second_reorg_stops_it_again_though_it_spares_the_buried_block() {
+    let mut world = after_a_reorg(false);
+    world.mine(6);
+    report_reburial(&mut world);
+    world.reorg(Reorg { depth: 6, ..Reorg::default() });
+    assert!(world.view.holds(world.state.keelchain().buried));
+    world.mine(6);
+    report_reburial(&mut world);
+    world.mine(1);
+    assert_eq!(Some(world.state.keelchain().tip), world.view.tip());
+}
+
+#[test]
+fn a_buried_deposit_that_the_reorg_took_before_its_sweep_is_seen_to_be_gone() {
+    let mut world = World::new();
+    world.open().unwrap();
+    world.mine(8);
+    let [deposit] = world.deposit([coins(5)]);
+    world.mine(7);
+    world.reorg(Reorg { depth: 8, drop: vec![deposit.outpoint.txid], ..Reorg::default() });
+    report_reburial(&mut world);
+    world.learn();
+    assert_eq!(world.row(deposit).mined, None);
 }

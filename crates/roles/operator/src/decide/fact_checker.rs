@@ -249,13 +249,19 @@ impl FactChecker {
             && let Some((buried, spends, claims)) = self.unchecked.front()
             && self.can_check(view, state, *buried)
         {
+            // After a deep reorg that it saw for itself, true facts name the heights of the lost branch.
+            let is_reorged =
+                view.depth_when_lost(*buried) >= self.checked.params().burial_blocks.into();
             for spend in spends {
+                let now = spend.outpoints.first().and_then(|it| view.spender(it));
+                let by =
+                    now.filter(|it| is_reorged && it.txid == spend.by.txid).unwrap_or(spend.by);
                 if self.unguarded.contains(&spend.by.txid) {
                     self.breach = Some(Breach::WithheldGraph(spend.by.txid));
                     return;
                 }
                 for (outpoint, is_named) in self.said_of(spend) {
-                    let Some(is_spent) = self.is_spent_by(view, outpoint, spend.by) else { return };
+                    let Some(is_spent) = self.is_spent_by(view, outpoint, by) else { return };
                     if is_spent != is_named {
                         let by = spend.by.txid;
                         self.breach = Some(match is_named {

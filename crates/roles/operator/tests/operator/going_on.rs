@@ -63,7 +63,7 @@ fn after_a_rogue_seal_the_bridge_goes_on_from_the_side_that_approved_it() {
     crew.assert_in_good_standing();
 }
 
-/// No side can go on. Each step is the runbook's, and the last has no command.
+/// No side can go on. The last step, by the key path, has no command.
 #[test]
 fn after_a_rogue_seal_the_bridge_is_wound_down_with_every_coin_accounted_for() {
     let mut crew = Crew::with_veto(0, 1);

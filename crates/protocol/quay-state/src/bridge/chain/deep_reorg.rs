@@ -3,7 +3,7 @@
 //! No facts can follow such a reorg, so Quay's tip stands still, and a withdrawal could be neither
 //! paid nor reclaimed. Facts can't tell Quay of it either, since they only extend the buried block.
 //! So sequencers report it, and Quay believes more of them than can cheat. That many could halt Quay
-//! in any case, so the reports give nobody a new power.
+//! in any case, so the reports give nobody a new power. `reburial` has the way back.
 
 use bitcoin::BlockHash;
 

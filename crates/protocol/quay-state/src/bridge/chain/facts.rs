@@ -184,6 +184,7 @@ impl Step<'_> {
         let risen_blocks = facts.tip.height.since(self.tip());
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
         self.forget_deep_reorg();
+        self.note_settled(facts);
         self.note_arrivals(facts);
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
         if new_tip {

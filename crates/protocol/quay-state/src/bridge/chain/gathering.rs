@@ -41,7 +41,11 @@ impl State {
 impl View {
     /// Whether this view holds the block that Quay takes as buried, and all else that it needs.
     pub fn check(&self, state: &State) -> Result<(), Unknown> {
-        let buried = state.keelchain().buried;
+        self.check_holds(state, state.keelchain().buried)?;
+        self.check_holds(state, state.settled_block())
+    }
+
+    fn check_holds(&self, state: &State, buried: KeelBlockId) -> Result<(), Unknown> {
         // A different block at this height shows a deep reorg only if the view has buried it.
         // Otherwise the view is on the losing side of a shallow reorg, and has yet to switch.
         let depth = self.tip().map_or(0, |tip| buried.height.depth_at(tip.height));
@@ -94,10 +98,10 @@ impl View {
         let buried = self.block_id(state.buried_by(tip.height)).ok_or(Unknown::Behind)?;
         let survey = Survey { view: self, state, tip: tip.height, buried: buried.height };
         let is_reorg = self.block_id(known.tip.height) != Some(known.tip);
-        let unseen = if is_reorg { known.buried.height } else { known.tip.height } + 1u32;
+        let unseen = if is_reorg { state.last_read_buried() } else { known.tip.height } + 1u32;
         // Partial facts may have left out deposits that a reorg touched, even in the block that
         // those facts buried.
-        let in_doubt = if state.has_partial_facts() { known.buried.height } else { unseen };
+        let in_doubt = if state.has_partial_facts() { state.last_read_buried() } else { unseen };
         let found = survey.payments(in_doubt, unseen);
         let mut vanished = survey.vanished(in_doubt, &found);
         let mut arrivals = survey.changed(found);
@@ -159,7 +163,13 @@ impl Survey<'_> {
             (outpoint, Arrival { outpoint, value: output.value, key: output.key, height })
         };
         // A deposit whose spend is buried has ended, and its row may have left for the archive.
-        let has_ended = |it| self.spend_of(&it).is_some_and(|(_, by)| by.height <= self.buried);
+        // After a deep reorg, so has one whose spend Quay settled on the lost branch.
+        let has_ended_before =
+            |it| self.view.spender(&it).is_some_and(|by| self.state.is_reburied(by));
+        let has_ended = |it| {
+            has_ended_before(it)
+                || self.spend_of(&it).is_some_and(|(_, by)| by.height <= self.buried)
+        };
         // Those that Quay has been told of must make way for the rest. Dust crowds out no deposit,
         // and there may be too much of it to look up.
         let may_be_news = |placed: &(KeelHeight, &Summary, &Output)| {
@@ -180,7 +190,8 @@ impl Survey<'_> {
             if height >= unseen {
                 let deposits =
                     block.outputs.iter().filter(|it| self.is_wanted(it.key, height < unread));
-                found.extend(deposits.map(placed).map(arrival));
+                found
+                    .extend(deposits.map(placed).map(arrival).filter(|it| !has_ended_before(it.0)));
             } else if height < self.state.first_unread() {
                 let deposits = keys.iter().flat_map(|key| block.paying(*key));
                 earlier.extend(deposits.map(placed).filter(may_be_news));
@@ -227,7 +238,7 @@ impl Survey<'_> {
     }
 
     fn stake_donations(&self) -> Vec<Coin> {
-        let newly_buried = self.state.keelchain().buried.height.0 + 1..=self.buried.0;
+        let newly_buried = self.state.last_read_buried().0 + 1..=self.buried.0;
         let mut roots = Vec::new();
         for size in self.state.donation_sizes().filter(|_| !newly_buried.is_empty()) {
             let Some(key) = self.state.donation_key_for(size) else { continue };
@@ -296,7 +307,7 @@ impl Survey<'_> {
     fn false_claims(&self) -> Vec<FalseClaim> {
         let mut unaccused: BTreeSet<_> = self.state.serving_operators().collect();
         let (mut claims, mut budget) = (Vec::new(), Budget::SPENDS);
-        for (height, block) in self.blocks(self.state.keelchain().buried.height + 1u32) {
+        for (height, block) in self.blocks(self.state.last_read_buried() + 1u32) {
             for (tag, txid) in &block.claims {
                 if let Claimant::Operator(operator) = tag.claimant
                     && unaccused.contains(&operator)

@@ -25,11 +25,13 @@ mod deep_reorg;
 mod facts;
 mod gathering;
 mod invariants;
+mod reburial;
 mod rows;
 mod stride;
 mod view;
 
 pub use facts::{Arrival, Facts, FalseClaim, Spend};
 pub use gathering::Unknown;
-pub use rows::{KeelBlockId, Keelchain, Mined, Stride, Subject, Watch};
+pub use reburial::Aftermath;
+pub use rows::{KeelBlockId, Keelchain, Mined, Reburial, Settled, Stride, Subject, Watch};
 pub use view::View;

@@ -1,5 +1,7 @@
 //! The rows that hold Quay's picture of Keelchain.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{BlockHash, FeeRate, Txid};
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,7 @@ pub struct KeelBlockId {
 pub struct Keelchain {
     /// The newest block.
     pub tip: KeelBlockId,
-    /// The newest buried block. If a reorg removes it, Quay stops rather than guess.
+    /// The newest buried block. If a reorg removes it, Quay stops until there is a [`Reburial`].
     pub buried: KeelBlockId,
     /// The block that was buried at founding. Nothing up to it matters.
     pub founded: KeelHeight,
@@ -29,6 +31,28 @@ pub struct Keelchain {
     pub fee_rate: FeeRate,
     /// Each sequencer's latest report.
     pub fee_reports: Vec<FeeRate>,
+}
+
+/// The transactions that Quay settled as it buried a block. Each is in that block or an earlier one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settled {
+    /// The block.
+    pub hash: BlockHash,
+    /// The transactions.
+    pub txids: BTreeSet<Txid>,
+}
+
+/// A sequencer's word that the branch which won a deep reorg has buried all that Quay had settled.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reburial {
+    /// [`crate::State::settled_block`], which the reorg took.
+    pub lost: BlockHash,
+    /// The newest block that Quay buried and that is on both branches.
+    pub ancestor: KeelHeight,
+    /// The new branch's block at Quay's buried height.
+    pub buried: KeelBlockId,
+    /// That block, or the later one that holds the last of the transactions.
+    pub settled: KeelBlockId,
 }
 
 /// How many Keelchain blocks Quay learns of in one of its own.

@@ -50,6 +50,17 @@ impl State {
         escape_output.plans.iter().any(|id| self.open_plans.contains(id) || is_mined(id))
     }
 
+    pub(crate) fn add_escape_output(
+        &mut self,
+        coin: Coin,
+        EscapeScript { roster, kind }: EscapeScript,
+    ) {
+        let escape_output =
+            EscapeOutput { value: coin.value, batch: None, plans: Vec::new(), roster, kind };
+        self.escape_outputs.insert(coin.outpoint, escape_output);
+        self.watch(coin.outpoint, Subject::EscapeOutput);
+    }
+
     fn largest_escape_outputs(&self, wanted: impl Fn(&EscapeOutput) -> bool) -> Vec<Coin> {
         let escape_outputs =
             self.escape_outputs.iter().filter(|(_, escape_output)| wanted(escape_output));
@@ -276,13 +287,6 @@ impl Step<'_> {
     pub(crate) fn bury_escape_output_spend(&mut self, outpoint: OutPoint, by: Mined) {
         self.remove_escape_output(outpoint);
         self.raise(outpoint, Alarm::RogueSeal { by: by.txid });
-    }
-
-    fn add_escape_output(&mut self, coin: Coin, EscapeScript { roster, kind }: EscapeScript) {
-        let escape_output =
-            EscapeOutput { value: coin.value, batch: None, plans: Vec::new(), roster, kind };
-        self.escape_outputs.insert(coin.outpoint, escape_output);
-        self.watch(coin.outpoint, Subject::EscapeOutput);
     }
 
     fn remove_escape_output(&mut self, outpoint: OutPoint) {

@@ -1,0 +1,38 @@
+# Resuming after a deep reorg
+
+## The problem
+
+A reorg of 6 empty blocks removed no transaction, and stopped a bridge for good, through a restart of every node. Facts must extend the block that Quay takes as buried, and nothing could replace that block.
+
+## What must be true again
+
+Quay's rows follow from the transactions that it settled, and hardly from where those were mined. So nothing need be undone if the new branch buries them all. Quay now keeps their ids for 72 blocks, in `settled`: 32 bytes each.
+
+| how to know what was settled | why not |
+| --- | --- |
+| Read the orphaned blocks | Only nodes that saw them can, and nothing in a block says which of its transactions Quay cared for. One stranger's double spend would stop the bridge. |
+| Check that every watched output exists | A finished deposit or Take has no watch. It also needs a call to Keelchain for each lot, where a vote may use only the view. |
+| **A list in the state** | Chosen. The verdict is a function of the state and a view, as facts are. |
+
+Orphaned blocks are still the source of what is sent again, with its ancestors. Quay keeps no witnesses, and a Sweep's deposits are users' transactions. A Claim pays no fee, so it goes in a package with its Release.
+
+## How Quay moves over
+
+Each sequencer reports the common ancestor, and the block that holds the last of the transactions. Both depend only on the branch, so honest reports are equal, and 9 equal ones replace the buried block.
+A field in the facts would have done too, but operators decode the facts of the last release's blocks, and every vote would have paid for a case that may never come.
+
+The next facts treat everything above the ancestor as a shallow reorg's blocks. Two things differ.
+
+- **Quay reads its own past a second time.** A minted deposit is mined anew above Quay's tip, perhaps after its row has left for the archive. It would be listed again, and end as refunded. So facts leave out a deposit whose spender is in `settled`.
+- **The transactions lie above the buried block** until Quay has read that far. A view must therefore hold that later block too, or a second reorg could take them unnoticed.
+
+## Wrong guesses
+
+**Lower the buried height to the ancestor.** It needed no new row. But an operator finds a hidden spend only as that height rises, so a captured Quay could have lowered it after every block. The height stays, and `common_ancestor` says where to read from.
+
+**Operators need no change.** One that had yet to check a fact when the reorg came would find its transaction at another height, and call Quay a liar. It now allows that, but only if its own view lost the fact's block at 6 confirmations.
+Heights decide whether a Sweep is late, so it can't allow it always. One that was down through the reorg still needs its owner.
+
+## What is left
+
+A depositor that double-spends its own settled Refund, or a donor its donation, stops the bridge though no coin is missing. That takes a reorg of 6, and ends in a [refounding](refounding.md) with no shortfall.
