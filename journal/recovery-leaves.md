@@ -7,17 +7,17 @@ But a lot had one Escape, and one Veto closed it ([H4](bugs/H4-lots-with-no-esca
 
 ## The leaves
 
-Quay's stake output, the Escape connector and the escape output each have a leaf for 4 sequencers and 27 operators. Three sequencers can't use one even with every operator, so the trust table's first row stands.
+Quay's stake output, the Escape connector and the escape output each have a leaf for 4 sequencers and many operators: at first 27, and on the last two now all. Three sequencers can't use one even with every operator, so the trust table's first row stands.
 The lot's own script and deposit addresses are unchanged. A witness is no part of a txid, so the covenant's signatures on the Escape and its Veto serve both leaves, and the vetoer needs no new rule.
 
 | leaf on | waits | why |
 | --- | --- | --- |
 | Quay's stake output, and its tree's nodes | nothing | A claim's nSequence holds its tag. So those 31 can also take the donations, and with them every Escape. Four sequencers could already stop Escapes, by not sealing. |
 | the connector | `escape_blocks` | The covenant signed that wait. |
-| the escape output | `escape_blocks` | Nobody can veto this spend. With no wait, those 31 could take coins that an honest Quay was about to pay to users. |
+| the escape output | `escape_blocks` | Nobody can veto this spend. With no wait, its signers could take coins that an honest Quay was about to pay to users. |
 
 An independent review found that a fork can use these leaves on lots that it has migrated. So after an ejection they take as many sequencers as the seal ([N600](bugs/N600-fork-ejects-and-recovers.md)).
-Six sequencers with 27 operators still can ([N601](bugs/N601-fork-and-27-operators.md)).
+Six sequencers with 27 operators still could, until the leaves that move a lot took every operator ([N601](bugs/N601-fork-and-27-operators.md)).
 
 ## Spares
 
@@ -37,15 +37,12 @@ Its row names its tree of Quay's, and a tree's size shows whether it pays for sp
 A new roster for the new scripts would have given one deposit address two rosters, and a converted genesis another history than the bridge's own.
 A list of no or one pair of signatures has the encoding of the old optional pair, so stored graphs open as they are. Only escape outputs needed a field.
 
-## How a recovery will spend them
+## How a recovery spends them
 
-1. The deed names the lots, and each honest operator's owner loads it, so that its vetoer spares their claims. Until then it vetoes them all.
-2. The 31 sign each lot's Branches and claim (`Context::by_recovery`). Those pay fixed fees, about a third of the sealed ones' rate, and have anchors.
-3. If a forgotten operator vetoes, they sign the next claim of `State::escape_graphs`. Which one is next must be read from Keelchain: Quay counts only the Escapes that it began.
-4. After `escape_blocks` they send `EscapeGraph::escape_by_recovery`, and as long after that they spend `Context::recover_escape_output` into the new bridge's lots.
+In a [refounding](refounding.md) the members sign each lot's Branches, and all three of its claims, Escapes and onward spends, at once. `ceremony move` sends whichever has its inputs, so a forgotten operator's Veto needs no second round.
 
 A tree's leaf names the operators of the sitting committee's first roster, and all later leaves those of the lot's. If Quay's stake script followed every roster, a cheat could void each donation in flight by rotating its key.
-So step 2 needs 27 of those earlier keys. A bridge where over 13 of them have gone needs new trees, which today only a change of sequencers brings. The commands should check that, and start new trees ahead of need.
+So the Branches need 27 of those earlier keys. A bridge where over 13 of them have gone needs new trees, which today only a change of sequencers brings. `ceremony move` finds that before it sends anything, but nothing starts new trees ahead of need.
 
 ## Not built: a leaf with the veto on
 

@@ -1,4 +1,4 @@
-# K52: Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts for good
+# K52: Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts until the bridge is refounded
 
 Status: open
 Tests: `quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting`
@@ -16,7 +16,7 @@ Six is past what any BFT protocol of 12 withstands.
 
 An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. That holds for the fork alone: two quorums of 9 share 6, and a larger quorum would stop Quay with 3 down. Its two harms have fixes.
 
-1. **The freeze (large).** Add a command by which a lot's signers pay out the balances of the last block that both sides share, less what has been paid since. One signer could refuse it.
+1. **The freeze.** With the veto off, [refounding](../refounding.md) now ends it, in four weeks. One operator can refuse that.
 2. **The double payment (large).** It happens because the two sides can pay one balance in different lanes. Let Keelchain choose a side: spend one chain of sealed checkpoints, each with a Quay block's hash, and
    make every Payout descend from the checkpoint that covers its withdrawals. Only one side can extend that chain, and operators front only on a history that matches it. This is how chains that checkpoint to Bitcoin settle their forks.
    It costs a transaction in each block, and at least one of the 12 blocks.

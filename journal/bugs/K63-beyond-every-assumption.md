@@ -1,4 +1,4 @@
-# K63: All operators together can rob the vault, a reorg of 6 stops Quay, and four absent sequencers stop payouts
+# K63: All operators together can rob the vault, a reorg of 6 can undo a mint, and four absent sequencers stop payouts
 
 Status: open
 Tests: `all_operators_colluding_rob_the_vault_with_or_without_the_veto`
@@ -16,12 +16,11 @@ Each is outside the brief's assumptions.
 
 An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. Being outside the assumptions doesn't make a fault incurable. Each of the three has a part that can be fixed.
 
-1. **A reorg of 6 (medium).** Quay stops even if the new branch holds every bridge transaction that it had buried. Let it go on once all of those are buried again. If a minted deposit is gone, nothing can restore promise 1.
+1. **A reorg of 6 (done).** Quay [goes on](../resuming-after-a-reorg.md) once all that it had buried is buried again. If a minted deposit is gone, nothing can restore promise 1, and a [refounding](../refounding.md) shares out the loss.
 2. **All operators (large).** They rob a lot by its key path, which needs no seal. Make that path unspendable, and require the covenant and the seal together, on deposits too.
    Takes, Escapes and Redeems are sealed already; migrations, Sweeps and early Takes would be. All 40 could then take nothing while Quay is honest. It costs a seal's bytes on each input, unless the seal is a FROST key.
    It needs sealed Takes.
-3. **Four absent sequencers (large).** No quorum that is safe against 3 cheats can do without 4 of 12, so Quay must stop. Its users needn't wait for good: a lot's signers could pay out the last certified balances,
-   by the command that [K52](K52-six-fork-quay.md) needs.
+3. **Four absent sequencers (large).** No quorum that is safe against 3 cheats can do without 4 of 12, so Quay must stop. With the veto off its users needn't wait for good, since the rest can refound it.
 
 ## Review
 

@@ -17,7 +17,7 @@ A recovery leaf took two thirds of the operators that were left. A fork could al
 
 In a roster that has lost a seat to an ejection, the leaves take as many sequencers as the seal.
 
-**The price is high.** After a bridge's first ejection, no new or migrated lot can be recovered without the seal. No command uses the leaves yet, and whoever builds one must find something better.
+**The price is high.** After a bridge's first ejection, no new or migrated lot can be recovered without the seal. [Refounding](../refounding.md) inherits that limit.
 
 | option | why not |
 | --- | --- |

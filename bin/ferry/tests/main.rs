@@ -16,6 +16,7 @@ mod old_seal;
 mod operating;
 mod passage;
 mod quay;
+mod recovery;
 mod repayment;
 mod scenarios;
 mod signers;

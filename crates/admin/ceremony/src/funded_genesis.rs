@@ -11,7 +11,7 @@ use quay_state::{
 use serde::{Deserialize, Serialize};
 use tx_graph::Coin;
 
-use crate::GenesisSpec;
+use crate::{GenesisSpec, Predecessor};
 
 /// All that a genesis is made from. Nothing in it is secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct FundedGenesis {
     pub genesis_spec: GenesisSpec,
     /// Pays the genesis spec's [endowment](GenesisSpec::endowment), as its first outputs.
     pub funding: Transaction,
+    /// The bridge that this one replaces, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
 }
 
 /// Where a funded genesis's funding is on Keelchain.
@@ -52,7 +55,16 @@ impl FundedGenesis {
     }
 
     /// Quay's first state: no lots, no balances and no bonds.
-    pub fn genesis(&self, Burial { buried, tip }: Burial) -> anyhow::Result<Genesis> {
+    pub fn genesis(&self, burial: Burial) -> anyhow::Result<Genesis> {
+        self.genesis_with(burial, |_, _| ())
+    }
+
+    /// The same, with whatever `inherit` adds.
+    pub(crate) fn genesis_with(
+        &self,
+        Burial { buried, tip }: Burial,
+        inherit: impl FnOnce(&mut GenesisBuilder, &mut Rules),
+    ) -> anyhow::Result<Genesis> {
         let (context, GenesisSpec { terms, .. }) = (self.verify()?, &self.genesis_spec);
         let outpoint = |vout: usize| OutPoint::new(self.funding.compute_txid(), vout as u32);
         let baton = |lane| Coin { outpoint: outpoint(lane), value: terms.settings.baton_value };
@@ -74,8 +86,9 @@ impl FundedGenesis {
         });
         founded.context("no bridge can be founded on these terms")?;
         let sequencers = self.genesis_spec.sequencers().map(|(party, _)| party.account).collect();
-        let rules =
+        let mut rules =
             Rules { sequencers, turn_ms: terms.turn_ms, fee: terms.quay_fee, devnet: false };
+        inherit(&mut builder, &mut rules);
         Ok(Genesis::new(rules, builder.state()))
     }
 }

@@ -6,7 +6,8 @@
 //! Keelchain node, and derives the genesis for itself.
 //!
 //! The vault starts empty, so there is no graph to sign and nothing to lose if a party walks away:
-//! operators deposit their bonds once the bridge runs.
+//! operators deposit their bonds once the bridge runs. Or the deed names a [`Predecessor`], whose
+//! balances and vault the new bridge takes over.
 
 pub mod cli;
 mod configs;
@@ -14,8 +15,10 @@ mod funded_genesis;
 mod genesis_spec;
 mod member_keys;
 mod overrides;
+mod refounding;
 
 pub use funded_genesis::{Burial, FundedGenesis};
 pub use genesis_spec::{GenesisSpec, Terms};
 pub use member_keys::{MemberKeys, Party, Seat};
 pub use overrides::Override;
+pub use refounding::Predecessor;

@@ -32,7 +32,7 @@ fn deed() -> FundedGenesis {
         input: Vec::new(),
         output: genesis_spec.endowment(&genesis_spec.context().unwrap()).unwrap(),
     };
-    FundedGenesis { genesis_spec, funding }
+    FundedGenesis { genesis_spec, funding, predecessor: None }
 }
 
 #[test]

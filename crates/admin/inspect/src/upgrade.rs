@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use quay_client::{Client, SnapshotDownload};
 use quay_proof::Succession;
-use quay_state::{QuayHeight, bridge::RULES_VERSION, keys};
+use quay_state::{Network, QuayHeight, bridge::RULES_VERSION, keys};
 use replica::conversion::{self, Converted, OLD_FILES_FOLDER};
 use replica::{FINAL_STATE_FILE, FinalState};
 use tokio::time::timeout;
@@ -134,10 +134,17 @@ async fn fetch_and_keep(node: &Subject, file: &Path) -> anyhow::Result<FinalStat
         return Ok(kept);
     }
     let height = height.context("no node answers: give --from")?;
-    let last = fetch(&client, height, node.quay_urls.len()).await?;
+    let last = fetch(&client, height, node.quay_urls.len()).await.context("give --from")?;
     let _may_not_exist = std::fs::remove_file(file);
     node_runtime::create_file(file, &last.to_file(), 0o644)?;
     Ok(last)
+}
+
+/// The last state of a Quay that has halted, under any rules, checked against its certificate.
+pub async fn fetch_halted(network: Network, urls: &[String]) -> anyhow::Result<FinalState> {
+    let client = Client::new(network, urls)?;
+    let height = halted_at(&client, urls).await?.context("no node answers")?;
+    fetch(&client, height, urls.len()).await
 }
 
 /// The height of the newest block that any of `urls` proves. It fails unless Quay has halted.
@@ -173,7 +180,7 @@ async fn fetch(client: &Client, height: QuayHeight, nodes: usize) -> anyhow::Res
             Err(error) => failure = error,
         }
     }
-    Err(failure.context(format!("no node gives the state at block {height}: give --from")))
+    Err(failure.context(format!("no node gives the state at block {height}")))
 }
 
 async fn download(client: &Client, mut download: SnapshotDownload) -> anyhow::Result<FinalState> {
@@ -191,7 +198,7 @@ async fn download(client: &Client, mut download: SnapshotDownload) -> anyhow::Re
             break;
         }
     }
-    last.convert(&mut Succession::new(client.network().clone()))
+    last.check(&mut Succession::new(client.network().clone()))
         .inspect_err(|_| download.reject())?;
     Ok(last)
 }

@@ -49,10 +49,9 @@ impl FinalState {
         [MAGIC, &codec::encode(self)].concat()
     }
 
-    /// Checks it against its certificate, and gives the same head with today's rows. It adds its
-    /// handovers to `succession`.
-    pub fn convert(&self, succession: &mut Succession) -> Result<Head, SnapshotError> {
-        let CertifiedHeader { header, certificate } = self.head.clone();
+    /// Checks it against its certificate. It adds its handovers to `succession`.
+    pub fn check(&self, succession: &mut Succession) -> Result<(), SnapshotError> {
+        let header = &self.head.header;
         self.handovers.iter().chain([&self.head]).try_for_each(|it| succession.learn(it))?;
         self.head.verify(succession)?;
 
@@ -64,7 +63,15 @@ impl FinalState {
         if (tree.finish().root(), size_bytes as u64) != (header.state_root, header.state_bytes) {
             return Err(SnapshotError::WrongRoot);
         }
-        let state = version_1::state(rows(), header.time_ms)?;
+        Ok(())
+    }
+
+    /// Checks it, and gives the same head with today's rows.
+    pub fn convert(&self, succession: &mut Succession) -> Result<Head, SnapshotError> {
+        self.check(succession)?;
+        let CertifiedHeader { header, certificate } = self.head.clone();
+        let rows = self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
+        let state = version_1::state(rows, header.time_ms)?;
         let tree = LazyTree::from(Tree::default()).unbuilt(&state);
         let executed = Executed::loaded(header, state, tree).converted(true);
         Ok(Head { executed: Arc::new(executed), certificate: Some(certificate) })

@@ -92,7 +92,7 @@ pub fn funded_geneses() -> Target {
         input: Vec::new(),
         output: genesis_spec.endowment(&genesis_spec.context().unwrap()).unwrap(),
     };
-    let valid = FundedGenesis { genesis_spec, funding };
+    let valid = FundedGenesis { genesis_spec, funding, predecessor: None };
     valid.try_out().unwrap();
     let valid = json!(valid);
     Box::new(move |tape| {

@@ -9,6 +9,8 @@ use wallet::Public;
 
 use super::burial::bury;
 use super::files;
+use super::old_states::OldFiles;
+use super::review::Review;
 use crate::configs::{DATA_FOLDER, GENESIS_FILE, Site};
 use crate::{FundedGenesis, GenesisSpec, Seat};
 
@@ -39,17 +41,46 @@ pub struct Arguments {
     /// restore a node: sequencers that all said it again could begin a second chain.
     #[arg(long)]
     first_start: bool,
+    #[command(flatten)]
+    old: OldFiles,
+    /// Accept a refounding that left coins in the old vault, or an old Payout that can still be mined.
+    #[arg(long, requires = "old_network")]
+    abandon: bool,
 }
 
 pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { deed, key, keelchain, veto_key, indexers, bind, dir, first_start } = arguments;
+    let Arguments {
+        deed,
+        key,
+        keelchain,
+        veto_key,
+        indexers,
+        bind,
+        dir,
+        first_start,
+        old,
+        abandon,
+    } = arguments;
     let deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;
     let party = deed.genesis_spec.parties().find(|party| party.key == own_key);
     let party = party.with_context(|| format!("the deed has no card of {}", key.display()))?;
 
-    let genesis = deed.genesis(bury(&deed, &keel_client::Client::new(&keelchain)).await?)?;
+    let genesis = if deed.predecessor.is_some() || old.is_given() {
+        let review = Review::new(deed.clone(), &old, &keelchain)?;
+        let settled = review.settlement().await?;
+        let genesis = review.genesis(&settled).await?;
+        review.print(&settled);
+        let is_whole = settled.pending().count() + settled.stranded.len() == 0;
+        ensure!(
+            is_whole || abandon,
+            "not all had moved by the cut-off: give --abandon if you agree to that"
+        );
+        genesis
+    } else {
+        deed.genesis(bury(&deed, &keel_client::Client::new(&keelchain)).await?)?
+    };
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();
     let public =

@@ -34,6 +34,30 @@ pub(super) async fn bury(
     }
 }
 
+/// Waits until the block that buries a refounding's cut-off is itself too deep for a reorg.
+pub(super) async fn bury_cut_off(
+    funded_genesis: &FundedGenesis,
+    buried: KeelBlockId,
+    keelchain: &keel_client::Client,
+) -> anyhow::Result<Burial> {
+    let depth = u32::from(funded_genesis.genesis_spec.terms.settings.params.burial_blocks) - 1;
+    loop {
+        let reached = keelchain.tip().await?.height;
+        let own = keelchain.block_at(buried.height.0).await?;
+        anyhow::ensure!(
+            own.is_some_and(|it| it.hash == buried.hash),
+            "Keelchain lacks the deed's cut-off"
+        );
+        let height = buried.height + depth;
+        if let Some(tip) =
+            keelchain.block_at(height.0).await?.filter(|_| reached >= height.0 + depth)
+        {
+            return Ok(Burial { buried, tip: KeelBlockId { height, hash: tip.hash } });
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// `None` until both blocks of the [`Burial`] are too deep for a reorg, so that every founder finds
 /// the same two.
 async fn find(

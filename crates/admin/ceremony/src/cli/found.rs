@@ -1,17 +1,20 @@
 //! `ferry ceremony found`.
 
-use std::path::PathBuf;
+use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::ensure;
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate, TxOut};
 use params::Params;
 use quay_state::bridge::{LANES, RULES_VERSION, Settings};
 use wallet::{cli::WalletFile, coins};
 
 use super::burial::bury;
 use super::files;
+use super::old_states::OldFiles;
+use super::review::Review;
 use crate::member_keys::{MemberKeys, Seat};
-use crate::{FundedGenesis, GenesisSpec, Override, Terms};
+use crate::refounding::{NodeAt, Settlement};
+use crate::{FundedGenesis, GenesisSpec, Override, Predecessor, Terms};
 
 const QUAY_FEE: Amount = Amount::from_sat(100);
 
@@ -41,18 +44,36 @@ pub struct Arguments {
     /// Where to write the deed. If it is there already, nothing is paid twice.
     #[arg(long, value_name = "FILE", default_value = "deed.json")]
     deed: PathBuf,
+    #[command(flatten)]
+    old: OldFiles,
+    /// Refounding: move the lots with the old seal and this old operator. Name more for lots that it isn't in.
+    #[arg(long = "rescuer", value_name = "ID", requires = "old_network")]
+    rescuers: Vec<u16>,
+    /// Refounding: move them by their recovery leaves, with over a quarter of the sequencers and every operator.
+    #[arg(long, requires = "old_network", conflicts_with = "rescuers")]
+    without_seal: bool,
+    /// Refounding: what the moves pay miners, in units a vbyte. The wallet makes that up to the vault.
+    #[arg(long, value_name = "UNITS", default_value_t = 50)]
+    move_fee_rate: u32,
+    /// Refounding: give the new vault this much more, towards a shortfall.
+    #[arg(long, value_name = "UNITS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat()))]
+    gift_units: u64,
 }
 
 pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let genesis_spec = arguments.genesis_spec()?;
-    let endowment = genesis_spec.endowment(&genesis_spec.context()?)?;
-    let cost: Amount = endowment.iter().map(|output| output.value).sum();
+    let mut endowment = genesis_spec.endowment(&genesis_spec.context()?)?;
     let keelchain = keel_client::Client::new(&arguments.keelchain);
+    let predecessor = arguments.predecessor(&genesis_spec, &keelchain, &mut endowment).await?;
+    let cost: Amount = endowment.iter().map(|output| output.value).sum();
     if !arguments.deed.exists() {
         let (_, keys) = WalletFile::load(&arguments.wallet)?;
         let funding = wallet::payment(&keelchain, &keys, endowment).await?;
-        let deed = FundedGenesis { genesis_spec: genesis_spec.clone(), funding };
+        let deed = FundedGenesis { genesis_spec: genesis_spec.clone(), funding, predecessor };
         deed.try_out()?;
+        if deed.predecessor.is_some() {
+            Review::new(deed.clone(), &arguments.old, &arguments.keelchain)?;
+        }
         // Saved before it is sent, so that a second run finds it.
         files::write_json(&arguments.deed, &deed)?;
     }
@@ -62,12 +83,57 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         deed.genesis_spec == genesis_spec,
         "{shown} has other founders or terms; move it away first"
     );
-    let network = deed.genesis(bury(&deed, &keelchain).await?)?.network();
+    let burial = bury(&deed, &keelchain).await?;
+    if deed.predecessor.is_some() || arguments.old.is_given() {
+        let review = Review::new(deed, &arguments.old, &arguments.keelchain)?;
+        review.print(&review.settlement().await?);
+        println!("Send {shown} to every old member, to check and sign.");
+        return Ok(());
+    }
+    let network = deed.genesis(burial)?.network();
     println!("Paid {}. Send {shown} to every founder.\nNetwork {}", coins(cost), network.id);
     Ok(())
 }
 
 impl Arguments {
+    /// The bridge to replace, if any. This adds the moves' fees and the gift to `endowment`.
+    async fn predecessor(
+        &self,
+        genesis_spec: &GenesisSpec,
+        node: &keel_client::Client,
+        endowment: &mut Vec<TxOut>,
+    ) -> anyhow::Result<Option<Predecessor>> {
+        let Some((old, network, blocks)) = self.old.read()? else { return Ok(None) };
+        ensure!(self.without_seal || !self.rescuers.is_empty(), "give --rescuer or --without-seal");
+        let chain = NodeAt { node, height: node.tip().await?.height };
+        // One that is mined again now may be undone again by the cut-off.
+        let settled: HashSet<_> =
+            old.kept().settled.iter().flat_map(|(_, it)| &it.txids).copied().collect();
+        let mut lost =
+            node.lost_transactions(old.kept().settled_block().hash, settled.clone()).await?;
+        lost.retain(|it| settled.contains(&it.compute_txid()));
+        let predecessor = Predecessor {
+            network,
+            blocks,
+            lost,
+            rescuers: self.rescuers.iter().copied().map(tx_graph::OperatorId).collect(),
+            fee_rate: FeeRate::from_sat_per_vb_u32(self.move_fee_rate),
+            cut_off: None,
+        };
+        let context = genesis_spec.context()?;
+        let output = context.escape_output();
+        let forecast =
+            Settlement::of(&old, &predecessor, (output.script_pubkey(), None), &chain).await?;
+        let mut gift = forecast.fees() + Amount::from_sat(self.gift_units);
+        // A Sweep takes several escape outputs, and has a graph signed for each full lot in them.
+        while gift > Amount::ZERO {
+            let part = gift.min(context.params().lot_max);
+            endowment.push(output.holding(part.max(params::DUST_VALUE)));
+            gift -= part;
+        }
+        Ok(Some(predecessor))
+    }
+
     fn genesis_spec(&self) -> anyhow::Result<GenesisSpec> {
         let (mut settings, mut lanes) = (Settings::new(Params::production()), LANES);
         let cards: Vec<MemberKeys> =

@@ -1,10 +1,13 @@
-//! `ferry ceremony`: the three steps of founding a bridge.
+//! `ferry ceremony`: the three steps of founding a bridge, and the four more of refounding one.
 
 mod accept;
 mod burial;
 mod card;
 mod files;
 mod found;
+mod moving;
+mod old_states;
+mod review;
 
 /// The steps, in order.
 #[derive(clap::Subcommand)]
@@ -16,6 +19,14 @@ pub enum Command {
     Found(found::Arguments),
     /// Each founder: check the deed, and write the genesis and your node's configuration.
     Accept(accept::Arguments),
+    /// Refounding, each member: save the last state of the old Quay, once it has halted.
+    State(old_states::Arguments),
+    /// Refounding, anyone: show what comes of a deed, shortfall included.
+    Show(review::Arguments),
+    /// Refounding, each old member: sign the old vault over to the deed's members.
+    Sign(moving::SignArguments),
+    /// Refounding, the organiser: send those transactions, and close the books once they are buried.
+    Move(moving::MoveArguments),
 }
 
 /// Runs one step.
@@ -24,5 +35,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Card(arguments) => card::run(arguments),
         Command::Found(arguments) => found::run(arguments).await,
         Command::Accept(arguments) => accept::run(arguments).await,
+        Command::State(arguments) => old_states::run(arguments).await,
+        Command::Show(arguments) => review::run(arguments).await,
+        Command::Sign(arguments) => moving::sign(arguments).await,
+        Command::Move(arguments) => moving::run(arguments).await,
     }
 }

@@ -1,0 +1,5 @@
+//! The ways back from a deep reorg, a fork and lost keys, as docs/operating/recovery.md gives them.
+
+mod refounding;
+mod resuming;
+mod users;

@@ -1,0 +1,250 @@
+//! Bridges that can't go on, and whose members found another.
+
+use std::time::Duration;
+
+use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
+use futures::future::join_all;
+use harness::bridge::{OPERATOR, PUBLIC_FILE, SEQUENCER};
+use harness::cluster::{DATA_FOLDER, Disk, KEY_FILE, NodeId};
+use keel_client::{MiningPace, Reorg};
+use node_runtime::{Passphrase, Secret};
+use quay_state::keys;
+use serde_json::Value;
+use tokio::process::Child;
+
+use super::resuming::{has_stopped, site};
+use super::users::{COUNT, Users};
+use crate::ceremony::party::{Party, field};
+use crate::operating::site::{PATIENCE, Site, until};
+
+/// One folder stands for all members' folders, and for the post between them.
+struct Members<'a> {
+    site: &'a Site,
+    desk: Party,
+    states: Vec<&'static str>,
+}
+
+/// The new bridge.
+struct Refounded {
+    users: Users,
+    /// What `ceremony show` says of the settled deed.
+    report: Value,
+    _nodes: Vec<Child>,
+}
+
+impl<'a> Members<'a> {
+    fn of(site: &'a Site) -> Self {
+        let desk = Party::new(site.folder.path(), "desk");
+        std::fs::copy(site.folder.path().join(PUBLIC_FILE), desk.folder.join("old.json")).unwrap();
+        Self { site, desk, states: Vec::new() }
+    }
+
+    async fn start(&self, nodes: &[NodeId]) {
+        self.site.bridge.cluster.start(nodes, Disk::Kept).unwrap();
+        self.site.bridge.cluster.wait_ready(nodes, PATIENCE).await.unwrap();
+    }
+
+    /// Halts Quay by stopping `first`, saves its state, and stops the other nodes.
+    async fn halt(&mut self, first: &[NodeId], file: &'static str) {
+        let cluster = &self.site.bridge.cluster;
+        cluster.kill(first);
+        self.desk.run(&format!("ceremony state --old-network old.json --out {file}")).await;
+        cluster.kill(&[cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat());
+        self.states.insert(0, file);
+    }
+
+    fn old_key(&self, node: NodeId) -> std::path::PathBuf {
+        self.site.bridge.cluster.folder_of(node).join(KEY_FILE)
+    }
+
+    /// Four new sequencers, and the old operators with the keys that they had.
+    async fn make_cards(&self) -> Vec<NodeId> {
+        let (cluster, desk) = (&self.site.bridge.cluster, &self.desk);
+        let members = [&cluster.nodes_of(SEQUENCER)[..4], &cluster.nodes_of(OPERATOR)].concat();
+        join_all(members.iter().map(async |&node| {
+            let [api, peer] = [(); 2].map(|()| cluster.new_address().unwrap());
+            let mut card =
+                format!("{} --name {node} --key {node}.key --url http://{api}", node.role);
+            if node.role == SEQUENCER {
+                desk.run(&format!("keys new {node}.key")).await;
+                card += &format!(" --peer-address {peer}");
+            } else {
+                let passphrase = Passphrase::read(&desk.folder.join("passphrase")).unwrap();
+                let secret = Secret::unlock(&self.old_key(node), true).unwrap();
+                secret.save(&desk.folder.join(format!("{node}.key")), &passphrase).unwrap();
+            }
+            desk.run(&format!("ceremony card {card}")).await;
+        }))
+        .await;
+        members
+    }
+
+    /// Every step from the cards on. `signers` are just enough for the `route`.
+    async fn refound(&self, users: Users, route: &str, signers: &[NodeId]) -> Refounded {
+        let (bridge, desk, members) = (&self.site.bridge, &self.desk, self.make_cards().await);
+        let json = |text: String| serde_json::from_str::<Value>(&text).unwrap();
+        let mut wallet = json(desk.run("wallet new --no-passphrase --json").await);
+        let address: Address<NetworkUnchecked> =
+            serde_json::from_value(wallet["keelchain_address"].take()).unwrap();
+        let script_pubkey = address.assume_checked().script_pubkey();
+        bridge
+            .controls
+            .fund(&[TxOut { value: Amount::from_int_btc(50), script_pubkey }])
+            .await
+            .unwrap();
+
+        bridge.controls.set_pace(MiningPace::Fixed(Duration::from_millis(100))).await.unwrap();
+        let (states, keelchain) = (self.states.join(" --state "), &bridge.public.keelchain_url);
+        let old = format!("--old-network old.json --state {states} --keelchain {keelchain}");
+        let cards = String::from_iter(members.iter().map(|it| format!("{it}.card.json ")));
+        desk.run(&format!("ceremony found {cards} {old} {route} --turn-ms 200 --quay-seeds 16"))
+            .await;
+        let forecast = json(desk.run(&format!("ceremony show deed.json {old} --json")).await);
+        let fingerprint = forecast["fingerprint"].as_str().unwrap();
+        let sign = |node: NodeId, agreed: &str| {
+            let key = self.old_key(node);
+            format!(
+                "ceremony sign deed.json {old} --key {} --agree {agreed} --out {node}.signed",
+                key.display()
+            )
+        };
+        assert!(desk.fail(&sign(signers[0], "another")).await.contains("fingerprint"));
+        join_all(signers.iter().map(async |node| desk.run(&sign(*node, fingerprint)).await)).await;
+        let moving = |signers: &[NodeId]| {
+            let files = String::from_iter(signers.iter().map(|it| format!("{it}.signed ")));
+            format!("ceremony move deed.json {files} {old}")
+        };
+        assert!(desk.fail(&moving(&signers[1..])).await.contains("too few signatures"));
+        let moved = desk.run(&moving(signers)).await;
+        bridge.controls.set_pace(MiningPace::OnDemand).await.unwrap();
+
+        let report = json(desk.run(&format!("ceremony show settled-deed.json {old} --json")).await);
+        assert_eq!(report["shortfall"], forecast["shortfall"]);
+        let host = bridge.cluster.new_address().unwrap().ip();
+        let nodes = join_all(members.iter().map(async |node| {
+            let own = format!("--key {node}.key --dir {node} --bind {host} --first-start");
+            let accepted =
+                desk.run(&format!("ceremony accept settled-deed.json {old} {own}")).await;
+            assert_eq!(field(&accepted, "Network"), field(&moved, "Network"));
+            desk.start(&format!("{0} --config {node}/{0}.toml", node.role))
+        }))
+        .await;
+        let folder = desk.folder.join(members[0].to_string());
+        let public = wallet::Public::load(&folder.join("network.json")).unwrap();
+        for url in &public.quay_urls {
+            let status =
+                async || reqwest::get(format!("{url}/health")).await.ok().map(|it| it.status());
+            until(status, |it| it.is_some_and(|it| it.is_success())).await;
+        }
+        for node in members.iter().filter(|it| it.role == OPERATOR) {
+            desk.run(&format!("operator --config {node}/operator.toml bond")).await;
+        }
+
+        // A deposit's Sweep takes the moved coins into lots.
+        let users = users.follow(bridge, public);
+        users.mine(8).await;
+        users.deposit(&[0]).await;
+        let genesis = follower::read_genesis(&folder.join("genesis")).unwrap().state().unwrap();
+        assert!(!genesis.escape_outputs.is_empty());
+        for (outpoint, _) in genesis.escape_outputs.iter() {
+            let row = keys::escape_outputs(outpoint);
+            users.mine_until(async || users.quay.read(&row).await.unwrap().value.is_none()).await;
+        }
+        Refounded { users, report, _nodes: nodes }
+    }
+}
+
+impl Refounded {
+    /// The shortfall of users' balances, of bonds, and of what operators fronted twice.
+    fn shortfall(&self) -> [Amount; 3] {
+        let units = |it| self.report["shortfall"][it].as_u64().unwrap();
+        ["balances", "bonds", "unbacked_credit"].map(units).map(Amount::from_sat)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_reorg_that_undoes_a_mint_the_seal_moves_the_vault_to_a_new_bridge() {
+    let site = site(4).await;
+    let (bridge, users, mut members) = (&site.bridge, Users::of(&site.bridge), Members::of(&site));
+    let (sequencers, operators) =
+        (bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR));
+    bridge.start_nodes().await.unwrap();
+    tokio::join!(users.trade(), users.deposit(&[1, 2, 3]));
+    users.mine(8).await;
+    let (address, deposit, sweep) = users.deposit(&[4]).await.remove(0);
+    users.trade().await;
+    users.mine(6).await;
+    users.trade().await;
+    let reorg = Reorg { depth: 8, drop: vec![sweep], remine: true, ..Reorg::default() };
+    bridge.controls.reorg(&reorg).await.unwrap();
+    until(async || has_stopped(&users).await, |has_stopped| *has_stopped).await;
+    members.halt(&sequencers[..2], "last").await;
+    bridge.controls.mine(48).await.unwrap();
+    bridge.keelchain.send(&Users::refund(bridge, 4, &address, deposit)).await.unwrap();
+
+    let signers = [&sequencers[..3], &operators].concat();
+    let refounded = members.refound(users, "--rescuer 1", &signers).await;
+    assert_eq!(refounded.shortfall(), [Amount::ZERO; 3]);
+    refounded.users.withdraw_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_5_of_12_keys_lost_the_recovery_leaves_move_it() {
+    let site = site(12).await;
+    let (bridge, users, mut members) = (&site.bridge, Users::of(&site.bridge), Members::of(&site));
+    let (sequencers, operators) =
+        (bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR));
+    bridge.start_nodes().await.unwrap();
+    tokio::join!(users.trade(), users.deposit(&[1, 2, 3]));
+    users.mine(7).await;
+    tokio::join!(users.trade(), users.deposit(&[3, 4, 5]));
+    users.trade().await;
+    members.halt(&sequencers[..5], "last").await;
+    sequencers[..5].iter().for_each(|it| std::fs::remove_file(members.old_key(*it)).unwrap());
+
+    let signers = [&sequencers[8..], &operators].concat();
+    let refounded = members.refound(users, "--without-seal", &signers).await;
+    assert_eq!(refounded.shortfall(), [Amount::ZERO; 3]);
+    refounded.users.withdraw_everything().await;
+}
+
+/// The six vote with three honest sequencers, forget that, and vote with the other three.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_fork_by_six_what_the_other_side_paid_is_charged_back() {
+    let site = site(12).await;
+    let (bridge, users, mut members) = (&site.bridge, Users::of(&site.bridge), Members::of(&site));
+    let (sequencers, operators) =
+        (bridge.cluster.nodes_of(SEQUENCER), bridge.cluster.nodes_of(OPERATOR));
+    let (cheats, twice_spent) = (&sequencers[..6], bridge.wallets.balances[0] - Amount::ONE_BTC);
+    members.start(&[cheats, &sequencers[6..9], &operators[..1]].concat()).await;
+    users.withdraw(0, twice_spent).await;
+    join_all((1..COUNT).map(|rank| users.withdraw(rank, Amount::ONE_BTC))).await;
+    users.until_paid(twice_spent + Amount::ONE_BTC * (COUNT as u64 - 1)).await;
+    members.halt(cheats, "abandoned").await;
+
+    for data in cheats.iter().map(|it| bridge.cluster.folder_of(*it).join(DATA_FOLDER)) {
+        std::fs::remove_dir_all(&data).unwrap();
+        sequencer::mark_as_original(&data).unwrap();
+    }
+    bridge.cluster.start(&operators[1..], Disk::Kept).unwrap();
+    members.start(&[cheats, &sequencers[9..]].concat()).await;
+    let users = users.follow(bridge, bridge.public.clone());
+    users.send(0, 1, twice_spent).await;
+    join_all((2..COUNT).map(async |rank| {
+        users.send(rank, rank - 1, Amount::ONE_BTC / 4).await;
+        users.withdraw(rank, Amount::ONE_BTC / 2).await;
+    }))
+    .await;
+    users.mine(7).await;
+    members.halt(cheats, "kept").await;
+
+    let signers = [&sequencers[8..], &operators].concat();
+    let refounded = members.refound(users, "--without-seal", &signers).await;
+    // The double spender had one coin left to charge. Its operator bears the rest, with its fee.
+    let ([balances, bonds, fronted], stolen) =
+        (refounded.shortfall(), twice_spent - Amount::ONE_BTC);
+    assert_eq!([balances, bonds], [Amount::ZERO; 2]);
+    assert!((stolen..stolen + Amount::ONE_BTC / 100).contains(&fronted), "{fronted}");
+    refounded.users.gain(0, stolen);
+    refounded.users.withdraw_everything().await;
+}

@@ -1,0 +1,60 @@
+//! A bridge that goes on by itself.
+
+use bitcoin::Amount;
+use harness::bridge::{Blueprint, OPERATOR, SEQUENCER};
+use keel_client::Reorg;
+use quay_state::keys;
+
+use super::users::{COUNT, Users};
+use crate::operating::site::{Site, until};
+
+/// A bridge of two operators, whose Keelchain mines on demand. No node runs yet.
+pub async fn site(sequencers: usize) -> Site {
+    let usual = Blueprint::new(sequencers, 2, 0, 4_000);
+    Site::found(Blueprint { wallets: COUNT, locked: Amount::from_int_btc(100), ..usual }).await
+}
+
+pub async fn has_stopped(users: &Users) -> bool {
+    users.quay.read(&keys::deep_reorg(&())).await.unwrap().value.is_some()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
+    let site = site(4).await;
+    let (bridge, users) = (&site.bridge, Users::of(&site.bridge));
+    bridge.start_nodes().await.unwrap();
+    let everyone = Vec::from_iter(0..COUNT);
+    users.mine(8).await;
+    let (_, minted) = tokio::join!(users.trade(), users.deposit(&everyone));
+    users.mine(6).await;
+    tokio::join!(users.trade(), users.deposit(&everyone));
+    let tip = bridge.keelchain.tip().await.unwrap().height;
+    for node in bridge.cluster.nodes_of(OPERATOR) {
+        let look = async || bridge.cluster.health(node).await.ok().map(|it| it.details);
+        until(look, |it| it.as_ref().is_some_and(|it| it["keelchain_height"] == tip)).await;
+    }
+
+    // With the mempool gone too, only the sequencers can bring the lost transactions back.
+    bridge.controls.reorg(&Reorg { depth: 8, ..Reorg::default() }).await.unwrap();
+    until(async || has_stopped(&users).await, |has_stopped| *has_stopped).await;
+    site.lose_the_mempool().await;
+    let sweep = bridge.keelchain.transaction(minted[0].2).await.unwrap();
+    assert!(sweep.is_none_or(|it| it.block.is_none()));
+    let step = async || {
+        bridge.controls.mine(1).await.unwrap();
+        let tip = bridge.keelchain.tip().await.unwrap().height;
+        for node in bridge.cluster.nodes_of(SEQUENCER) {
+            let look = async || bridge.cluster.health(node).await.ok().map(|it| it.details);
+            until(look, |it| it.as_ref().is_some_and(|it| it["keelchain_height"] == tip)).await;
+        }
+        has_stopped(&users).await
+    };
+    until(step, |has_stopped| !has_stopped).await;
+
+    users.mine(7).await;
+    users.withdraw_everything().await;
+    for node in [SEQUENCER, OPERATOR].into_iter().flat_map(|it| bridge.cluster.nodes_of(it)) {
+        let alarms = async || bridge.cluster.health(node).await.ok().map(|it| it.alarms);
+        until(alarms, |it| it.as_ref().is_some_and(|it| it.is_empty())).await;
+    }
+}

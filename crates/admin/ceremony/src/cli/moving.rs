@@ -1,0 +1,162 @@
+//! `ferry ceremony sign` and `ferry ceremony move`: taking the old vault to the new founders.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use anyhow::{Context, ensure};
+use node_runtime::Secret;
+use params::KeelHeight;
+use quay_state::bridge::KeelBlockId;
+
+use super::files;
+use super::review::{Review, Sources};
+use crate::FundedGenesis;
+use crate::refounding::{Move, Settlement, Signatures, complete};
+
+/// How long to wait for a block before sending again, in case the mempool was lost.
+const RESEND_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct SignArguments {
+    #[command(flatten)]
+    sources: Sources,
+    /// Your key file on the old bridge.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The fingerprint that `ceremony show` prints, as the other members have told it to you. Signing
+    /// gives the whole vault to the deed's members, and can't be taken back.
+    #[arg(long, value_name = "FINGERPRINT")]
+    agree: String,
+    /// Where to write the signatures.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct MoveArguments {
+    #[command(flatten)]
+    sources: Sources,
+    /// The old members' files from `ceremony sign`.
+    signatures: Vec<PathBuf>,
+    /// Go on without whatever these signatures can't move. Those coins are lost to the new bridge.
+    #[arg(long)]
+    abandon: bool,
+    /// Where to write the deed with its cut-off.
+    #[arg(long, value_name = "FILE", default_value = "settled-deed.json")]
+    out: PathBuf,
+}
+
+pub(super) async fn sign(arguments: SignArguments) -> anyhow::Result<()> {
+    let SignArguments { sources, key, agree, out } = arguments;
+    let review = sources.review()?;
+    ensure!(agree == review.fingerprint().to_string(), "the deed has another fingerprint");
+    ensure!(review.predecessor.cut_off.is_none(), "the books have closed, so no more may move");
+    let keypair = cosigner::keypair(&Secret::unlock(&key, review.old.kept().rules().devnet)?);
+    let settled = review.settlement().await?;
+    let signed = Signatures::make(&keypair, settled.pending())?;
+    review.print(&settled);
+    files::write_json(&out, &signed)?;
+    println!(
+        "Wrote {} signatures to {}. Send it to the organiser.",
+        signed.signatures.len(),
+        out.display()
+    );
+    Ok(())
+}
+
+pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
+    let MoveArguments { sources, signatures, abandon, out } = arguments;
+    let mut review = sources.review()?;
+    ensure!(review.predecessor.cut_off.is_none(), "the books have closed, so no more may move");
+    ensure!(
+        !out.exists(),
+        "{} exists, and a second cut-off would make a second genesis",
+        out.display()
+    );
+    let signed =
+        signatures.iter().map(|it| files::read(it)).collect::<Result<Vec<Signatures>, _>>()?;
+    let (node, mut said) = (&review.node, BTreeSet::new());
+    let depth = u32::from(review.deed.genesis_spec.terms.settings.params.burial_blocks) - 1;
+    let cut_off = loop {
+        let tip = node.tip().await?;
+        let now = review.settlement_at(tip.height).await?;
+        let awaited = signed_moves(&now, &signed, abandon)?;
+        if awaited.is_empty() {
+            let buried = review.settlement_at(tip.height.saturating_sub(depth)).await?;
+            let coins = |it: &Settlement| Vec::from_iter(it.pending().map(|it| it.coin));
+            if (&buried.moved, coins(&buried)) == (&now.moved, coins(&now)) {
+                break node
+                    .block_at(tip.height.saturating_sub(depth))
+                    .await?
+                    .context("Keelchain has shrunk")?;
+            }
+        }
+        let mut news =
+            vec![format!("{} coins have yet to move. Waiting for Keelchain...", awaited.len())];
+        for one in awaited {
+            news.extend(send(node, one, &signed).await?);
+        }
+        news.into_iter().filter(|it| said.insert(it.clone())).for_each(|it| eprintln!("{it}"));
+        node.wait_for_tip(tip.hash, RESEND_INTERVAL).await?;
+    };
+    review.predecessor.cut_off =
+        Some(KeelBlockId { height: KeelHeight(cut_off.height), hash: cut_off.hash });
+    close(&review, &out).await
+}
+
+async fn close(review: &Review, out: &std::path::Path) -> anyhow::Result<()> {
+    let settled = review.settlement().await?;
+    let network = review.genesis(&settled).await?.network();
+    let predecessor = Some(review.predecessor.clone());
+    files::write_json(out, &FundedGenesis { predecessor, ..review.deed.clone() })?;
+    review.print(&settled);
+    println!("Send {} to every founder.\nNetwork {}", out.display(), network.id);
+    Ok(())
+}
+
+/// The moves that are signed to their end. Unless the rest may be abandoned, there must be no others:
+/// an Escape that can't be finished would leave its lot under the old seal alone.
+fn signed_moves<'a>(
+    settled: &'a Settlement,
+    signed: &[Signatures],
+    abandon: bool,
+) -> anyhow::Result<Vec<&'a Move>> {
+    let is_signed = |of: &&Move| of.drafts.iter().all(|it| complete(of, it, signed).is_some());
+    let (ready, unsigned): (Vec<_>, Vec<_>) = settled.pending().partition(is_signed);
+    if let Some(first) = unsigned.first().filter(|_| !abandon) {
+        anyhow::bail!(
+            "{} coins have too few signatures, such as {}: have the old members sign, or sign again",
+            unsigned.len(),
+            first.coin.outpoint
+        );
+    }
+    ensure!(
+        abandon || settled.stranded.is_empty(),
+        "some coins can't move, as `ceremony show` says: make another deed, or give --abandon"
+    );
+    Ok(ready)
+}
+
+/// Sends those of a move's transactions whose inputs are mined and old enough. Returns the refusals.
+async fn send(
+    node: &keel_client::Client,
+    of: &Move,
+    signed: &[Signatures],
+) -> anyhow::Result<Vec<String>> {
+    let mut refusals = Vec::new();
+    for draft in &of.drafts {
+        let inputs = &draft.unsigned().input;
+        let coins =
+            node.coins(&Vec::from_iter(inputs.iter().map(|it| it.previous_output)), false).await?;
+        let is_due = inputs.iter().zip(coins).all(|(input, coin)| {
+            let wait_blocks = if input.sequence.is_height_locked() { input.sequence.0 } else { 0 };
+            coin.is_some_and(|it| it.confirmations >= wait_blocks)
+        });
+        if is_due
+            && let Some(transaction) = complete(of, draft, signed)
+            && let Err(error) = node.send(&transaction).await
+        {
+            refusals.push(format!("Keelchain won't take {} yet: {error}", draft.txid()));
+        }
+    }
+    Ok(refusals)
+}

@@ -1,0 +1,81 @@
+//! `ferry ceremony state`, and reading the files that it writes.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use quay_proof::Succession;
+use quay_state::{AccountAddress, AccountId, Digest, NetworkId, State, bridge::RULES_VERSION};
+use replica::FinalState;
+use wallet::Public;
+
+use super::files;
+use crate::refounding::OldBridge;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Your own copy of the old bridge's network.json.
+    #[arg(long, value_name = "FILE")]
+    old_network: PathBuf,
+    /// Ask only this node, and not those in that file. After a fork, name the nodes of one side.
+    #[arg(long = "quay", value_name = "URL")]
+    quay_urls: Vec<String>,
+    /// Where to write the state.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub(super) async fn run(
+    Arguments { old_network, quay_urls, out }: Arguments,
+) -> anyhow::Result<()> {
+    let public = Public::load(&old_network)?;
+    let urls = if quay_urls.is_empty() { public.quay_urls } else { quay_urls };
+    let last = inspect::upgrade::fetch_halted(public.network, &urls).await?;
+    files::write(&out, &last.to_file())?;
+    println!("Last block: {} {}", last.head.header.height, last.head.header.digest());
+    Ok(())
+}
+
+/// The bridge that a deed replaces.
+#[derive(clap::Args)]
+pub(super) struct OldFiles {
+    /// To refound a bridge: your own copy of its network.json, by which the states are checked.
+    #[arg(long, value_name = "FILE", requires = "states")]
+    old_network: Option<PathBuf>,
+    /// Its last state, from `ceremony state`. After a fork give each side's, the one to keep first.
+    #[arg(long = "state", value_name = "FILE", requires = "old_network")]
+    states: Vec<PathBuf>,
+}
+
+impl OldFiles {
+    pub fn is_given(&self) -> bool {
+        self.old_network.is_some()
+    }
+
+    /// The account that `address` names on the old bridge, and so on the new.
+    pub fn account(&self, address: AccountAddress) -> anyhow::Result<AccountId> {
+        let file = self.old_network.as_ref().context("give --old-network")?;
+        Ok(address.on(&Public::load(file)?.network)?)
+    }
+
+    /// The bridge, its id and each state's block, once each state has matched its certificate.
+    pub fn read(&self) -> anyhow::Result<Option<(OldBridge, NetworkId, Vec<Digest>)>> {
+        let Some(file) = &self.old_network else { return Ok(None) };
+        let network = Public::load(file)?.network;
+        let read = |file: &PathBuf| {
+            let last = FinalState::read(file)?.context("there is no such file")?;
+            last.check(&mut Succession::new(network.clone()))?;
+            let state = State::restore(&last.entries).ok();
+            let state = state.filter(|it| it.upgrades().version >= RULES_VERSION);
+            anyhow::Ok((
+                state.context("it is under an earlier release's rules")?,
+                last.head.header.digest(),
+            ))
+        };
+        let all = self
+            .states
+            .iter()
+            .map(|it| read(it).with_context(|| format!("can't use {}", it.display())));
+        let (sides, blocks) = all.collect::<anyhow::Result<(Vec<_>, Vec<_>)>>()?;
+        Ok(Some((OldBridge::new(sides)?, network.id, blocks)))
+    }
+}

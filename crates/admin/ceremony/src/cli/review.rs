@@ -1,0 +1,203 @@
+//! Checking a deed that refounds a bridge, and `ferry ceremony show`, which says what comes of it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, ScriptBuf};
+use quay_state::{AccountAddress, Digest, Genesis};
+use serde_json::json;
+use wallet::coins;
+
+use super::burial::bury_cut_off;
+use super::files;
+use super::old_states::OldFiles;
+use crate::refounding::{Chain, NodeAt, OldBridge, Settlement};
+use crate::{FundedGenesis, Predecessor};
+
+/// The most that moves may pay, in percent of the normal rate. Fees beyond the organiser's gift come out
+/// of the vault.
+const FEE_PERCENT_MAX: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub(super) struct Sources {
+    /// The organiser's deed.
+    deed: PathBuf,
+    #[command(flatten)]
+    old: OldFiles,
+    /// Your own Keelchain node's URL.
+    #[arg(long, value_name = "URL")]
+    keelchain: String,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    sources: Sources,
+    /// Also show this account's balance on the new bridge.
+    #[arg(long)]
+    account: Option<AccountAddress>,
+    /// Print one JSON object. Amounts are in units there.
+    #[arg(long)]
+    json: bool,
+}
+
+/// A deed, with the states that it names.
+pub(super) struct Review {
+    pub deed: FundedGenesis,
+    pub predecessor: Predecessor,
+    pub old: OldBridge,
+    pub node: keel_client::Client,
+    script: ScriptBuf,
+}
+
+impl Sources {
+    pub fn review(&self) -> anyhow::Result<Review> {
+        Review::new(files::read(&self.deed)?, &self.old, &self.keelchain)
+    }
+}
+
+impl Review {
+    pub fn new(deed: FundedGenesis, old: &OldFiles, keelchain: &str) -> anyhow::Result<Self> {
+        let predecessor = deed.predecessor.clone().context("the deed replaces no bridge")?;
+        let (old, network, blocks) =
+            old.read()?.context("the deed replaces a bridge, so give --old-network and --state")?;
+        ensure!(network == predecessor.network, "the deed replaces another bridge");
+        ensure!(blocks == predecessor.blocks, "the deed names other states, or in another order");
+        let context = deed.verify()?;
+        ensure!(
+            !context.params().veto_is_on(),
+            "the new bridge can't have the veto on, since its seal alone holds the vault at first"
+        );
+        let mut rosters = old.kept().rosters.iter().map(|(_, it)| it.roster());
+        ensure!(
+            !rosters.any(|it| it
+                .sequencers
+                .iter()
+                .any(|key| context.roster().sequencers.contains(key))),
+            "every sequencer of the new bridge needs a new key"
+        );
+        drop(rosters);
+        let most = params::scale(old.kept().params().normal_fee_rate, FEE_PERCENT_MAX);
+        ensure!(
+            predecessor.fee_rate <= most,
+            "the deed's fee rate is over 100 times the normal one"
+        );
+        let (script, node) =
+            (context.escape_output().script_pubkey().into(), keel_client::Client::new(keelchain));
+        Ok(Self { deed, predecessor, old, node, script })
+    }
+
+    /// What members compare before they sign. It covers the whole deed but its cut-off.
+    pub fn fingerprint(&self) -> Digest {
+        let predecessor = Predecessor { cut_off: None, ..self.predecessor.clone() };
+        Digest::of(
+            "ceremony/refounding",
+            &(&self.deed.genesis_spec, &self.deed.funding, predecessor),
+        )
+    }
+
+    /// Where things stand at the cut-off, or at the tip if there is none yet.
+    pub async fn settlement(&self) -> anyhow::Result<Settlement> {
+        let Some(cut_off) = self.predecessor.cut_off else {
+            return self.settlement_at(self.node.tip().await?.height).await;
+        };
+        bury_cut_off(&self.deed, cut_off, &self.node).await?;
+        self.settlement_at(cut_off.height.0).await
+    }
+
+    pub async fn settlement_at(&self, height: u32) -> anyhow::Result<Settlement> {
+        let missing = self.node.missing_indexes().await?;
+        ensure!(missing.is_empty(), "the Keelchain node lacks {}", missing.join(" and "));
+        let (new, chain) =
+            ((&*self.script, Some(&self.deed.funding)), NodeAt { node: &self.node, height });
+        Settlement::of(&self.old, &self.predecessor, new, &chain).await
+    }
+
+    /// The new Quay's genesis. `settled` is the settlement at the cut-off.
+    pub async fn genesis(&self, settled: &Settlement) -> anyhow::Result<Genesis> {
+        let cut_off = self.predecessor.cut_off;
+        let cut_off =
+            cut_off.context("the deed has no cut-off: use the one that `ceremony move` writes")?;
+        let chain = NodeAt { node: &self.node, height: cut_off.height.0 };
+        let funding = chain.mined(self.deed.funding.compute_txid()).await?;
+        ensure!(funding.is_some(), "the funding was not mined by the cut-off");
+        let burial = bury_cut_off(&self.deed, cut_off, &self.node).await?;
+        let genesis = self.deed.genesis_with(burial, |builder, rules| {
+            // Accounts are written differently on a devnet.
+            rules.devnet = self.old.kept().rules().devnet;
+            settled
+                .shares
+                .opening_balances
+                .iter()
+                .for_each(|(id, amount)| builder.fund(*id, *amount));
+            settled.moved.iter().for_each(|coin| builder.add_escape_output(*coin));
+            builder.burn(settled.shares.surplus);
+        })?;
+        genesis.state()?.check_invariants()?;
+        Ok(genesis)
+    }
+
+    /// Prints who gets the vault, where its coins are, and who bears a shortfall.
+    pub fn print(&self, settled: &Settlement) {
+        for party in self.deed.genesis_spec.parties() {
+            println!("New member {:<20} {}", party.name, party.key);
+        }
+        let line = |label: &str, values: Vec<Amount>| {
+            println!(
+                "{label:<24} {} in {} outputs",
+                coins(values.iter().copied().sum()),
+                values.len()
+            );
+        };
+        line("With the new bridge", settled.moved.iter().map(|it| it.value).collect());
+        let unmoved =
+            if self.predecessor.cut_off.is_some() { "Left behind" } else { "Yet to move" };
+        line(unmoved, settled.moves.iter().map(|it| it.coin.value).collect());
+        line("Funding open offers", settled.cancellations.iter().map(|it| it.coin.value).collect());
+        for (coin, reason) in &settled.stranded {
+            println!("Can't move {} at {}: {reason}", coins(coin.value), coin.outpoint);
+        }
+        let (owed, short) = (settled.shares.owed, settled.shares.shortfall);
+        for (rank, owed, short) in [
+            ("Balances and credit", owed.balances, short.balances),
+            ("Bonds", owed.bonds, short.bonds),
+            ("Unbacked credit", owed.unbacked_credit, short.unbacked_credit),
+        ] {
+            println!("{rank:<24} {}, short by {}", coins(owed), coins(short));
+        }
+        println!("{:<24} {}", "Owed to nobody", coins(settled.shares.surplus));
+        println!("Fingerprint {}", self.fingerprint());
+    }
+}
+
+pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyhow::Result<()> {
+    let review = sources.review()?;
+    let settled = review.settlement().await?;
+    let network = match review.predecessor.cut_off {
+        Some(_) => Some(review.genesis(&settled).await?.network().id),
+        None => None,
+    };
+    let account = account.map(|it| sources.old.account(it)).transpose()?;
+    let balance =
+        account.map(|it| settled.shares.opening_balances.get(&it).copied().unwrap_or_default());
+    if json {
+        let report = json!({
+            "fingerprint": review.fingerprint().to_string(),
+            "network": network,
+            "moved": settled.moved,
+            "unmoved": Vec::from_iter(settled.moves.iter().map(|it| it.coin)),
+            "stranded": settled.stranded,
+            "open_offers": settled.cancellations.len(),
+            "owed": settled.shares.owed,
+            "shortfall": settled.shares.shortfall,
+            "surplus": settled.shares.surplus,
+            "balance": balance,
+        });
+        println!("{report}");
+        return Ok(());
+    }
+    review.print(&settled);
+    balance.inspect(|it| println!("The account opens with {}", coins(*it)));
+    network.inspect(|id| println!("Network {id}"));
+    Ok(())
+}

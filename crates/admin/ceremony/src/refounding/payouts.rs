@@ -1,0 +1,131 @@
+//! Settling each withdrawal once. Whatever pays one spends a baton, on any side of a fork, so
+//! following the batons finds every payment that the kept state has not settled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
+use quay_state::bridge::{Withdrawal, WithdrawalStatus};
+use quay_state::{AccountId, State};
+use tx_graph::Payout;
+
+use super::books::{Books, add, take};
+use super::chain::Chain;
+use super::old_bridge::OldBridge;
+
+/// The spends of batons on which Keelchain and the kept state differ.
+pub(super) struct Payouts<'a> {
+    old: &'a OldBridge,
+    undone: &'a [&'a Transaction],
+    /// In the order of their blocks.
+    unsettled: BTreeMap<(u32, Txid), Transaction>,
+}
+
+/// The operator that fronted a Payout, and the credit that the Payout states.
+pub(super) fn fronted(old: &OldBridge, payout: &Transaction) -> Option<(AccountId, Amount)> {
+    let script = |vout: u32| Some(&payout.output.get(vout as usize)?.script_pubkey);
+    old.baton_scripts.get(script(Payout::BATON_VOUT)?)?;
+    let operator = old.operator_scripts.get(script(Payout::RECEIPT_VOUT)?)?;
+    Some((*operator, Payout::credit_stated_by(payout)?))
+}
+
+/// The withdrawals that `state` knows each transaction to pay.
+fn paid_by(state: &State) -> BTreeMap<Txid, Vec<&Withdrawal>> {
+    let mut paid = BTreeMap::<_, Vec<_>>::new();
+    for (&(id, txid), attempt) in state.attempts.iter() {
+        if !matches!(attempt.payer, quay_state::bridge::Payer::Nobody(_))
+            && let Some(batch) = state.settled_by(id, txid)
+        {
+            paid.insert(
+                txid,
+                batch.withdrawals.iter().filter_map(|it| state.withdrawals.get(it)).collect(),
+            );
+        }
+    }
+    for (_, row) in state.withdrawals.iter() {
+        if let WithdrawalStatus::Paid(by) = row.status {
+            paid.entry(by.txid).or_default().push(row);
+        }
+    }
+    paid
+}
+
+impl<'a> Payouts<'a> {
+    pub async fn find(
+        old: &'a OldBridge,
+        undone: &'a [&'a Transaction],
+        chain: &impl Chain,
+    ) -> anyhow::Result<Self> {
+        let mut batons =
+            BTreeSet::from_iter(old.kept().lanes.iter().map(|(_, it)| it.baton.outpoint));
+        batons.extend(undone.iter().filter_map(|it| Some(it.input.first()?.previous_output)));
+        let mut unsettled = BTreeMap::new();
+        while let Some(baton) = batons.pop_first() {
+            let is_baton = |it: &TxOut| old.baton_scripts.contains(&it.script_pubkey);
+            if chain.output(baton).await?.is_some_and(|it| is_baton(&it))
+                && let Some((height, spender)) = chain.spender(baton).await?
+            {
+                let (txid, outputs) = (spender.compute_txid(), (0..).zip(&spender.output));
+                batons.extend(
+                    outputs.filter(|it| is_baton(it.1)).map(|it| OutPoint::new(txid, it.0)),
+                );
+                unsettled.insert((height, txid), spender);
+            }
+        }
+        Ok(Self { old, undone, unsettled })
+    }
+
+    /// The kept state's withdrawals that no Payout which it settled, and which still stands, has paid.
+    fn open(&self) -> impl Iterator<Item = &'a Withdrawal> {
+        let undone = BTreeSet::from_iter(self.undone.iter().map(|it| it.compute_txid()));
+        self.old.kept().withdrawals.iter().map(|(_, row)| row).filter(move |row| match row.status {
+            WithdrawalStatus::Paid(by) => undone.contains(&by.txid),
+            WithdrawalStatus::Reclaimed(_) => false,
+            _ => true,
+        })
+    }
+
+    /// Returns every open withdrawal to its account, and takes back the credit for undone Payouts.
+    pub fn return_escrow(&self, books: &mut Books, charges: &mut Vec<(AccountId, Amount)>) {
+        self.open().for_each(|it| add(&mut books.balances, it.account, it.amount + it.fee));
+        // A depositor can dress its Refund up as a Payout, so only one that paid a withdrawal counts.
+        let known = paid_by(self.old.kept());
+        let payouts = self.undone.iter().filter(|it| known.contains_key(&it.compute_txid()));
+        charges.extend(payouts.filter_map(|it| fronted(self.old, it)));
+    }
+
+    /// Charges each payment to the account that asked for it, and gives its operator what that yields.
+    /// The kept side's own go first, since it had set their escrow aside.
+    pub fn settle(&self, books: &mut Books) {
+        let known = Vec::from_iter(self.old.sides.iter().map(paid_by));
+        let mut open = BTreeMap::<TxOut, Vec<&Withdrawal>>::new();
+        self.open().for_each(|it| open.entry(it.output()).or_default().push(it));
+        let mut payouts = Vec::from_iter(&self.unsettled);
+        payouts.sort_by_key(|((_, txid), _)| {
+            known.iter().position(|it| it.contains_key(txid)).unwrap_or(known.len())
+        });
+        for ((_, txid), payout) in payouts {
+            let mut close = |output: &TxOut, account: Option<AccountId>| {
+                let same = open.get_mut(output)?;
+                let place =
+                    same.iter().position(|it| account.is_none_or(|own| own == it.account))?;
+                Some(same.remove(place))
+            };
+            // No side knows a rival Payout that won after a deep reorg, so its outputs say whom it paid.
+            let paid = match known.iter().find_map(|it| it.get(txid)) {
+                Some(paid) => {
+                    paid.iter().for_each(|it| _ = close(&it.output(), Some(it.account)));
+                    paid.clone()
+                }
+                None => payout.output.iter().skip(1).filter_map(|it| close(it, None)).collect(),
+            };
+            let charge = |it: &Withdrawal| {
+                it.amount + it.fee - take(&mut books.balances, it.account, it.amount + it.fee)
+            };
+            let recovered: Amount = paid.into_iter().map(charge).sum();
+            if let Some((operator, credit)) = fronted(self.old, payout) {
+                add(&mut books.balances, operator, credit.min(recovered));
+                add(&mut books.unbacked_credit, operator, credit - credit.min(recovered));
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! All that follows from the old states, the deed and Keelchain up to one block.
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, OutPoint, Script, Transaction};
+use tx_graph::Coin;
+
+use super::chain::Chain;
+use super::debts;
+use super::moves::Move;
+use super::old_bridge::OldBridge;
+use super::predecessor::Predecessor;
+use super::shares::Shares;
+use super::vault::Vault;
+
+/// Where a refounding stands.
+pub(crate) struct Settlement {
+    /// The coins under the new bridge's escape script, the organiser's among them.
+    pub moved: Vec<Coin>,
+    /// The old vault's coins that have yet to move.
+    pub moves: Vec<Move>,
+    /// Those that the deed's way can't move, and why.
+    pub stranded: Vec<(Coin, String)>,
+    /// Operators' coins that fund a Payout which could still be mined.
+    pub cancellations: Vec<Move>,
+    /// With no cut-off yet, this counts on every one of `moves`.
+    pub shares: Shares,
+}
+
+impl Settlement {
+    /// `script` is the new bridge's escape script, which `funding` may pay too.
+    pub async fn of(
+        old: &OldBridge,
+        deed: &Predecessor,
+        (script, funding): (&Script, Option<&Transaction>),
+        chain: &impl Chain,
+    ) -> anyhow::Result<Self> {
+        ensure!(!old.vault_scripts.contains_key(script), "the new bridge has the old one's keys");
+        let mut undone = Vec::new();
+        for txid in std::collections::BTreeSet::from_iter(old.undone(chain).await?) {
+            let lost = deed.lost.iter().find(|it| it.compute_txid() == txid);
+            undone.push(lost.with_context(|| {
+                format!(
+                    "the old Quay settled {txid}, which neither Keelchain nor the deed has: \
+                     make the deed with a Keelchain node that saw the lost branch"
+                )
+            })?);
+        }
+        let vault = Vault::trace(old, &undone, script, chain).await?;
+        let books = debts::close(old, &undone, &vault, chain).await?;
+        let (mut moved, mut moves, mut stranded) = (vault.moved, Vec::new(), Vec::new());
+        if let Some(funding) = funding {
+            let gifts = (0..).zip(&funding.output).filter(|(_, it)| it.script_pubkey == *script);
+            let outpoint = |vout| OutPoint::new(funding.compute_txid(), vout);
+            moved
+                .extend(gifts.map(|(vout, it)| Coin { outpoint: outpoint(vout), value: it.value }));
+        }
+        moved.sort_unstable();
+        moved.dedup();
+        for found in &vault.unmoved {
+            match Move::of(old, found, (deed, script)) {
+                Ok(planned) => moves.push(planned),
+                Err(reason) => stranded.push((found.coin, reason.to_string())),
+            }
+        }
+        let awaited = moves.iter().filter(|_| deed.cut_off.is_none());
+        let arriving = awaited.filter_map(|it| it.drafts.last()?.coin(0));
+        let assets = moved.iter().copied().chain(arriving).map(|it| it.value).sum();
+        let cancellations = Move::cancelling_offers(old, (deed, &undone), chain).await?;
+        Ok(Self { moved, moves, stranded, cancellations, shares: Shares::of(&books, assets)? })
+    }
+
+    /// What `moves` will pay miners out of the vault.
+    pub fn fees(&self) -> Amount {
+        self.moves.iter().filter_map(|it| it.drafts.last()).map(|it| it.fee()).sum()
+    }
+
+    /// Everything that the old members have yet to get mined.
+    pub fn pending(&self) -> impl Iterator<Item = &Move> {
+        self.moves.iter().chain(&self.cancellations)
+    }
+}

@@ -1,0 +1,207 @@
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
+use keelchain::Reorg;
+use quay_state::bridge::{LotId, View};
+use quay_state::{Action, NetworkId, State};
+use testkit::world::{BOND, By, OPENING_BALANCE, RATE, World, coins};
+use tx_graph::OperatorId;
+
+use super::chain::Chain;
+use super::moves::{Signatures, complete};
+use super::old_bridge::OldBridge;
+use super::predecessor::Predecessor;
+use super::settlement::Settlement;
+
+/// More than the fees of any test, and less than any of its payments.
+const FEES_MAX: Amount = Amount::from_sat(5_000_000);
+
+impl Chain for World {
+    async fn mined(&self, txid: Txid) -> anyhow::Result<Option<(u32, Transaction)>> {
+        let found = self.keelchain.chain().transaction(&txid);
+        Ok(found.map(|it| (it.height, it.transaction.body.clone())))
+    }
+
+    async fn spender(&self, outpoint: OutPoint) -> anyhow::Result<Option<(u32, Transaction)>> {
+        let found = self.keelchain.chain().spender(&outpoint);
+        Ok(found.map(|it| (it.height, it.transaction.body.clone())))
+    }
+}
+
+fn world() -> World {
+    let mut world = World::new();
+    world.must_be_solvent = false;
+    world.open().unwrap();
+    world
+}
+
+/// Moves the vault with the seal, and closes the books. The world's own state is the one kept.
+async fn refound(world: &mut World, others: &[State], lost: Vec<Transaction>) -> Settlement {
+    let old = OldBridge::new([std::slice::from_ref(&world.state), others].concat()).unwrap();
+    let (network, rescuers) = (NetworkId([0; 32]), vec![OperatorId(0)]);
+    let deed =
+        Predecessor { network, blocks: Vec::new(), lost, rescuers, fee_rate: RATE, cut_off: None };
+    let script: ScriptBuf =
+        testkit::Cast::new(2, 1, 0).unwrap().context.escape_output().script_pubkey().into();
+    let forecast = Settlement::of(&old, &deed, (&script, None), world).await.unwrap();
+    let keys = world.cast.operators.iter().chain(&world.cast.sequencers);
+    let signed = Vec::from_iter(keys.map(|it| Signatures::make(it, forecast.pending()).unwrap()));
+    forecast.pending().for_each(|it| world.send(&complete(it, &it.drafts[0], &signed).unwrap()));
+    world.keelchain.mine(world.time_ms);
+    let settled = Settlement::of(&old, &deed, (&script, None), world).await.unwrap();
+    assert_eq!(settled.pending().count() + settled.stranded.len(), 0);
+    assert_eq!(settled.shares.opening_balances, forecast.shares.opening_balances);
+    settled
+}
+
+#[track_caller]
+fn assert_has(settled: &Settlement, who: By, expected: Amount) {
+    let got = settled.shares.opening_balances.get(&who.key().id()).copied().unwrap_or_default();
+    assert!(got.max(expected) - got.min(expected) < FEES_MAX, "{got}, and not {expected}");
+}
+
+/// A sealed Payout by operator 1 of a new withdrawal, not yet sent.
+fn payout(world: &mut World, amount: Amount) -> Transaction {
+    let (id, funding) = (world.withdraw(amount), world.operator_coin(1));
+    world.mine(1);
+    world.payout(1, world.batch_of(id), funding).unwrap()
+}
+
+/// Has `play` happen on another side of a fork, and returns that side's state.
+fn on_another_side(world: &mut World, play: impl FnOnce(&mut World)) -> State {
+    let kept = world.state.clone();
+    play(world);
+    world.view = View::starting_at(kept.first_needed_block());
+    let other = std::mem::replace(&mut world.state, kept);
+    world.follow();
+    world.learn();
+    other
+}
+
+#[tokio::test]
+async fn crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be() {
+    let mut world = world();
+    let (mined, withheld) = (payout(&mut world, coins(7)), payout(&mut world, coins(20)));
+    let [deposit] = world.deposit([coins(3)]);
+    world.sweep(deposit);
+    world.send(&mined);
+    world.keelchain.mine(world.time_ms);
+    world.keelchain.clone().submit(withheld.clone()).unwrap();
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert_has(&settled, By::User, OPENING_BALANCE - coins(7) + coins(3));
+    assert_has(&settled, By::Operator(1), BOND + coins(7));
+    assert!(world.keelchain.submit(withheld).is_err(), "a returned withdrawal was paid too");
+}
+
+#[tokio::test]
+async fn a_released_lot_repays_its_operator_once_whether_its_take_or_its_move_wins() {
+    for (is_taken, credit) in [(true, coins(2)), (false, coins(12))] {
+        let mut world = world();
+        let receipt = world.earn(1, coins(12));
+        let (graph, claim) = world.claim(1, LotId(0));
+        let release = world.release(1, LotId(0), &[receipt]).unwrap();
+        world.keelchain.submit_package(vec![claim, release]).unwrap();
+        world.mine_with_sequencers(36);
+        if is_taken {
+            world.take(LotId(0), &graph);
+            world.keelchain.mine(world.time_ms);
+        }
+        let settled = refound(&mut world, &[], Vec::new()).await;
+        assert_has(&settled, By::Operator(1), BOND + credit);
+        assert_has(&settled, By::User, OPENING_BALANCE - coins(12));
+    }
+}
+
+#[tokio::test]
+async fn an_undone_mint_that_was_spent_falls_on_bonds_and_then_on_everyone() {
+    let mut world = world();
+    let [deposit] = world.deposit([coins(100)]);
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    world.send(&sweep);
+    world.mine(6);
+    let fee = world.state.rules().fee;
+    world.request(By::User, fee, Action::transfer(By::Stranger.key().id(), coins(195)));
+    let rest = world.balance(By::User) - fee;
+    world.request(By::User, fee, Action::transfer(By::Sequencer(3).key().id(), rest));
+    world.reorg(Reorg { depth: 6, drop: vec![sweep.compute_txid()], ..Reorg::default() });
+    let settled = refound(&mut world, &[], vec![sweep]).await;
+    assert_eq!(settled.shares.shortfall.bonds, BOND * 4);
+    assert_has(&settled, By::Stranger, coins(150));
+    assert_has(&settled, By::Sequencer(3), coins(50));
+}
+
+#[tokio::test]
+async fn an_undone_payout_earns_nothing_and_a_rival_that_took_its_place_does() {
+    for has_rival in [false, true] {
+        let mut world = world();
+        let id = world.withdraw(coins(5));
+        let funding = [1, 2].map(|operator| (operator, world.operator_coin(operator)));
+        let [first, rival] =
+            funding.map(|(by, coin)| world.payout(by, world.batch_of(id), coin).unwrap());
+        world.send(&first);
+        world.mine(6);
+        let (drop, conflicts) =
+            (vec![first.compute_txid()], Vec::from_iter(has_rival.then_some(rival)));
+        world.reorg(Reorg { depth: 6, drop, conflicts, remine: false });
+        let settled = refound(&mut world, &[], vec![first]).await;
+        let paid = coins(5) * u64::from(has_rival);
+        assert_has(&settled, By::User, OPENING_BALANCE - paid);
+        assert_has(&settled, By::Operator(1), BOND);
+        assert_has(&settled, By::Operator(2), BOND + paid);
+    }
+}
+
+#[tokio::test]
+async fn the_lots_of_an_undone_migration_are_found_though_no_state_lists_them() {
+    let mut world = world();
+    let rotated_to = world.rotate(3);
+    let (_, migration) = world.signed_migration(rotated_to);
+    world.send(&migration);
+    world.mine(6);
+    world.reorg(Reorg { depth: 6, drop: vec![migration.compute_txid()], ..Reorg::default() });
+    let settled = refound(&mut world, &[], vec![migration]).await;
+    assert_has(&settled, By::User, OPENING_BALANCE);
+    assert_has(&settled, By::Operator(0), BOND);
+}
+
+#[tokio::test]
+async fn another_sides_deposits_payouts_and_takes_count_once() {
+    let mut world = world();
+    let earned_before = world.earn(2, coins(10));
+    let other = on_another_side(&mut world, |world| {
+        let [deposit] = world.deposit([coins(3)]);
+        world.sweep(deposit);
+        world.earn(1, coins(30));
+        world.claim_and_take(2, LotId(0), earned_before);
+    });
+    assert!(world.state.has_rogue_seal());
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    assert_has(&settled, By::User, OPENING_BALANCE - coins(40) + coins(3));
+    assert_has(&settled, By::Operator(1), BOND + coins(30));
+    assert_has(&settled, By::Operator(2), BOND);
+}
+
+#[tokio::test]
+async fn an_operator_that_fronts_its_own_double_spend_takes_nothing_from_the_others() {
+    let mut world = world();
+    let other = on_another_side(&mut world, |world| _ = world.earn(1, coins(100)));
+    let fee = world.state.rules().fee;
+    world.request(By::User, fee, Action::transfer(By::Stranger.key().id(), OPENING_BALANCE - fee));
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    assert_has(&settled, By::Stranger, OPENING_BALANCE);
+    (0..4).for_each(|id| assert_has(&settled, By::Operator(id), BOND));
+    assert!(settled.shares.shortfall.unbacked_credit > coins(100));
+}
+
+#[tokio::test]
+#[should_panic(expected = "and not 163 BTC")] // Known issue N750.
+async fn a_deposit_that_another_side_minted_long_before_its_halt_is_kept() {
+    let mut world = World::with(|settings| settings.finished_blocks = 12);
+    world.open().unwrap();
+    let other = on_another_side(&mut world, |world| {
+        let [deposit] = world.deposit([coins(3)]);
+        world.sweep(deposit);
+        world.mine(20);
+    });
+    assert_has(&refound(&mut world, &[other], Vec::new()).await, By::User, coins(163));
+}

@@ -1,0 +1,17 @@
+# N750: A refounding can't correct a crossing that ended over two hours before the halt
+
+Status: open
+Tests: `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` (expected to fail)
+
+## How it shows
+
+One side of a fork mints a deposit, and runs for 12 more blocks. The members keep the other side. The lot moves to the new bridge, but its depositor gets nothing, and the coins are listed as owed to nobody.
+Likewise such a side's older Payouts aren't charged back, so their operators are owed last. After a reorg of over 17 blocks, an undone mint falls on the bonds, and an undone withdrawal isn't returned.
+
+## Cause
+
+[A refounding](../refounding.md) reads only states. A crossing's row leaves for the archive `finished_blocks` after it ends, and Keelchain doesn't show whose it was.
+
+## What to try
+
+Let `ceremony state` also save the archive's leaves since the fork. Indexers hold them, and the state's peaks prove them. Until then, halt every side at once.
