@@ -171,6 +171,7 @@ async fn after_a_reorg_that_undoes_a_mint_the_seal_moves_the_vault_to_a_new_brid
     bridge.start_nodes().await.unwrap();
     tokio::join!(users.trade(), users.deposit(&[1, 2, 3]));
     users.mine(8).await;
+    let policy = users.add_an_owner(7).await;
     let (address, deposit, sweep) = users.deposit(&[4]).await.remove(0);
     users.trade().await;
     users.mine(6).await;
@@ -184,6 +185,8 @@ async fn after_a_reorg_that_undoes_a_mint_the_seal_moves_the_vault_to_a_new_brid
 
     let signers = [&sequencers[..3], &operators].concat();
     let refounded = members.refound(users, "--rescuer 1", &signers).await;
+    let row = keys::policies(&bridge.wallets.accounts[7]);
+    assert_eq!(refounded.users.quay.read(&row).await.unwrap().value, Some(policy));
     assert_eq!(refounded.shortfall(), [Amount::ZERO; 3]);
     refounded.users.withdraw_everything().await;
 }

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use bitcoin::{Amount, FeeRate, ScriptBuf, TxOut, Txid};
 use futures::future::join_all;
 use harness::bridge::{Bridge, Wallets};
-use quay_state::{Action, Signer, bridge::WithdrawalId, keys};
+use quay_state::{Action, Policy, Signer, bridge::WithdrawalId, keys};
 use tx_graph::{Coin, DepositTerms, output::KeyOutput};
 use wallet::{DepositAddress, Public};
 
@@ -115,6 +115,16 @@ impl Users {
             .unwrap();
         self.worth.lock().unwrap()[from] -= amount;
         self.gain(to, amount);
+    }
+
+    /// Lets a second key sign for a user's account.
+    pub async fn add_an_owner(&self, rank: usize) -> Policy {
+        let signer = &self.signers[rank];
+        let owners = vec![signer.id(), Wallets::key(COUNT).id()];
+        let policy = Policy { threshold: 1, owners, hot_key: None };
+        let action = Action::SetPolicy(policy.clone().into());
+        self.client.carry_out(signer.sign(FEES_MAX / 30, action)).await.unwrap();
+        policy
     }
 
     pub fn gain(&self, rank: usize, amount: Amount) {

@@ -208,6 +208,12 @@ impl GenesisBuilder {
         self.0.add_escape_output(coin, tx_graph::EscapeScript::default());
     }
 
+    /// Gives each account the policy that it has in `earlier`. Its first key may since have been stolen.
+    pub fn inherit_policies(&mut self, earlier: &State) {
+        self.0.policies = earlier.policies.clone();
+        self.0.hot_spending = earlier.hot_spending.clone();
+    }
+
     /// Sets how much of the vault is owed to nobody.
     pub fn burn(&mut self, amount: Amount) {
         self.0.burned.insert((), amount);

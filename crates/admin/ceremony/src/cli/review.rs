@@ -131,6 +131,7 @@ impl Review {
                 .iter()
                 .for_each(|(id, amount)| builder.fund(*id, *amount));
             settled.moved.iter().for_each(|coin| builder.add_escape_output(*coin));
+            builder.inherit_policies(self.old.kept());
             builder.burn(settled.shares.surplus);
         })?;
         genesis.state()?.check_invariants()?;
