@@ -1,4 +1,4 @@
-//! A runtime that differs from the one inside it only in its clock, and in where and when its tasks run.
+//! A runtime that differs from the one inside it only in its clock, its disk, and where and when its tasks run.
 
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
@@ -32,17 +32,52 @@ pub trait Timekeeper: Send + Sync + 'static {
     fn for_task(&self, label: &'static str) -> Self;
 }
 
-/// `E`, on the time of `T`.
-pub struct Retimed<E, T> {
+/// Where a [`Retimed`] runtime around `E` keeps its files.
+pub trait Disk<E>: Clone + Send + Sync + 'static {
+    /// What holds them.
+    type Storage: Storage;
+
+    /// Picks it, given the runtime inside.
+    fn storage<'a>(&'a self, inner: &'a E) -> &'a Self::Storage;
+}
+
+/// The disk of the runtime inside.
+#[derive(Clone)]
+pub struct SameDisk;
+
+impl<E: Storage> Disk<E> for SameDisk {
+    type Storage = E;
+
+    fn storage<'a>(&'a self, inner: &'a E) -> &'a E {
+        inner
+    }
+}
+
+impl<E, S: Storage + Clone> Disk<E> for S {
+    type Storage = S;
+
+    fn storage<'a>(&'a self, _: &'a E) -> &'a S {
+        self
+    }
+}
+
+/// `E`, on the time of `T` and the disk `D`.
+pub struct Retimed<E, T, D = SameDisk> {
     inner: E,
     time: T,
+    disk: D,
     /// Where its tasks and theirs run, if not where `inner` would have them.
     threads: Option<runtime::Handle>,
 }
 
 impl<E, T> Retimed<E, T> {
     pub(crate) fn on(inner: E, time: T) -> Self {
-        Self { inner, time, threads: None }
+        Self { inner, time, disk: SameDisk, threads: None }
+    }
+
+    /// Keeps its files, and those of its children, in `disk`.
+    pub(crate) fn with_disk<D>(self, disk: D) -> Retimed<E, T, D> {
+        Retimed { inner: self.inner, time: self.time, disk, threads: self.threads }
     }
 
     /// Runs its tasks, and all that they spawn, on `threads`. They are supervised as before.
@@ -60,24 +95,27 @@ async fn run_on<R: Send + 'static>(threads: runtime::Handle, work: BoxFuture<'st
     }
 }
 
-impl<E: Clock, T: Timekeeper> Clock for Retimed<E, T> {
+impl<E: Clock, T: Timekeeper, D: Disk<E>> Clock for Retimed<E, T, D> {
     fn current(&self) -> SystemTime {
         self.time.now()
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, T> {
+    fn sleep(
+        &self,
+        duration: Duration,
+    ) -> impl Future<Output = ()> + Send + 'static + use<E, T, D> {
         self.time.wait(self.current() + duration)
     }
 
     fn sleep_until(
         &self,
         deadline: SystemTime,
-    ) -> impl Future<Output = ()> + Send + 'static + use<E, T> {
+    ) -> impl Future<Output = ()> + Send + 'static + use<E, T, D> {
         self.time.wait(deadline)
     }
 }
 
-impl<E: Clock, T: Timekeeper> governor::clock::Clock for Retimed<E, T> {
+impl<E: Clock, T: Timekeeper, D: Disk<E>> governor::clock::Clock for Retimed<E, T, D> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -85,16 +123,16 @@ impl<E: Clock, T: Timekeeper> governor::clock::Clock for Retimed<E, T> {
     }
 }
 
-impl<E: Clock, T: Timekeeper> governor::clock::ReasonablyRealtime for Retimed<E, T> {}
+impl<E: Clock, T: Timekeeper, D: Disk<E>> governor::clock::ReasonablyRealtime for Retimed<E, T, D> {}
 
-impl<E: Supervisor, T: Timekeeper> Supervisor for Retimed<E, T> {
+impl<E: Supervisor, T: Timekeeper, D: Disk<E>> Supervisor for Retimed<E, T, D> {
     fn name(&self) -> Name {
         self.inner.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
         let (time, threads) = (self.time.for_task(label), self.threads.clone());
-        Self { inner: self.inner.child(label), time, threads }
+        Self { inner: self.inner.child(label), time, disk: self.disk.clone(), threads }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -102,7 +140,7 @@ impl<E: Supervisor, T: Timekeeper> Supervisor for Retimed<E, T> {
     }
 }
 
-impl<E: Spawner, T: Timekeeper> Spawner for Retimed<E, T> {
+impl<E: Spawner, T: Timekeeper, D: Disk<E>> Spawner for Retimed<E, T, D> {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
     }
@@ -117,9 +155,9 @@ impl<E: Spawner, T: Timekeeper> Spawner for Retimed<E, T> {
         Fut: Future<Output = R> + Send + 'static,
         R: Send + 'static,
     {
-        let Self { inner, time, threads } = self;
+        let Self { inner, time, disk, threads } = self;
         inner.spawn(move |inner| {
-            let work = task(Self { inner, time, threads: threads.clone() });
+            let work = task(Self { inner, time, disk, threads: threads.clone() });
             match threads {
                 None => work.left_future(),
                 Some(threads) => run_on(threads, work.boxed()).right_future(),
@@ -136,7 +174,7 @@ impl<E: Spawner, T: Timekeeper> Spawner for Retimed<E, T> {
     }
 }
 
-impl<E: Metrics, T: Timekeeper> Metrics for Retimed<E, T> {
+impl<E: Metrics, T: Timekeeper, D: Disk<E>> Metrics for Retimed<E, T, D> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -151,28 +189,28 @@ impl<E: Metrics, T: Timekeeper> Metrics for Retimed<E, T> {
     }
 }
 
-impl<E: Storage, T: Timekeeper> Storage for Retimed<E, T> {
-    type Blob = E::Blob;
+impl<E: Storage, T: Timekeeper, D: Disk<E>> Storage for Retimed<E, T, D> {
+    type Blob = <D::Storage as Storage>::Blob;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.disk.storage(&self.inner).open_versioned(partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+        self.disk.storage(&self.inner).remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        self.disk.storage(&self.inner).scan(partition).await
     }
 }
 
-impl<E: Network, T: Timekeeper> Network for Retimed<E, T> {
+impl<E: Network, T: Timekeeper, D: Disk<E>> Network for Retimed<E, T, D> {
     type Listener = YieldingListener<FairListener<E::Listener>>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
@@ -185,13 +223,13 @@ impl<E: Network, T: Timekeeper> Network for Retimed<E, T> {
     }
 }
 
-impl<E: Resolver, T: Timekeeper> Resolver for Retimed<E, T> {
+impl<E: Resolver, T: Timekeeper, D: Disk<E>> Resolver for Retimed<E, T, D> {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }
 }
 
-impl<E: TryRng, T: Timekeeper> TryRng for Retimed<E, T> {
+impl<E: TryRng, T: Timekeeper, D: Disk<E>> TryRng for Retimed<E, T, D> {
     type Error = E::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, E::Error> {
@@ -207,4 +245,4 @@ impl<E: TryRng, T: Timekeeper> TryRng for Retimed<E, T> {
     }
 }
 
-impl<E: TryCryptoRng, T: Timekeeper> TryCryptoRng for Retimed<E, T> {}
+impl<E: TryCryptoRng, T: Timekeeper, D: Disk<E>> TryCryptoRng for Retimed<E, T, D> {}

@@ -1,5 +1,8 @@
 //! commonware's ed25519 votes, with the rejoin rule in front of the key.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use commonware_consensus::simplex::scheme::Namespace;
 use commonware_consensus::simplex::types::Subject;
 use commonware_cryptography::Digest;
@@ -19,25 +22,44 @@ use crate::{Committee, Member};
 
 type Ed25519 = Generic<Namespace>;
 
+/// Whether the key has signed a vote that the log has yet to save. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct UnsavedVote(Arc<AtomicBool>);
+
+impl UnsavedVote {
+    pub fn note(&self) {
+        self.0.store(true, SeqCst);
+    }
+
+    pub fn take(&self) -> bool {
+        self.0.swap(false, SeqCst)
+    }
+}
+
 /// How votes are signed and checked. Every vote of a sequencer is signed here and nowhere else.
 #[derive(Clone, Debug)]
 pub struct Scheme {
     ed25519: Ed25519,
     guard: Guard,
+    unsaved_vote: UnsavedVote,
 }
 
 impl Scheme {
     /// A scheme that checks votes and signs none.
     pub fn verifier(committee: &Committee) -> Self {
         let ed25519 = Ed25519::verifier(committee.namespace(), committee.participants().clone());
-        Self { ed25519, guard: Guard::default() }
+        Self { ed25519, guard: Guard::default(), unsaved_vote: UnsavedVote::default() }
     }
 
-    pub(crate) fn signer(Member { committee, key, .. }: &Member, guard: Guard) -> Self {
+    pub(crate) fn signer(
+        Member { committee, key, .. }: &Member,
+        guard: Guard,
+        unsaved_vote: UnsavedVote,
+    ) -> Self {
         let participants = committee.participants().clone();
         let ed25519 = Ed25519::signer(committee.namespace(), participants, key.clone())
             .expect("a member's key is in its committee");
-        Self { ed25519, guard }
+        Self { ed25519, guard, unsaved_vote }
     }
 }
 
@@ -92,7 +114,7 @@ impl certificate::Scheme for Scheme {
                 self.guard.may_endorse(proposal.round.view())
             }
         };
-        allowed.then(|| self.ed25519.sign(subject)).flatten()
+        allowed.then(|| self.ed25519.sign(subject)).flatten().inspect(|_| self.unsaved_vote.note())
     }
 
     fn verify_attestation<R: CryptoRng, D: Digest>(

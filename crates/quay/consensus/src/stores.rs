@@ -26,7 +26,7 @@ pub(crate) const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
 /// How the names of an archive's three folders end.
 pub(crate) const ARCHIVE_PARTS: [&str; 3] = ["marks", "keys", "values"];
 
-const PAGE_BYTES: u32 = 4096;
+pub(crate) const PAGE_BYTES: u32 = 4096;
 const PAGES_CACHED: NonZeroUsize = NZUsize!(256);
 /// Files are pruned whole, and each new one costs several flushes.
 const ITEMS_A_FILE: NonZeroU64 = NZU64!(128);
@@ -58,15 +58,15 @@ impl Stores {
         Self { prefix: prefix.to_owned(), sequencers, page_cache }
     }
 
-    /// Where the engine saves each vote before sending it.
-    pub fn vote_log(&self, epoch: u64) -> String {
-        format!("{}-votes-{epoch}", self.prefix)
+    /// Where each vote is saved before it is sent, and where bb0feab3 saved it.
+    pub fn vote_logs(&self, epoch: u64) -> [String; 2] {
+        ["vote-log", "votes"].map(|name| format!("{}-{name}-{epoch}", self.prefix))
     }
 
     /// Deletes the votes of the epochs before `epoch`. No voter may be running.
     pub async fn remove_vote_logs(&self, context: &impl Runtime, epoch: u64) {
-        for ended in 0..epoch {
-            let _most_are_gone_already = context.remove(&self.vote_log(ended), None).await;
+        for log in (0..epoch).flat_map(|ended| self.vote_logs(ended)) {
+            let _most_are_gone_already = context.remove(&log, None).await;
         }
     }
 

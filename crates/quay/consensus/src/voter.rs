@@ -14,7 +14,7 @@ use commonware_cryptography::Signer;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Blocker, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Supervisor};
 use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -28,9 +28,11 @@ use crate::pace::{EnginePace, Paced, measure_round_trips};
 use crate::rejoin::{
     Answers, Doubt, Exchange, Guard, Inquiry, LostDisks, Memory, Primed, RejoinStanding, Witnesses,
 };
+use crate::scheme::UnsavedVote;
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
+use crate::vote_log::{VIEWS, VoteLog};
 use crate::{
     Application, Certificate, Epochs, Finality, Member, Runtime, Scheme, StartError, Status, Timing,
 };
@@ -73,8 +75,10 @@ impl Voter {
     ) -> Result<(), StartError> {
         let [votes, (to_peers, from_peers), repair, rejoin, echoes] = channels;
         let standing = RejoinStanding::genesis(self.timing.views_a_turn());
-        let epoch = self.member.committee.epoch();
-        let logged = standing.with_log(context.child("log"), &self.stores, epoch).await?;
+        let unsaved_vote = UnsavedVote::default();
+        let log = self.open_log(context.child("votes"), unsaved_vote.clone()).await?;
+        let paced = Paced::new(context.child("simplex"), self.pace.clone()).with_disk(log);
+        let logged = standing.with_log(paced.child("log"), &self.stores).await?;
         let mut standing = logged.clone();
         if let Some(confirmed) = &self.confirmed {
             standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
@@ -99,7 +103,7 @@ impl Voter {
         let guard = self.guard(&context, logged, proven.clone(), inquiry);
         let Self { member, timing, closing, pace, .. } = self;
         let epoch_context = EpochContext { member, timing, closing, guard, pace };
-        let EpochContext { member, closing, guard, pace, .. } = epoch_context.clone();
+        let EpochContext { member, closing, guard, .. } = epoch_context.clone();
         let (committee, stores) = (&member.committee, self.stores);
         let turns = Turns::new(self.application, epoch_context.clone());
         let inline =
@@ -129,7 +133,7 @@ impl Voter {
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);
         let voting = simplex::Config {
-            scheme: Scheme::signer(&member, guard),
+            scheme: Scheme::signer(&member, guard, unsaved_vote),
             elector: timing.rotation(),
             blocker,
             automaton,
@@ -137,7 +141,7 @@ impl Voter {
             reporter: Reporters::from((Shared(observer), inline)),
             track_historical_votes: true,
             strategy: Sequential,
-            partition: stores.vote_log(committee.epoch()),
+            partition: VIEWS.to_owned(),
             mailbox_size: MAILBOX_MESSAGES,
             epoch: Epoch::new(committee.epoch()),
             floor: match proven.finalization() {
@@ -161,11 +165,33 @@ impl Voter {
         };
         let certificates =
             (to_peers, Primed { me: member.key.public_key(), first, rest: from_peers });
-        let paced = Paced::new(context.child("simplex"), pace);
         let engine = simplex::Engine::new(paced, voting).start(votes, certificates, repair);
         let _first_to_stop =
             futures::future::select_all([serving, measuring, gossiping, engine]).await;
         Ok(())
+    }
+
+    /// Opens the epoch's votes. If some are lost, the disk counts as old until the node has caught up.
+    async fn open_log<E: Runtime>(
+        &self,
+        context: E,
+        unsaved_vote: UnsavedVote,
+    ) -> Result<VoteLog<E>, StartError> {
+        let (epoch, waiting) = (self.member.committee.epoch(), context.child("damage"));
+        let (log, is_whole) = VoteLog::open(context, &self.stores, epoch, unsaved_vote).await?;
+        if !is_whole {
+            tracing::warn!(
+                "its log of votes is damaged, so it waits for peers that have kept theirs"
+            );
+            let (memory, mut status) = (self.memory.clone(), self.status.subscribe());
+            memory.lose();
+            waiting.spawn(async move |_| {
+                if status.wait_for(Status::has_rejoined).await.is_ok() {
+                    memory.restore();
+                }
+            });
+        }
+        Ok(log)
     }
 
     /// Waits for a quorum's answers, and leaves a task to ask for more if need be.

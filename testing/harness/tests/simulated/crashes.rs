@@ -28,6 +28,34 @@ fn leaders_killed_at_handoffs_lose_nothing() {
     });
 }
 
+/// The rejoin rule would hide a vote that was sent but not saved, so this reads the disks.
+#[test]
+fn every_vote_is_on_the_disk_before_it_is_sent() {
+    simulate(4, SHORT_TURN_MS, async |mut quay| {
+        quay.launch().await;
+        // The turns of a sequencer that is down bring votes to skip.
+        quay.kill([3]).await;
+        for votes_first in 0..24 {
+            quay.progress(3).await;
+            for _ in 0..votes_first {
+                let sent = quay.record.facts().last_signatures.clone();
+                quay.until("a vote", |quay| quay.record.facts().last_signatures != sent).await;
+            }
+            let disks = quay.kill(0..3).await;
+            let sent = quay.record.facts().last_signatures.clone();
+            for ((machine, disk), signature) in disks.iter().zip(sent.values()) {
+                // A page's checksum may lie in one half of it.
+                let log = quay.vote_log(disk).await;
+                let is_saved =
+                    signature.chunks(32).any(|half| log.windows(32).any(|it| it == half));
+                assert!(is_saved, "machine {machine} has forgotten a vote");
+            }
+            quay.restart(disks).await;
+        }
+        quay.settle(&[]).await;
+    });
+}
+
 #[test]
 fn a_dead_leader_stalls_a_long_turn_under_three_seconds_and_a_short_one_under_one() {
     for (turn_ms, stall_max_ms) in [(LONG_TURN_MS, 3_000), (SHORT_TURN_MS, 1_000)] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::deterministic::{self, Context};
-use commonware_runtime::{Clock, Handle, Runner, Spawner, Storage, Supervisor};
+use commonware_runtime::{Blob, Clock, Handle, ReadOptions, Runner, Spawner, Storage, Supervisor};
 use consensus::rejoin::{Memory, Witnesses};
 use consensus::{Application, Chain, Taps, Timing};
 use node_runtime::{Monitor, Secret};
@@ -257,6 +257,17 @@ impl SimulatedQuay {
             let partition = format!("{}-cache-cache-0-verified-{part}", disk.name);
             self.context.remove(&partition, None).await.unwrap();
         }
+    }
+
+    /// What was synced of the first epoch's log of votes.
+    pub async fn vote_log(&self, disk: &Disk) -> Vec<u8> {
+        let (partition, mut log) = (format!("{}-vote-log-0", disk.name), Vec::new());
+        for name in self.context.scan(&partition).await.unwrap() {
+            let (file, size_bytes) = self.context.open(&partition, &name).await.unwrap();
+            let bytes = file.read_at(0, size_bytes as usize, ReadOptions::default()).await.unwrap();
+            log.extend_from_slice(bytes.coalesce().as_ref());
+        }
+        log
     }
 
     pub async fn restart(&mut self, disks: impl IntoIterator<Item = (Machine, Disk)>) {

@@ -36,6 +36,8 @@ pub struct Facts {
     votes: BTreeMap<(Seat, Round), Votes>,
     finalized: BTreeMap<Round, Proposal<Digest>>,
     notarized: BTreeMap<Round, Digest>,
+    /// The signature of the last vote that each seat sent.
+    pub last_signatures: BTreeMap<Seat, Bytes>,
     pub blocks: BTreeMap<u64, Confirmed>,
     pub landed: BTreeMap<RequestId, u64>,
 }
@@ -53,6 +55,7 @@ impl Record {
         let mut facts = self.facts();
         if channel == Channel::Votes {
             let vote = Vote::<Scheme, Digest>::decode(message.clone()).unwrap();
+            facts.last_signatures.insert(seat, message.slice(message.len() - 64..));
             let votes =
                 facts.votes.entry((seat, Round::new(vote.epoch(), vote.view()))).or_default();
             match vote {

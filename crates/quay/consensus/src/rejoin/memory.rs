@@ -24,6 +24,11 @@ impl Memory {
         self.0.load(Ordering::Acquire)
     }
 
+    /// The disk has turned out to lack votes.
+    pub(crate) fn lose(&self) {
+        self.0.store(false, Ordering::Release);
+    }
+
     /// The node has caught up, or its owner answers for what it lacks.
     pub fn restore(&self) {
         self.0.store(true, Ordering::Release);

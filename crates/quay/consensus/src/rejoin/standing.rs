@@ -9,6 +9,7 @@ use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
 use crate::stores::{BUFFER_BYTES, Stores};
+use crate::vote_log::VIEWS;
 use crate::{Certificate, Finalization, Scheme};
 
 /// The newest certificates that a sequencer knows.
@@ -30,10 +31,9 @@ impl RejoinStanding {
         mut self,
         context: impl Storage + Metrics,
         stores: &Stores,
-        epoch: u64,
     ) -> Result<Self, Error> {
         let config = Config {
-            partition: stores.vote_log(epoch),
+            partition: VIEWS.to_owned(),
             compression: None,
             codec_config: stores.sequencers,
             page_cache: stores.page_cache.clone(),

@@ -1,0 +1,112 @@
+use commonware_runtime::deterministic::{self, Context};
+use commonware_runtime::{Runner, Supervisor, WriteOptions};
+
+use super::*;
+
+/// One run of a sequencer's log. Dropping it loses whatever isn't synced.
+struct Run {
+    log: VoteLog<Context>,
+    is_whole: bool,
+    unsaved_vote: UnsavedVote,
+}
+
+impl Run {
+    async fn start(context: &Context) -> Self {
+        let (stores, unsaved_vote) = (Stores::new("test", 12), UnsavedVote::default());
+        let opened = VoteLog::open(context.child("run"), &stores, 0, unsaved_vote.clone());
+        let (log, is_whole) = opened.await.unwrap();
+        Self { log, is_whole, unsaved_vote }
+    }
+
+    async fn vote(&self, view: u64, byte: u8) {
+        self.unsaved_vote.note();
+        fill(&self.log, "", view, byte).await;
+    }
+
+    /// Each view, with the byte that fills its file.
+    async fn views(&self) -> Vec<(u64, u8)> {
+        let mut views = Vec::new();
+        for name in self.log.scan("").await.unwrap() {
+            let (file, size_bytes) = Storage::open(&self.log, "", &name).await.unwrap();
+            let last = file.read_at(size_bytes - 1, 1, ReadOptions::default()).await.unwrap();
+            views.push((u64::from_be_bytes(name.try_into().unwrap()), last.coalesce().as_ref()[0]));
+        }
+        views
+    }
+}
+
+async fn fill(disk: &impl Storage, partition: &str, view: u64, byte: u8) {
+    let (file, _) = disk.open(partition, &view.to_be_bytes()).await.unwrap();
+    file.write_at(0, vec![byte; PAGE_BYTES as usize], WriteOptions::SYNC).await.unwrap();
+}
+
+fn partitions() -> [String; 2] {
+    Stores::new("test", 12).vote_logs(0)
+}
+
+#[test]
+fn a_vote_is_saved_with_all_that_came_before_it_and_a_certificate_alone_costs_no_sync() {
+    deterministic::Runner::default().start(async |context| {
+        let run = Run::start(&context).await;
+        fill(&run.log, "", 1, b'c').await;
+        run.vote(2, b'v').await;
+        fill(&run.log, "", 2, b'c').await;
+        drop(run);
+        assert_eq!(Run::start(&context).await.views().await, [(1, b'c'), (2, b'v')]);
+    });
+}
+
+#[test]
+fn the_log_stays_small_and_drops_no_view_that_the_engine_keeps() {
+    deterministic::Runner::default().start(async |context| {
+        let mut run = Run::start(&context).await;
+        run.vote(0, 7).await;
+        for view in 1..4_000u64 {
+            if view > 1 {
+                run.log.remove("", Some(&(view - 1).to_be_bytes())).await.unwrap();
+            }
+            run.vote(view, view as u8).await;
+        }
+        drop(run);
+        run = Run::start(&context).await;
+        assert!(run.is_whole);
+        assert_eq!(run.views().await, [(0, 7), (3_999, 159)]);
+
+        run.log.remove("", Some(&[0; 8])).await.unwrap();
+        run.vote(4_000, 1).await;
+        drop(run);
+        assert!(size_bytes(&context, &partitions()[0]).await.unwrap() < 2 * SECTION_BYTES);
+        assert_eq!(Run::start(&context).await.views().await, [(3_999, 159), (4_000, 1)]);
+    });
+}
+
+#[test]
+fn damage_that_takes_saved_votes_is_told_from_a_torn_write() {
+    for (pages_from_the_end, is_whole) in [(1, true), (4, true), (8, false), (40, false)] {
+        deterministic::Runner::default().start(async |context| {
+            let run = Run::start(&context).await;
+            for view in 0..40 {
+                run.vote(view, 1).await;
+            }
+            drop(run);
+            let (file, size_bytes) = context.open(&partitions()[0], &[0; 8]).await.unwrap();
+            let at = size_bytes - pages_from_the_end * u64::from(PAGE_BYTES);
+            file.write_at(at, vec![0xEE; 8], WriteOptions::SYNC).await.unwrap();
+            drop(file);
+            assert_eq!(Run::start(&context).await.is_whole, is_whole, "{pages_from_the_end}");
+        });
+    }
+}
+
+#[test]
+fn the_last_releases_votes_are_moved_in() {
+    deterministic::Runner::default().start(async |context| {
+        let [_, released] = partitions();
+        fill(&context, &released, 5, b'a').await;
+        fill(&context, &released, 6, b'b').await;
+        for _ in 0..2 {
+            assert_eq!(Run::start(&context).await.views().await, [(5, b'a'), (6, b'b')]);
+            assert!(names_in(&context, &released).await.unwrap().is_empty());
+        }
+    });
+}
