@@ -8,10 +8,16 @@ use commonware_consensus::marshal::Update;
 use commonware_consensus::types::Height;
 use commonware_cryptography::Digested;
 use commonware_utils::Acknowledgement;
+use commonware_utils::acknowledgement::Exact;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::stores::Marshal;
+use crate::stores::{FETCHES_AT_ONCE, Marshal};
 use crate::{Block, Epochs, Evidence, Finality, Seat};
+
+/// The store syncs a note of each batch of receipts, and serves nobody meanwhile. The note only spares
+/// it from delivering those blocks again after a restart.
+const RECEIPTS_A_BATCH: usize = FETCHES_AT_ONCE.get() / 2;
 
 /// What a sequencer knows of the network.
 #[derive(Clone, Debug, Default)]
@@ -77,7 +83,7 @@ impl Chain {
         let newest = watch::Sender::new(None);
         let chain =
             Self { epochs, marshal, newest: newest.subscribe(), status: status.subscribe() };
-        (chain, Deliveries { newest, status: status.clone() })
+        (chain, Deliveries { newest, status: status.clone(), receipts: Arc::default() })
     }
 
     /// The committees. A handover that is added here ends the engine's epoch.
@@ -112,7 +118,8 @@ impl Chain {
         self.epochs.committee(finalization.round().epoch().get())?.export(&finalization)
     }
 
-    /// The height up to which no block is missing, apart from those pruned or skipped.
+    /// A height up to which no block is missing, apart from those pruned or skipped. It may trail the
+    /// newest by a few blocks.
     pub async fn stored_height(&self) -> u64 {
         self.marshal.get_processed().await.map_or(0, |processed| processed.height().get())
     }
@@ -147,6 +154,7 @@ impl Chain {
 pub(crate) struct Deliveries {
     newest: watch::Sender<Option<Block>>,
     status: watch::Sender<Status>,
+    receipts: Arc<Mutex<Vec<Exact>>>,
 }
 
 impl Reporter for Deliveries {
@@ -160,7 +168,11 @@ impl Reporter for Deliveries {
             }),
             Update::Block(block, saved) => {
                 self.newest.send_replace(Some(block.inner().clone()));
-                saved.acknowledge();
+                let mut receipts = self.receipts.lock();
+                receipts.push(saved);
+                if receipts.len() >= RECEIPTS_A_BATCH || block.inner().id.ends_epoch {
+                    receipts.drain(..).for_each(Exact::acknowledge);
+                }
             }
         }
         Feedback::Ok

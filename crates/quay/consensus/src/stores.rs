@@ -30,7 +30,7 @@ pub(crate) const PAGE_BYTES: u32 = 4096;
 const PAGES_CACHED: NonZeroUsize = NZUsize!(256);
 /// Files are pruned whole, and each new one costs several flushes.
 const ITEMS_A_FILE: NonZeroU64 = NZU64!(128);
-const FETCHES_AT_ONCE: NonZeroUsize = NZUsize!(16);
+pub(crate) const FETCHES_AT_ONCE: NonZeroUsize = NZUsize!(16);
 
 type Archive<E, V> = prunable::Archive<EightCap, E, Digest, V>;
 pub(crate) type Marshal = Mailbox<Scheme, Standard<Block>>;
