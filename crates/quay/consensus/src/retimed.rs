@@ -18,7 +18,7 @@ use tokio::runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::handshakes::{FairListener, Half};
-use crate::yielding::{YieldingListener, YieldingStream};
+use crate::piecewise::{PiecewiseListener, PiecewiseSink, PiecewiseStream};
 
 /// The clock of a [`Retimed`] runtime.
 pub trait Timekeeper: Send + Sync + 'static {
@@ -211,15 +211,15 @@ impl<E: Storage, T: Timekeeper, D: Disk<E>> Storage for Retimed<E, T, D> {
 }
 
 impl<E: Network, T: Timekeeper, D: Disk<E>> Network for Retimed<E, T, D> {
-    type Listener = YieldingListener<FairListener<E::Listener>>;
+    type Listener = PiecewiseListener<FairListener<E::Listener>>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await.map(FairListener::new).map(YieldingListener)
+        self.inner.bind(socket).await.map(FairListener::new).map(PiecewiseListener)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
         let (sink, stream) = self.inner.dial(socket).await?;
-        Ok((Half::dialled(sink), YieldingStream::new(Half::dialled(stream))))
+        Ok((PiecewiseSink(Half::dialled(sink)), PiecewiseStream::new(Half::dialled(stream))))
     }
 }
 

@@ -22,6 +22,7 @@ use params::PeerAddress;
 
 use crate::dialling::{Peers, take_turns};
 use crate::monotonic::Monotonic;
+use crate::piecewise::{SILENCE_MAX, WRITING_MAX};
 use crate::queues::InTurn;
 use crate::retimed::Retimed;
 use crate::{Block, Committee, Config, Links, Member, Scheme, Seat, StartError, Started};
@@ -32,8 +33,6 @@ const BLOCKING_THREADS_MAX: usize = 16;
 /// and then not read them.
 const QUEUED_FOR_A_PEER: NonZeroUsize = NZUsize!(32);
 const PING: Duration = Duration::from_secs(1);
-/// A link that carries not even a ping for this long is dropped and dialled again.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// One peer is dialled at a time, so this sets how soon a restarted sequencer has all its links.
 const DIAL_GAP: Duration = Duration::from_millis(25);
 const REDIAL_GAP: Duration = Duration::from_millis(250);
@@ -99,7 +98,7 @@ pub fn run<T>(folder: &Path, root: impl AsyncFnOnce(Context) -> T) -> T {
         .with_storage_directory(folder)
         .with_worker_threads(1)
         .with_max_blocking_threads(BLOCKING_THREADS_MAX)
-        .with_read_write_timeout(SILENCE_MAX)
+        .with_read_write_timeout(WRITING_MAX)
         .with_tcp_nodelay(Some(true))
         .with_catch_panics(false);
     tokio::Runner::new(config).start(|context| root(Context::on(context, Monotonic::start())))
