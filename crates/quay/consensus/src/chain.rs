@@ -45,6 +45,8 @@ pub struct Status {
     pub backoff: u32,
     /// The round trip to the nearest quorum, as of this view.
     pub round_trip: std::time::Duration,
+    /// Whether that round trip has been long for some seconds on end, as distance makes it and load doesn't.
+    pub is_far: bool,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
 }
@@ -59,6 +61,12 @@ pub enum Lack {
 }
 
 impl Status {
+    /// How long to let work gather, if `usual` suits sequencers that are close together. Waiting saves
+    /// CPU, but far apart the links have used up the time that a confirmation may take.
+    pub fn gathering(&self, usual: std::time::Duration) -> std::time::Duration {
+        if self.is_far { usual / 4 } else { usual }
+    }
+
     /// Whether the tip was confirmed after this node started, so that it can't be stale.
     pub fn has_rejoined(&self) -> bool {
         self.frontier.is_some_and(|frontier| self.tip_round > (self.epoch, frontier))

@@ -154,6 +154,7 @@ impl<R: Runtime> Observer<R> {
             status.next_leader = self.next_leader(view);
             status.backoff = self.pacer.stretch().ilog2();
             status.round_trip = self.pacer.round_trip();
+            status.is_far = self.pacer.is_far();
         });
     }
 

@@ -105,11 +105,14 @@ impl<E: Runtime> Sequencer<E> {
 
         let (outbox, inbox) = requests;
         let (door, turns, peers) = (intake.clone(), chain.clone(), outbox.clone());
-        duties.spawn("forwarding", |context| forwarding::send_new(context, door, turns, peers));
-        let door = intake.clone();
-        duties.spawn("tending", |context| forwarding::tend(context, door, outbox));
-        let door = intake.clone();
-        duties.spawn("receiving", |context| forwarding::receive(context, door, inbox));
+        let turn = Duration::from_millis(replica.network().turn_ms);
+        duties.spawn("forwarding", move |context| {
+            forwarding::send_new(context, door, turns, peers, turn)
+        });
+        let (door, turns) = (intake.clone(), chain.clone());
+        duties.spawn("tending", |context| forwarding::tend(context, door, turns, outbox));
+        let (door, turns) = (intake.clone(), chain.clone());
+        duties.spawn("receiving", |context| forwarding::receive(context, door, turns, inbox));
 
         let handover_gossip = HandoverGossip {
             replica: replica.clone(),

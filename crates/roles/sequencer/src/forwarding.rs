@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use consensus::{Chain, Inbox, Outbox, Runtime};
+use consensus::{Chain, Inbox, Outbox, Runtime, Status};
 use futures::StreamExt;
 use quay_state::{MAX_REQUEST_BYTES, Request, codec};
 
@@ -23,6 +23,8 @@ const MESSAGES_A_CHECK_MAX: usize = 64;
 const CHECK_GAP: Duration = Duration::from_millis(30);
 /// A request that has waited this long may have missed the leader, and is sent again.
 const OVERDUE: Duration = Duration::from_millis(500);
+/// It is given this many round trips to a quorum on top, which is what a confirmation takes.
+const OVERDUE_ROUND_TRIPS: u32 = 3;
 const TEND_EVERY: Duration = Duration::from_millis(250);
 const RESENT: Budget = Budget { requests: 512, ..MESSAGE };
 const SWEPT_A_QUEUE: usize = 512;
@@ -31,15 +33,22 @@ const SWEPT_A_QUEUE: usize = 512;
 const FORGER_IGNORED_FOR: Duration = Duration::from_secs(10);
 
 /// Sends on each request that this node takes, to its [`ForwardTargets`].
-pub(crate) async fn send_new(context: impl Runtime, intake: Intake, chain: Chain, outbox: Outbox) {
+pub(crate) async fn send_new(
+    context: impl Runtime,
+    intake: Intake,
+    chain: Chain,
+    outbox: Outbox,
+    turn: Duration,
+) {
     let (mut forward_targets, status) = (ForwardTargets::default(), chain.status());
     let (mut sent_to_all, mut sent_to) = (0, BTreeMap::new());
     loop {
         let now = context.current();
-        let is_overdue = intake.pool().own_overdue(overdue_cutoff(now)).next().is_some();
+        let cutoff = overdue_cutoff(&status.borrow(), now);
+        let is_overdue = intake.pool().own_overdue(cutoff).next().is_some();
         let is_busy = intake.is_quay_busy();
-        let leaders =
-            forward_targets.leaders(&Signs { status: &status.borrow(), is_busy, is_overdue }, now);
+        let leaders = forward_targets
+            .leaders(&Signs { status: &status.borrow(), is_busy, is_overdue, turn }, now);
         if let Some(leaders) = leaders {
             for leader in leaders.into_iter().filter(|leader| *leader != intake.seat()) {
                 let cursor = sent_to.entry(leader).or_insert(0);
@@ -54,7 +63,8 @@ pub(crate) async fn send_new(context: impl Runtime, intake: Intake, chain: Chain
             intake.submitted().await;
             continue;
         }
-        context.sleep(GATHER).await;
+        let gathering = status.borrow().gathering(GATHER);
+        context.sleep(gathering).await;
     }
 }
 
@@ -67,15 +77,17 @@ fn next_message(intake: &Intake, cursor: &mut u64) -> Option<Bytes> {
     Some(codec::encode(&batch).into())
 }
 
-fn overdue_cutoff(now: SystemTime) -> SystemTime {
-    now.checked_sub(OVERDUE).unwrap_or(SystemTime::UNIX_EPOCH)
+fn overdue_cutoff(status: &Status, now: SystemTime) -> SystemTime {
+    let on_its_way =
+        if status.is_far { status.round_trip * OVERDUE_ROUND_TRIPS } else { Duration::ZERO };
+    now.checked_sub(OVERDUE + on_its_way).unwrap_or(SystemTime::UNIX_EPOCH)
 }
 
 /// Drops requests that can no longer land, and resends this node's that are overdue.
-pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) {
+pub(crate) async fn tend(context: impl Runtime, intake: Intake, chain: Chain, outbox: Outbox) {
     loop {
         context.sleep(TEND_EVERY).await;
-        let cutoff = overdue_cutoff(context.current());
+        let cutoff = overdue_cutoff(&chain.status().borrow(), context.current());
         intake.sweep(cutoff, SWEPT_A_QUEUE);
         let mut budget = RESENT;
         let pool = intake.pool();
@@ -88,7 +100,7 @@ pub(crate) async fn tend(context: impl Runtime, intake: Intake, outbox: Outbox) 
 }
 
 /// Pools what the other sequencers send.
-pub(crate) async fn receive(context: impl Runtime, intake: Intake, inbox: Inbox) {
+pub(crate) async fn receive(context: impl Runtime, intake: Intake, chain: Chain, inbox: Inbox) {
     let mut inbox = inbox.ready_chunks(MESSAGES_A_CHECK_MAX);
     let mut ignored_until = BTreeMap::new();
     while let Some(mut messages) = inbox.next().await {
@@ -112,6 +124,7 @@ pub(crate) async fn receive(context: impl Runtime, intake: Intake, inbox: Inbox)
             tracing::warn!(%forger, "a sequencer forwarded a forged request");
             ignored_until.insert(forger, now + FORGER_IGNORED_FOR);
         }
-        context.sleep_until(now + CHECK_GAP).await;
+        let gathering = chain.status().borrow().gathering(CHECK_GAP);
+        context.sleep_until(now + gathering).await;
     }
 }

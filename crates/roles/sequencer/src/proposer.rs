@@ -162,6 +162,7 @@ impl<E: Runtime> Proposer<E> {
             BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
             CROWDED_REQUESTS.. => CROWDED_GAP,
         };
+        let gap = self.chain.status().borrow().gathering(gap);
         let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
         let left = gap.saturating_sub(Duration::from_millis(age_ms));
         let (parent, until) = (parent.state(), latest.min(self.context.current() + left));

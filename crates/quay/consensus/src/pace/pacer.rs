@@ -25,6 +25,11 @@ const PASSED_OVER_MAX: Duration = Duration::from_secs(60);
 /// still grow, in case the block is too large to fetch in time.
 const ROUNDS_A_DOUBLING_WITHOUT_BASE: usize = 2;
 
+/// A quorum is far away if its round trip stays above this.
+const FAR: Duration = Duration::from_millis(50);
+/// The most that one echo adds to the distance. One quick round trip takes it all back.
+const DISTANCE_AN_ECHO: Duration = Duration::from_millis(1);
+
 /// The turn that this node is in.
 struct LeaderTurn {
     leader: Seat,
@@ -54,6 +59,8 @@ pub(crate) struct Pacer {
     stretch: u32,
     /// The round trip to the nearest quorum.
     round_trip: Duration,
+    /// The part of it that isn't queueing.
+    distance: Duration,
     /// Turns that outlasted the leader's timeout since a block was last confirmed.
     failed_turns: usize,
     /// See [`ROUNDS_A_DOUBLING_WITHOUT_BASE`].
@@ -78,6 +85,7 @@ impl Pacer {
             skips: BTreeMap::new(),
             stretch: 1,
             round_trip: Duration::ZERO,
+            distance: Duration::ZERO,
             failed_turns: 0,
             lacks_base: false,
             quick_views: 0,
@@ -95,6 +103,11 @@ impl Pacer {
     /// A quorum is `round_trip` away. The farthest voter waits that long for each proposal.
     pub fn measured(&mut self, round_trip: Duration) {
         self.round_trip = round_trip;
+        self.distance = round_trip.min(self.distance + DISTANCE_AN_ECHO);
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.distance > FAR
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -106,7 +119,7 @@ impl Pacer {
     pub fn is_calm(&self, now: SystemTime) -> bool {
         let slack = self.timing.leader_timeout / 8;
         let is_punctual = now < self.entered + self.timing.heartbeat() + slack;
-        is_punctual && self.stretch == 1 && self.round_trip < slack
+        is_punctual && self.stretch == 1 && self.round_trip < slack.min(FAR)
     }
 
     /// A block was confirmed.

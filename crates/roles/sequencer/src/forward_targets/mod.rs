@@ -22,6 +22,8 @@ pub(crate) struct Signs<'a> {
     pub is_busy: bool,
     /// Whether a request that came in through this sequencer has waited too long.
     pub is_overdue: bool,
+    /// How long one sequencer leads.
+    pub turn: Duration,
 }
 
 #[derive(Default)]
@@ -38,7 +40,8 @@ impl ForwardTargets {
         if signs.is_busy {
             self.busy_until = Some(now + REMEMBERED);
         }
-        if signs.is_overdue || signs.status.backoff > 0 {
+        let may_miss_the_turn = signs.status.is_far && signs.turn < 4 * signs.status.round_trip;
+        if signs.is_overdue || may_miss_the_turn || signs.status.backoff > 0 {
             self.troubled_until = Some(now + REMEMBERED);
         }
         let leaders = [signs.status.leader?, signs.status.next_leader?];
