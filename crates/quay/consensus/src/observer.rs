@@ -1,7 +1,6 @@
 //! Listens to the engine: for the rejoin rule, for evidence, for the pace, and for `/health`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector};
@@ -17,7 +16,7 @@ use tokio::sync::watch;
 use crate::certificate_gossip::CertificateGossip;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
-use crate::pace::{EnginePace, Pacer};
+use crate::pace::{EnginePace, Pacer, Sounding};
 use crate::rejoin::{Guard, LostDisks, RejoinStanding};
 use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status};
 
@@ -79,10 +78,19 @@ impl<R: Runtime> Observer<R> {
         }
     }
 
-    /// Fits the timeouts to a quorum that is `round_trip` away.
-    pub fn measured(&mut self, round_trip: Duration) {
+    /// Fits the timeouts to the distance of a quorum, and gives up on a leader that has vanished.
+    pub fn sounded(&mut self, sounding: Sounding) {
+        let now = self.context.current();
+        let Sounding::Echo { peer, round_trip } = sounding else { return self.pacer.called(now) };
+        self.pacer.answered(peer);
         self.pacer.measured(round_trip);
-        self.pace.set_stretch(self.pacer.stretch(), self.context.current());
+        self.pace.set_stretch(self.pacer.stretch(), now);
+        if self.pacer.has_lost_its_leader(now) {
+            self.pace.set_hurried(true);
+            // The next leader may have vanished with it, and requests must reach the one after in time.
+            let next_leader = self.next_leader(self.standing.lock().view());
+            self.status.send_modify(|status| status.next_leader = next_leader);
+        }
     }
 
     /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
@@ -158,11 +166,14 @@ impl<R: Runtime> Observer<R> {
         });
     }
 
-    /// Who leads the first turn after that of `view` that won't be passed over.
+    /// Who leads the first turn after that of `view` that won't be passed over or given up.
     fn next_leader(&self, mut view: View) -> Option<Seat> {
+        let now = self.context.current();
         self.committee.seats().find_map(|_| {
             view = view.next_term_start(self.views_a_turn);
-            Some(self.leader_of(view)).filter(|leader| !self.pacer.passes_over(*leader, view))
+            let leader = self.leader_of(view);
+            (!self.pacer.passes_over(leader, view) && !self.pacer.has_vanished(leader, now))
+                .then_some(leader)
         })
     }
 

@@ -125,7 +125,7 @@ impl Voter {
         let gossiping = context.child("gossip").spawn(|clock| gossip.run(clock, peers));
         let observer = Arc::new(Mutex::new(observer));
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
-        let (quorum, report) = (committee.quorum(), move |trip| listener.lock().measured(trip));
+        let (quorum, report) = (committee.quorum(), move |news| listener.lock().sounded(news));
         let asked = observer.clone();
         let is_calm = move || asked.lock().look_around();
         let measure = move |clock| measure_round_trips(clock, echoes, quorum, is_calm, report);

@@ -69,3 +69,21 @@ fn timeouts_grow_to_fit_slow_links_and_shrink_again() {
         });
     }
 }
+
+/// Messages take 40 to 120 ms, and no link closes.
+#[test]
+fn a_region_that_vanishes_with_three_leaders_in_a_row_costs_less_than_two_timeouts() {
+    simulate(12, LONG_TURN_MS, async |mut quay| {
+        quay.network.wires.lock().delay = Duration::from_millis(40);
+        quay.launch().await;
+        let seats = Vec::from_iter((0..12).map(|later| (quay.leader() + later) % 12));
+        let since = quay.now();
+        quay.partition(&seats[..3], &seats[3..]);
+        quay.pass_ms(5_000).await;
+        let stall = quay.record.longest_stall(since, quay.now());
+        println!("stalled for {stall:?}");
+        assert!(stall < Duration::from_millis(1_500), "{stall:?}");
+        quay.heal();
+        quay.settle(&[]).await;
+    });
+}

@@ -38,13 +38,21 @@ impl Echoes {
     }
 }
 
-/// Calls and answers until the links close, and passes on each new round trip to a quorum.
+/// What [`measure_round_trips`] reports.
+pub(crate) enum Sounding {
+    /// Every peer has been called.
+    Called,
+    /// `peer` has answered, and a quorum is now `round_trip` away.
+    Echo { peer: Seat, round_trip: Duration },
+}
+
+/// Calls and answers until the links close.
 pub(crate) async fn measure_round_trips(
     clock: impl Clock,
     (outbox, mut inbox): (Outbox, Inbox),
     quorum: usize,
     is_calm: impl Fn() -> bool,
-    mut report: impl FnMut(Duration),
+    mut report: impl FnMut(Sounding),
 ) {
     let (started, mut echoes) = (clock.current(), Echoes::default());
     let age = |now: SystemTime| now.duration_since(started).unwrap_or_default();
@@ -58,6 +66,7 @@ pub(crate) async fn measure_round_trips(
                 if now >= rests_until || !is_calm() {
                     outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
                     rests_until = now + CALM_GAP;
+                    report(Sounding::Called);
                 }
                 call_at = now + Timing::RETRY;
             }
@@ -71,7 +80,7 @@ pub(crate) async fn measure_round_trips(
                 }
                 let (now, sent) = (clock.current(), Duration::from_millis(u64::from_le_bytes(stamp)));
                 echoes.hear(peer, age(now).saturating_sub(sent), now);
-                report(echoes.to_quorum(quorum, now));
+                report(Sounding::Echo { peer, round_trip: echoes.to_quorum(quorum, now) });
             }
         }
     }

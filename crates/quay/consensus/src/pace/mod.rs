@@ -13,6 +13,6 @@ mod runtime;
 mod tests;
 
 pub(crate) use clock::EnginePace;
-pub(crate) use echoes::measure_round_trips;
+pub(crate) use echoes::{Sounding, measure_round_trips};
 pub(crate) use pacer::Pacer;
 pub(crate) use runtime::Paced;

@@ -25,6 +25,8 @@ const PASSED_OVER_MAX: Duration = Duration::from_secs(60);
 /// still grow, in case the block is too large to fetch in time.
 const ROUNDS_A_DOUBLING_WITHOUT_BASE: usize = 2;
 
+/// A leader has vanished if its echo is this much later than a quorum's, which is the shortest timeout.
+const ECHO_LATE_MAX: Duration = Duration::from_millis(400);
 /// A quorum is far away if its round trip stays above this.
 const FAR: Duration = Duration::from_millis(50);
 /// The most that one echo adds to the distance. One quick round trip takes it all back.
@@ -55,6 +57,10 @@ pub(crate) struct Pacer {
     strikes: Vec<usize>,
     /// The furthest view that each sequencer has voted to skip.
     skips: BTreeMap<Seat, View>,
+    /// The last view in which each sequencer voted for a block.
+    endorsements: BTreeMap<Seat, View>,
+    /// For each seat: when the first call since its last echo went out.
+    unanswered_since: Vec<Option<SystemTime>>,
     /// The factor on the timeouts that failed turns have led to.
     stretch: u32,
     /// The round trip to the nearest quorum.
@@ -83,6 +89,8 @@ impl Pacer {
             turn: None,
             strikes: vec![0; sequencers],
             skips: BTreeMap::new(),
+            endorsements: BTreeMap::new(),
+            unanswered_since: vec![None; sequencers],
             stretch: 1,
             round_trip: Duration::ZERO,
             distance: Duration::ZERO,
@@ -164,6 +172,36 @@ impl Pacer {
         gives_up
     }
 
+    /// Every peer has been asked for an echo.
+    pub fn called(&mut self, now: SystemTime) {
+        self.unanswered_since.iter_mut().for_each(|since| _ = since.get_or_insert(now));
+    }
+
+    /// `peer` has sent one.
+    pub fn answered(&mut self, peer: Seat) {
+        self.unanswered_since[usize::from(peer.0)] = None;
+    }
+
+    /// Whether the echoes of `peer` have stopped: one that loses its power or its network closes no link.
+    /// Echoes also queue behind a large block, so this is off while the timeouts are stretched.
+    pub fn has_vanished(&self, peer: Seat, now: SystemTime) -> bool {
+        let is_late = |since: SystemTime| now >= since + self.round_trip + ECHO_LATE_MAX;
+        peer != self.me
+            && self.stretch() == 1
+            && self.unanswered_since[usize::from(peer.0)].is_some_and(is_late)
+    }
+
+    /// Returns whether to give the view up now, because its leader has vanished without proposing.
+    pub fn has_lost_its_leader(&mut self, now: SystemTime) -> bool {
+        let Some(LeaderTurn { leader, .. }) = self.turn else { return false };
+        if self.endorsements.get(&leader) == Some(&self.view) {
+            return false;
+        }
+        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let heard = seats.filter(|seat| *seat != self.me && !self.has_vanished(*seat, now));
+        self.linked_to(&Vec::from_iter(heard))
+    }
+
     /// `voter` has voted to skip `view`. Returns whether that is what loses the current view.
     pub fn skipped(&mut self, voter: Seat, view: View) -> bool {
         let was_lost = self.is_lost();
@@ -174,6 +212,7 @@ impl Pacer {
 
     /// `voter` has voted for a block in `view`. Returns whether to give the view up now.
     pub fn endorsed(&mut self, voter: Seat, view: View) -> bool {
+        self.endorsements.insert(voter, view);
         let is_own = (voter, view) == (self.me, self.view);
         is_own && std::mem::take(&mut self.owes_block) && self.is_lost()
     }
@@ -223,7 +262,9 @@ impl Pacer {
         } else if turn.has_block {
             *strikes = strikes.saturating_sub(1);
         }
-        let has_failed = lasted >= timeout && !turn.saw_confirmation;
+        let may_have_vanished = self.stretch() == 1 && !turn.has_block;
+        let waited = if may_have_vanished { timeout.min(ECHO_LATE_MAX) } else { timeout };
+        let has_failed = lasted >= waited && !turn.saw_confirmation;
         self.failed_turns += usize::from(has_failed);
         let slow_turns = ROUNDS_A_DOUBLING_WITHOUT_BASE * self.strikes.len();
         let may_double = !self.lacks_base || self.failed_turns.is_multiple_of(slow_turns);
