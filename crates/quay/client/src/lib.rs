@@ -16,6 +16,7 @@
 //! ```
 
 mod archive;
+mod bandwidth;
 mod blocks;
 mod client;
 mod error;

@@ -157,6 +157,11 @@ impl<C: Call> Frames<C> {
         }
     }
 
+    /// How much has come of frames that are yet to be returned.
+    pub(crate) fn pending_bytes(&self) -> usize {
+        self.buffer.len() + self.decoding.as_ref().map_or(0, |_| self.last_bytes)
+    }
+
     /// The next frame, which must exist.
     pub(crate) async fn expect(&mut self) -> Result<C::Frame, Failure> {
         self.next().await?.ok_or_else(|| Failure::Unreachable("the answer ended early".into()))

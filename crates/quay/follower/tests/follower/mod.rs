@@ -14,4 +14,5 @@ mod indexing;
 mod json;
 mod rejections;
 mod stale_sources;
+mod thin_links;
 mod versions;
