@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
 use crate::error::Failure;
+use crate::nodes::Choice;
 use crate::shared::Core;
 use crate::tally::Tally;
 use crate::wire::{Code, Problem};
@@ -62,7 +63,8 @@ impl Core {
         let note = |failure: &Failure| {
             met_overload.fetch_or(matches!(failure, Failure::Overloaded), Ordering::Relaxed);
         };
-        let ending = self.race(patience, |node| attempt(node).inspect_err(note)).await;
+        let ending =
+            self.race_from(Choice::Near, patience, |node| attempt(node).inspect_err(note)).await;
         // Don't count a quick refusal for overload: it comes just when confirmations are slow, and
         // would shorten the patience.
         if !met_overload.into_inner() || began.elapsed() > patience {
@@ -80,12 +82,24 @@ impl Core {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        self.race_from(Choice::Any, patience, attempt).await
+    }
+
+    async fn race_from<T, F>(
+        &self,
+        choice: Choice,
+        patience: Duration,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
         self.check_no_fork()?;
         let deadline = Instant::now() + self.options.timeout;
         let mut attempts = FuturesUnordered::new();
         let mut race = Race::new(self, patience);
         loop {
-            if let Some(node) = race.next_runner() {
+            if let Some(node) = race.next_runner(choice) {
                 let (attempt, handle) = abortable(attempt(node));
                 attempts.push(async move { (node, attempt.await) });
                 race.running.push_back((node, handle));
@@ -165,12 +179,13 @@ impl<'a> Race<'a> {
     }
 
     /// The node to ask now, if any.
-    fn next_runner(&mut self) -> Option<usize> {
+    fn next_runner(&mut self, choice: Choice) -> Option<usize> {
         if self.next_start.is_some() {
             return None;
         }
         let is_idle = |node| self.running.iter().all(|(busy, _)| *busy != node);
-        let Some(node) = self.core.nodes.pick(|node| !self.tried[node] && is_idle(node)) else {
+        let Some(node) = self.core.nodes.pick(choice, |node| !self.tried[node] && is_idle(node))
+        else {
             self.tried.fill(false);
             self.next_start = Some(Instant::now() + self.rest);
             self.rest = (self.rest * 2).min(MAX_REST);

@@ -83,7 +83,13 @@ async fn a_quay_that_is_a_tenth_short_of_cpu_keeps_nine_tenths_of_its_pace() {
 async fn when_every_sequencer_is_slow_new_calls_still_go_to_sequencers() {
     let client = client();
     (0..SEQUENCERS).for_each(|node| client.core.nodes.was_slow(node));
-    assert!(client.core.nodes.pick(|_| true).is_some_and(|node| node < SEQUENCERS));
+    assert!(
+        client
+            .core
+            .nodes
+            .pick(crate::nodes::Choice::Any, |_| true)
+            .is_some_and(|node| node < SEQUENCERS)
+    );
 }
 
 #[tokio::test(start_paused = true)]

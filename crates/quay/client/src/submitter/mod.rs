@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::Failure;
+use crate::nodes::Unanswered;
 use crate::shared::Core;
 use crate::tally::{Jury, Tally};
 use crate::wire::{Code, MAX_BATCH, MAX_CALL_BYTES, RETRY_SECONDS_MAX, Submit, SubmitNews};
@@ -235,7 +236,7 @@ impl Delivery {
         // One frame of rejections and one for each request is the most that a node has to say.
         for _ in 0..=sent.len() + 1 {
             let frame = news.next().await?;
-            drop(unanswered.take());
+            unanswered.take().into_iter().for_each(Unanswered::end);
             match frame {
                 Some(SubmitNews::Rejected(rejected)) => {
                     let says_overloaded = rejected.iter().any(|(_, why)| is_overload(why));
