@@ -5,12 +5,14 @@ Tests: `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` (expect
 
 ## How it shows
 
-One side of a fork mints a deposit, and runs for 12 more blocks. The members keep the other side. The lot moves to the new bridge, but its depositor gets nothing, and the coins are listed as owed to nobody.
+One side of a fork mints a deposit, and runs for 12 more blocks before it halts or sees a rogue seal. The members keep the other side. The lot moves to the new bridge, but its depositor gets nothing, and the coins are listed as owed to nobody.
 Likewise such a side's older Payouts aren't charged back, so their operators are owed last. After a reorg of over 17 blocks, an undone mint falls on the bonds, and an undone withdrawal isn't returned.
 
 ## Cause
 
 [A refounding](../refounding.md) reads only states. A crossing's row leaves for the archive `finished_blocks` after it ends, and Keelchain doesn't show whose it was.
+
+A side now keeps its rows from its first rogue seal on. Where both sides pay withdrawals that comes within about 7 blocks, so what is left is a quiet fork, or a very deep reorg.
 
 ## What to try
 

@@ -43,7 +43,7 @@ pub struct Arguments {
     first_start: bool,
     #[command(flatten)]
     old: OldFiles,
-    /// Accept a refounding that left coins in the old vault, or an old Payout that can still be mined.
+    /// Accept a refounding that left coins in the old vault, or an old Payout or Sweep that can still be mined.
     #[arg(long, requires = "old_network")]
     abandon: bool,
 }
@@ -72,7 +72,8 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let settled = review.settlement().await?;
         let genesis = review.genesis(&settled).await?;
         review.print(&settled);
-        let is_whole = settled.pending().count() + settled.stranded.len() == 0;
+        let is_whole =
+            settled.pending().count() + settled.stranded.len() + settled.unrefunded.len() == 0;
         ensure!(
             is_whole || abandon,
             "not all had moved by the cut-off: give --abandon if you agree to that"

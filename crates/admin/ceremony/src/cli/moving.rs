@@ -37,7 +37,8 @@ pub struct MoveArguments {
     sources: Sources,
     /// The old members' files from `ceremony sign`.
     signatures: Vec<PathBuf>,
-    /// Go on without whatever these signatures can't move. Those coins are lost to the new bridge.
+    /// Go on without whatever these signatures can't move, which is lost to the new bridge, and
+    /// without waiting for depositors' Refunds.
     #[arg(long)]
     abandon: bool,
     /// Where to write the deed with its cut-off.
@@ -80,10 +81,12 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
         let tip = node.tip().await?;
         let now = review.settlement_at(tip.height).await?;
         let awaited = signed_moves(&now, &signed, abandon)?;
-        if awaited.is_empty() {
+        if awaited.is_empty() && (abandon || now.unrefunded.is_empty()) {
             let buried = review.settlement_at(tip.height.saturating_sub(depth)).await?;
             let coins = |it: &Settlement| Vec::from_iter(it.pending().map(|it| it.coin));
-            if (&buried.moved, coins(&buried)) == (&now.moved, coins(&now)) {
+            if (&buried.moved, &buried.unrefunded, coins(&buried))
+                == (&now.moved, &now.unrefunded, coins(&now))
+            {
                 break node
                     .block_at(tip.height.saturating_sub(depth))
                     .await?
@@ -92,6 +95,9 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
         }
         let mut news =
             vec![format!("{} coins have yet to move. Waiting for Keelchain...", awaited.len())];
+        news.extend(now.unrefunded.iter().map(|it| {
+            format!("Waiting for a Refund of {it}, or of another deposit in its Sweep...")
+        }));
         for one in awaited {
             news.extend(send(node, one, &signed).await?);
         }

@@ -155,6 +155,7 @@ impl Review {
             if self.predecessor.cut_off.is_some() { "Left behind" } else { "Yet to move" };
         line(unmoved, settled.moves.iter().map(|it| it.coin.value).collect());
         line("Funding open offers", settled.cancellations.iter().map(|it| it.coin.value).collect());
+        settled.unrefunded.iter().for_each(|it| println!("An old Sweep could still spend {it}"));
         for (coin, reason) in &settled.stranded {
             println!("Can't move {} at {}: {reason}", coins(coin.value), coin.outpoint);
         }
@@ -189,6 +190,7 @@ pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyh
             "unmoved": Vec::from_iter(settled.moves.iter().map(|it| it.coin)),
             "stranded": settled.stranded,
             "open_offers": settled.cancellations.len(),
+            "unrefunded": settled.unrefunded,
             "owed": settled.shares.owed,
             "shortfall": settled.shares.shortfall,
             "surplus": settled.shares.surplus,

@@ -55,7 +55,7 @@ fn as_stated(state: &State) -> anyhow::Result<Books> {
 fn mints(old: &OldBridge) -> BTreeMap<(OutPoint, Txid), (AccountId, Amount)> {
     let mut mints = BTreeMap::new();
     for state in old.sides.iter().rev() {
-        for (_, plan) in state.plans.iter() {
+        for (_, plan) in state.plans.iter().filter(|(_, it)| state.is_stored(it)) {
             for it in &plan.sweep.deposits {
                 let amount = it.coin.value.checked_sub(plan.fee_each).unwrap_or_default();
                 mints.insert((it.coin.outpoint, plan.txid), (AccountId(it.terms.account), amount));
@@ -87,10 +87,8 @@ async fn correct_mints(
         let row = kept.deposits.get(&outpoint);
         let payee = row.and_then(|it| it.advance).map_or(owner, |it| it.lender);
         // With no row, the kept state either never saw the deposit, or has archived its mint.
-        let may_be_archived =
-            |height| height + kept.settings().finished_blocks <= kept.keelchain().buried.height.0;
         let is_minted = row.map_or(
-            height.is_some_and(may_be_archived),
+            height.is_some_and(|it| may_be_archived(kept, it)),
             |it| matches!(it.status, DepositStatus::Minted { sweep: by, .. } if by == sweep),
         );
         match (is_minted, height) {
@@ -100,6 +98,13 @@ async fn correct_mints(
         }
     }
     Ok(())
+}
+
+/// Whether the rows of a Sweep that was mined at `height` may have left `state`. They leave in order.
+fn may_be_archived(state: &State, height: u32) -> bool {
+    let minted = height + u32::from(state.params().burial_blocks) - 1;
+    let oldest_kept = state.finished.iter().next().map_or(state.tip(), |(_, page)| page.until);
+    minted + state.settings().finished_blocks <= oldest_kept.min(state.tip()).0
 }
 
 /// Gives an operator its credit back if a reorg undid its Take or its Redeem. The lot is then either
@@ -119,6 +124,7 @@ async fn restore_undone_takes(
         let vanished = undone_maker.and_then(|it| it.output.get(vout as usize).cloned());
         if let Some(lot) = chain.output(input.previous_output).await?.or(vanished)
             && let Some((_, Guard::Lot(_))) = old.vault_scripts.get(&lot.script_pubkey)
+            && !old.kept().alarms.contains(&input.previous_output)
         {
             add(&mut books.balances, payee, lot.value);
         }
@@ -139,7 +145,8 @@ fn charge_takes(old: &OldBridge, vault: &Vault, books: &mut Books) -> anyhow::Re
             kept.tally(row.account, Tallied::CreditForfeited),
         );
     }
-    for (lot, height, spender) in vault.gone.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_)))
+    for (lot, height, spender) in
+        vault.spent.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_)))
     {
         // A side that is behind still lists a lot whose Take the kept state has settled.
         let is_settled = lot.row.is_some()
@@ -156,7 +163,8 @@ fn charge_takes(old: &OldBridge, vault: &Vault, books: &mut Books) -> anyhow::Re
     Ok(())
 }
 
-/// A Take is known by its connector, since its claimant can make it pay another operator's wallet.
+/// A Take is known by its connector, since its claimant can make it pay another operator's wallet,
+/// or a script of the vault whose keys are all cheats'.
 fn taker(old: &OldBridge, lot: &OldCoin, spender: &Transaction) -> Option<AccountId> {
     let state = &old.sides[lot.side];
     let claimant = lot.row.as_ref().and_then(|row| {

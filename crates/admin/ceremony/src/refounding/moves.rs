@@ -72,6 +72,21 @@ impl Move {
         Ok(Self { coin, drafts, sequencers: context.roster().sequencers.clone() })
     }
 
+    /// Whether another transaction has spent a stake output that it needs, or its last connector.
+    pub(super) async fn is_blocked(&self, chain: &impl Chain) -> anyhow::Result<bool> {
+        let (escapes, others): (Vec<_>, Vec<_>) =
+            self.drafts.iter().partition(|it| it.unsigned().input.len() > 1);
+        for draft in others.iter().chain(escapes.last()) {
+            if let Some(input) = draft.unsigned().input.last()
+                && let Some((_, spender)) = chain.spender(input.previous_output).await?
+                && spender.compute_txid() != draft.txid()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For each Payout that could still be mined, a spend of one of its funding coins back to its
     /// operator's wallet. Its users get their escrow back, and must not be paid by it later too.
     pub(super) async fn cancelling_offers(
@@ -128,6 +143,7 @@ fn escapes(
     let mut drafts =
         branches.iter().map(|it| stake_context.by_recovery(it)).collect::<Result<Vec<_>, _>>()?;
     for (graph, signatures) in state.escape_graphs(lot)?.iter().zip(&signed.escapes) {
+        graph.verify(signatures).context("its graph is false")?;
         drafts.push(std::mem::replace(&mut stake_context, context).by_recovery(graph.claim())?);
         drafts.push(graph.escape_by_recovery(context, &covenant, signatures)?);
         drafts.push(onward(context.recover_escape_output(graph.escape_output())?)?);

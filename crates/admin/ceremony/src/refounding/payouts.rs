@@ -98,7 +98,10 @@ impl<'a> Payouts<'a> {
     pub fn settle(&self, books: &mut Books) {
         let known = Vec::from_iter(self.old.sides.iter().map(paid_by));
         let mut open = BTreeMap::<TxOut, Vec<&Withdrawal>>::new();
-        self.open().for_each(|it| open.entry(it.output()).or_default().push(it));
+        // A reorg may have undone a Void, and let in the Payout that it had beaten.
+        let rows = self.old.kept().withdrawals.iter().map(|(_, row)| row);
+        let reclaimed = rows.filter(|it| matches!(it.status, WithdrawalStatus::Reclaimed(_)));
+        self.open().chain(reclaimed).for_each(|it| open.entry(it.output()).or_default().push(it));
         let mut payouts = Vec::from_iter(&self.unsettled);
         payouts.sort_by_key(|((_, txid), _)| {
             known.iter().position(|it| it.contains_key(txid)).unwrap_or(known.len())

@@ -1,5 +1,7 @@
 //! All that follows from the old states, the deed and Keelchain up to one block.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, Script, Transaction};
 use tx_graph::Coin;
@@ -7,7 +9,7 @@ use tx_graph::Coin;
 use super::chain::Chain;
 use super::debts;
 use super::moves::Move;
-use super::old_bridge::OldBridge;
+use super::old_bridge::{Guard, OldBridge};
 use super::predecessor::Predecessor;
 use super::shares::Shares;
 use super::vault::Vault;
@@ -22,6 +24,9 @@ pub(crate) struct Settlement {
     pub stranded: Vec<(Coin, String)>,
     /// Operators' coins that fund a Payout which could still be mined.
     pub cancellations: Vec<Move>,
+    /// A deposit of each old Sweep that could still be mined. After the cut-off that would take its
+    /// deposits into lots which no bridge counts. One Refund ends it.
+    pub unrefunded: BTreeSet<OutPoint>,
     /// With no cut-off yet, this counts on every one of `moves`.
     pub shares: Shares,
 }
@@ -36,7 +41,7 @@ impl Settlement {
     ) -> anyhow::Result<Self> {
         ensure!(!old.vault_scripts.contains_key(script), "the new bridge has the old one's keys");
         let mut undone = Vec::new();
-        for txid in std::collections::BTreeSet::from_iter(old.undone(chain).await?) {
+        for txid in BTreeSet::from_iter(old.undone(chain).await?) {
             let lost = deed.lost.iter().find(|it| it.compute_txid() == txid);
             undone.push(lost.with_context(|| {
                 format!(
@@ -58,6 +63,9 @@ impl Settlement {
         moved.dedup();
         for found in &vault.unmoved {
             match Move::of(old, found, (deed, script)) {
+                Ok(planned) if planned.is_blocked(chain).await? => {
+                    stranded.push((found.coin, "it has no Escape left".to_owned()));
+                }
                 Ok(planned) => moves.push(planned),
                 Err(reason) => stranded.push((found.coin, reason.to_string())),
             }
@@ -66,7 +74,15 @@ impl Settlement {
         let arriving = awaited.filter_map(|it| it.drafts.last()?.coin(0));
         let assets = moved.iter().copied().chain(arriving).map(|it| it.value).sum();
         let cancellations = Move::cancelling_offers(old, (deed, &undone), chain).await?;
-        Ok(Self { moved, moves, stranded, cancellations, shares: Shares::of(&books, assets)? })
+        let unrefunded = unrefunded(old, &undone, chain).await?;
+        Ok(Self {
+            moved,
+            moves,
+            stranded,
+            cancellations,
+            unrefunded,
+            shares: Shares::of(&books, assets)?,
+        })
     }
 
     /// What `moves` will pay miners out of the vault.
@@ -78,4 +94,33 @@ impl Settlement {
     pub fn pending(&self) -> impl Iterator<Item = &Move> {
         self.moves.iter().chain(&self.cancellations)
     }
+}
+
+async fn unrefunded(
+    old: &OldBridge,
+    undone: &[&Transaction],
+    chain: &impl Chain,
+) -> anyhow::Result<BTreeSet<OutPoint>> {
+    let planned = old.sides.iter().flat_map(|state| {
+        let signable = state.plans.iter().filter(|(_, it)| state.is_stored(it));
+        signable.map(|(_, it)| {
+            let coins = it.sweep.deposits.iter().map(|it| &it.coin).chain(it.sweep.vault_coins());
+            Vec::from_iter(coins.map(|it| it.outpoint))
+        })
+    });
+    let lost = undone.iter().filter_map(|it| {
+        let (_, guard) = old.vault_scripts.get(&it.output.first()?.script_pubkey)?;
+        matches!(guard, Guard::Lot(_))
+            .then(|| it.input.iter().map(|it| it.previous_output).collect())
+    });
+    let mut deposits = BTreeSet::new();
+    'sweeps: for inputs in planned.chain(lost) {
+        for &input in &inputs {
+            if chain.output(input).await?.is_none() || chain.spender(input).await?.is_some() {
+                continue 'sweeps;
+            }
+        }
+        deposits.extend(inputs.first());
+    }
+    Ok(deposits)
 }

@@ -1,6 +1,6 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use keelchain::Reorg;
 use quay_state::bridge::{LotId, View};
 use quay_state::{Action, NetworkId, State};
@@ -35,20 +35,35 @@ fn world() -> World {
     world
 }
 
-/// Moves the vault with the seal, and closes the books. The world's own state is the one kept.
-async fn refound(world: &mut World, others: &[State], lost: Vec<Transaction>) -> Settlement {
+/// Where things stand. The world's own state is the one kept.
+async fn settle(
+    world: &World,
+    others: &[State],
+    lost: &[Transaction],
+    has_seal: bool,
+) -> Settlement {
     let old = OldBridge::new([std::slice::from_ref(&world.state), others].concat()).unwrap();
-    let (network, rescuers) = (NetworkId([0; 32]), vec![OperatorId(0)]);
-    let deed =
-        Predecessor { network, blocks: Vec::new(), lost, rescuers, fee_rate: RATE, cut_off: None };
-    let script: ScriptBuf =
-        testkit::Cast::new(2, 1, 0).unwrap().context.escape_output().script_pubkey().into();
-    let forecast = Settlement::of(&old, &deed, (&script, None), world).await.unwrap();
+    let deed = Predecessor {
+        network: NetworkId([0; 32]),
+        blocks: Vec::new(),
+        lost: lost.to_vec(),
+        rescuers: Vec::from_iter(has_seal.then_some(OperatorId(0))),
+        fee_rate: RATE,
+        cut_off: None,
+    };
+    let new = testkit::Cast::new(2, 1, 0).unwrap();
+    let script = new.context.escape_output().script_pubkey();
+    Settlement::of(&old, &deed, (script, None), world).await.unwrap()
+}
+
+/// Moves the vault with the seal, and closes the books.
+async fn refound(world: &mut World, others: &[State], lost: Vec<Transaction>) -> Settlement {
+    let forecast = settle(world, others, &lost, true).await;
     let keys = world.cast.operators.iter().chain(&world.cast.sequencers);
     let signed = Vec::from_iter(keys.map(|it| Signatures::make(it, forecast.pending()).unwrap()));
     forecast.pending().for_each(|it| world.send(&complete(it, &it.drafts[0], &signed).unwrap()));
     world.keelchain.mine(world.time_ms);
-    let settled = Settlement::of(&old, &deed, (&script, None), world).await.unwrap();
+    let settled = settle(world, others, &lost, true).await;
     assert_eq!(settled.pending().count() + settled.stranded.len(), 0);
     assert_eq!(settled.shares.opening_balances, forecast.shares.opening_balances);
     settled
@@ -204,4 +219,61 @@ async fn a_deposit_that_another_side_minted_long_before_its_halt_is_kept() {
         world.mine(20);
     });
     assert_has(&refound(&mut world, &[other], Vec::new()).await, By::User, coins(163));
+}
+
+#[tokio::test]
+async fn a_side_that_has_seen_a_rogue_seal_keeps_its_last_crossings_for_the_refounding() {
+    let mut world = World::with(|settings| settings.finished_blocks = 12);
+    world.open().unwrap();
+    let other = on_another_side(&mut world, |world| {
+        let [deposit] = world.deposit([coins(3)]);
+        world.sweep(deposit);
+        world.earn(1, coins(30));
+        let baton = world.state.lanes.iter().next().unwrap().1.baton;
+        let rogue = tx_graph::Void { baton, fee_rate: RATE }.draft(&world.cast.context).unwrap();
+        world.send(&world.cast.seal(rogue).unwrap().finish().unwrap());
+        world.mine(30);
+    });
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    assert_has(&settled, By::User, OPENING_BALANCE + coins(3) - coins(30));
+    assert_has(&settled, By::Operator(1), BOND + coins(30));
+}
+
+#[tokio::test]
+async fn a_withheld_sweep_keeps_the_books_open_until_it_is_mined() {
+    let mut world = world();
+    let [deposit] = world.deposit([coins(3)]);
+    let withheld = world.sign_plan(world.plan_of(deposit));
+    assert!(settle(&world, &[], &[], true).await.unrefunded.contains(&deposit.outpoint));
+    world.send(&withheld);
+    world.keelchain.mine(world.time_ms);
+    assert!(settle(&world, &[], &[], true).await.unrefunded.is_empty());
+}
+
+#[tokio::test]
+async fn without_the_seal_a_lot_outlasts_two_vetoes_and_the_third_puts_it_in_the_shortfall() {
+    for (vetoes, lost) in [(2, coins(0)), (3, coins(10))] {
+        let mut world = world();
+        let forecast = settle(&world, &[], &[], false).await;
+        let keys = world.cast.operators.iter().chain(&world.cast.sequencers[..2]);
+        let signed =
+            Vec::from_iter(keys.map(|it| Signatures::make(it, forecast.pending()).unwrap()));
+        let mut transactions = Vec::new();
+        for of in forecast.pending() {
+            transactions.extend(of.drafts.iter().map(|it| complete(of, it, &signed).unwrap()));
+        }
+        let graphs = world.state.escape_graphs(world.state.lots.get(&LotId(0)).unwrap()).unwrap();
+        let covenants = &world.state.graphs.get(&LotId(0)).unwrap().escapes;
+        for (graph, signatures) in graphs.iter().zip(covenants).take(vetoes) {
+            transactions.push(world.signed(graph.veto(signatures).unwrap(), 0).finish().unwrap());
+        }
+        for _ in 0..90 {
+            transactions.retain(|it| world.keelchain.submit(it.clone()).is_err());
+            world.keelchain.mine(world.time_ms);
+        }
+        let settled = settle(&world, &[], &[], false).await;
+        assert_eq!(settled.pending().count(), 0);
+        assert_eq!(settled.stranded.iter().map(|it| it.0.value).sum::<Amount>(), lost);
+        assert_has(&settled, By::Operator(0), BOND - lost / 4);
+    }
 }

@@ -26,8 +26,8 @@ pub(super) struct Vault {
     /// Under the new bridge's script.
     pub moved: Vec<Coin>,
     pub unmoved: Vec<OldCoin>,
-    /// Spent out of the vault, by this transaction at this height.
-    pub gone: Vec<(OldCoin, u32, Transaction)>,
+    /// Spent by this transaction at this height, out of the vault or within it.
+    pub spent: Vec<(OldCoin, u32, Transaction)>,
 }
 
 impl Vault {
@@ -79,16 +79,8 @@ impl Vault {
             let is_vault = |it: &Script| it == new_script || old.vault_scripts.contains_key(it);
             let kept = (0..).zip(&spender.output).filter(|(_, it)| is_vault(&it.script_pubkey));
             let txid = spender.compute_txid();
-            pending.extend(kept.clone().map(|(vout, _)| OutPoint::new(txid, vout)));
-            // A Take may pay any outputs, so dust for the vault must not pass it off as a migration.
-            if kept.map(|(_, it)| it.value).sum::<bitcoin::Amount>() < coin.value
-                && !spender
-                    .output
-                    .iter()
-                    .all(|it| it.script_pubkey == *new_script && spender.input.len() == 1)
-            {
-                vault.gone.push((found, height, spender));
-            }
+            pending.extend(kept.map(|(vout, _)| OutPoint::new(txid, vout)));
+            vault.spent.push((found, height, spender));
         }
         Ok(vault)
     }

@@ -100,3 +100,27 @@ fn after_a_rogue_seal_the_bridge_is_wound_down_with_every_coin_accounted_for() {
     let moving = Draft::emptying(inputs, &world.user_script(), RATE).unwrap();
     world.send(&world.cast.sign_by_covenant(moving).unwrap().finish().unwrap());
 }
+
+#[test]
+fn true_facts_that_a_deep_reorg_overtook_are_no_breach_once_they_are_buried_again() {
+    use quay_state::{bridge::Aftermath, codec};
+    let mut world = testkit::world::World::new();
+    world.must_be_solvent = false;
+    world.open().unwrap();
+    world.mine(8);
+    let [deposit] = world.deposit([coins(5)]);
+    world.sweep(deposit);
+    let mut checker = operator::FactChecker::new(world.state.clone());
+    world.played = Some(Vec::new());
+    world.mine(6);
+    let facts = world.played.take().unwrap().into_iter().filter_map(|it| it.body.facts);
+    facts.for_each(|it| checker.hear(codec::decode(&it).unwrap()));
+    world.reorg(keelchain::Reorg { depth: 6, ..Default::default() });
+    world.mine(6);
+    let Aftermath::Reburied(report) = world.view.aftermath(&world.state) else { panic!() };
+    for seat in 0..3 {
+        world.ask(By::Sequencer(seat), BridgeAction::ReportReburial(report.into())).unwrap();
+    }
+    checker.check(&world.view, &world.state);
+    assert_eq!((checker.breach(), checker.is_level()), (None, true));
+}

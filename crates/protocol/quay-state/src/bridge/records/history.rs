@@ -181,7 +181,8 @@ impl Step<'_> {
     }
 
     fn forget_finished(&mut self, first: u64) -> Option<usize> {
-        (self.finished.get(&first)?.until <= self.tip()).then_some(())?;
+        // A refounding needs the last crossings of each side of a fork, however late its members act.
+        (self.finished.get(&first)?.until <= self.tip() && !self.has_rogue_seal()).then_some(())?;
         let crossings = self.finished.remove(&first)?.crossings;
         for id in &crossings {
             match *id {
