@@ -35,7 +35,7 @@ pub fn push_forged(captors: &mut Captors, forge: impl FnOnce(&mut State)) {
         Certificate::sign(network, &forged.header.digest(), height, &captors.seeds);
     let (height, mut restore) = (forged.header.height, Restore::new(network, forged).unwrap());
     while !restore.is_complete() {
-        restore.add(forger.snapshot_chunk(height, restore.cursor()).unwrap()).unwrap();
+        restore.add(forger.snapshot_piece(height, restore.cursor()).unwrap()).unwrap();
     }
     captors.replica.install(restore.finish().unwrap()).unwrap();
     captors.serve();

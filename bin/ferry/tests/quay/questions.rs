@@ -8,7 +8,7 @@ use commonware_codec::Encode;
 use consensus::{Channel, Seat, Taps};
 use harness::cluster::Disk;
 use harness::quay::{Load, TestbedPlan};
-use quay_state::{Blob, MAX_BLOCK_BYTES, QuayHeight, codec};
+use quay_state::{MAX_BLOCK_BYTES, QuayHeight, Subtrie, codec};
 use sequencer::Tuning;
 use tokio::task::JoinSet;
 
@@ -68,8 +68,9 @@ async fn questions_about_snapshots_dont_keep_a_sequencer_with_no_disk_from_getti
     // The cheats are flooded too, which stands for their not answering.
     for (seat, &node) in (0..).zip(&quay.all()[..9]) {
         let offer = quay.client(&[node]).unwrap().snapshot(QuayHeight::GENESIS).await.unwrap();
-        // `Message::Question(0, Question::Chunk { .. })`.
-        let question = codec::encode(&(0u8, 0u64, 1u8, offer.evidence().height, None::<Blob>));
+        // `Message::Question(0, Question::Piece { .. })`.
+        let question =
+            codec::encode(&(0u8, 0u64, 1u8, offer.evidence().height, Subtrie::default()));
         for taps in &taps {
             let question = question.clone().into();
             floods.spawn(repeat(taps.clone(), Channel::Snapshots, Seat(seat), question));

@@ -76,7 +76,7 @@ pub(crate) fn check_links<'a>(
 /// Some of a state's entries. Only all of them together can be checked against a header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotChunk {
-    /// In the order of [`quay_state::State::entries`].
+    /// In any order.
     #[serde(deserialize_with = "codec::at_most::<MAX_CHUNK_ENTRIES, _, _>")]
     pub entries: Vec<Entry>,
     /// Whether the state ends here.

@@ -9,6 +9,7 @@ mod certificate;
 mod chain;
 mod committees;
 mod error;
+mod piece;
 mod succession;
 mod trie;
 
@@ -19,5 +20,6 @@ pub use chain::{
 };
 pub use committees::Committees;
 pub use error::ProofError;
+pub use piece::SnapshotPiece;
 pub use succession::{MAX_HANDOVERS, Succession};
 pub use trie::{Hasher, Leaf, Proof};

@@ -5,48 +5,54 @@
 //! as they pile up. See `journal/accounts-in-layers.md`.
 
 mod layer;
+mod shard;
 
 use std::{
     collections::{BTreeMap, btree_map},
-    ops::Bound,
     sync::Arc,
 };
 
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    AccountId, Blob, Entry, Writes,
+    Account, AccountId, Blob, Entry, LayerName, ShardLoader, StoredLayer, Subtrie, Writes,
     codec::{self, DecodeError},
     table::{Entries, Stored, canonical},
+    wallet_rows::{Layered, WalletTable},
 };
-use layer::{Layer, SHARDS, shard_of};
+use layer::{Place, Row, SHARDS, path_of, shard_of, within_shard};
+use shard::Shard;
 
-/// An ordered map by account, shared between a state and its forks. Only this crate can change its rows.
+/// A map by account, shared between a state and its forks. Only this crate can change its rows. They
+/// are in the order of their paths in the Merkle trie, which depend on the table's `PREFIX`.
 #[derive(Clone)]
-pub struct AccountTable<V> {
+pub struct AccountTable<V, const PREFIX: u8> {
     /// The rows that were written, with `None` for a removal. Each block ends by emptying it, so a
     /// clone has nothing to copy.
     written: BTreeMap<AccountId, Option<V>>,
-    shards: Arc<Shards<V>>,
+    shards: Arc<Shards<V, PREFIX>>,
     len: usize,
 }
 
-/// For each range of ids, its layers from the oldest, which is the largest.
 #[derive(Clone)]
-struct Shards<V>([Vec<Arc<Layer<V>>>; SHARDS]);
+struct Shards<V, const PREFIX: u8>([Shard<V, PREFIX>; SHARDS]);
 
-type Rows<'a, V> = Box<dyn Iterator<Item = (&'a AccountId, &'a Option<V>)> + 'a>;
-
-impl<V> Default for AccountTable<V> {
+impl<V, const PREFIX: u8> Default for AccountTable<V, PREFIX> {
     fn default() -> Self {
-        Self { written: BTreeMap::new(), shards: Arc::new(Shards(Default::default())), len: 0 }
+        let shards = Arc::new(Shards(std::array::from_fn(|_| Shard(Vec::new()))));
+        Self { written: BTreeMap::new(), shards, len: 0 }
     }
 }
 
-impl<V: Clone> AccountTable<V> {
+impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
+    pub(crate) const PREFIX: u8 = PREFIX;
+
     /// The value under `id`.
     pub fn get(&self, id: &AccountId) -> Option<&V> {
+        if self.is_empty() {
+            return None;
+        }
         self.written.get(id).map_or_else(|| self.shards.get(id), Option::as_ref)
     }
 
@@ -65,23 +71,19 @@ impl<V: Clone> AccountTable<V> {
         self.len == 0
     }
 
-    /// All rows, in the order of their ids.
+    /// All rows, in an order that all replicas share.
     pub fn iter(&self) -> impl Iterator<Item = (&AccountId, &V)> {
-        self.after(None)
+        let settled = self.shards.0.iter().flat_map(|shard| shard::newest_rows(&shard.0));
+        let written = self.written.iter().map(|row| (Place::of(PREFIX, *row.0).start, row));
+        let written = written.sorted_by_key(|(start, _)| *start);
+        (settled.map(|(place, value)| (place.start, (&place.id, value))))
+            .merge_join_by(written, |old, new| (old.0, old.1.0).cmp(&(new.0, new.1.0)))
+            .map(|rows| rows.reduce(|_, new| new))
+            .filter_map(|(_, (id, value))| Some((id, value.as_ref()?)))
     }
 
-    fn after(&self, after: Option<AccountId>) -> impl Iterator<Item = (&AccountId, &V)> {
-        let settled = self.shards.0.iter().flat_map(move |layers| {
-            let none: Rows<V> = Box::new(std::iter::empty());
-            layers.iter().rfold(none, |newer, older| Box::new(overlay(older.after(after), newer)))
-        });
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        overlay(settled, self.written.range((start, Bound::Unbounded)))
-            .filter_map(|(id, value)| Some((id, value.as_ref()?)))
-    }
-
-    /// Each id whose value differs in `earlier`, with its old value and its new. Layers that the two
-    /// tables share are skipped.
+    /// Each id whose value differs in `earlier`, in order, with its old value and its new. Layers that
+    /// the two tables share are skipped.
     pub fn changes_since<'a>(
         &'a self,
         earlier: &'a Self,
@@ -89,12 +91,15 @@ impl<V: Clone> AccountTable<V> {
     where
         V: PartialEq,
     {
-        let unshared = self.shards.0.iter().zip(&earlier.shards.0).flat_map(|(new, old)| {
+        let shards = self.shards.0.iter().zip(&earlier.shards.0);
+        let unshared = shards.flat_map(|(Shard(new), Shard(old))| {
             let shared = new.iter().zip(old).take_while(|(new, old)| Arc::ptr_eq(new, old)).count();
-            let layers = new[shared..].iter().chain(&old[shared..]);
-            layers.map(|layer| layer.after(None).map(|(id, _)| id)).kmerge()
+            let [new, old] = [new, old].map(|layers| shard::newest_rows(&layers[shared..]));
+            let pairs = new.merge_join_by(old, |new, old| new.0.cmp(&old.0));
+            pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(new, old) if new.1 == old.1))
         });
-        let ids = unshared.merge(self.written.keys()).merge(earlier.written.keys()).dedup();
+        let ids = unshared.map(|pair| &pair.reduce(|new, _| new).0.id);
+        let ids = ids.chain(self.written.keys()).chain(earlier.written.keys()).sorted().dedup();
         ids.map(|id| (id, earlier.get(id), self.get(id))).filter(|(_, old, new)| old != new)
     }
 
@@ -148,37 +153,133 @@ impl<V: Clone> AccountTable<V> {
     }
 }
 
-impl<V: Clone> Shards<V> {
+impl<const PREFIX: u8> AccountTable<Account, PREFIX> {
+    /// The sum of all balances. It is counted from the rows, but only once for each layer.
+    pub(crate) fn total_units(&self) -> u128 {
+        let units = |account: &Account| account.balance.to_sat();
+        let settled = self.shards.0.iter().flat_map(|shard| {
+            let layers = shard.0.iter().enumerate();
+            layers.map(|(level, layer)| *layer.net_units.get_or_init(|| shard.net(level, units)))
+        });
+        let of = |account: Option<&Account>| i128::from(account.map_or(0, units));
+        let written =
+            self.written.iter().map(|(id, new)| of(new.as_ref()) - of(self.shards.get(id)));
+        settled.chain(written).sum::<i128>().unsigned_abs()
+    }
+}
+
+impl<V: Clone, const PREFIX: u8> Shards<V, PREFIX> {
     fn get(&self, id: &AccountId) -> Option<&V> {
-        self.0[shard_of(id)].iter().rev().find_map(|layer| layer.get(id))?.as_ref()
+        let place = Place::of(PREFIX, *id);
+        self.0[shard_of(place.start)].get(&place)
     }
 
-    /// Adds sorted rows as a shard's newest layer, merged with those that aren't several times larger.
-    fn push(&mut self, shard: usize, rows: Vec<(AccountId, Option<V>)>) {
-        // It varies, so that the shards don't all merge their largest layers in one block.
-        let times_larger = 6 + shard / 2;
-        let (layers, mut newer) = (&mut self.0[shard], Layer::from(rows));
-        while let Some(older) = layers.pop_if(|older| older.len() < times_larger * newer.len()) {
-            let mut rows = Vec::with_capacity(older.len() + newer.len());
-            // A removal is kept for as long as an older layer may have the row.
-            overlay(older.after(None), newer.after(None))
-                .filter(|(_, value)| value.is_some() || !layers.is_empty())
-                .for_each(|(id, value)| rows.push((*id, value.clone())));
-            newer = rows.into();
+    /// Adds sorted rows as the newest.
+    fn push(self: &mut Arc<Self>, rows: impl IntoIterator<Item = Row<V>>) {
+        for (shard, rows) in &rows.into_iter().chunk_by(|(place, _)| shard_of(place.start)) {
+            Arc::make_mut(self).0[shard].push(shard, rows.collect());
         }
-        layers.push(Arc::new(newer));
+    }
+
+    /// The rows in `subtries`, which are in order and apart.
+    fn under(
+        &self,
+        subtries: &[Subtrie],
+    ) -> impl Iterator<Item = (&Place, &V)> + use<'_, V, PREFIX> {
+        let mut nearby = Vec::new();
+        for subtrie in subtries {
+            let starts = subtrie.starts();
+            for shard in shard_of(*starts.start())..=shard_of(*starts.end()) {
+                let (starts, layers) = (within_shard(starts.clone(), shard), &self.0[shard].0);
+                nearby.extend(layers.iter().rev().map(|layer| (subtrie, layer.around(&starts))));
+            }
+        }
+        // Touching every row before any is tested lets their cache misses overlap.
+        let touched =
+            nearby.iter().flat_map(|(_, rows)| *rows).fold(0, |all, row| all ^ row.0.start);
+        std::hint::black_box(touched);
+        let mut found = Vec::new();
+        for layers in nearby.chunk_by(|one, next| std::ptr::eq(one.0, next.0)) {
+            let (subtrie, first) = (layers[0].0, found.len());
+            let (starts, is_deep) = (subtrie.starts(), subtrie.depth() > u64::BITS as usize);
+            found.extend(layers.iter().flat_map(|(_, rows)| *rows).filter(|(place, _)| {
+                starts.contains(&place.start)
+                    && (!is_deep || subtrie.paths().contains(&path_of(PREFIX, &place.id)))
+            }));
+            found[first..].sort_by(|one: &&Row<V>, other| Place::cmp(&one.0, &other.0));
+        }
+        found.dedup_by(|older, newer| older.0 == newer.0);
+        found.into_iter().filter_map(|(place, value)| Some((place, value.as_ref()?)))
     }
 }
 
-/// Merges sorted rows. Where both have an id, the newer counts.
-fn overlay<'a, V: 'a>(
-    older: impl Iterator<Item = (&'a AccountId, &'a V)>,
-    newer: impl Iterator<Item = (&'a AccountId, &'a V)>,
-) -> impl Iterator<Item = (&'a AccountId, &'a V)> {
-    older.merge_join_by(newer, |old, new| old.0.cmp(new.0)).map(|rows| rows.reduce(|_, new| new))
+/// What an account table's values are.
+trait Value: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<V: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static> Value for V {}
+
+impl<V: Value, const PREFIX: u8> WalletTable for Shards<V, PREFIX> {
+    fn encode_under(&self, subtries: &[Subtrie], rows: &mut Writes) {
+        self.under(subtries).for_each(|(place, value)| rows.push(&(PREFIX, place.id), Some(value)));
+    }
+
+    fn layers(&self) -> Vec<(LayerName, &dyn StoredLayer)> {
+        Vec::from_iter((0..).zip(&self.0).flat_map(|(shard, Shard(layers))| {
+            (0..).zip(layers).map(move |(level, layer)| ([PREFIX, shard, level], &**layer as _))
+        }))
+    }
 }
 
-impl<V: Clone + Serialize + DeserializeOwned> Stored for AccountTable<V> {
+impl<V: Value, const PREFIX: u8> Layered for AccountTable<V, PREFIX> {
+    fn settled(&self) -> Arc<dyn WalletTable> {
+        let mut table = self.clone();
+        table.forget_writes();
+        table.shards
+    }
+
+    fn loaders(&mut self) -> Vec<ShardLoader<'_>> {
+        *self = Self::default();
+        let shards = (0..).zip(&mut Arc::make_mut(&mut self.shards).0);
+        shards.map(|(number, shard)| ([PREFIX, number], shard as _)).collect()
+    }
+
+    fn recount(&mut self) {
+        let shards = self.shards.0.iter();
+        let nets = shards.flat_map(|shard| (0..shard.0.len()).map(|level| shard.net(level, |_| 1)));
+        self.len = nets.sum::<i128>() as usize;
+    }
+
+    /// It writes only the rows that differ, so the rest stay shared with the table's clones.
+    fn restore_under(
+        &mut self,
+        subtrie: Subtrie,
+        rows: &[(&[u8], &[u8])],
+    ) -> Result<(), DecodeError> {
+        self.forget_writes();
+        let mut new = Vec::new();
+        for (key, value) in rows {
+            if let Some(id) = key.strip_prefix(&[PREFIX]) {
+                new.push((Place::of(PREFIX, codec::decode(id)?), codec::decode::<V>(value)?));
+            }
+        }
+        new.sort_by_key(|(place, _)| *place);
+        new.dedup_by_key(|(place, _)| *place);
+        self.len += new.len();
+        let old = self.shards.under(&[subtrie]).inspect(|_| self.len -= 1);
+        let pairs = old.merge_join_by(new, |old, new| old.0.cmp(&new.0));
+        let changes = Vec::from_iter(pairs.filter_map(|pair| match pair {
+            EitherOrBoth::Both((_, old), (_, new)) if *old == new => None,
+            EitherOrBoth::Both(_, (place, new)) | EitherOrBoth::Right((place, new)) => {
+                Some((place, Some(new)))
+            }
+            EitherOrBoth::Left((place, _)) => Some((*place, None)),
+        }));
+        self.shards.push(changes);
+        Ok(())
+    }
+}
+
+impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
     fn read(&self, key: &[u8]) -> Option<Blob> {
         self.get(&canonical(key)?).map(|value| codec::encode(value).into())
     }
@@ -189,26 +290,24 @@ impl<V: Clone + Serialize + DeserializeOwned> Stored for AccountTable<V> {
             self.insert(id, value);
             return Ok(());
         }
-        let shards = Arc::make_mut(&mut self.shards);
-        if let [only] = &mut shards.0[shard_of(&id)][..]
-            && let Some(only) = Arc::get_mut(only).filter(|only| only.ends_before(&id))
+        let place = Place::of(PREFIX, id);
+        let number = shard_of(place.start);
+        let shard = &mut Arc::make_mut(&mut self.shards).0[number];
+        if let [only] = &mut shard.0[..]
+            && only.rows().last().is_none_or(|(last, _)| *last < place)
+            && let Some(only) = Arc::get_mut(only)
         {
             self.len += 1;
-            only.append(id, value);
+            only.extend(|rows| rows.push((place, Some(value))));
         } else {
-            self.len += usize::from(shards.get(&id).is_none());
-            shards.push(shard_of(&id), vec![(id, Some(value))]);
+            self.len += usize::from(shard.get(&place).is_none());
+            shard.push(number, vec![(place, Some(value))]);
         }
         Ok(())
     }
 
-    fn is_best_restored_in_order(&self) -> bool {
-        true
-    }
-
-    fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError> {
-        let rows = self.after(key.map(codec::decode).transpose()?);
-        Ok(Box::new(rows.map(move |(id, value)| Entry::of(prefix, id, value))))
+    fn entries(&self, prefix: u8) -> Entries<'_> {
+        Box::new(self.iter().map(move |(id, value)| Entry::of(prefix, id, value)))
     }
 
     fn row_count(&self) -> usize {
@@ -225,10 +324,9 @@ impl<V: Clone + Serialize + DeserializeOwned> Stored for AccountTable<V> {
     }
 
     fn forget_writes(&mut self) {
-        let written = std::mem::take(&mut self.written);
-        for (shard, rows) in &written.into_iter().chunk_by(|(id, _)| shard_of(id)) {
-            Arc::make_mut(&mut self.shards).push(shard, rows.collect());
-        }
+        let written = std::mem::take(&mut self.written).into_iter();
+        let rows = written.map(|(id, value)| (Place::of(PREFIX, id), value));
+        self.shards.push(rows.sorted_unstable_by(|one, other| one.0.cmp(&other.0)));
     }
 }
 

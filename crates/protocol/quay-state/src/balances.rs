@@ -28,9 +28,10 @@ impl State {
         self.accounts.get(account).map_or(Amount::ZERO, |account| account.balance)
     }
 
-    /// The sum of all balances. It visits every account, so it is for audits.
+    /// The sum of all balances, or the most that an amount can hold. It reads only the rows that no
+    /// earlier call has.
     pub fn total_balance(&self) -> Amount {
-        self.accounts.iter().map(|(_, account)| account.balance).sum()
+        self.accounts.total_units().try_into().map_or(Amount::MAX, Amount::from_sat)
     }
 
     /// The fees that were burned since the genesis.

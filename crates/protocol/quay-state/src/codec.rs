@@ -6,7 +6,7 @@
 use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 const ALWAYS_ENCODES: &str = "the ledger's types have known lengths and encode into memory";
 /// Room for a key, an account, or what a transfer's id is taken of.
@@ -31,7 +31,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Encodes a value at the end of `bytes`.
-pub(crate) fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
     *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect(ALWAYS_ENCODES);
 }
 
@@ -50,7 +50,9 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 }
 
 /// Decodes the value that `bytes` begin with, and returns the rest unread.
-pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+pub fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
     Ok(postcard::take_from_bytes(bytes)?)
 }
 

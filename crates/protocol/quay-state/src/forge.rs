@@ -30,7 +30,7 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Forge<K, V> for Table<K, V, S> {
     }
 }
 
-impl<V: Clone> Forge<AccountId, V> for AccountTable<V> {
+impl<V: Clone, const PREFIX: u8> Forge<AccountId, V> for AccountTable<V, PREFIX> {
     fn insert(&mut self, id: AccountId, value: V) -> Option<V> {
         AccountTable::insert(self, id, value)
     }

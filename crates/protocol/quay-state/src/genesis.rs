@@ -170,8 +170,7 @@ impl Genesis {
         if !rest.is_empty() {
             return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
         }
-        let units = state.accounts.iter().map(|(_, account)| u128::from(account.balance.to_sat()));
-        if units.sum::<u128>() > MAX_GENESIS_UNITS {
+        if state.accounts.total_units() > MAX_GENESIS_UNITS {
             return Err(GenesisError::Supply);
         }
         if !self.rules.devnet && state.has_bridge() && !state.params().sealed_takes {

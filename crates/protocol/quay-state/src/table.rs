@@ -1,11 +1,6 @@
 //! A typed map that clones in constant time and remembers what changed.
 
-use std::{
-    borrow::Borrow,
-    marker::PhantomData,
-    ops::{Bound, RangeBounds},
-    sync::Arc,
-};
+use std::{borrow::Borrow, marker::PhantomData, ops::RangeBounds, sync::Arc};
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -216,11 +211,7 @@ pub(crate) trait Stored {
 
     fn row_count(&self) -> usize;
 
-    fn is_best_restored_in_order(&self) -> bool {
-        false
-    }
-
-    fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError>;
+    fn entries(&self, prefix: u8) -> Entries<'_>;
 
     fn encode_all(&self, prefix: u8, take: &mut dyn FnMut(&Writes));
 
@@ -245,10 +236,8 @@ where
         Ok(())
     }
 
-    fn entries_after(&self, prefix: u8, key: Option<&[u8]>) -> Result<Entries<'_>, DecodeError> {
-        let start = key.map(codec::decode::<K>).transpose()?;
-        let rows = self.range((start.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        Ok(Box::new(rows.map(move |(key, value)| Entry::of(prefix, key, value))))
+    fn entries(&self, prefix: u8) -> Entries<'_> {
+        Box::new(self.iter().map(move |(key, value)| Entry::of(prefix, key, value)))
     }
 
     fn row_count(&self) -> usize {

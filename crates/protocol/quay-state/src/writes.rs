@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::codec;
+use crate::codec::{self, Blob};
 
 /// Few enough to stay in a cache.
 const BATCH_BYTES: usize = 64 << 10;
@@ -59,6 +59,14 @@ impl Writes {
             }
         });
         take(&batch);
+    }
+
+    /// The keys and values of the rows that are not removed. They go on sharing one buffer.
+    pub fn into_rows(self) -> impl Iterator<Item = (Blob, Blob)> {
+        let bytes = bytes::Bytes::from(self.bytes);
+        self.places.into_iter().filter_map(move |Place { key_start, key_end, value_end }| {
+            Some((Blob(bytes.slice(key_start..key_end)), Blob(bytes.slice(key_end..value_end?))))
+        })
     }
 
     /// In the order that they were added.

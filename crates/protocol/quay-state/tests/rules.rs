@@ -150,16 +150,6 @@ fn a_request_survives_json_and_the_binary_encoding() {
     assert_eq!(codec::decode::<Request>(&codec::encode(&request)).unwrap(), request);
 }
 
-#[test]
-fn entries_resume_after_any_key() {
-    let state = start();
-    let entries: Vec<_> = state.entries().collect();
-    for (position, entry) in entries.iter().enumerate() {
-        let rest: Vec<_> = state.entries_after(&entry.key).unwrap().collect();
-        assert_eq!(rest, entries[position + 1..]);
-    }
-}
-
 proptest! {
     #[test]
     fn coins_are_conserved_nothing_lands_twice_and_writes_describe_the_change(

@@ -46,4 +46,4 @@ pub use error::{Error, Fork};
 pub use evidence::{Evidence, Proven};
 pub use holders::Holder;
 pub use options::Options;
-pub use snapshot::SnapshotDownload;
+pub use snapshot::{SnapshotDownload, SnapshotSources};

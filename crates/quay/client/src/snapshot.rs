@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use quay_proof::SnapshotChunk;
-use quay_state::QuayHeight;
+use quay_proof::{SnapshotChunk, SnapshotPiece};
+use quay_state::{QuayHeight, Subtrie};
 use tokio::time::Instant;
 
 use crate::error::Failure;
 use crate::transport::Frames;
-use crate::wire::{Snapshot, SnapshotPart};
+use crate::wire::{Piece, Snapshot, SnapshotPart};
 use crate::{Client, Error, Evidence};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,8 +72,48 @@ impl SnapshotDownload {
         Err(Error::Unavailable(self.client.core.blame(self.evidence.node, &failure)?))
     }
 
+    /// Hangs up, to fetch the same state from all of the client's nodes in pieces.
+    pub fn into_sources(self) -> SnapshotSources {
+        SnapshotSources { client: self.client, evidence: self.evidence }
+    }
+
     /// Says that the chunks were false, so that the next download goes to another node.
     pub fn reject(&self) {
         self.client.core.nodes.lied(self.evidence.node);
+    }
+}
+
+/// The nodes that may hold a state which one of them has offered.
+pub struct SnapshotSources {
+    client: Client,
+    evidence: Evidence,
+}
+
+impl SnapshotSources {
+    /// The state's header, and the node that offered it.
+    pub fn evidence(&self) -> &Evidence {
+        &self.evidence
+    }
+
+    /// How many nodes there are.
+    pub fn count(&self) -> usize {
+        self.client.core.transport.nodes()
+    }
+
+    /// What `node` gives as the first piece of `subtrie`, unchecked.
+    pub async fn piece(&self, node: usize, subtrie: Subtrie) -> Result<SnapshotPiece, Error> {
+        let (core, call) = (&self.client.core, Piece { height: self.evidence.height, subtrie });
+        let asking = async { core.transport.call(node, &call).await?.only().await };
+        let failure = match tokio::time::timeout(CHUNK_TIMEOUT, asking).await {
+            Ok(Ok(piece)) => return Ok(piece),
+            Ok(Err(failure)) => failure,
+            Err(_) => Failure::Unreachable("a piece of its snapshot came too slowly".into()),
+        };
+        Err(Error::Unavailable(core.blame(node, &failure)?))
+    }
+
+    /// Shuns `node` as a liar, so that the next offer is another's.
+    pub fn reject(&self, node: usize) {
+        self.client.core.nodes.lied(node);
     }
 }

@@ -138,6 +138,20 @@ impl Call for Snapshot {
     type Frame = SnapshotPart;
 }
 
+/// Asks for a piece of a state that this node or another has just offered as a [`Snapshot`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Piece {
+    /// The state's height.
+    pub height: QuayHeight,
+    /// The answer is its first piece.
+    pub subtrie: quay_state::Subtrie,
+}
+
+impl Call for Piece {
+    const PATH: &'static str = "/v1/binary/piece";
+    type Frame = quay_proof::SnapshotPiece;
+}
+
 /// Asks for handovers, of which up to [`quay_proof::MAX_HANDOVERS`] come at once.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Handovers {

@@ -22,8 +22,8 @@ pub(crate) async fn save(replica: &Replica, index: &Index) -> anyhow::Result<()>
     let heading: Heading = (replica.succession().since(0).to_vec(), certified);
     let (index, runtime) = (index.clone(), Handle::current());
     let saving = spawn_blocking(move || {
-        let chunks = (1..).zip(head.chunks().map(|chunk| codec::encode(&chunk)));
-        let mut parts = chunks.chain([(0, codec::encode(&heading))]);
+        let pieces = (1..).zip(head.pieces().map(|piece| codec::encode(&piece)));
+        let mut parts = pieces.chain([(0, codec::encode(&heading))]);
         parts.try_for_each(|(part, body)| {
             runtime.block_on(index.save_checkpoint_part(height, part, body))
         })
@@ -71,7 +71,8 @@ async fn load(replica: &Replica, index: &Index, below: QuayHeight) -> anyhow::Re
     if saved > height().0 {
         let (handovers, head): Heading = codec::decode(&index.checkpoint_part(saved, 0).await?)?;
         replica.learn(&handovers)?;
-        let (mut restore, mut part) = (Restore::new(&*replica.succession(), head)?, 0);
+        let restore = Restore::new(&*replica.succession(), head)?;
+        let (mut restore, mut part) = (restore.sharing(replica.head().state()), 0);
         while !restore.is_complete() {
             part += 1;
             restore.add(codec::decode(&index.checkpoint_part(saved, part).await?)?)?;

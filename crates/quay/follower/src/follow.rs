@@ -7,16 +7,17 @@ use indexer::Index;
 use node_runtime::{Alarm, Condition, Gauge, Monitor, QUAY_CAUGHT_UP};
 use parking_lot::Mutex;
 use quay_client::wire::Code;
-use quay_client::{Blocks, Client, Error, Fork, SnapshotDownload};
-use quay_proof::{Run, Succession};
+use quay_client::{Blocks, Client, Error, Fork};
+use quay_proof::Run;
 use quay_state::{Digest, QuayHeight};
-use replica::{ConfirmError, Replica, Restore, Snapshot, SnapshotError};
+use replica::{ConfirmError, Replica, Snapshot};
 use tokio::time::Instant;
 
 use crate::feeder::Feeder;
 use crate::freshness::{Freshness, Lag, POLL_GAP, has_come_late};
 use crate::holders::{self, OtherNodes, SEARCH_MAX};
 use crate::showing::show_while_stalled;
+use crate::syncing;
 use crate::upkeep::{expect_blocks, heed_rules};
 
 /// The most runs that are confirmed with one write to the disk.
@@ -312,7 +313,9 @@ impl Follower {
         tracing::info!(%height, "too far behind for blocks: syncing the state");
         let (replica, succession) = (self.replica.clone(), self.client.succession());
         blocking(move || replica.learn(succession.since(0))).await??;
-        let snapshot = assemble(download, &self.replica.succession()).await?;
+        let (succession, own) = (self.replica.succession(), self.replica.head());
+        let snapshot = syncing::fetch(download, &succession, own.state()).await;
+        let snapshot = snapshot.map_err(|error| Trouble::Passing(error.to_string()))?;
         if let Some(index) = &self.index {
             let saved = crate::copy::save_peaks(&self.replica, index, 0).await;
             saved.map_err(|error| Trouble::Passing(error.to_string()))?;
@@ -381,7 +384,7 @@ pub(crate) async fn confirm(
 /// A recent state, whole and checked against its certificate, for a reader that keeps no replica.
 pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
     let download = client.snapshot(QuayHeight::GENESIS).await?;
-    Ok(assemble(download, &client.succession()).await?)
+    Ok(syncing::fetch(download, &client.succession(), &Default::default()).await?)
 }
 
 /// As [`download`], and then executes the blocks up to the newest that `client` has seen. A node serves
@@ -397,23 +400,6 @@ pub async fn download_newest(client: &Client) -> anyhow::Result<(quay_state::Sta
         }
     }
     Ok((state, height))
-}
-
-async fn assemble(
-    mut download: SnapshotDownload,
-    succession: &Succession,
-) -> Result<Snapshot, Trouble> {
-    let mut restore = Restore::new(succession, (*download.evidence().head).clone());
-    while restore.as_ref().is_ok_and(|restore| !restore.is_complete()) {
-        let chunk = download.next().await?;
-        restore =
-            blocking(move || restore.and_then(|mut restore| restore.add(chunk).map(|()| restore)))
-                .await?;
-    }
-    blocking(move || restore?.finish()).await?.map_err(|error: SnapshotError| {
-        download.reject();
-        Trouble::Passing(error.to_string())
-    })
 }
 
 async fn blocking<T: Send + 'static>(

@@ -13,6 +13,7 @@ mod holders;
 mod mending;
 mod opening;
 mod showing;
+mod syncing;
 mod upkeep;
 
 pub use follow::{

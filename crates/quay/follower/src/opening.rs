@@ -15,7 +15,7 @@ pub fn open_replica(
     data_dir: &Path,
     options: &replica::Options,
 ) -> anyhow::Result<Replica> {
-    Replica::open(data_dir, &read_genesis(genesis_file)?, options.clone())
+    Replica::open(data_dir, read_genesis(genesis_file)?, options.clone())
         .with_context(|| format!("can't open {}", data_dir.display()))
 }
 

@@ -6,17 +6,20 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{Header, QuayHeight, State, codec};
-use store::{Row, Store, Table};
+use quay_proof::Succession;
+use quay_state::{QuayHeight, State};
+use store::Store;
 
-use crate::{Head, Options, Restore, StoreError, snapshot::next_chunk};
+pub(crate) use crate::saved_state::{copy_rows, discard, handovers, whole_header};
+use crate::{
+    Executed, Head, Options, StoreError,
+    lazy_tree::LazyTree,
+    saved_state::{self, Written},
+    tree::Tree,
+};
 
-/// Row zero is the certified header, and the rest are the state's chunks in order.
-const PARTS: Table = Table(1);
-/// One row: the handovers that its certificate is checked by. The log has them too, but a failing
-/// disk may save one file and not the other.
-const HANDOVERS: Table = Table(2);
+/// The log grows by this fraction of the state between checkpoints at least, since each writes about that much.
+const STATE_FRACTION: u64 = 16;
 
 pub(crate) struct Checkpoints {
     store: Arc<Store>,
@@ -24,7 +27,9 @@ pub(crate) struct Checkpoints {
     pub(crate) copy: Option<Arc<Store>>,
     /// The height of the saved state. With none saved, the genesis serves.
     saved: QuayHeight,
-    saving: Option<JoinHandle<Result<QuayHeight, StoreError>>>,
+    saving: Option<JoinHandle<Result<Saved, StoreError>>>,
+    /// What the first file and its copy hold, as far as this process knows.
+    written: [Written; 2],
     /// How much the log has grown since the last checkpoint was started.
     pub(crate) logged_bytes: u64,
     /// Stretches this replica's interval, so that sequencers don't all load their disks at once.
@@ -33,22 +38,28 @@ pub(crate) struct Checkpoints {
     pub(crate) inspect: Arc<dyn Fn(&State) + Send + Sync>,
 }
 
+type Saved = (QuayHeight, [Written; 2]);
+
 impl Checkpoints {
-    /// Opens the store, and loads the saved state if there is one. Unless its header
-    /// `may_be_false`, a state that doesn't match that is taken for damaged.
+    /// Opens the store, and loads the saved state if there is one. The caller checks its root, or that
+    /// of a state which comes of it.
     pub(crate) fn open(
         store: Arc<Store>,
         succession: &Succession,
         options: &Options,
-        may_be_false: bool,
     ) -> Result<(Self, Option<Head>), StoreError> {
-        let head = load(&store, succession, may_be_false)?;
+        let head = saved_state::load(&store, succession)?.map(|(head, state)| {
+            let tree = LazyTree::from(Tree::default()).unbuilt(&state);
+            let executed = Arc::new(Executed::loaded(head.header, state, tree));
+            Head { executed, certificate: Some(head.certificate) }
+        });
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));
         let checkpoints = Self {
             store,
             copy: None,
             saved: head.as_ref().map_or(QuayHeight::GENESIS, Head::height),
             saving: None,
+            written: Default::default(),
             logged_bytes: 0,
             stagger_percent: 100 + random.unwrap_or(0) % 50,
             inspect: Arc::new(|_| {}),
@@ -65,7 +76,8 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_due(&self, head: &Head, options: &Options) -> bool {
-        let interval_bytes = options.checkpoint_bytes.max(head.header().state_bytes);
+        let interval_bytes =
+            options.checkpoint_bytes.max(head.header().state_bytes / STATE_FRACTION);
         self.saving.is_none() && self.logged_bytes * 100 / self.stagger_percent >= interval_bytes
     }
 
@@ -81,18 +93,19 @@ impl Checkpoints {
         let certified = head.certified().expect("every head after the genesis has a certificate");
         let (store, state) = (self.store.clone(), head.state().clone());
         let (copy, inspect) = (self.copy.clone(), self.inspect.clone());
+        let mut written = std::mem::take(&mut self.written);
         let task = move || {
             inspect(&state);
-            for store in [store].into_iter().chain(copy) {
-                write(&store, &certified, &state, &succession)?;
+            for (store, last) in [store].into_iter().chain(copy).zip(&mut written) {
+                *last = saved_state::write(&store, last, (&certified, &state), &succession)?;
             }
-            Ok(certified.header.height)
+            Ok((certified.header.height, written))
         };
         if in_background {
             let thread = thread::Builder::new().name("checkpoint".into()).spawn(task);
             self.saving = Some(thread.map_err(|error| StoreError::Checkpoint(error.to_string()))?);
         } else {
-            self.saved = task()?;
+            (self.saved, self.written) = task()?;
         }
         Ok(())
     }
@@ -100,7 +113,7 @@ impl Checkpoints {
     fn wait(&mut self) -> Result<(), StoreError> {
         if let Some(saving) = self.saving.take() {
             let panicked = |_| StoreError::Checkpoint("its thread panicked".into());
-            self.saved = saving.join().map_err(panicked)??;
+            (self.saved, self.written) = saving.join().map_err(panicked)??;
         }
         Ok(())
     }
@@ -114,84 +127,4 @@ impl Drop for Checkpoints {
             tracing::warn!(%error, "the last checkpoint was not saved");
         }
     }
-}
-
-pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
-    Ok(store.write(|batch| {
-        batch.clear(PARTS)?;
-        batch.clear(HANDOVERS)?;
-        batch.mark_whole()
-    })?)
-}
-
-/// The header of the state in `store`, unless it holds none or damage has taken any of it.
-pub(crate) fn whole_header(store: &Store) -> Result<Option<Header>, StoreError> {
-    let row = store.get(PARTS, &0u64.to_be_bytes())?;
-    let head = row.and_then(|row| codec::decode::<CertifiedHeader>(&row).ok());
-    Ok(if store.is_whole()? { head.map(|it| it.header) } else { None })
-}
-
-/// Makes `to` hold what `from` does, unless `from` turns out to be damaged.
-pub(crate) fn copy_rows(from: &Store, to: &Store) -> Result<(), StoreError> {
-    let read = |table| from.rows(table, &[]).collect::<Result<Vec<Row>, _>>();
-    let tables = [(PARTS, read(PARTS)?), (HANDOVERS, read(HANDOVERS)?)];
-    if !from.is_whole()? {
-        return Ok(());
-    }
-    Ok(to.write(|batch| {
-        for (table, rows) in &tables {
-            batch.clear(*table)?;
-            rows.iter().try_for_each(|(key, value)| batch.insert(*table, key, value))?;
-        }
-        batch.mark_whole()
-    })?)
-}
-
-/// The handovers that were known when the checkpoint was saved.
-pub(crate) fn handovers(store: &Store) -> Result<Vec<CertifiedHeader>, StoreError> {
-    Ok(store.get(HANDOVERS, &[])?.map_or(Ok(Vec::new()), |row| codec::decode(&row))?)
-}
-
-fn write(
-    store: &Store,
-    head: &CertifiedHeader,
-    state: &State,
-    succession: &Succession,
-) -> Result<(), StoreError> {
-    store.write(|batch| {
-        batch.clear(PARTS)?;
-        batch.insert(HANDOVERS, &[], &codec::encode(&succession.since(0)))?;
-        batch.insert(PARTS, &0u64.to_be_bytes(), &codec::encode(head))?;
-        let mut entries = state.entries().peekable();
-        for part in 1u64.. {
-            let chunk = next_chunk(&mut entries, quay_proof::MAX_CHUNK_BYTES);
-            batch.insert(PARTS, &part.to_be_bytes(), &codec::encode(&chunk))?;
-            if chunk.last {
-                break;
-            }
-        }
-        batch.mark_whole()
-    })?;
-    tracing::debug!(height = %head.header.height, "saved a checkpoint");
-    Ok(())
-}
-
-fn load(
-    store: &Store,
-    succession: &Succession,
-    may_be_false: bool,
-) -> Result<Option<Head>, StoreError> {
-    let mut parts = store.rows(PARTS, &[]);
-    let Some(head) = parts.next() else { return Ok(None) };
-    let head = codec::decode(&head?.1)?;
-    let mut restore = Restore::new(succession, head).map_err(StoreError::damaged)?;
-    for part in parts {
-        restore.add_own(codec::decode(&part?.1)?).map_err(StoreError::damaged)?;
-    }
-    let is_complete = restore.is_complete();
-    let head = restore.finish_unchecked();
-    if !(may_be_false && is_complete) {
-        head.executed.tree().map_err(StoreError::damaged)?;
-    }
-    Ok(Some(head))
 }

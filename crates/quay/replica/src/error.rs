@@ -108,8 +108,14 @@ pub enum SnapshotError {
     Unproven(#[from] ProofError),
     #[error(transparent)]
     Entry(#[from] EntryError),
-    #[error("a chunk is empty, or follows the last")]
-    NoProgress,
+    #[error("the state has no such subtrie, or it is not wanted")]
+    NoSuchSubtrie,
+    #[error("a piece doesn't have the hash that the root gives it")]
+    FalsePiece,
+    #[error("no peer gives the rest of the snapshot")]
+    NoPeers,
+    #[error("the snapshot comes too slowly")]
+    TooSlow,
     #[error("the snapshot is larger than its header says")]
     TooLarge,
     #[error("the snapshot's entries don't have the root in its header")]

@@ -53,14 +53,14 @@ pub fn prove_outcome(outcomes: &[(RequestId, Outcome)], id: RequestId) -> Option
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
     let mut writes = Writes::default();
     outcomes.iter().for_each(|(id, outcome)| writes.push(&id.0, Some(outcome)));
-    Tree::default().with(&Row::each(&mut Vec::from_iter(writes.iter())))
+    Tree::default().with(&Row::each(&mut Vec::from_iter(writes.iter())), Default::default())
 }
 
 /// A valid block's header with the state after it: something to build on.
 pub struct Executed {
     header: Header,
     digest: Digest,
-    state: State,
+    state: Arc<State>,
     pub(crate) tree: LazyTree,
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
@@ -84,12 +84,18 @@ impl Executed {
         Self {
             digest,
             header,
-            state,
+            state: state.into(),
             tree,
             applied: None,
             has_spent_a_budget: false,
             is_converted: false,
         }
+    }
+
+    /// The same state, which doesn't keep the block in memory.
+    pub(crate) fn without_block(&self) -> Self {
+        let (header, state, tree) = (self.header.clone(), self.state.clone(), self.tree.clone());
+        Self { header, state, tree, applied: None, ..*self }
     }
 
     pub(crate) fn converted(self, is_converted: bool) -> Self {
@@ -213,7 +219,7 @@ impl Executed {
             if !keeps_trie {
                 return self.tree.unbuilt(&state);
             }
-            let tree = self.tree.with(Row::each(&mut Vec::from_iter(writes.iter())).into());
+            let tree = self.tree.with(Row::each(&mut Vec::from_iter(writes.iter())).into(), &state);
             // A large block's is hashed now, while other threads hash its outcomes.
             if rows >= hash_pool::WAKING_ROWS_MIN {
                 tree.hashed();
@@ -247,7 +253,7 @@ impl Executed {
         Self {
             digest: header.digest(),
             header,
-            state,
+            state: state.into(),
             tree,
             applied,
             has_spent_a_budget,

@@ -60,7 +60,7 @@ impl FinalState {
         tree.add(self.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
         // A matching root then accounts for every byte, so no key came twice with a false value.
         let size_bytes: usize = rows().map(|(key, value)| key.len() + value.len()).sum();
-        if (tree.finish().root(), size_bytes as u64) != (header.state_root, header.state_bytes) {
+        if (tree.root(), size_bytes as u64) != (header.state_root, header.state_bytes) {
             return Err(SnapshotError::WrongRoot);
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use quay_state::State;
+use quay_state::{State, WalletRows};
 
 use crate::tree::{Row, Tree};
 
@@ -29,7 +29,7 @@ pub(crate) struct LazyTree {
 #[derive(Clone)]
 enum Layer {
     Hashed(Tree),
-    Unhashed { parent: LazyTree, changes: Arc<[Row]> },
+    Unhashed { parent: LazyTree, changes: Arc<[Row]>, wallets: WalletRows },
     Unbuilt(Arc<State>),
 }
 
@@ -40,11 +40,11 @@ impl From<Tree> for LazyTree {
 }
 
 impl LazyTree {
-    /// This trie with `changes` noted. It holds on to all unhashed ancestors, so the caller must
-    /// bound how many there are.
-    pub(crate) fn with(&self, changes: Arc<[Row]>) -> Self {
+    /// This trie with the `changes` that led to `state` noted. It holds on to all unhashed ancestors,
+    /// so the caller must bound how many there are.
+    pub(crate) fn with(&self, changes: Arc<[Row]>, state: &State) -> Self {
         _ = self.wanted_blocks.fetch_update(Relaxed, Relaxed, |blocks| blocks.checked_sub(1));
-        self.child(Layer::Unhashed { parent: self.clone(), changes })
+        self.child(Layer::Unhashed { parent: self.clone(), changes, wallets: state.wallet_rows() })
     }
 
     /// The trie of a later `state`, to be built from all its rows if it is ever needed.
@@ -76,20 +76,21 @@ impl LazyTree {
     pub(crate) fn hashed(&self) -> Tree {
         let mut own = self.layer.lock();
         let mut layer = std::mem::replace(&mut *own, Layer::Hashed(Tree::default()));
-        let mut newest_first = Vec::new();
+        let (mut newest_first, mut newest_wallets) = (Vec::new(), None);
         let mut tree = loop {
             match layer {
                 Layer::Hashed(tree) => break tree,
                 Layer::Unbuilt(state) => break Tree::of(&state),
-                Layer::Unhashed { parent, changes } => {
+                Layer::Unhashed { parent, changes, wallets } => {
+                    newest_wallets.get_or_insert(wallets);
                     newest_first.extend_from_slice(&changes);
                     layer = Arc::try_unwrap(parent.layer)
                         .map_or_else(|shared| built(&shared), Mutex::into_inner);
                 }
             }
         };
-        if !newest_first.is_empty() {
-            tree = tree.with(&newest_first);
+        if let Some(wallets) = newest_wallets.filter(|_| !newest_first.is_empty()) {
+            tree = tree.with(&newest_first, wallets);
         }
         *own = Layer::Hashed(tree.clone());
         tree

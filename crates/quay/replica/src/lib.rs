@@ -4,7 +4,7 @@
 //! above it. The disk holds a log of recent blocks and an occasional checkpoint of the whole state;
 //! starting up loads the checkpoint and replays the log. If the disk fails it goes on from memory.
 //!
-//! Every call is synchronous and needs no runtime, so the same code runs in a seeded simulator.
+//! No call needs a runtime, so the same code runs in a seeded simulator.
 //! [`Replica::open`], [`Replica::confirm`] and [`Replica::install`] wait for the disk, and reads of
 //! old blocks may.
 
@@ -23,11 +23,14 @@ mod log;
 mod old_blocks;
 mod open;
 mod options;
+mod pieces;
 mod pins;
 mod reads;
 mod rules;
+mod saved_state;
 mod signatures;
 mod snapshot;
+mod sync;
 mod tree;
 mod writer;
 
@@ -40,4 +43,5 @@ pub use lazy_tree::TRIE_KEPT_BLOCKS;
 pub use options::{Flush, Options};
 pub use signatures::{all_signed, check_signatures};
 pub use snapshot::{Restore, Snapshot};
+pub use sync::Peers;
 pub use tree::{Row, Tree};

@@ -1,6 +1,6 @@
 //! Starting up: the checkpoint, or else a final state or the genesis, then the log replayed on top.
 
-use std::{path::Path, sync::Arc};
+use std::{borrow::Borrow, path::Path, sync::Arc};
 
 use params::formats;
 use parking_lot::Mutex;
@@ -19,15 +19,12 @@ use crate::{
     lazy_tree::LazyTree,
     log::{Log, Record},
     old_blocks::OldBlocks,
-    tree::{Row, Tree},
+    tree::Tree,
     writer::Writer,
 };
 
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
-
-/// Bounds the memory that the writes of a long log take.
-const REPLAYED_ROWS_AT_ONCE: usize = 50_000;
 
 #[derive(Clone)]
 struct Files {
@@ -64,8 +61,13 @@ impl Files {
 
 impl Replica {
     /// Opens the replica in `folder`, or starts one there from the genesis. If damage has taken
-    /// blocks it goes back to its checkpoint, and failing that to the genesis.
-    pub fn open(folder: &Path, genesis: &Genesis, options: Options) -> Result<Self, StoreError> {
+    /// blocks it goes back to its checkpoint, and failing that to the genesis. A genesis that it is
+    /// given to own is freed before the trie is built.
+    pub fn open(
+        folder: &Path,
+        genesis: impl Borrow<Genesis>,
+        options: Options,
+    ) -> Result<Self, StoreError> {
         Self::open_files(Files::open(folder)?, folder, genesis, options)
     }
 
@@ -74,7 +76,7 @@ impl Replica {
     /// keeps a copy of the blocks under each checkpoint that are above [`Options::old_blocks_after`].
     pub fn open_with_copy(
         folder: &Path,
-        genesis: &Genesis,
+        genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
         let files = Files::open(folder)?;
@@ -94,18 +96,22 @@ impl Replica {
     fn open_files(
         files: Files,
         folder: &Path,
-        genesis: &Genesis,
+        genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
         let Files { log, checkpoint, .. } = &files;
         let was_lost = files.restore_checkpoint()?;
-        let start = || Self::start(files.clone(), Some(folder), genesis, options.clone());
-        let started = start();
-        if !matches!(started, Err(StoreError::Damaged(_)))
-            || !was_lost && log.0.is_whole()? && checkpoint.is_whole()?
-        {
+        let load = || Self::load(files.clone(), Some(folder), genesis.borrow(), options.clone());
+        let loaded = load();
+        if !was_lost && log.0.is_whole()? && checkpoint.is_whole()? {
+            drop(genesis);
+            return loaded?.checked();
+        }
+        let started = loaded.and_then(Self::checked);
+        if !matches!(started, Err(StoreError::Damaged(_))) {
             return started;
         }
+        let start = || load()?.checked();
         let from_checkpoint = log.write(&[], QuayHeight(u64::MAX)).and_then(|()| start());
         from_checkpoint.or_else(|_| {
             checkpoints::discard(checkpoint)?;
@@ -122,10 +128,10 @@ impl Replica {
         options: Options,
     ) -> Result<Self, StoreError> {
         let (log, checkpoint) = (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?));
-        Self::start(Files { log, checkpoint, copy: None }, None, genesis, options)
+        Self::load(Files { log, checkpoint, copy: None }, None, genesis, options)?.checked()
     }
 
-    fn start(
+    fn load(
         Files { log, checkpoint, copy }: Files,
         folder: Option<&Path>,
         genesis: &Genesis,
@@ -142,14 +148,11 @@ impl Replica {
         for handover in checkpoints::handovers(&checkpoint)? {
             succession.learn(&handover).map_err(StoreError::damaged)?;
         }
-        // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
-        // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
         if options.flush == Flush::Rarely && !log.is_unchecked()? {
             log.mark_unchecked()?;
         }
-        let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
         let (mut checkpoints, saved) =
-            Checkpoints::open(checkpoint.clone(), &succession, &options, may_be_false)?;
+            Checkpoints::open(checkpoint.clone(), &succession, &options)?;
         checkpoints.copy = copy.clone();
         let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
         log.write_handovers(succession.since(logged_epoch))?;
@@ -166,17 +169,6 @@ impl Replica {
         {
             return Err(StoreError::damaged("a handover is missing from the log"));
         }
-        if head.is_provable() && head.executed.tree().is_err() {
-            if !may_be_false {
-                return Err(StoreError::damaged("replaying the log gives another state root"));
-            }
-            // So that it is checked again when the replica next settles.
-            head.executed.tree.want();
-        }
-        if options.flush != Flush::Rarely {
-            head.executed.tree.hashed();
-        }
-        log.write(&[], history.oldest())?;
         Ok(Self(Arc::new(Shared {
             network,
             succession: Mutex::new(Arc::new(succession)),
@@ -196,6 +188,26 @@ impl Replica {
             applied: broadcast::Sender::new(SUBSCRIPTION_BLOCKS),
             stopped: Default::default(),
         })))
+    }
+
+    /// Builds the trie of the state that was loaded, and checks its root.
+    fn checked(self) -> Result<Self, StoreError> {
+        let (Shared { log, checkpoint, options, .. }, head) = (&*self.0, self.head());
+        // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
+        // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
+        let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
+        if head.is_provable() && head.executed.tree().is_err() {
+            if !may_be_false {
+                return Err(StoreError::damaged("replaying the log gives another state root"));
+            }
+            // So that it is checked again when the replica next settles.
+            head.executed.tree.want();
+        }
+        if options.flush != Flush::Rarely {
+            head.executed.tree.hashed();
+        }
+        log.write(&[], self.oldest())?;
+        Ok(self)
     }
 }
 
@@ -220,14 +232,11 @@ pub(crate) fn first_head(
 }
 
 /// The log's blocks were checked before they were written. So replay checks no signatures, and
-/// hashes the writes of many blocks at once.
+/// only the last state's trie is built.
 struct Replay {
     header: Header,
     certificate: Option<Certificate>,
     state: State,
-    tree: LazyTree,
-    /// The writes that `tree` lacks, oldest first.
-    changes: Vec<Row>,
     history: Option<History>,
     replayed_bytes: u64,
     is_converted: bool,
@@ -238,10 +247,8 @@ impl Replay {
         Self {
             header: base.header().clone(),
             state: base.state().clone(),
-            tree: base.executed.tree.clone(),
             is_converted: base.executed.is_converted(),
             certificate: base.certificate,
-            changes: Vec::new(),
             history: None,
             replayed_bytes: 0,
         }
@@ -260,9 +267,9 @@ impl Replay {
         }
         if is_new {
             self.is_converted = false;
-            let effects = Execution::run(&self.state, block.header.slot(), &block.body)
-                .map_err(StoreError::damaged)?;
-            self.changes.extend(Row::each(&mut Vec::from_iter(effects.writes.iter())));
+            let effects =
+                Execution::run_without_writes(&self.state, block.header.slot(), &block.body)
+                    .map_err(StoreError::damaged)?;
             self.state = effects.state;
             self.header = block.header.clone();
             self.certificate = record.certificate.clone();
@@ -270,30 +277,19 @@ impl Replay {
         }
         history.push(record, size_bytes);
         history.shed(height);
-        if self.changes.len() >= REPLAYED_ROWS_AT_ONCE {
-            self.hash();
-        }
         Ok(())
     }
 
-    fn hash(&mut self) {
-        if !self.changes.is_empty() {
-            self.tree = self.tree.with(self.changes.drain(..).rev().collect());
-            self.tree.hashed();
-        }
-    }
-
-    fn finish(mut self) -> Result<(Head, History), StoreError> {
-        self.hash();
+    fn finish(self) -> Result<(Head, History), StoreError> {
         if self.replayed_bytes > 0 && self.certificate.is_none() {
             return Err(StoreError::damaged("the log's last block has no certificate"));
         }
         // A log that stops short of the checkpoint is left from before a snapshot was installed.
         let end = self.header.height.next();
         let history = self.history.filter(|history| history.end() == end);
-        let executed = Arc::new(
-            Executed::loaded(self.header, self.state, self.tree).converted(self.is_converted),
-        );
+        let tree = LazyTree::from(Tree::default()).unbuilt(&self.state);
+        let executed =
+            Arc::new(Executed::loaded(self.header, self.state, tree).converted(self.is_converted));
         let head = Head { executed, certificate: self.certificate };
         Ok((head, history.unwrap_or_else(|| History::starting_at(end))))
     }

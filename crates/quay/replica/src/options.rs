@@ -43,8 +43,8 @@ pub struct Options {
     pub old_blocks_after: QuayHeight,
     /// The most that is kept of those. The oldest go first.
     pub old_blocks_bytes: u64,
-    /// The least that the log grows between checkpoints. It must also grow by the state's own
-    /// size, so that checkpoints never write more than blocks do.
+    /// The least that the log grows between checkpoints. It must also grow by a sixteenth of the
+    /// state's size. A restart executes those blocks again.
     pub checkpoint_bytes: u64,
     /// Whether checkpoints are written on a thread of their own. A simulator has no threads.
     pub background_checkpoints: bool,

@@ -1,12 +1,13 @@
 //! Pins: past states that are kept for peers which are downloading them while the chain moves on.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quay_proof::{CertifiedHeader, SnapshotChunk};
-use quay_state::{QuayHeight, SequencerIndex, State};
+use quay_state::{QuayHeight, SequencerIndex};
 
-use crate::Head;
+use crate::{Head, pieces::Pieces};
 
 /// The most pins at once, besides the sequencers'. Each can grow to a whole copy of the state as the
 /// head drifts away from it.
@@ -21,9 +22,16 @@ const IDLE_BLOCKS: u64 = 1024;
 /// A pin that was read this lately may be in the middle of a download: 6 s at the fastest blocks.
 const BUSY_BLOCKS: u64 = 128;
 
+/// How many of the newest states can still be pinned. A node takes an offer from one peer, and then
+/// asks the others for the same state, which they have passed by then.
+const RECENT_BLOCKS: u64 = 16;
+/// A state goes sooner once so many requests have come after it, since it holds all that they replaced.
+const RECENT_REQUESTS: usize = 1_024;
+
+#[derive(Clone)]
 struct Pin {
     head: CertifiedHeader,
-    state: State,
+    pieces: Arc<Pieces>,
     /// Where the chain was when the pin was last asked for.
     used_at: QuayHeight,
     /// Quay's time when a download of it last began.
@@ -32,9 +40,9 @@ struct Pin {
 
 impl Pin {
     fn new(head: &Head) -> Option<Self> {
-        let (state, offered_ms) = (head.state().clone(), head.header().time_ms);
+        let (pieces, offered_ms) = (Arc::new(Pieces::of(head)), head.header().time_ms);
         let certified = head.certified().filter(|_| head.is_provable())?;
-        Some(Self { head: certified, state, used_at: head.height(), offered_ms })
+        Some(Self { head: certified, pieces, used_at: head.height(), offered_ms })
     }
 
     fn offer(&mut self, head: &Head) -> CertifiedHeader {
@@ -57,12 +65,14 @@ pub(crate) struct Pins {
     shared: Vec<Pin>,
     /// A sequencer needs a recent state, so each has a pin that takes no other's place.
     by_seat: BTreeMap<SequencerIndex, Pin>,
+    /// Each with how many requests have come after it.
+    recent: Vec<(Pin, usize)>,
 }
 
 impl Pins {
     /// As [`Pins::pin`], but it cuts no download short. While all pins are busy, it names the newest.
     pub(crate) fn share(&mut self, head: &Head) -> Option<CertifiedHeader> {
-        if self.shared.len() < MAX_PINS || !self.shared.iter().all(|pin| pin.is_busy(head)) {
+        if self.has_room(head) {
             return self.pin(head);
         }
         Some(self.shared.last_mut()?.offer(head))
@@ -72,14 +82,20 @@ impl Pins {
     pub(crate) fn pin(&mut self, head: &Head) -> Option<CertifiedHeader> {
         let is_fresh = |pin: &Pin| pin.head.header.height.0 + SHARED_BLOCKS > head.height().0;
         if !self.shared.last().is_some_and(is_fresh) {
-            let pin = Pin::new(head)?;
-            if self.shared.len() == MAX_PINS {
-                let worth = |pin: &Pin| (pin.is_busy(head), pin.used_at);
-                self.shared.remove((0..MAX_PINS).min_by_key(|&index| worth(&self.shared[index]))?);
-            }
-            self.shared.push(pin);
+            self.add_shared(Pin::new(head)?, head);
         }
         Some(self.shared.last_mut()?.offer(head))
+    }
+
+    fn has_room(&self, head: &Head) -> bool {
+        self.shared.len() < MAX_PINS || !self.shared.iter().all(|pin| pin.is_busy(head))
+    }
+
+    fn add_shared(&mut self, pin: Pin, head: &Head) {
+        self.shared.sort_by_key(|pin| std::cmp::Reverse((pin.is_busy(head), pin.used_at)));
+        self.shared.truncate(MAX_PINS - 1);
+        self.shared.push(pin);
+        self.shared.sort_by_key(|pin| pin.head.header.height);
     }
 
     /// Holds the state at `head` for `seat`, in place of its last.
@@ -88,20 +104,45 @@ impl Pins {
         head.certified()
     }
 
-    pub(crate) fn state(&mut self, height: QuayHeight, now: QuayHeight) -> Option<State> {
+    /// The state at `height`. A recent one is pinned now if it wasn't yet: for `seat`, or else if that
+    /// cuts no download short.
+    pub(crate) fn pieces(
+        &mut self,
+        height: QuayHeight,
+        seat: Option<SequencerIndex>,
+        head: &Head,
+    ) -> Option<Arc<Pieces>> {
         let (pins, mut found) = (self.shared.iter_mut().chain(self.by_seat.values_mut()), None);
         for pin in pins.filter(|pin| pin.head.header.height == height) {
-            pin.used_at = now;
-            found = Some(&pin.state);
+            pin.used_at = head.height();
+            found = Some(pin.clone());
         }
-        found.cloned()
+        let is_pinned = found.is_some();
+        let recent = || {
+            self.recent.iter().map(|it| &it.0).find(|pin| pin.head.header.height == height).cloned()
+        };
+        let pin = found.or_else(recent)?;
+        let pieces = pin.pieces.clone();
+        match seat {
+            Some(seat) => drop(self.by_seat.insert(seat, pin)),
+            None if is_pinned => {}
+            None if self.has_room(head) => self.add_shared(pin, head),
+            None => return None,
+        }
+        Some(pieces)
     }
 
-    /// Drops idle pins, and those from which the log no longer leads to the head.
-    pub(crate) fn expire(&mut self, now: QuayHeight, oldest: QuayHeight) {
+    /// Notes a new head. Drops idle pins, and those from which the log no longer leads to it.
+    pub(crate) fn advance(&mut self, head: &Head, oldest: QuayHeight) {
+        let now = head.height();
         let is_kept = |pin: &Pin| {
             pin.used_at.0 + IDLE_BLOCKS > now.0 && pin.head.header.height.next() >= oldest
         };
+        self.recent.retain_mut(|(pin, requests)| {
+            *requests += head.executed.requests();
+            *requests < RECENT_REQUESTS && pin.used_at.0 + RECENT_BLOCKS > now.0 && is_kept(pin)
+        });
+        self.recent.extend(Pin::new(head).map(|pin| (pin, 0)));
         self.shared.retain(is_kept);
         self.by_seat.retain(|_, pin| is_kept(pin));
     }

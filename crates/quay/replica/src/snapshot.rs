@@ -1,41 +1,14 @@
-//! A state as a sequence of chunks, and back. Checkpoints on disk and syncs from a peer use the
-//! same chunks and the same check against a certified root.
+//! Putting a state together from pieces, each of which is checked against a certified root.
 
-use std::{iter::Peekable, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use quay_proof::{CertifiedHeader, Committees, MAX_CHUNK_ENTRIES, SnapshotChunk};
-use quay_state::{Blob, Entry, State, codec};
+use quay_proof::{CertifiedHeader, Committees, SnapshotPiece};
+use quay_state::{Digest, State, Subtrie};
 
-use crate::{Executed, Head, SnapshotError, tree::Tree};
-
-/// A [`SnapshotChunk`] that is decoded with no copy of its keys and values.
-type BorrowedChunk<'a> = (Vec<(&'a [u8], &'a [u8])>, bool);
-
-/// Takes the next chunk's worth of entries.
-pub(crate) fn next_chunk(
-    entries: &mut Peekable<impl Iterator<Item = Entry>>,
-    bytes_max: usize,
-) -> SnapshotChunk {
-    let (mut taken, mut size_bytes) = (Vec::new(), 0);
-    while let Some(entry) = entries.next_if(|entry| {
-        size_bytes += codec::encoded_bytes(entry);
-        (size_bytes <= bytes_max && taken.len() < MAX_CHUNK_ENTRIES) || taken.is_empty()
-    }) {
-        taken.push(entry);
-    }
-    SnapshotChunk { entries: taken, last: entries.peek().is_none() }
-}
-
-impl Head {
-    /// Its state, as the chunks that a [`Restore`] takes.
-    pub fn chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
-        let mut entries = self.state().entries().peekable();
-        std::iter::from_fn(move || {
-            entries.peek()?;
-            Some(next_chunk(&mut entries, quay_proof::MAX_CHUNK_BYTES))
-        })
-    }
-}
+use crate::{
+    Executed, Head, SnapshotError,
+    tree::{self, Tree},
+};
 
 /// A whole state that matches a certified header.
 pub struct Snapshot(pub(crate) Head);
@@ -52,74 +25,91 @@ impl Snapshot {
     }
 }
 
-/// A snapshot on its way from a peer that may be lying.
-///
-/// The header bounds how much a peer can make this hold. A false entry shows only at the end, so
-/// take all chunks from one peer, and start again with another on any error.
+/// A subtrie that has yet to come.
+pub(crate) struct Wanted {
+    pub(crate) subtrie: Subtrie,
+    hash: Digest,
+    /// Whose piece told of it.
+    pub(crate) source: usize,
+}
+
+/// A snapshot on its way from peers that may be lying. A false piece is refused as it comes, and
+/// costs nothing but asking again.
 pub struct Restore {
     head: CertifiedHeader,
     state: State,
-    received_bytes: u64,
-    cursor: Option<Blob>,
-    complete: bool,
+    pub(crate) received_bytes: u64,
+    pub(crate) wanted: Vec<Wanted>,
 }
 
 impl Restore {
     /// Checks the header's certificate, and starts with no entries.
     pub fn new(committees: &impl Committees, head: CertifiedHeader) -> Result<Self, SnapshotError> {
         head.verify(committees)?;
-        Ok(Self { head, state: State::default(), received_bytes: 0, cursor: None, complete: false })
+        let all = Wanted { subtrie: Subtrie::default(), hash: head.header.state_root, source: 0 };
+        Ok(Self { head, state: State::default(), received_bytes: 0, wanted: vec![all] })
     }
 
-    /// The key after which the next chunk starts: none for the first.
-    pub fn cursor(&self) -> Option<&[u8]> {
-        self.cursor.as_deref()
+    /// Has the accounts that are the same in `own` share its memory, so that a node doesn't hold
+    /// them twice. Call it before the first piece. No row of `own` is taken on trust.
+    pub fn sharing(self, own: &State) -> Self {
+        Self { state: own.wallets_alone(), ..self }
     }
 
-    /// How long the peer may have taken over the chunks so far and the next.
-    pub fn time_allowed(&self) -> Duration {
-        SnapshotChunk::time_allowed(self.received_bytes)
+    /// The subtrie that [`Restore::add`] takes a piece of next.
+    pub fn cursor(&self) -> Subtrie {
+        self.wanted.last().map(|wanted| wanted.subtrie).unwrap_or_default()
     }
 
-    /// Whether the last chunk is in.
+    /// Whether the last piece is in.
     pub fn is_complete(&self) -> bool {
-        self.complete
+        self.wanted.is_empty()
     }
 
-    /// Takes the next chunk.
-    pub fn add(&mut self, chunk: SnapshotChunk) -> Result<(), SnapshotError> {
-        self.received_bytes += chunk.state_bytes();
+    /// Takes the first piece of [`Restore::cursor`].
+    pub fn add(&mut self, piece: SnapshotPiece) -> Result<(), SnapshotError> {
+        self.add_from(0, self.cursor(), &piece)
+    }
+
+    /// Takes the first piece of `asked`. After [`SnapshotError::FalsePiece`] nothing has changed.
+    pub(crate) fn add_from(
+        &mut self,
+        source: usize,
+        asked: Subtrie,
+        piece: &SnapshotPiece,
+    ) -> Result<(), SnapshotError> {
+        let at = self.wanted.iter().rposition(|wanted| wanted.subtrie == asked);
+        let at = at.ok_or(SnapshotError::NoSuchSubtrie)?;
+        let own = piece.subtrie_in(asked).ok_or(SnapshotError::FalsePiece)?;
+        if tree::hash_above(own, piece) != Some(self.wanted[at].hash) {
+            return Err(SnapshotError::FalsePiece);
+        }
+        let rows = Vec::from_iter(piece.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
+        self.received_bytes +=
+            rows.iter().map(|row| (row.0.len() + row.1.len()) as u64).sum::<u64>();
         if self.received_bytes > self.head.header.state_bytes {
             return Err(SnapshotError::TooLarge);
         }
-        let entries =
-            Vec::from_iter(chunk.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
-        self.add_own((entries, chunk.last))
+        self.state.restore_under(own, &rows)?;
+        self.wanted.remove(at);
+        for (subtrie, hash) in piece.others_in(asked) {
+            match hash {
+                Some(hash) => self.wanted.push(Wanted { subtrie, hash, source }),
+                None => self.state.restore_under(subtrie, &[])?,
+            }
+        }
+        Ok(())
     }
 
-    /// Takes the next chunk from the node's own disk, whatever size the header claims.
-    pub(crate) fn add_own(
-        &mut self,
-        (entries, is_last): BorrowedChunk,
-    ) -> Result<(), SnapshotError> {
-        let (last, _) =
-            entries.last().filter(|_| !self.complete).ok_or(SnapshotError::NoProgress)?;
-        (self.cursor, self.complete) = (Some(last.to_vec().into()), is_last);
-        Ok(self.state.restore_more(entries)?)
-    }
-
-    /// Checks the state against the header, which takes a second for each few million rows. It hashes the
-    /// tables and not the chunks, so a key that came twice can't have left a false value.
+    /// Builds the trie, and checks it against the header. It hashes the tables and not the pieces,
+    /// so no row can have been read in another way than it was hashed.
     pub fn finish(self) -> Result<Snapshot, SnapshotError> {
-        let head = self.finish_unchecked();
-        let is_named = head.executed.tree.hashed().root() == head.header().state_root;
-        is_named.then_some(Snapshot(head)).ok_or(SnapshotError::WrongRoot)
-    }
-
-    pub(crate) fn finish_unchecked(self) -> Head {
         let CertifiedHeader { header, certificate } = self.head;
         let tree = Tree::of(&self.state);
+        if tree.root() != header.state_root {
+            return Err(SnapshotError::WrongRoot);
+        }
         let executed = Arc::new(Executed::loaded(header, self.state, tree));
-        Head { executed, certificate: Some(certificate) }
+        Ok(Snapshot(Head { executed, certificate: Some(certificate) }))
     }
 }

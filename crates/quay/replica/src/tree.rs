@@ -2,27 +2,32 @@
 //!
 //! `nomt_core` defines the trie: its shape, its hashes and how a proof is checked. The root depends
 //! only on the entries, never on their history, so this cache is not saved. It is rebuilt at each
-//! start. See `journal/state-in-arenas.md`.
+//! start. It reads wallets' rows from the state's own tables. See `journal/state-in-arenas.md` and
+//! `journal/ten-million-wallets.md`.
 
 mod arena;
 mod hashing;
 mod rows;
 mod shard;
+mod update;
 
 use nomt_core::{
     hasher::NodeHasher,
-    trie::{InternalData, TERMINATOR, is_internal},
+    trie::{InternalData, KeyPath, TERMINATOR, is_internal},
 };
-use quay_proof::{Hasher, Leaf, Proof};
-use quay_state::{Digest, State, Write};
+use quay_proof::{Hasher, Leaf, Proof, SnapshotPiece};
+use quay_state::{Digest, State, Subtrie, WalletRows, Write};
 
 pub use self::rows::Row;
 use crate::hash_pool;
 use arena::SHARD_DEPTH;
+use hashing::Hashing;
 use rows::{Hash, ROWS_AT_ONCE, side};
 use shard::Shard;
 
 const SHARDS: usize = 1 << SHARD_DEPTH;
+/// The changes whose shards are hashed together: enough to fill the lanes, and to stay in a cache.
+const CHANGES_AT_ONCE: usize = 192;
 
 /// A trie that never changes, and clones in constant time. The default is the empty one.
 #[derive(Clone)]
@@ -32,26 +37,28 @@ struct Top {
     /// The hashes down to the shards. The root is at 1, and the children of `n` at `2n` and `2n + 1`.
     hashes: [Hash; 2 * SHARDS],
     shards: [Shard; SHARDS],
+    wallets: WalletRows,
 }
 
 impl Default for Tree {
     fn default() -> Self {
         // They can share an arena that has no room, since each leaves it for its first row.
         let empty = Shard::default();
-        Self::above(std::array::from_fn(|_| empty.clone()))
+        Self::above(std::array::from_fn(|_| empty.clone()), WalletRows::default())
     }
 }
 
 impl Tree {
     /// The trie of all of `state`'s rows.
     pub fn of(state: &State) -> Self {
-        let mut tree = TreeBuilder::for_rows(state.row_count());
-        state
-            .encode_all(|rows| tree.add(rows.iter().filter_map(|row| Some((row.key, row.value?)))));
-        tree.finish()
+        let mut tree = TreeBuilder::for_rows(0);
+        state.encode_other_rows(|rows| {
+            tree.add(rows.iter().filter_map(|row| Some((row.key, row.value?))));
+        });
+        tree.finish_with(state.wallet_rows(), state.row_count())
     }
 
-    fn above(shards: [Shard; SHARDS]) -> Self {
+    fn above(shards: [Shard; SHARDS], wallets: WalletRows) -> Self {
         let mut hashes = [TERMINATOR; 2 * SHARDS];
         hashes[SHARDS..].copy_from_slice(&shards.each_ref().map(|shard| shard.hash));
         for at in (1..SHARDS).rev() {
@@ -60,7 +67,7 @@ impl Tree {
                 [left, right] => Hasher::hash_internal(&InternalData { left, right }),
             };
         }
-        Self(Top { hashes, shards }.into())
+        Self(Top { hashes, shards, wallets }.into())
     }
 
     /// The hash that a header holds.
@@ -73,20 +80,36 @@ impl Tree {
         self.0.shards.iter().map(Shard::size_bytes).sum()
     }
 
-    /// This trie with `changes` made. Of two changes to one key, the first counts.
-    pub fn with(&self, changes: &[Row]) -> Self {
-        let changes = rows::sorted(changes);
-        let mut jobs = self.0.shards.clone().map(|shard| (shard, &changes[..0]));
-        for own in changes.chunk_by(|one, next| shard_of(one) == shard_of(next)) {
-            jobs[shard_of(&own[0])].1 = own;
-        }
-        hash_pool::each(changes.len(), &mut jobs, &|(shard, changes)| shard.change(changes));
-        Self::above(jobs.map(|(shard, _)| shard))
+    /// This trie with `changes` made, which leave its state with `wallets`. Of two changes to one
+    /// key, the first counts.
+    pub fn with(&self, changes: &[Row], wallets: WalletRows) -> Self {
+        let (changes, mut shards) = (rows::sorted(changes), self.0.shards.clone());
+        let mut each_shards =
+            changes.chunk_by(|one, next| shard_of(one) == shard_of(next)).peekable();
+        let mut jobs =
+            Vec::from_iter(shards.iter_mut().enumerate().filter_map(|(number, shard)| {
+                Some((shard, each_shards.next_if(|own| shard_of(&own[0]) == number)?))
+            }));
+        let together = (jobs.len() * CHANGES_AT_ONCE).checked_div(changes.len()).unwrap_or(0);
+        let mut groups = Vec::from_iter(jobs.chunks_mut(together.max(1)));
+        hash_pool::each(changes.len(), &mut groups, &|group| {
+            Shard::change_together(group, &self.0.wallets);
+        });
+        Self::above(shards, wallets)
     }
 
     /// Proves `key`'s value, or that it has none.
     pub fn prove(&self, key: &[u8]) -> Proof {
-        let (Top { hashes, shards }, path) = (&*self.0, Leaf::path_of(key).0);
+        self.prove_path(Leaf::path_of(key).0)
+    }
+
+    /// The hashes beside the way from the root to where `path` ends.
+    pub(crate) fn siblings(&self, path: &KeyPath) -> Vec<Digest> {
+        self.prove_path(*path).siblings
+    }
+
+    fn prove_path(&self, path: KeyPath) -> Proof {
+        let Top { hashes, shards, wallets } = &*self.0;
         let (mut siblings, mut at) = (Vec::with_capacity(USUAL_DEPTH_MAX), 1);
         for depth in 0..SHARD_DEPTH {
             if is_internal::<Hasher>(&hashes[at]) {
@@ -97,10 +120,26 @@ impl Tree {
                 at = 2 * at + usize::from(hashes[2 * at] == TERMINATOR);
             }
         }
-        let end = shards[at - SHARDS].follow(&path, &mut siblings);
+        let end = shards[at - SHARDS].follow(&path, &mut siblings, wallets);
         let leaf = |row: Row| Leaf { path: Digest(row.path), value_hash: Digest(row.value_hash) };
         Proof { siblings, other: end.filter(|row| row.path != path).map(leaf) }
     }
+}
+
+/// The hash that `piece` gives the subtrie that was asked for, unless its entries are not distinct
+/// rows of `own`.
+pub(crate) fn hash_above(own: Subtrie, piece: &SnapshotPiece) -> Option<Digest> {
+    let writes = piece.entries.iter().map(|it| Write { key: &it.key, value: Some(&it.value) });
+    let (rows, paths) = (rows::sorted(&Row::each(&mut Vec::from_iter(writes))), own.paths());
+    let mut ends = rows.first().into_iter().chain(rows.last());
+    if rows.len() < piece.entries.len() || !ends.all(|row| paths.contains(&row.path)) {
+        return None;
+    }
+    let mut hashing = Hashing::default();
+    let slot = hashing.of_rows(&rows, own.depth());
+    hashing.want(slot);
+    let join = |left, right: &Digest| Hasher::hash_internal(&InternalData { left, right: right.0 });
+    Some(Digest(piece.siblings.iter().rfold(hashing.run()[0], join)))
 }
 
 /// Room for the siblings of nearly any proof.
@@ -114,9 +153,8 @@ fn shard_of(row: &Row) -> usize {
 pub(crate) struct TreeBuilder([Vec<Row>; SHARDS]);
 
 impl TreeBuilder {
-    /// Its lists become the arenas', so they have room for some later changes too.
     pub(crate) fn for_rows(count: usize) -> Self {
-        Self(std::array::from_fn(|_| Vec::with_capacity((count + count / 8) / SHARDS)))
+        Self(std::array::from_fn(|_| Vec::with_capacity(count / SHARDS)))
     }
 
     pub(crate) fn add<'a>(&mut self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
@@ -127,14 +165,23 @@ impl TreeBuilder {
         }
     }
 
-    /// Of two entries with one key, only one counts, in the size too.
-    pub(crate) fn finish(self) -> Tree {
+    /// The root of the entries. Of two with one key, only one counts.
+    pub(crate) fn root(self) -> Digest {
         let count = self.0.iter().map(Vec::len).sum();
-        let mut jobs = self.0.map(|rows| (Shard::default(), rows));
-        hash_pool::each(count, &mut jobs, &|(shard, rows)| {
-            *shard = Shard::of(std::mem::take(rows))
+        self.finish_with(WalletRows::default(), count).root()
+    }
+
+    /// The trie of the entries and of `wallets`, which are `count` rows in all.
+    fn finish_with(self, wallets: WalletRows, count: usize) -> Tree {
+        let mut jobs: [_; SHARDS] = std::array::from_fn(|number| (Shard::default(), number));
+        hash_pool::each(count, &mut jobs, &|(shard, number)| {
+            let path = [(*number << (8 - SHARD_DEPTH)) as u8; 32];
+            let (subtrie, others) = (Subtrie::above(path, SHARD_DEPTH as u8), &self.0[*number]);
+            // The estimates differ, since an arena's spare room varies with the last digit.
+            *shard =
+                Shard::of(subtrie, &rows::sorted(others), &wallets, count / SHARDS + *number % 10);
         });
-        Tree::above(jobs.map(|(shard, _)| shard))
+        Tree::above(jobs.map(|(shard, _)| shard), wallets)
     }
 }
 

@@ -141,7 +141,6 @@ impl<E: Runtime> Sequencer<E> {
             outbox: snapshots.0.clone(),
             handover_gossip: handover_gossip.clone(),
             asked: asked.clone(),
-            questions_asked: 0,
             gap_blocks,
             installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
         };

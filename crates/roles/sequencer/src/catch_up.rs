@@ -1,16 +1,18 @@
-//! State sync: a sequencer too far behind for blocks copies a peer's state, checked against a
+//! State sync: a sequencer too far behind for blocks copies its peers' state, checked against a
 //! certified header, and goes on from there.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
 use futures::StreamExt;
 use node_runtime::Counter;
 use parking_lot::Mutex;
-use quay_state::{QuayHeight, codec};
-use replica::{Replica, Restore};
+use quay_proof::SnapshotPiece;
+use quay_state::{QuayHeight, Subtrie, codec};
+use replica::{Peers, Replica, Restore};
 use tokio::sync::oneshot;
 
 use crate::handover_gossip::HandoverGossip;
@@ -20,18 +22,22 @@ use crate::{blocks, offload};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that knows of newer blocks and gains none for this long assumes that they are pruned.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
-/// How long a peer may take to offer a snapshot, and then over each chunk.
+/// How long a peer may take to offer a snapshot, and then over each piece.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
-/// The pause before each question. Links drop what exceeds their rate limit, and one lost chunk
-/// would end the attempt.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause before each question. Links drop what exceeds their rate limit.
 const QUESTION_GAP: Duration = Duration::from_millis(10);
 
-/// The one question that this node has open, if any. No other answer is kept.
-pub(crate) type Asked = Arc<Mutex<Option<OpenQuestion>>>;
+/// The one question that this node has open with each peer. No other answer is kept.
+pub(crate) type Asked = Arc<Mutex<Questions>>;
 
-pub(crate) struct OpenQuestion {
-    peer: Seat,
+#[derive(Default)]
+pub(crate) struct Questions {
+    count: u64,
+    open: BTreeMap<Seat, OpenQuestion>,
+}
+
+struct OpenQuestion {
     number: u64,
     answer: oneshot::Sender<Answer>,
 }
@@ -56,7 +62,10 @@ fn hear(handover_gossip: &HandoverGossip, asked: &Asked, peer: Seat, message: &[
             handover_gossip.outbox.send(peer, codec::encode(&reply).into());
         }
         Ok(Message::Answer(number, answer)) => {
-            if let Some(open) = asked.lock().take_if(|it| (it.peer, it.number) == (peer, number)) {
+            let open = &mut asked.lock().open;
+            if let Some((_, open)) =
+                open.extract_if(peer..=peer, |_, it| it.number == number).next()
+            {
                 let _too_late = open.answer.send(answer);
             }
         }
@@ -71,8 +80,9 @@ fn answer(replica: &Replica, peer: Seat, question: Question) -> Answer {
         Question::Offer => {
             replica.snapshot_for(blocks::index(peer)).map(Box::new).map(Answer::Offer)
         }
-        Question::Chunk { height, after } => {
-            replica.snapshot_chunk(height, after.as_deref()).ok().map(Answer::Chunk)
+        Question::Piece { height, subtrie } => {
+            let (seat, bytes_max) = (Some(blocks::index(peer)), quay_proof::MAX_CHUNK_BYTES);
+            replica.snapshot_piece_for(seat, height, subtrie, bytes_max).ok().map(Answer::Piece)
         }
     };
     answer.unwrap_or(Answer::Unavailable)
@@ -86,14 +96,13 @@ pub(crate) struct CatchUp<E> {
     pub outbox: Outbox,
     pub handover_gossip: HandoverGossip,
     pub asked: Asked,
-    pub questions_asked: u64,
     /// Further behind than this, a snapshot is quicker than the blocks.
     pub gap_blocks: u64,
     pub installed: Counter,
 }
 
 impl<E: Runtime> CatchUp<E> {
-    pub async fn run(mut self) {
+    pub async fn run(self) {
         self.bring_engine_to_replica().await;
         let (me, status) = (self.member.seat, self.chain.status());
         let seats: Vec<_> = self.member.committee.seats().collect();
@@ -138,7 +147,7 @@ impl<E: Runtime> CatchUp<E> {
         }
     }
 
-    async fn copy_from(&mut self, peer: Seat) -> anyhow::Result<QuayHeight> {
+    async fn copy_from(&self, peer: Seat) -> anyhow::Result<QuayHeight> {
         let Answer::Offer(offer) = self.ask(peer, Question::Offer, OFFER_TIMEOUT).await? else {
             bail!("it has none");
         };
@@ -146,20 +155,13 @@ impl<E: Runtime> CatchUp<E> {
         let tip_height = self.chain.status().borrow().tip_height;
         let is_recent = height.0.saturating_add(self.gap_blocks) >= tip_height;
         ensure!(is_recent && height > self.replica.head().height(), "its offer is stale");
-        let mut restore = Restore::new(&*self.replica.succession(), (*offer).clone())?;
-
-        let began = self.context.current();
-        while !restore.is_complete() {
-            ensure!(self.context.current() < began + restore.time_allowed(), "it is too slow");
-            let question =
-                Question::Chunk { height, after: restore.cursor().map(|key| key.to_vec().into()) };
-            let Answer::Chunk(chunk) = self.ask(peer, question, CHUNK_TIMEOUT).await? else {
-                bail!("it withdrew its offer");
-            };
-            restore = offload(&self.context, move || restore.add(chunk).map(|()| restore)).await?;
-        }
+        let restore = Restore::new(&*self.replica.succession(), (*offer).clone())?;
+        let restore = restore.sharing(self.replica.head().state());
+        let seats =
+            self.member.committee.seats().filter(|seat| *seat != self.member.seat).collect();
+        let snapshot = restore.fetch(&Holders { catch_up: self, seats, height }).await?;
         let replica = self.replica.clone();
-        offload(&self.context, move || anyhow::Ok(replica.install(restore.finish()?)?)).await?;
+        offload(&self.context, move || replica.install(snapshot)).await?;
         self.handover_gossip.proclaim()?;
         let finality = blocks::finality(offer.header.digest(), &offer.certificate);
         self.chain.skip_to(&finality, None).await;
@@ -168,20 +170,63 @@ impl<E: Runtime> CatchUp<E> {
     }
 
     async fn ask(
-        &mut self,
+        &self,
         peer: Seat,
         question: Question,
         timeout: Duration,
     ) -> anyhow::Result<Answer> {
         self.context.sleep(QUESTION_GAP).await;
-        self.questions_asked += 1;
-        let (number, (answer, answered)) = (self.questions_asked, oneshot::channel());
-        *self.asked.lock() = Some(OpenQuestion { peer, number, answer });
+        let (answer, answered) = oneshot::channel();
+        let number = {
+            let Questions { count, open } = &mut *self.asked.lock();
+            *count += 1;
+            open.insert(peer, OpenQuestion { number: *count, answer });
+            *count
+        };
         self.outbox.send(peer, codec::encode(&Message::Question(number, question)).into());
         tokio::select! {
             biased;
             () = self.context.sleep(timeout) => bail!("it doesn't answer"),
             answer = answered => answer.context("the links are closed"),
         }
+    }
+}
+
+/// The other sequencers, as sources of the state at `height`.
+struct Holders<'a, E> {
+    catch_up: &'a CatchUp<E>,
+    seats: Vec<Seat>,
+    height: QuayHeight,
+}
+
+impl<E: Runtime> Peers for Holders<'_, E> {
+    const QUESTIONS_AT_ONCE: usize = 1;
+
+    fn count(&self) -> usize {
+        self.seats.len()
+    }
+
+    async fn ask(&self, peer: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {
+        let question = Question::Piece { height: self.height, subtrie };
+        if let Ok(Answer::Piece(piece)) =
+            self.catch_up.ask(self.seats[peer], question, PIECE_TIMEOUT).await
+        {
+            return Some(piece);
+        }
+        // It may be a block behind.
+        self.catch_up.context.sleep(CHECK_EVERY).await;
+        None
+    }
+
+    fn lied(&self, peer: usize) {
+        tracing::warn!(peer = %self.seats[peer], "a false piece of a snapshot");
+    }
+
+    async fn offload<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        offload(&self.catch_up.context, job).await
+    }
+
+    fn now(&self) -> Duration {
+        self.catch_up.context.current().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 }

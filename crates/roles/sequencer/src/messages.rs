@@ -1,7 +1,7 @@
 //! What sequencers say on the channel for snapshots and handovers.
 
-use quay_proof::{CertifiedHeader, MAX_HANDOVERS, SnapshotChunk};
-use quay_state::{Blob, QuayHeight, codec};
+use quay_proof::{CertifiedHeader, MAX_HANDOVERS, SnapshotPiece};
+use quay_state::{QuayHeight, Subtrie, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -18,12 +18,12 @@ pub(crate) enum Message {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     Offer,
-    Chunk { height: QuayHeight, after: Option<Blob> },
+    Piece { height: QuayHeight, subtrie: Subtrie },
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
     Offer(Box<CertifiedHeader>),
-    Chunk(SnapshotChunk),
+    Piece(SnapshotPiece),
     Unavailable,
 }

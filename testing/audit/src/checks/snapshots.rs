@@ -153,9 +153,11 @@ impl<'a> Snapshot<'a> {
     fn add_lot(&mut self, lot: &Lot) {
         let tx_graph::Lot { number, outpoint, value, .. } = lot.output;
         self.closing.lot_values.insert(number, value);
-        let gone =
-            self.gone.iter().filter(|id| lot.stake_outputs.contains_key(&Claimant::Operator(**id)));
-        self.claimable.extend(gone.map(|id| (*id, number, lot.plan())));
+        // Rows come in any order, so it isn't yet known which of these are gone.
+        self.claimable.extend(lot.stake_outputs.keys().filter_map(|claimant| match claimant {
+            Claimant::Operator(id) => Some((*id, number, lot.plan())),
+            Claimant::Quay => None,
+        }));
         match &lot.status {
             LotStatus::Planned(_) => return,
             LotStatus::Reserved(held) => self.closing.promised.push((held.operator, number)),
@@ -184,7 +186,7 @@ impl<'a> Snapshot<'a> {
     /// A planned lot holds an exiting operator's bond too, until its deposits have timed out.
     fn check_exiting_operators(&mut self) {
         let refund_blocks = u32::from(self.books.founding.settings.params.refund_blocks);
-        for (id, lot, plan) in &self.claimable {
+        for (id, lot, plan) in self.claimable.iter().filter(|(id, ..)| self.gone.contains(id)) {
             let ordered = plan.and_then(|plan| self.ordered.get(&plan));
             if ordered.is_none_or(|ordered| self.tip <= ordered + refund_blocks) {
                 let text =

@@ -53,24 +53,26 @@ pub fn answers() -> Target {
 pub fn snapshots() -> Target {
     let chain = Chain::new();
     let head = chain.replica.snapshot().unwrap();
-    let chunk = chain.replica.snapshot_chunk(head.header.height, None).unwrap();
-    let parts = (SnapshotPart::Head(Box::new(head.clone())), SnapshotPart::Chunk(chunk.clone()));
+    let piece = chain.replica.snapshot_piece(head.header.height, Default::default()).unwrap();
+    let parts = (SnapshotPart::Head(Box::new(head.clone())), piece.clone());
     Box::new(move |tape| {
-        let (replica, entry) = (&chain.replica, tape.pick(&chunk.entries));
+        let (replica, entry) = (&chain.replica, tape.pick(&piece.entries));
         match tape.below(4) {
             0 => {
                 let height = QuayHeight(tape.number(head.header.height.0));
-                drop(replica.snapshot_chunk(height, Some(&tape.bytes(&entry.key))));
+                let path = quay_proof::Leaf::path_of(&tape.bytes(&entry.key)).0;
+                drop(replica.snapshot_piece(
+                    height,
+                    quay_state::Subtrie::above(path, tape.number(3) as u8),
+                ));
             }
             1 => {
-                let Some((SnapshotPart::Head(head), SnapshotPart::Chunk(copy))) =
-                    tape.mangled(&parts)
-                else {
+                let Some((SnapshotPart::Head(head), copy)) = tape.mangled(&parts) else {
                     return;
                 };
                 let Ok(mut restore) = Restore::new(replica.network(), *head) else { return };
-                let is_true = copy.entries.len() == chunk.entries.len()
-                    && chunk.entries.iter().all(|entry| copy.entries.contains(entry));
+                let is_true = copy.entries.len() == piece.entries.len()
+                    && piece.entries.iter().all(|entry| copy.entries.contains(entry));
                 assert!(
                     restore.add(copy).is_err() || restore.finish().is_err() || is_true,
                     "a forged state"
@@ -78,7 +80,7 @@ pub fn snapshots() -> Target {
             }
             _ => {
                 let (key, value) =
-                    (&tape.pick(&[entry, &chunk.entries[0]]).key, tape.bytes(&entry.value));
+                    (&tape.pick(&[entry, &piece.entries[0]]).key, tape.bytes(&entry.value));
                 drop(quay_state::State::default().restore_entry(&tape.bytes(key), &value));
             }
         }

@@ -14,7 +14,7 @@ use crate::State;
 
 impl State {
     /// The first invariant that this state breaks, or else the defect that a block has recorded.
-    /// It visits every row.
+    /// It visits every row but the accounts that an earlier check has summed.
     pub fn check_invariants(&self) -> Checked {
         if !self.has_bridge() {
             return Ok(());
@@ -37,8 +37,8 @@ impl State {
         let escrow = self.withdrawals.iter().filter(|(_, it)| {
             !matches!(it.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
         });
-        sum((self.accounts.iter().map(|(_, it)| it.balance))
-            .chain([self.total_burned()])
+        sum([self.total_balance(), self.total_burned()]
+            .into_iter()
             .chain(escrow.flat_map(|(_, it)| [it.amount, it.fee]))
             .chain(self.operators.iter().map(|(_, it)| it.bond))
             .chain(self.receipts.iter().map(|(_, it)| it.credit)))

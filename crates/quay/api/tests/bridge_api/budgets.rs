@@ -53,6 +53,10 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
         })),
         Follow::PATH => Some(codec::encode(&Follow { after: min_height })),
         Snapshot::PATH => Some(codec::encode(&Snapshot { min_height })),
+        Piece::PATH => {
+            let height = served.replica.snapshot().unwrap().header.height;
+            Some(codec::encode(&Piece { height, subtrie: Default::default() }))
+        }
         Handovers::PATH => Some(codec::encode(&Handovers { from: 0 })),
         Newest::PATH => Some(codec::encode(&Newest)),
         Search::PATH => Some(codec::encode(&Search::One(CrossingId::Withdrawal(WithdrawalId(0))))),

@@ -5,13 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::Bytes;
 use axum::routing::post;
-use futures::{FutureExt, StreamExt, stream};
 use node_runtime::Monitor;
 use quay_client::Client;
-use quay_client::wire::{self, Call, Follow, Snapshot, SnapshotPart};
-use quay_proof::SnapshotChunk;
+use quay_client::wire::{self, Call, Follow, Piece};
 use quay_state::{AccountId, Action, Amount, Digest, Nonce, QuayHeight};
 use replica::Replica;
 
@@ -54,15 +52,15 @@ async fn a_follower_far_behind_syncs_the_state_and_then_follows_blocks() {
 async fn a_false_snapshot_is_thrown_away() {
     let (leader, follower) = (pruned_chain(), Chain::at_genesis());
     let head = leader.replica.snapshot().unwrap();
-    let mut chunk = leader.replica.snapshot_chunk(head.header.height, None).unwrap();
-    chunk.entries.pop();
-    let lie = wire::frames(&[SnapshotPart::Head(Box::new(head)), SnapshotPart::Chunk(chunk)]);
+    let mut piece = leader.replica.snapshot_piece(head.header.height, Default::default()).unwrap();
+    piece.entries.pop();
+    let lie = wire::frames(&[piece]);
     let was_told = Arc::new(AtomicBool::new(false));
     let told = was_told.clone();
     let honest = leader.router();
     let lies_once = axum::middleware::from_fn(
         move |call: axum::extract::Request, next: axum::middleware::Next| {
-            let lie = (call.uri().path() == Snapshot::PATH && !told.swap(true, Ordering::Relaxed))
+            let lie = (call.uri().path() == Piece::PATH && !told.swap(true, Ordering::Relaxed))
                 .then(|| lie.clone());
             async move {
                 match lie {
@@ -148,20 +146,16 @@ async fn a_node_that_drips_a_snapshot_doesnt_hold_a_follower() {
         payer().sign(leader.replica.network().id, Nonce(100 + u64::from(nth)), FEE, action)
     });
     leader.grow(to_strangers.collect());
-    let head = SnapshotPart::Head(Box::new(leader.replica.snapshot().unwrap()));
-    let entries = Vec::from_iter(leader.replica.head().state().entries());
-    let (dripped, count) = (Arc::new(AtomicUsize::new(0)), entries.len());
+    let (replica, count) = (leader.replica.clone(), leader.replica.head().state().row_count());
+    let dripped = Arc::new(AtomicUsize::new(0));
     let counter = dripped.clone();
-    let drip = async move || {
-        let chunks = stream::iter(entries).then(move |entry| {
-            counter.fetch_add(1, Ordering::Relaxed);
-            let chunk = SnapshotChunk { entries: vec![entry], last: false };
-            tokio::time::sleep(GAP).map(|()| SnapshotPart::Chunk(chunk))
-        });
-        let frames = stream::iter([head]).chain(chunks).map(|part| wire::frames(&[part]));
-        Body::from_stream(frames.map(std::io::Result::Ok))
+    let drip = async move |call: Bytes| {
+        let Piece { height, subtrie } = quay_state::codec::decode(&call).unwrap();
+        counter.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(GAP).await;
+        wire::frames(&[replica.snapshot_piece_for(None, height, subtrie, 1).unwrap()])
     };
-    let liar = Router::new().route(Snapshot::PATH, post(drip)).fallback_service(leader.router());
+    let liar = Router::new().route(Piece::PATH, post(drip)).fallback_service(leader.router());
     // The first choice stands for the draw, which 3 cheats of 12 win one time in four.
     let urls = [serve(liar), leader.serve(), leader.serve(), leader.serve()];
     let options = quay_client::Options { first_choices: 1, ..Default::default() };

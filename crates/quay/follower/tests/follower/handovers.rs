@@ -310,8 +310,10 @@ async fn a_stranger_keeps_no_old_state_on_offer() {
         chain.replica.shared_snapshot().unwrap().header.height
     };
     let held = [(); 4].map(ask);
-    let read_on =
-        || held.iter().for_each(|height| drop(chain.replica.snapshot_chunk(*height, None)));
+    let read_on = || {
+        held.iter()
+            .for_each(|height| drop(chain.replica.snapshot_piece(*height, Default::default())))
+    };
     read_on();
     chain.turn_over();
     for age_s in (0..120).rev() {

@@ -99,7 +99,7 @@ async fn a_stream_of_blocks_ends_where_its_node_skips_to_a_snapshot() {
     let height = head.header.height;
     let mut restore = replica::Restore::new(&*chain.replica.succession(), head).unwrap();
     while !restore.is_complete() {
-        restore.add(chain.replica.snapshot_chunk(height, restore.cursor()).unwrap()).unwrap();
+        restore.add(chain.replica.snapshot_piece(height, restore.cursor()).unwrap()).unwrap();
     }
     behind.replica.install(restore.finish().unwrap()).unwrap();
     behind.replica.confirm(vec![chain.grow(vec![chain.pay(2, 70)])]).unwrap();

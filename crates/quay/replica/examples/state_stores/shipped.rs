@@ -36,7 +36,8 @@ impl Shipped {
         for (id, account) in writes {
             state.accounts.update(id, |old| old.clone_from(account)).context("no such account")?;
         }
-        let tree = tree.with(&Row::each(&mut Vec::from_iter(state.take_writes().iter())));
+        let changes = Row::each(&mut Vec::from_iter(state.take_writes().iter()));
+        let tree = tree.with(&changes, state.wallet_rows());
         let root = tree.root();
         self.0.push_back((state, tree));
         if self.0.len() > UNCONFIRMED_BLOCKS + 1 {

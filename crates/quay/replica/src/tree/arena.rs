@@ -2,6 +2,7 @@
 //!
 //! A version appends the nodes that it changes, and names the rest by their places. So it counts no
 //! references and frees nothing, each of which would cost a cache miss for every node.
+//! Wallets' rows are kept only from a write to the next compaction: their tables have them too.
 
 use std::ops::Range;
 
@@ -10,9 +11,9 @@ use nomt_core::{
     trie::{InternalData, KeyPath, LeafData, TERMINATOR},
 };
 use quay_proof::Hasher;
-use quay_state::Digest;
+use quay_state::{Digest, Subtrie, WalletRows};
 
-use super::rows::{Hash, Row, side, split};
+use super::rows::{Hash, Row, side, sort, split};
 
 /// The subtries at this depth each have their own memory, so that threads can share a large block,
 /// and no block has to compact more than a small part of the trie.
@@ -37,29 +38,38 @@ pub(super) struct Branch {
 pub(super) enum Node {
     #[default]
     Empty,
-    /// From one row to [`MAX_BUCKET_ROWS`], sorted by path.
+    /// From one row to [`MAX_BUCKET_ROWS`]. The arena has `kept` of them, sorted by path: either
+    /// all, or those that are not wallets'.
     Bucket {
         start: u32,
+        kept: u8,
         count: u8,
     },
     Branch(u32),
 }
 
 impl Node {
-    pub(super) fn bucket(rows: Range<usize>) -> Self {
-        match rows.len() {
-            0 => Self::Empty,
-            count => Self::Bucket { start: place(rows.start), count: count as u8 },
+    /// Where a bucket's kept rows are.
+    fn kept_rows(self) -> Range<usize> {
+        match self {
+            Self::Bucket { start, kept, .. } => start as usize..start as usize + usize::from(kept),
+            _ => 0..0,
         }
     }
 
-    /// Where its rows are, unless it is a branch.
-    pub(super) fn rows(self) -> Option<Range<usize>> {
+    /// How many of a bucket's rows must be fetched from their tables.
+    pub(super) fn dropped_rows(self) -> usize {
         match self {
-            Self::Empty => Some(0..0),
-            Self::Bucket { start, count } => {
-                Some(start as usize..start as usize + usize::from(count))
-            }
+            Self::Bucket { kept, count, .. } => usize::from(count - kept),
+            _ => 0,
+        }
+    }
+
+    /// How many rows it has, unless it is a branch.
+    fn count(self) -> Option<usize> {
+        match self {
+            Self::Empty => Some(0),
+            Self::Bucket { count, .. } => Some(count.into()),
             Self::Branch(_) => None,
         }
     }
@@ -75,12 +85,38 @@ impl Arena {
         place(self.branches.len() - 1)
     }
 
+    /// Appends a bucket of `count` rows. Any that are not among the sorted `rows` are wallets'.
+    pub(super) fn push_bucket(&mut self, rows: &[Row], count: usize, keeps_all: bool) -> Node {
+        let start = self.rows.len();
+        self.rows.extend(rows.iter().filter(|row| keeps_all || !row.is_a_wallets));
+        self.bucket_from(start, count)
+    }
+
+    fn bucket_from(&self, start: usize, count: usize) -> Node {
+        match (count as u8, (self.rows.len() - start) as u8) {
+            (0, _) => Node::Empty,
+            (count, kept) => Node::Bucket { start: place(start), kept, count },
+        }
+    }
+
+    /// Puts all of a bucket's rows in `rows`, given those that it has dropped.
+    pub(super) fn whole_bucket(&self, bucket: Node, dropped: &[Row], rows: &mut Vec<Row>) {
+        let kept = &self.rows[bucket.kept_rows()];
+        rows.clear();
+        rows.extend_from_slice(dropped);
+        rows.extend_from_slice(kept);
+        if !kept.is_empty() && !dropped.is_empty() {
+            sort(rows);
+        }
+    }
+
     /// Adds the siblings along `path` below `top`, and gives the row that it ends at.
     pub(super) fn follow(
         &self,
         top: Node,
         path: &KeyPath,
         siblings: &mut Vec<Digest>,
+        wallets: &WalletRows,
     ) -> Option<Row> {
         let mut node = top;
         while let Node::Branch(at) = node {
@@ -88,7 +124,11 @@ impl Arena {
             siblings.push(Digest(branch.hashes[1 - side]));
             node = branch.children[side];
         }
-        let mut rows = &self.rows[node.rows()?];
+        let lacking =
+            (node.dropped_rows() > 0).then(|| Subtrie::above(*path, siblings.len() as u8));
+        let mut bucket = Vec::new();
+        self.whole_bucket(node, &Row::of_wallets(wallets, lacking.as_slice()), &mut bucket);
+        let mut rows = &bucket[..];
         while rows.len() > 1 {
             let depth = siblings.len();
             let (halves, side) = (split(rows, depth), side(path, depth));
@@ -100,39 +140,58 @@ impl Arena {
 
     /// Brings the nodes along the paths of `changes` into the cache. Going down all paths in step
     /// lets their misses overlap, where one path at a time would wait for each in turn.
-    pub(super) fn prefetch(&self, top: Node, changes: &[Row]) {
-        let mut walks = Vec::from_iter(changes.iter().map(|change| (top, &change.path)));
-        let (mut depth, mut read) = (SHARD_DEPTH, 0);
-        while !walks.is_empty() {
-            walks.retain_mut(|(node, path)| {
+    ///
+    /// It adds to `lacking`, in order, the buckets on those paths that have dropped rows.
+    pub(super) fn prefetch(&self, top: Node, changes: &[Row], lacking: &mut Vec<Subtrie>) {
+        if let Node::Empty = top {
+            return;
+        }
+        let mut walks = vec![(top, SHARD_DEPTH as u8); changes.len()];
+        let (mut read, mut is_walking) = (0, true);
+        while std::mem::take(&mut is_walking) {
+            for ((node, depth), change) in walks.iter_mut().zip(changes) {
                 if let Node::Branch(at) = *node {
                     let branch = &self.branches[at as usize];
                     read ^= branch.hashes[0][0] ^ branch.hashes[1][31];
-                    *node = branch.children[side(path, depth)];
-                    return true;
+                    *node = branch.children[side(&change.path, usize::from(*depth))];
+                    (*depth, is_walking) = (*depth + 1, true);
                 }
-                self.rows[node.rows().unwrap_or_default()]
-                    .iter()
-                    .for_each(|row| read ^= row.path[0]);
-                false
-            });
-            depth += 1;
+            }
+        }
+        let mut last = None;
+        for (&(node, depth), change) in walks.iter().zip(changes) {
+            self.rows[node.kept_rows()].iter().for_each(|row| read ^= row.path[0]);
+            if node.dropped_rows() > 0 && last.is_none_or(|last| last < Digest(change.path)) {
+                let bucket = Subtrie::above(change.path, depth);
+                last = Some(Digest(*bucket.paths().end()));
+                lacking.push(bucket);
+            }
         }
         std::hint::black_box(read);
     }
 
-    /// Copies one version's nodes from `old`, and joins its small subtries into buckets.
+    /// Copies one version's nodes from `old`, joins its small subtries into buckets, and drops
+    /// the wallets' rows.
     pub(super) fn copy(&mut self, old: &Self, node: Node) -> Node {
-        let start = self.rows.len();
-        if let Node::Branch(at) = node {
-            let Branch { children: [left, right], hashes } = &old.branches[at as usize];
-            let children = [self.copy(old, *left), self.copy(old, *right)];
-            if self.rows.len() - start > MAX_BUCKET_ROWS {
-                return Node::Branch(self.push_branch(Branch { children, hashes: *hashes }));
+        let at = match node {
+            Node::Branch(at) => at,
+            Node::Empty => return node,
+            Node::Bucket { kept: 0, count, .. } => {
+                return Node::Bucket { start: 0, kept: 0, count };
             }
+            Node::Bucket { count, .. } => {
+                return self.push_bucket(&old.rows[node.kept_rows()], count.into(), false);
+            }
+        };
+        let (start, Branch { children: [left, right], hashes }) =
+            (self.rows.len(), &old.branches[at as usize]);
+        let children = [self.copy(old, *left), self.copy(old, *right)];
+        match (children[0].count(), children[1].count()) {
+            (Some(left), Some(right)) if left + right <= MAX_BUCKET_ROWS => {
+                self.bucket_from(start, left + right)
+            }
+            _ => Node::Branch(self.push_branch(Branch { children, hashes: *hashes })),
         }
-        self.rows.extend_from_slice(&old.rows[node.rows().unwrap_or_default()]);
-        Node::bucket(start..self.rows.len())
     }
 }
 

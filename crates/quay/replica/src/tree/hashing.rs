@@ -8,104 +8,130 @@ use nomt_core::{
     trie::TERMINATOR,
 };
 
-use super::{
-    arena::Branch,
-    rows::{Hash, Row, hash_each, split},
-};
+use super::rows::{Hash, Row, hash_each, split};
 
-/// The place of a hash among those of a [`Hashing`]. It may not have been worked out yet.
-#[derive(Clone, Copy)]
-pub(super) struct Slot(u32);
+/// A subtrie's hash. One that is pending can be used only once, since it is written straight there.
+pub(super) enum Slot {
+    Known(Hash),
+    Pending(Job),
+}
 
 impl Slot {
     /// The hash of an empty subtrie.
-    pub(super) const EMPTY: Self = Self(0);
+    pub(super) const EMPTY: Self = Self::Known(TERMINATOR);
 }
 
+/// A node that is to be hashed.
+#[derive(Clone, Copy)]
+pub(super) struct Job {
+    round: u32,
+    number: u32,
+}
+
+/// Where a job's hash goes: among the inputs of a later round, or if that is 0, among the results.
+#[derive(Clone, Copy, Default)]
+struct Output {
+    round: u32,
+    place: u32,
+}
+
+#[derive(Default)]
+struct Round {
+    inputs: Vec<[Hash; 2]>,
+    outputs: Vec<Output>,
+}
+
+#[derive(Default)]
 pub(super) struct Hashing {
-    hashes: Vec<Hash>,
-    /// For each hash, the first round that can use it.
-    ready: Vec<u16>,
     /// The first is of leaves, and the rest of inner nodes.
-    rounds: Vec<Vec<Job>>,
-}
-
-struct Job {
-    inputs: [Slot; 2],
-    output: Slot,
-    /// The branch that keeps the inputs. A node inside a bucket has none.
-    branch: Option<u32>,
-}
-
-impl Default for Hashing {
-    fn default() -> Self {
-        Self { hashes: vec![TERMINATOR], ready: vec![0], rounds: Vec::new() }
-    }
+    rounds: Vec<Round>,
+    results: Vec<Hash>,
 }
 
 impl Hashing {
-    pub(super) fn known(&mut self, hash: Hash) -> Slot {
-        self.hashes.push(hash);
-        self.ready.push(0);
-        Slot(self.hashes.len() as u32 - 1)
+    /// Forgets every job, and keeps the buffers.
+    pub(super) fn clear(&mut self) {
+        for round in &mut self.rounds {
+            round.inputs.clear();
+            round.outputs.clear();
+        }
+        self.results.clear();
     }
 
     /// The hash of the subtrie at `depth` that holds these sorted rows.
     pub(super) fn of_rows(&mut self, rows: &[Row], depth: usize) -> Slot {
         match rows {
             [] => Slot::EMPTY,
-            [row] => {
-                let inputs = [self.known(row.path), self.known(row.value_hash)];
-                self.add(0, inputs, None)
-            }
+            [row] => Slot::Pending(self.add(0, [row.path, row.value_hash])),
             _ => {
                 let [left, right] = split(rows, depth);
-                let children = [self.of_rows(left, depth + 1), self.of_rows(right, depth + 1)];
-                self.of_children(children, None)
+                let (left, right) = (self.of_rows(left, depth + 1), self.of_rows(right, depth + 1));
+                Slot::Pending(self.of_children(left, right))
             }
         }
     }
 
-    pub(super) fn of_children(&mut self, children: [Slot; 2], branch: Option<u32>) -> Slot {
-        let [left, right] = children.map(|Slot(at)| self.ready[at as usize]);
-        self.add(left.max(right).max(1), children, branch)
+    pub(super) fn of_children(&mut self, left: Slot, right: Slot) -> Job {
+        let start = |slot: &Slot| match slot {
+            Slot::Known(hash) => (1, *hash),
+            Slot::Pending(job) => (job.round + 1, TERMINATOR),
+        };
+        let ((left_round, left_hash), (right_round, right_hash)) = (start(&left), start(&right));
+        let job = self.add(left_round.max(right_round), [left_hash, right_hash]);
+        self.direct(left, Output { round: job.round, place: 2 * job.number });
+        self.direct(right, Output { round: job.round, place: 2 * job.number + 1 });
+        job
     }
 
-    fn add(&mut self, round: u16, inputs: [Slot; 2], branch: Option<u32>) -> Slot {
-        let output = self.known(TERMINATOR);
-        self.ready[output.0 as usize] = round + 1;
-        let round = usize::from(round);
-        if self.rounds.len() <= round {
-            self.rounds.resize_with(round + 1, Vec::new);
+    /// Makes `slot` the next of the results of [`Hashing::run`].
+    pub(super) fn want(&mut self, slot: Slot) {
+        let place = self.results.len() as u32;
+        self.results.push(if let Slot::Known(hash) = slot { hash } else { TERMINATOR });
+        self.direct(slot, Output { round: 0, place });
+    }
+
+    fn direct(&mut self, slot: Slot, output: Output) {
+        if let Slot::Pending(job) = slot {
+            self.rounds[job.round as usize].outputs[job.number as usize] = output;
         }
-        self.rounds[round].push(Job { inputs, output, branch });
-        output
     }
 
-    /// Works out every hash, fills in the `branches`, and gives the hash in `wanted`. All slots are
-    /// then void, and it can be used again.
-    pub(super) fn finish(&mut self, branches: &mut [Branch], wanted: Slot) -> Hash {
-        let mut pairs = Vec::new();
-        for (round, jobs) in self.rounds.iter_mut().enumerate().filter(|(_, jobs)| !jobs.is_empty())
-        {
-            pairs.clear();
-            pairs.extend(jobs.iter().map(|job| job.inputs.map(|at| self.hashes[at.0 as usize])));
-            let hashes = hash_each(pairs.as_flattened().as_flattened().as_chunks::<64>().0);
-            for ((job, pair), mut hash) in jobs.drain(..).zip(&pairs).zip(hashes) {
+    fn add(&mut self, round: u32, inputs: [Hash; 2]) -> Job {
+        if self.rounds.len() <= round as usize {
+            self.rounds.resize_with(round as usize + 1, Round::default);
+        }
+        let jobs = &mut self.rounds[round as usize];
+        jobs.inputs.push(inputs);
+        jobs.outputs.push(Output::default());
+        Job { round, number: jobs.inputs.len() as u32 - 1 }
+    }
+
+    /// Works out every hash, and gives those that were wanted.
+    pub(super) fn run(&mut self) -> &[Hash] {
+        for round in 0..self.rounds.len() {
+            let ([.., jobs], later) = self.rounds.split_at_mut(round + 1) else { continue };
+            if jobs.inputs.is_empty() {
+                continue;
+            }
+            let hashes = hash_each(jobs.inputs.as_flattened().as_flattened().as_chunks::<64>().0);
+            for (output, mut hash) in jobs.outputs.iter().zip(hashes) {
                 if round == 0 {
                     set_msb(&mut hash)
                 } else {
                     unset_msb(&mut hash)
                 }
-                self.hashes[job.output.0 as usize] = hash;
-                if let Some(at) = job.branch {
-                    branches[at as usize].hashes = *pair;
-                }
+                let places = match output.round as usize {
+                    0 => &mut self.results,
+                    next => later[next - round - 1].inputs.as_flattened_mut(),
+                };
+                places[output.place as usize] = hash;
             }
         }
-        let hash = self.hashes[wanted.0 as usize];
-        self.hashes.truncate(1);
-        self.ready.truncate(1);
-        hash
+        &self.results
+    }
+
+    /// The hashes of a node's children, once it has run.
+    pub(super) fn inputs(&self, job: Job) -> [Hash; 2] {
+        self.rounds[job.round as usize].inputs[job.number as usize]
     }
 }

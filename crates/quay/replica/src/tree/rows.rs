@@ -4,7 +4,7 @@ use commonware_cryptography::{Hasher, Sha256};
 use commonware_parallel::Sequential;
 use nomt_core::trie::KeyPath;
 use quay_proof::Leaf;
-use quay_state::{Digest, Write};
+use quay_state::{Digest, Subtrie, WalletRows, Write};
 
 use crate::hash_pool;
 
@@ -15,6 +15,8 @@ pub struct Row {
     pub(super) value_hash: [u8; 32],
     /// The size of the key and value. Zero marks a removal, and a key is never empty.
     pub(super) size_bytes: u32,
+    /// Whether it is among [`WalletRows`], so that the trie need not keep it.
+    pub(super) is_a_wallets: bool,
 }
 
 impl Row {
@@ -25,6 +27,7 @@ impl Row {
             path: path.0,
             value_hash: value_hash.0,
             size_bytes: size_bytes(Write { key, value }),
+            is_a_wallets: quay_state::is_wallet_key(key),
         }
     }
 
@@ -38,6 +41,19 @@ impl Row {
             rows.extend(more);
             return rows;
         }
+        Self::each_here(writes)
+    }
+
+    /// The wallets' rows in `subtries`, in the order of paths.
+    pub(super) fn of_wallets(wallets: &WalletRows, subtries: &[Subtrie]) -> Vec<Self> {
+        if subtries.is_empty() {
+            return Vec::new();
+        }
+        sorted(&Self::each_here(&mut Vec::from_iter(wallets.under(subtries).iter())))
+    }
+
+    /// As [`Row::each`], on the caller's thread, so the caller may hold an arena's lock.
+    fn each_here(writes: &mut [Write]) -> Vec<Self> {
         writes.sort_by_key(|write| (write.key.len(), write.value.map(<[u8]>::len)));
         let keys = Vec::from_iter(writes.iter().map(|write| write.key));
         let values = Vec::from_iter(writes.iter().map(|write| write.value.unwrap_or_default()));
@@ -50,7 +66,8 @@ impl Row {
                 let (_, start) = *last.insert(known.unwrap_or_else(|| (own, Leaf::start_of(own))));
                 path[..start.len()].copy_from_slice(&start);
             }
-            Self { path, value_hash, size_bytes: size_bytes(*write) }
+            let is_a_wallets = quay_state::is_wallet_key(write.key);
+            Self { path, value_hash, size_bytes: size_bytes(*write), is_a_wallets }
         };
         writes.iter().zip(hashes).map(row).collect()
     }
@@ -81,9 +98,14 @@ pub(super) fn sorted(rows: &[Row]) -> Vec<Row> {
         Vec::from_iter(rows.iter().zip(0..).map(|(row, at)| u128::from(start(row)) << 64 | at));
     order.sort_unstable();
     let mut rows = Vec::from_iter(order.into_iter().map(|key| rows[key as u64 as usize]));
-    rows.sort_by_key(|row| Digest(row.path));
+    sort(&mut rows);
     rows.dedup_by_key(|row| row.path);
     rows
+}
+
+/// Sorts rows that are mostly in the order of paths already.
+pub(super) fn sort(rows: &mut [Row]) {
+    rows.sort_by_key(|row| Digest(row.path));
 }
 
 /// Which child `path` goes to at `depth`: 0 is left.

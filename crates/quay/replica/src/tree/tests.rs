@@ -1,10 +1,16 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use quay_state::{Write, Writes};
+use quay_state::{Account, AccountId, Amount, Forge, Write, Writes, bridge::WithdrawalId, keys};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
+
+impl Tree {
+    fn changed(&self, changes: &[Row]) -> Self {
+        self.with(changes, WalletRows::default())
+    }
+}
 
 /// The root as the library computes it from nothing, with no cache.
 fn plain_root(rows: impl Iterator<Item = Row>) -> Digest {
@@ -31,7 +37,7 @@ proptest! {
         for batch in batches {
             let (tree, mut model) = versions[versions.len() - 1].clone();
             let rows = batch.iter().map(|(key, value)| Row::new(&[*key], value.as_deref()));
-            let tree = tree.with(&Vec::from_iter(rows));
+            let tree = tree.changed(&Vec::from_iter(rows));
             model.retain(|key, _| !batch.contains_key(key));
             model.extend(batch.into_iter().filter_map(|(key, value)| Some((key, value?))));
             versions.push((tree, model));
@@ -61,8 +67,8 @@ fn a_change_that_threads_share_gives_the_trie_that_one_thread_does() {
             Write { key: <[u8; 4]>::as_slice(key), value }
         };
         let mut writes = Vec::from_iter(keys.iter().enumerate().map(write));
-        writes.chunks_mut(100).for_each(|few| alone = alone.with(&Row::each(few)));
-        shared = shared.with(&Row::each(&mut writes));
+        writes.chunks_mut(100).for_each(|few| alone = alone.changed(&Row::each(few)));
+        shared = shared.changed(&Row::each(&mut writes));
         assert_eq!((shared.root(), shared.size_bytes()), (alone.root(), alone.size_bytes()));
 
         let kept = writes.iter().filter(|write| write.value.is_some());
@@ -120,7 +126,7 @@ fn child_of((tree, model): &(Tree, Model), random: &mut StdRng, keys: u64) -> (T
         };
     }
     rows.reverse();
-    (tree.with(&rows), model)
+    (tree.changed(&rows), model)
 }
 
 fn check((tree, model): &(Tree, Model), keys: impl Iterator<Item = u64>) {
@@ -161,13 +167,89 @@ fn no_version_changes_while_threads_fork_compact_and_drop_the_others() {
 fn neither_the_newest_version_nor_a_held_one_grows_with_the_blocks() {
     let row =
         |number: u64, block: u64| Row::new(&key_of(2 * number + 1), Some(&block.to_le_bytes()));
-    let held = Tree::default().with(&Vec::from_iter((0..20_000).map(|number| row(number, 0))));
+    let held = Tree::default().changed(&Vec::from_iter((0..20_000).map(|number| row(number, 0))));
     let (mut tree, mut random) = (held.clone(), StdRng::seed_from_u64(1));
     for block in 1..1_000 {
         tree = tree
-            .with(&Vec::from_iter((0..100).map(|_| row(random.random_range(0..20_000), block))));
+            .changed(&Vec::from_iter((0..100).map(|_| row(random.random_range(0..20_000), block))));
         for version in [&tree, &held] {
             assert!(version.0.shards.iter().map(Shard::arena_bytes).sum::<usize>() < 20_000 * 160);
         }
+    }
+}
+
+fn wallet(number: u64) -> AccountId {
+    AccountId(Digest::of("wallet", &number).0)
+}
+
+fn holding(units: u64) -> Account {
+    Account { balance: Amount::from_sat(units), ..Account::default() }
+}
+
+fn after_writes(tree: &Tree, state: &mut State) -> Tree {
+    let changes = Row::each(&mut Vec::from_iter(state.take_writes().iter()));
+    tree.with(&changes, state.wallet_rows())
+}
+
+#[test]
+fn forks_that_read_wallets_from_their_tables_have_the_roots_and_proofs_of_their_rows() {
+    let keys_of = |number| {
+        let (id, withdrawal) = (&wallet(number), &WithdrawalId(number));
+        [
+            keys::accounts(id).bytes(),
+            keys::newest_withdrawals(id).bytes(),
+            keys::queued(withdrawal).bytes(),
+        ]
+        .map(Clone::clone)
+    };
+    for wallets in [3, 40, 3_000] {
+        let mut random = StdRng::seed_from_u64(wallets);
+        let mut versions = vec![(Tree::default(), State::default())];
+        for _ in 0..60 {
+            let parent = random.random_range(versions.len().saturating_sub(3)..versions.len());
+            let ((tree, mut state), kept) = (versions[parent].clone(), random.random::<f64>());
+            for _ in 0..=wallets >> random.random_range(0..6) {
+                let (number, value) =
+                    (random.random_range(0..wallets), 1 << random.random_range(0..40));
+                let (id, withdrawal) = (wallet(number), WithdrawalId(number));
+                match (random.random_range(0..4), random.random_bool(kept)) {
+                    (0, true) => _ = state.queued.insert(withdrawal, ()),
+                    (0, false) => _ = state.queued.remove(&withdrawal),
+                    (1, true) => _ = state.newest_withdrawals.insert(id, WithdrawalId(value)),
+                    (1, false) => _ = state.newest_withdrawals.remove(&id),
+                    (_, true) => _ = state.accounts.insert(id, holding(value)),
+                    (_, false) => _ = state.accounts.remove(&id),
+                }
+            }
+            versions.push((after_writes(&tree, &mut state), state));
+        }
+        for (tree, state) in &versions {
+            let rows = Vec::from_iter(state.entries().map(|it| Row::new(&it.key, Some(&it.value))));
+            let size_bytes = rows.iter().map(|row| u64::from(row.size_bytes)).sum();
+            let root = plain_root(rows.into_iter());
+            for tree in [tree, &Tree::of(state)] {
+                assert_eq!((tree.root(), tree.size_bytes()), (root, size_bytes));
+                for key in (0..20).flat_map(|_| keys_of(random.random_range(0..wallets))) {
+                    assert!(tree.prove(&key).shows(root, &key, state.read(&key).as_deref()));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_trie_takes_less_for_each_wallet_than_a_copy_of_its_row_would() {
+    const WALLETS: u64 = 100_000;
+    let (mut state, mut random) = (State::default(), StdRng::seed_from_u64(1));
+    (0..WALLETS).for_each(|number| _ = state.accounts.insert(wallet(number), holding(0)));
+    state.take_writes();
+    let mut tree = Tree::of(&state);
+    for block in 1..300 {
+        for _ in 0..100 {
+            state.accounts.insert(wallet(random.random_range(0..WALLETS)), holding(block));
+        }
+        tree = after_writes(&tree, &mut state);
+        let bytes: usize = tree.0.shards.iter().map(Shard::arena_bytes).sum();
+        assert!(bytes < WALLETS as usize * size_of::<Row>(), "{bytes} bytes at block {block}");
     }
 }

@@ -90,18 +90,18 @@ impl Chain {
         run
     }
 
-    /// Downloads the leader's snapshot, passing each chunk through `in_transit`.
+    /// Downloads the leader's snapshot, passing each piece through `in_transit`.
     pub fn download(
         &self,
-        mut in_transit: impl FnMut(&mut quay_proof::SnapshotChunk),
+        mut in_transit: impl FnMut(&mut quay_proof::SnapshotPiece),
     ) -> Result<Snapshot, SnapshotError> {
         let head = self.leader.snapshot().unwrap();
         let height = head.header.height;
         let mut restore = Restore::new(self.network(), head)?;
         while !restore.is_complete() {
-            let mut chunk = self.leader.snapshot_chunk(height, restore.cursor())?;
-            in_transit(&mut chunk);
-            restore.add(chunk)?;
+            let mut piece = self.leader.snapshot_piece(height, restore.cursor())?;
+            in_transit(&mut piece);
+            restore.add(piece)?;
         }
         restore.finish()
     }

@@ -4,6 +4,7 @@
 
 mod blocks;
 mod chain;
+mod checkpoints;
 mod conversion;
 mod crashes;
 mod damage;
@@ -12,3 +13,4 @@ mod pruning;
 mod rarely;
 mod rules;
 mod snapshots;
+mod sync;

@@ -1,12 +1,12 @@
 //! Syncing state from a peer that may lie, while the chain moves on.
 
-use quay_proof::SnapshotChunk;
+use quay_proof::SnapshotPiece;
 use quay_state::*;
 use replica::{HistoryError, Options, Restore, SnapshotError};
 
 use crate::chain::*;
 
-/// Enough for three chunks.
+/// Enough for four pieces.
 const MANY_ACCOUNTS: u64 = 60_000;
 
 #[test]
@@ -19,13 +19,13 @@ fn a_running_follower_syncs_a_moving_chain_and_survives_a_restart() {
     follower.confirm(vec![chain.grow(1, 5)]).unwrap();
     chain.grow(9, 5);
 
-    let mut chunks = 0;
-    let snapshot = chain.download(|chunk| {
-        assert!(codec::encoded_bytes(chunk) < 1 << 20);
-        chunks += 1;
+    let mut pieces = 0;
+    let snapshot = chain.download(|piece| {
+        assert!(codec::encoded_bytes(piece) < 1 << 20);
+        pieces += 1;
         chain.grow(2, 300);
     });
-    assert_eq!(chunks, 3);
+    assert_eq!(pieces, 4);
     follower.install(snapshot.unwrap()).unwrap();
     assert_eq!(follower.head().height(), QuayHeight(10));
     let forgotten = follower.runs_after(QuayHeight::GENESIS, 1);
@@ -54,39 +54,45 @@ fn a_tampered_snapshot_is_refused() {
     let richer =
         Blob::from(codec::encode(&Account { balance: Amount::from_sat(99), ..Account::default() }));
     let stranger = keys::accounts(&account(u64::MAX)).bytes().clone();
-    let tamperings: [&dyn Fn(&mut SnapshotChunk); _] = [
-        &|chunk| chunk.entries[7].value = richer.clone(),
-        &|chunk| chunk.entries[7].key = stranger.clone(),
-        &|chunk| chunk.entries[7].key = vec![200, 1].into(),
-        &|chunk| chunk.entries[7].value = vec![0xff].into(),
-        &|chunk| drop(chunk.entries.remove(7)),
-        &|chunk| {
-            chunk.entries.insert(8, Entry { value: richer.clone(), ..chunk.entries[7].clone() })
+    let tamperings: [&dyn Fn(&mut SnapshotPiece); _] = [
+        &|piece| piece.entries[7].value = richer.clone(),
+        &|piece| piece.entries[7].key = stranger.clone(),
+        &|piece| piece.entries[7].key = vec![200, 1].into(),
+        &|piece| piece.entries[7].value = vec![0xff].into(),
+        &|piece| drop(piece.entries.remove(7)),
+        &|piece| {
+            piece.entries.insert(8, Entry { value: richer.clone(), ..piece.entries[7].clone() })
         },
-        &|chunk| {
-            chunk.entries.insert(7, Entry { value: richer.clone(), ..chunk.entries[7].clone() })
+        &|piece| {
+            piece.entries.insert(7, Entry { value: richer.clone(), ..piece.entries[7].clone() })
         },
-        &|chunk| chunk.last = true,
-        &|chunk| chunk.entries.clear(),
+        &|piece| piece.entries.push(piece.entries[7].clone()),
+        &|piece| piece.siblings.clear(),
+        &|piece| piece.siblings[0] = Digest([0; 32]),
+        &|piece| piece.siblings.push(Digest([0; 32])),
+        &|piece| piece.siblings.resize(300, Digest([0; 32])),
+        &|piece| piece.entries.clear(),
     ];
     for (number, tamper) in tamperings.iter().enumerate() {
-        let mut once = Some(tamper);
-        let result =
-            chain.download(|chunk| once.take().into_iter().for_each(|tamper| tamper(chunk)));
-        assert!(result.is_err(), "tampering {number} passed");
+        let mut pieces = 0;
+        let result = chain.download(|piece| {
+            pieces += 1;
+            tamper(piece);
+        });
+        assert!(matches!(result, Err(SnapshotError::FalsePiece)), "tampering {number} passed");
+        assert_eq!(pieces, 1, "tampering {number} was found late");
     }
 }
 
 #[test]
 fn a_peer_cannot_make_a_download_endless() {
-    let chain = Chain::new(10);
+    let chain = Chain::new(MANY_ACCOUNTS);
     chain.grow(1, 1);
     let mut head = chain.leader.snapshot().unwrap();
-    let chunk =
-        SnapshotChunk { last: false, ..chain.leader.snapshot_chunk(QuayHeight(1), None).unwrap() };
+    let piece = chain.leader.snapshot_piece(QuayHeight(1), Subtrie::default()).unwrap();
     let mut restore = Restore::new(chain.network(), head.clone()).unwrap();
-    restore.add(chunk.clone()).unwrap();
-    assert!(matches!(restore.add(chunk), Err(SnapshotError::TooLarge)));
+    restore.add(piece.clone()).unwrap();
+    assert!(matches!(restore.add(piece), Err(SnapshotError::FalsePiece)));
 
     head.header.state_bytes = u64::MAX;
     assert!(matches!(Restore::new(chain.network(), head), Err(SnapshotError::Unproven(_))));
@@ -95,7 +101,7 @@ fn a_peer_cannot_make_a_download_endless() {
 #[test]
 fn greedy_peers_hold_few_snapshots_and_do_not_displace_one_in_use() {
     let chain = Chain::new(10);
-    let is_held = |height| chain.leader.snapshot_chunk(height, None).is_ok();
+    let is_held = |height| chain.leader.snapshot_piece(height, Default::default()).is_ok();
     let mut heights = Vec::new();
     for _ in 0..10 {
         chain.grow(40, 0);
@@ -107,11 +113,12 @@ fn greedy_peers_hold_few_snapshots_and_do_not_displace_one_in_use() {
     assert!(!heights.into_iter().any(is_held));
 }
 
-/// Between two chunks of each honest download, three cheats ask for new states and read their old ones.
+/// Between two pieces of each honest download, three cheats ask for new states and read their old ones.
 #[test]
 fn sequencers_that_cheat_cut_no_download_short_and_hold_one_state_each() {
     let chain = Chain::new(10);
-    let is_held = |height: &QuayHeight| chain.leader.snapshot_chunk(*height, None).is_ok();
+    let is_held =
+        |height: &QuayHeight| chain.leader.snapshot_piece(*height, Default::default()).is_ok();
     let offer = |seat| chain.leader.snapshot_for(SequencerIndex(seat)).unwrap().header.height;
     chain.grow(1, 0);
     let followers = chain.leader.shared_snapshot().unwrap().header.height;

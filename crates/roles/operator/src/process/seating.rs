@@ -20,9 +20,10 @@ impl Unseated {
     pub(super) fn open(config: Config) -> anyhow::Result<Self> {
         let genesis = follower::read_genesis(&config.genesis_file)?;
         let founders = Founders::of(&genesis)?;
-        let replica = Replica::open_with_copy(&config.data_dir, &genesis, config.replica.clone())
+        let lists_all = config.check_operators(&genesis);
+        let replica = Replica::open_with_copy(&config.data_dir, genesis, config.replica.clone())
             .with_context(|| format!("can't open {}", config.data_dir.display()))?;
-        config.check_operators(&genesis)?;
+        lists_all?;
         let secret = Secret::unlock(&config.key_file, replica.network().devnet)?;
         Ok(Self { config, secret, replica, founders })
     }

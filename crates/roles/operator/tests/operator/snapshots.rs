@@ -41,7 +41,7 @@ pub fn installs(own: &State, offered: &State) -> bool {
     head.certificate = Certificate::sign(victim.network(), &head.header.digest(), 2, &SEEDS);
     let (height, mut restore) = (head.header.height, Restore::new(victim.network(), head).unwrap());
     while !restore.is_complete() {
-        restore.add(captor.snapshot_chunk(height, restore.cursor()).unwrap()).unwrap();
+        restore.add(captor.snapshot_piece(height, restore.cursor()).unwrap()).unwrap();
     }
     match victim.install(restore.finish().unwrap()) {
         Err(ConfirmError::Rewritten(_)) => false,

@@ -1,0 +1,204 @@
+//! A checkpoint's rows on the disk.
+//!
+//! The account tables are saved as the layers that memory holds them in, and a layer that the file
+//! has already is not written again. So a checkpoint's cost follows the writes since the last one.
+
+use std::collections::BTreeMap;
+
+use quay_proof::{CertifiedHeader, Succession};
+use quay_state::{Header, LayerLoader, LayerName, State, codec};
+use store::{Batch, Fault, Store, Table};
+
+use crate::{StoreError, hash_pool};
+
+/// The certified header, and the parts of the state.
+const PARTS: Table = Table(1);
+/// One row: the handovers that its certificate is checked by. The log has them too, but a failing
+/// disk may save one file and not the other.
+const HANDOVERS: Table = Table(2);
+
+const HEADER: [u8; 8] = [0; 8];
+/// The name of the rows that are not wallets'. No account table has this prefix.
+const OTHER_ROWS: LayerName = [0; 3];
+/// Just under a power of two, which the store rounds a large value up to.
+const OTHER_PART_BYTES: usize = 900_000;
+/// Each layer is written again in one checkpoint of so many, so that damage which no read has met
+/// doesn't stay for good.
+const REFRESHED_ONE_IN: u8 = 16;
+
+/// What this process last wrote to a file.
+#[derive(Default)]
+pub(crate) struct Written {
+    header: Vec<u8>,
+    /// Each layer's id, and how many parts it has. [`OTHER_ROWS`] have no id.
+    layers: BTreeMap<LayerName, (Option<u64>, u32)>,
+    turn: u8,
+}
+
+/// The level comes first, since the store writes a row again when a new one is put beside it.
+fn key_of([table, shard, level]: LayerName, part: u32) -> Vec<u8> {
+    [&[1, level, table, shard][..], &part.to_be_bytes()].concat()
+}
+
+pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
+    Ok(store.write(|batch| {
+        batch.clear(PARTS)?;
+        batch.clear(HANDOVERS)?;
+        batch.mark_whole()
+    })?)
+}
+
+/// The header of the state in `store`, unless it holds none or damage has taken any of it.
+pub(crate) fn whole_header(store: &Store) -> Result<Option<Header>, StoreError> {
+    let row = store.get(PARTS, &HEADER)?;
+    let head = row.and_then(|row| codec::decode::<CertifiedHeader>(&row).ok());
+    Ok(if store.is_whole()? { head.map(|it| it.header) } else { None })
+}
+
+/// Makes `to` hold what `from` does, unless `from` turns out to be damaged.
+pub(crate) fn copy_rows(from: &Store, to: &Store) -> Result<(), StoreError> {
+    // They are read twice, since a large state has no room in memory beside itself.
+    for table in [PARTS, HANDOVERS] {
+        from.rows(table, &[]).try_for_each(|row| row.map(drop))?;
+    }
+    if !from.is_whole()? {
+        return Ok(());
+    }
+    Ok(to.write(|batch| {
+        for table in [PARTS, HANDOVERS] {
+            batch.clear(table)?;
+            for row in from.rows(table, &[]) {
+                let Ok((key, value)) = row else { return batch.mark_lost() };
+                batch.insert(table, &key, &value)?;
+            }
+        }
+        if from.is_whole().unwrap_or(false) { batch.mark_whole() } else { batch.mark_lost() }
+    })?)
+}
+
+/// The handovers that were known when the checkpoint was saved.
+pub(crate) fn handovers(store: &Store) -> Result<Vec<CertifiedHeader>, StoreError> {
+    Ok(store.get(HANDOVERS, &[])?.map_or(Ok(Vec::new()), |row| codec::decode(&row))?)
+}
+
+/// Makes `store` hold `state`, in one transaction. It relies on `last` only if the file still has that.
+pub(crate) fn write(
+    store: &Store,
+    last: &Written,
+    (head, state): (&CertifiedHeader, &State),
+    succession: &Succession,
+) -> Result<Written, StoreError> {
+    let (header, wallets) = (codec::encode(head), state.wallet_rows());
+    let turn = (last.turn + 1) % REFRESHED_ONE_IN;
+    let written = store.write(|batch| {
+        let mut stale = last.layers.clone();
+        if !batch.is_whole()? || batch.get(PARTS, &HEADER)?.as_ref() != Some(&last.header) {
+            batch.clear(PARTS)?;
+            stale.clear();
+        }
+        let (mut layers, mut new) = (BTreeMap::new(), Vec::new());
+        for (name @ [_, shard, _], layer) in wallets.layers() {
+            let is_saved = stale.get(&name).is_some_and(|(id, _)| *id == Some(layer.id()));
+            match is_saved && shard % REFRESHED_ONE_IN != turn {
+                true => layers.extend(stale.remove_entry(&name)),
+                false => new.push((name, layer)),
+            }
+        }
+        for (name, (_, parts)) in stale {
+            (0..parts).try_for_each(|part| batch.remove(PARTS, &key_of(name, part)))?;
+        }
+        for (name, layer) in new {
+            let mut parts = 0;
+            for part in layer.encoded_parts() {
+                batch.insert(PARTS, &key_of(name, parts), &part)?;
+                parts += 1;
+            }
+            layers.insert(name, (Some(layer.id()), parts));
+        }
+        layers.insert(OTHER_ROWS, (None, write_other_rows(batch, state)?));
+        batch.insert(HANDOVERS, &[], &codec::encode(&succession.since(0)))?;
+        batch.insert(PARTS, &HEADER, &header)?;
+        batch.mark_whole()?;
+        Ok(Written { header: header.clone(), layers, turn })
+    })?;
+    tracing::debug!(height = %head.header.height, "saved a checkpoint");
+    Ok(written)
+}
+
+/// Returns how many parts they took. Each is keys and values, end to end.
+fn write_other_rows(batch: &mut Batch, state: &State) -> Result<u32, Fault> {
+    let (mut part, mut parts) = (Vec::new(), Ok(0));
+    let mut save = |part: &mut Vec<u8>| {
+        if let Ok(number) = parts {
+            parts = batch.insert(PARTS, &key_of(OTHER_ROWS, number), part).map(|()| number + 1);
+        }
+        part.clear();
+    };
+    state.encode_other_rows(|rows| {
+        for bytes in rows.iter().flat_map(|row| [row.key, row.value.unwrap_or_default()]) {
+            codec::append(&mut part, &bytes.len());
+            part.extend_from_slice(bytes);
+        }
+        if part.len() >= OTHER_PART_BYTES {
+            save(&mut part);
+        }
+    });
+    save(&mut part);
+    parts
+}
+
+/// The saved state, if there is one. Its header's certificate is checked, but its root is not.
+pub(crate) fn load(
+    store: &Store,
+    succession: &Succession,
+) -> Result<Option<(CertifiedHeader, State)>, StoreError> {
+    let Some(head) = store.get(PARTS, &HEADER)? else { return Ok(None) };
+    let (head, mut state) = (codec::decode::<CertifiedHeader>(&head)?, State::default());
+    head.verify(succession).map_err(StoreError::damaged)?;
+    // No wallet's row takes fewer bytes.
+    let rows_max = (head.header.state_bytes / 32) as usize;
+    state.restore_layers(|loaders| {
+        let mut jobs = Vec::from_iter(loaders.into_iter().map(|loader| (loader, Ok(()))));
+        // Tables differ in size and shards don't, so this order shares the work evenly.
+        jobs.sort_by_key(|(([_, shard], _), _)| *shard);
+        hash_pool::each(rows_max, &mut jobs, &|((name, loader), loaded)| {
+            *loaded = load_shard(store, *name, *loader);
+        });
+        jobs.into_iter().try_for_each(|(_, loaded)| loaded)
+    })?;
+    for part in parts_of(store, OTHER_ROWS) {
+        let (part, mut rows) = (part?, Vec::new());
+        let mut rest = &part[..];
+        while !rest.is_empty() {
+            let row;
+            (row, rest) = codec::decode_prefix(rest)?;
+            rows.push(row);
+        }
+        state.restore_more(rows).map_err(StoreError::damaged)?;
+    }
+    if !store.is_whole()? {
+        return Err(StoreError::damaged("the checkpoint has lost rows"));
+    }
+    Ok(Some((head, state)))
+}
+
+fn load_shard(
+    store: &Store,
+    [table, shard]: [u8; 2],
+    loader: &mut dyn LayerLoader,
+) -> Result<(), StoreError> {
+    for level in 0..=u8::MAX {
+        let mut parts = parts_of(store, [table, shard, level]).peekable();
+        if parts.peek().is_none() {
+            break;
+        }
+        for part in parts {
+            loader.load(level, &part?)?;
+        }
+    }
+    Ok(())
+}
+
+fn parts_of(store: &Store, name: LayerName) -> impl Iterator<Item = Result<Vec<u8>, store::Error>> {
+    (0..).map_while(move |part| store.get(PARTS, &key_of(name, part)).transpose())
+}
