@@ -44,7 +44,7 @@ pub struct Sources {
 }
 
 /// Fills the index's gaps and mends its damaged entries from `sources`, and raises an alarm while it
-/// has any or can't be written. It also keeps the index's copy of Quay and its file up to date.
+/// has any or can't be written. It also packs its history, and keeps its copy of Quay and its file up to date.
 pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monitor: Monitor) {
     let (pruned, reached, unfilled) = <_>::default();
     let (mut watchdog, mut place) = (monitor.watchdog(Alarm::IndexIncomplete, PATIENCE), None);
@@ -58,9 +58,10 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
         unfilled,
     };
     let mending = async {
-        let mut leaf = 0;
+        let (mut leaf, mut pack) = (0, None);
         loop {
             let scrubbed = index.scrub(place).await.map(|next| place = next);
+            let scrubbed = index.scrub_packs(pack).await.map(|next| pack = next).and(scrubbed);
             let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
             index.set_lasting(mender.lasting_gaps());
             let (filled, head) = (mender.mend_archive().await, replica.head());
@@ -83,7 +84,17 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
             tokio::time::sleep(PATIENCE / 10).await;
         }
     };
-    tokio::join!(mending, saving);
+    let packing = async {
+        loop {
+            match index.pack(Default::default()).await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%error, "can't pack the index's history for now"),
+            }
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    };
+    tokio::join!(mending, saving, packing);
 }
 
 struct Mender {

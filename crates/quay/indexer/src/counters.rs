@@ -14,6 +14,10 @@ pub(crate) enum Counter<'a> {
     Height,
     /// How many leaves the archive has had.
     Leaves,
+    /// How many packs of entries there are.
+    Packs,
+    /// The last position that they cover.
+    Packed,
     /// The position of the last entry that this reader has dealt with.
     Reader(&'a str),
 }
@@ -24,6 +28,8 @@ impl Counter<'_> {
         let select = match self {
             Self::Height => query_as("SELECT height, sealed_height FROM archive"),
             Self::Leaves => query_as("SELECT leaves, sealed_leaves FROM archive"),
+            Self::Packs => query_as("SELECT packs, sealed_packs FROM packed"),
+            Self::Packed => query_as("SELECT position, sealed_position FROM packed"),
             Self::Reader(name) => {
                 query_as("SELECT position, sealed_position FROM readers WHERE name = $1").bind(name)
             }
@@ -37,6 +43,8 @@ impl Counter<'_> {
         let update = match self {
             Self::Height => query("UPDATE archive SET height = $1, sealed_height = $2"),
             Self::Leaves => query("UPDATE archive SET leaves = $1, sealed_leaves = $2"),
+            Self::Packs => query("UPDATE packed SET packs = $1, sealed_packs = $2"),
+            Self::Packed => query("UPDATE packed SET position = $1, sealed_position = $2"),
             Self::Reader(name) => query(
                 "INSERT INTO readers VALUES ($1, $2, $3) \
                  ON CONFLICT (name) DO UPDATE SET position = $2, sealed_position = $3",
@@ -55,6 +63,8 @@ impl Counter<'_> {
         match self {
             Self::Height => "height",
             Self::Leaves => "leaves",
+            Self::Packs => "packs",
+            Self::Packed => "packed",
             Self::Reader(name) => name,
         }
     }

@@ -36,6 +36,8 @@ pub enum Error {
     DamagedEntry(history::Position),
     #[error("the index is damaged in the totals of the period that began at {0} ms")]
     DamagedTotals(i64),
+    #[error("the index is damaged: a pack of its older entries can't be found or read")]
+    LostPack,
     #[error("the index's database has not answered in time")]
     Silent,
     #[error("the index is of another network")]

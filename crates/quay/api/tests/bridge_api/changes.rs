@@ -89,14 +89,12 @@ async fn an_index_of_schema_5_lists_its_old_credits(engine: Engine) {
                 .await;
         }
     }
-    for undoing in [
-        "DROP TABLE proofs",
-        "DROP TABLE unconverted",
-        "DROP TABLE unbalanced",
-        "DELETE FROM _sqlx_migrations WHERE version = 6",
-    ] {
-        database.execute(undoing).await;
+    let tables =
+        "proofs headers proof_packs packs pack_terms pack_terms_copy packed unconverted unbalanced";
+    for table in tables.split(' ') {
+        database.execute(format!("DROP TABLE {table}")).await;
     }
+    database.execute("DELETE FROM _sqlx_migrations WHERE version = 6").await;
     assert_ne!(database.rows().await, whole);
     database.open(served.replica.network().id).await;
     assert_eq!(database.rows().await, whole);

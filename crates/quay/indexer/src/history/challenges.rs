@@ -10,7 +10,7 @@ use tx_graph::{ClaimTag, Claimant};
 
 use super::{Challenge, Claim, Entry, KeelchainBlockStep, Origin, Position, Record, Term};
 use super::{entry::FIRST_SCANNED_NUMBER, store::insert_entries};
-use crate::database::{Repeats, numbers};
+use crate::database::Repeats;
 use crate::{Error, Index};
 
 impl Index {
@@ -93,10 +93,9 @@ impl Index {
             return Ok(Vec::new());
         }
         // A burial comes straight after its Quay block's own entry.
-        let burials = numbers(damaged.iter().map(|it| Position::new(it.height(), 1).0));
+        let burials = damaged.iter().map(|it| (Position::new(it.height(), 1).0, 1)).collect();
         self.in_time(0, async {
-            let clause = format!("position IN ({burials}) ORDER BY position");
-            self.entries_where(&mut *self.readers.acquire().await?, clause).await
+            self.entries_at(&mut *self.readers.acquire().await?, &burials).await
         })
         .await
     }

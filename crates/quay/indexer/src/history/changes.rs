@@ -32,6 +32,7 @@ pub struct Executed<'a> {
 pub struct Batch {
     pub(super) heights: RangeInclusive<u64>,
     pub(super) entries: Vec<Entry>,
+    pub(super) headers: Vec<quay_state::Header>,
     pub(super) proofs: Vec<(u64, CertifiedOutcomes)>,
     pub(super) before: State,
     pub(super) leaves: Vec<quay_state::Entry>,
@@ -50,6 +51,7 @@ impl Batch {
         let batch = batch.get_or_insert_with(|| Self {
             heights: height..=height,
             entries: Vec::new(),
+            headers: Vec::new(),
             proofs: Vec::new(),
             before: before.clone(),
             leaves: Vec::new(),
@@ -57,6 +59,7 @@ impl Batch {
             body: None,
         });
         batch.heights = *batch.heights.start()..=height;
+        batch.headers.push(block.header.clone());
         let entries = executed.entries();
         if entries.iter().any(|it| it.record.kind() == Kind::Transfer) {
             let proof = CertifiedOutcomes::among(executed.runs, height, executed.outcomes.to_vec());

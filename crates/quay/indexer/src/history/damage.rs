@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
 
-use super::entry::FIRST_SCANNED_NUMBER;
+use super::entry::{FIRST_SCANNED_NUMBER, put_in_order};
 use super::store::{TERM_TABLES, insert_entries, terms_of};
 use super::{Entry, Position};
 use crate::checksum::{seal, unseal_alone};
@@ -82,17 +82,48 @@ impl Index {
         rows.map(placed).collect()
     }
 
+    /// The entries that are `named`, oldest first, from their rows or else from packs.
+    pub(super) async fn entries_at(
+        &self,
+        read: &mut AnyConnection,
+        named: &Named,
+    ) -> Result<Vec<Entry>, Error> {
+        let clause = format!("position IN ({}) ORDER BY position", numbers(named.keys().copied()));
+        let (mut entries, mut lacking) = (self.entries_where(read, clause).await?, named.clone());
+        entries.iter().for_each(|entry| _ = lacking.remove(&entry.position.0));
+        while let Some((position, _)) = lacking.pop_first() {
+            if let Some(pack) = self.pack_at(read, position).await? {
+                lacking.retain(|position, _| !pack.label.positions.contains(position));
+                entries.extend(
+                    pack.entries.into_iter().filter(|it| named.contains_key(&it.position.0)),
+                );
+            }
+        }
+        put_in_order(&mut entries);
+        self.check_none_lost(named, &entries)?;
+        Ok(entries)
+    }
+
     /// Fails if `entries`, which are in order, lack one that both copies of the inverted index name.
     pub(super) fn check_none_lost(&self, named: &Named, entries: &[Entry]) -> Result<(), Error> {
-        let is_there = |at: &Position| entries.binary_search_by_key(at, |it| it.position).is_ok();
         let by_both = named.iter().filter(|(_, copies)| **copies == TERM_TABLES.len());
-        let lost = Vec::from_iter(by_both.map(|(at, _)| Position(*at)).filter(|it| !is_there(it)));
+        self.check_all_there(by_both.map(|(at, _)| *at), entries)
+    }
+
+    /// Fails if `entries`, which are in order, lack any of `positions`. It notes those as damaged.
+    pub(super) fn check_all_there(
+        &self,
+        positions: impl IntoIterator<Item = i64>,
+        entries: &[Entry],
+    ) -> Result<(), Error> {
+        let is_there = |at: &Position| entries.binary_search_by_key(at, |it| it.position).is_ok();
+        let lost = Vec::from_iter(positions.into_iter().map(Position).filter(|it| !is_there(it)));
         self.damaged.lock().extend(&lost);
         lost.first().map_or(Ok(()), |at| Err(Error::DamagedEntry(*at)))
     }
 
     /// Each row's key, and its entry unless the body is damaged. It notes which bodies those are.
-    async fn rows_where(
+    pub(super) async fn rows_where(
         &self,
         read: &mut AnyConnection,
         clause: String,
@@ -136,8 +167,16 @@ pub(super) async fn named_by(
     read: &mut AnyConnection,
     select: impl Fn(&str) -> String,
 ) -> Result<Named, Error> {
+    named_in(read, TERM_TABLES.map(select)).await
+}
+
+/// The numbers that `queries` give, each with how many of them give it.
+pub(super) async fn named_in(
+    read: &mut AnyConnection,
+    queries: [String; 2],
+) -> Result<Named, Error> {
     let mut named = Named::new();
-    for sql in TERM_TABLES.map(select) {
+    for sql in queries {
         let found =
             query_scalar(AssertSqlSafe(sql)).persistent(false).fetch_all(&mut *read).await?;
         for position in BTreeSet::<i64>::from_iter(found) {

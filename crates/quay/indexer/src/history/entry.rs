@@ -59,6 +59,18 @@ pub struct Coverage {
     pub gaps: Vec<Gap>,
 }
 
+impl Gap {
+    pub(super) fn contains(&self, height: u64) -> bool {
+        (self.first_height..=self.last_height).contains(&height)
+    }
+}
+
+/// Puts entries from rows and from packs in order. One that was in both stays once.
+pub(super) fn put_in_order(entries: &mut Vec<Entry>) {
+    entries.sort_by_key(|it| it.position);
+    entries.dedup_by_key(|it| it.position);
+}
+
 impl Position {
     /// The places of all that these blocks did.
     pub fn of_blocks(heights: RangeInclusive<u64>) -> RangeInclusive<Self> {

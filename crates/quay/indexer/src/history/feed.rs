@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 
 use super::damage::named_by;
+use super::entry::put_in_order;
 use super::store::{EVERY_ENTRY, coverage};
 use super::{Entry, Gap, Position};
 use crate::counters::Counter;
@@ -102,7 +103,10 @@ impl Index {
             format!("SELECT position FROM {table} WHERE term = {EVERY_ENTRY} AND {clause}")
         };
         let mut named = named_by(read, select).await?;
-        let entries = self.entries_where(read, clause).await?;
+        let mut entries = self.entries_where(read, clause).await?;
+        entries.extend(self.packed_in(read, after.saturating_add(1)..=last, false, most).await?);
+        put_in_order(&mut entries);
+        entries.truncate(most);
         let reached = entries.get(most - 1).map_or(end, |it| it.position);
         named.retain(|position, _| *position <= reached.0);
         self.check_none_lost(&named, &entries)?;

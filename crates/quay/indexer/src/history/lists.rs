@@ -7,11 +7,17 @@ use serde::{Deserialize, Serialize, Serializer};
 use sqlx::AnyConnection;
 use utoipa::ToSchema;
 
-use super::damage::{Named, named_by};
+use super::damage::{Named, named_by, named_in};
+use super::entry::put_in_order;
+use super::packs::{PACK_TERM_TABLES, Pack, pack_key};
 use super::store::{EVERY_ENTRY, coverage};
 use super::{Cause, Coverage, Entry, Position, Record, Term};
+use crate::counters::Counter;
 use crate::database::numbers;
 use crate::{Error, Index};
+
+/// How many packs a page may read in vain, because another term has the same key, before it ends short.
+const SPARE_PACKS: usize = 32;
 
 /// Which end a list starts at.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Deserialize, ToSchema)]
@@ -144,18 +150,18 @@ impl Index {
             let coverage = coverage(read).await?;
             let clause = paging.clause(1..=coverage.height);
             let select = |table: &str| {
-                let selects = terms.iter().map(Term::key).enumerate().map(|(nth, key)| {
-                    let found =
-                        format!("SELECT position FROM {table} WHERE term = {key} AND {clause}");
-                    format!("SELECT position FROM ({found}) t{nth}")
-                });
-                Vec::from_iter(selects).join(" UNION ")
+                let select =
+                    |key| format!("SELECT position FROM {table} WHERE term = {key} AND {clause}");
+                union(terms.iter().map(Term::key).map(select))
             };
-            let positions = match terms.is_empty() {
-                true => Named::new(),
-                false => named_by(read, select).await?,
+            let (positions, packed) = match terms.is_empty() {
+                true => Default::default(),
+                false => (
+                    named_by(read, select).await?,
+                    paging.search_packs((self, read), terms, coverage.height).await?,
+                ),
             };
-            paging.page((self, read), coverage, positions, item).await
+            paging.page((self, read), coverage, (positions, packed), item).await
         })
         .await
     }
@@ -165,17 +171,23 @@ impl Index {
         self.in_time(0, async {
             let read = &mut *self.readers.acquire().await?;
             let (coverage, own) = (coverage(read).await?, Position::new(height, 0).0);
-            let clause = paging.clause(height..=height.min(coverage.height));
+            let heights = height..=height.min(coverage.height);
+            let clause = paging.clause(heights.clone());
             let every =
                 |table: &str| format!("SELECT position FROM {table} WHERE term = {EVERY_ENTRY}");
             let rest = |table: &str| format!("{} AND position > {own} AND {clause}", every(table));
             let positions = named_by(read, rest).await?;
-            let block =
+            let (first, last) = paging.positions(heights).into_inner();
+            let (rest, is_backward) = (first.max(own + 1)..=last, paging.order == Order::Newest);
+            let entries = self.packed_in(read, rest, is_backward, paging.limit + 1).await?;
+            let found = (positions, Packed { entries, reached: None });
+            let mut block =
                 named_by(read, |table| format!("{} AND position = {own}", every(table))).await?;
-            let block = entries_at((self, read), &block).await?;
+            block.entry(own).or_default();
+            let block = self.entries_at(read, &block).await?;
             let subject = block.first().map(|entry| Item::of(entry.position, &block));
             let item = |entry: &Entry, all: &[Entry]| Some(Item::of(entry.position, all));
-            Ok(Page { subject, ..paging.page((self, read), coverage, positions, item).await? })
+            Ok(Page { subject, ..paging.page((self, read), coverage, found, item).await? })
         })
         .await
     }
@@ -183,49 +195,127 @@ impl Index {
     /// The first thing that `term` leads to.
     pub async fn first(&self, term: Term) -> Result<Option<Item>, Error> {
         // More than one, in case another term has the same key.
-        let paging = Paging { cursor: None, limit: 2, order: Order::Oldest };
-        Ok(self.page(&[term], paging).await?.items.into_iter().next())
+        let mut paging = Paging { cursor: None, limit: 2, order: Order::Oldest };
+        loop {
+            let page = self.page(std::slice::from_ref(&term), paging).await?;
+            paging.cursor = page.next_cursor.and_then(|it| it.parse().ok());
+            if !page.items.is_empty() || paging.cursor.is_none() {
+                return Ok(page.items.into_iter().next());
+            }
+        }
     }
 }
 
+/// What the packs hold of a page.
+#[derive(Default)]
+struct Packed {
+    entries: Vec<Entry>,
+    /// The position at which the search stopped, if it did so before it had enough.
+    reached: Option<i64>,
+}
+
 impl Paging {
-    /// The end of a query for this page's positions among these blocks, and for one more.
-    fn clause(&self, heights: RangeInclusive<u64>) -> String {
+    /// The positions among these blocks that are past the cursor.
+    fn positions(&self, heights: RangeInclusive<u64>) -> RangeInclusive<i64> {
         let (Position(first), Position(last)) = Position::of_blocks(heights).into_inner();
-        let (first, last, order) = match (self.order, self.cursor) {
-            (Order::Newest, at) => (first, at.map_or(last, |it| last.min(it.0 - 1)), "DESC"),
-            (Order::Oldest, at) => {
-                (at.map_or(first, |it| first.max(it.0.saturating_add(1))), last, "ASC")
+        match (self.order, self.cursor) {
+            (_, None) => first..=last,
+            (Order::Newest, Some(at)) => first..=last.min(at.0 - 1),
+            (Order::Oldest, Some(at)) => first.max(at.0.saturating_add(1))..=last,
+        }
+    }
+
+    /// `items`, which are oldest first, in the page's order.
+    fn in_order<T>(&self, items: impl IntoIterator<Item = T>) -> Vec<T> {
+        let mut items = Vec::from_iter(items);
+        if self.order == Order::Newest {
+            items.reverse();
+        }
+        items
+    }
+
+    /// The first packed entries up to `height` that any of `terms` leads to: enough for the page and one more.
+    async fn search_packs(
+        &self,
+        (index, read): (&Index, &mut AnyConnection),
+        terms: &[Term],
+        height: u64,
+    ) -> Result<Packed, Error> {
+        let (positions, mut packed) = (self.positions(1..=height), Packed::default());
+        if positions.is_empty() {
+            return Ok(packed);
+        }
+        let (count, most) = (Counter::Packs.get(read).await?, self.limit + SPARE_PACKS);
+        let number = |pack: Pack| pack.label.number;
+        let first = match (self.order, self.cursor) {
+            (Order::Newest, None) => count,
+            (Order::Oldest, None) => 0,
+            (Order::Newest, Some(_)) => {
+                index.pack_at(read, *positions.end()).await?.map_or(count, number)
+            }
+            (Order::Oldest, Some(_)) => {
+                index.pack_at(read, *positions.start()).await?.map_or(i64::MAX, number)
             }
         };
+        let clause = match self.order {
+            Order::Newest => format!("pack <= {first} ORDER BY pack DESC LIMIT {most}"),
+            Order::Oldest => format!("pack >= {first} ORDER BY pack LIMIT {most}"),
+        };
+        let selects = PACK_TERM_TABLES.map(|table| {
+            let select = |key| format!("SELECT pack FROM {table} WHERE term = {key} AND {clause}");
+            union(terms.iter().map(pack_key).map(select))
+        });
+        let mut left = most;
+        for named in self.in_order(named_in(read, selects).await?) {
+            let Some(pack) = named_pack((index, read), named).await? else { continue };
+            packed.entries.extend(pack.entries.into_iter().filter(|entry| {
+                positions.contains(&entry.position.0)
+                    && entry.search_terms().any(|term| terms.contains(&term))
+            }));
+            if packed.entries.len() > self.limit {
+                break;
+            }
+            left -= 1;
+            if left == 0 {
+                let (first, last) = pack.label.positions.into_inner();
+                packed.reached = self.in_order([first, last]).pop();
+                break;
+            }
+        }
+        Ok(packed)
+    }
+
+    /// The end of a query for this page's positions among these blocks, and for one more.
+    fn clause(&self, heights: RangeInclusive<u64>) -> String {
+        let (first, last) = self.positions(heights).into_inner();
+        let order = if self.order == Order::Newest { "DESC" } else { "ASC" };
         format!(
             "position BETWEEN {first} AND {last} ORDER BY position {order} LIMIT {}",
             self.limit + 1
         )
     }
 
-    /// Makes a page from the entries that are `named`. `item_of` gives an entry's item, if it has
-    /// one, from it and all the entries of the same thing.
+    /// Makes a page from the entries that are `named` or `packed`. `item_of` gives an entry's item,
+    /// if it has one, from it and all the entries of the same thing.
     async fn page(
         &self,
         (index, read): (&Index, &mut AnyConnection),
         coverage: Coverage,
-        mut named: Named,
+        (mut named, packed): (Named, Packed),
         item_of: impl Fn(&Entry, &[Entry]) -> Option<Item>,
     ) -> Result<Page, Error> {
-        let mut positions = Vec::from_iter(named.keys().copied());
-        if self.order == Order::Newest {
-            positions.reverse();
-        }
-        let has_more = positions.len() > self.limit;
-        for beyond in positions.split_off(self.limit.min(positions.len())) {
-            named.remove(&beyond);
-        }
+        let all = named.keys().copied().chain(packed.entries.iter().map(|it| it.position.0));
+        let all = self.in_order(BTreeSet::from_iter(all.chain(packed.reached)));
+        let searched = all.iter().position(|it| Some(*it) == packed.reached).map(|at| at + 1);
+        let positions = &all[..self.limit.min(searched.unwrap_or(all.len()))];
+        let has_more = positions.len() < all.len() || searched.is_some();
         let next_cursor = positions.last().filter(|_| has_more).map(|it| Position(*it).to_string());
-        let mut found = entries_at((index, read), &named).await?;
-        if self.order == Order::Newest {
-            found.reverse();
-        }
+        let mut found = packed.entries;
+        found.retain(|entry| positions.contains(&entry.position.0));
+        named.retain(|position, _| positions.contains(position));
+        found.extend(index.entries_at(read, &named).await?);
+        put_in_order(&mut found);
+        let found = self.in_order(found);
         let lives = lives_of((index, read), &found, coverage.height).await?;
         let item = |entry: &Entry| {
             let subject = entry.record.subject();
@@ -295,7 +385,20 @@ async fn lives_of(
     let select = |table: &str| format!("SELECT position FROM {table} WHERE term IN ({keys})");
     let mut named = named_by(read, select).await?;
     named.retain(|position, _| Position(*position).height() <= height);
-    for entry in entries_at((index, read), &named).await? {
+    let mut found = index.entries_at(read, &named).await?;
+    let subjects = Vec::from_iter(entries.iter().filter_map(|it| it.record.subject()));
+    let keys = numbers(BTreeSet::from_iter(subjects.iter().map(pack_key)));
+    let selects =
+        PACK_TERM_TABLES.map(|it| format!("SELECT pack FROM {it} WHERE term IN ({keys})"));
+    for named in named_in(read, selects).await? {
+        let pack = named_pack((index, read), named).await?;
+        found.extend(pack.into_iter().flat_map(|pack| pack.entries).filter(|it| {
+            it.position.height() <= height
+                && it.record.subject().is_some_and(|it| subjects.contains(&it))
+        }));
+    }
+    put_in_order(&mut found);
+    for entry in found {
         if let Some(key) = key(&entry) {
             lives.entry(key).or_insert_with(Vec::new).push(entry);
         }
@@ -303,15 +406,21 @@ async fn lives_of(
     Ok(lives)
 }
 
-/// The entries that are `named`, oldest first.
-async fn entries_at(
+/// The pack that so many `copies` of the inverted index name. One that both name must be there.
+async fn named_pack(
     (index, read): (&Index, &mut AnyConnection),
-    named: &Named,
-) -> Result<Vec<Entry>, Error> {
-    let clause = format!("position IN ({}) ORDER BY position", numbers(named.keys().copied()));
-    let entries = index.entries_where(read, clause).await?;
-    index.check_none_lost(named, &entries)?;
-    Ok(entries)
+    (number, copies): (i64, usize),
+) -> Result<Option<Pack>, Error> {
+    match index.pack_numbered(read, number).await? {
+        None if copies == PACK_TERM_TABLES.len() => Err(Error::LostPack),
+        pack => Ok(pack),
+    }
+}
+
+/// One query for the rows of all `selects`, each of which has its own order and limit.
+fn union(selects: impl Iterator<Item = String>) -> String {
+    let selects = selects.enumerate().map(|(nth, it)| format!("SELECT * FROM ({it}) t{nth}"));
+    Vec::from_iter(selects).join(" UNION ")
 }
 
 fn as_text<S: Serializer>(position: &Position, to: S) -> Result<S::Ok, S::Error> {

@@ -3,11 +3,6 @@
 use quay_proof::{CertifiedHeader, Run};
 use quay_state::{Header, Outcome, RequestId};
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, query_scalar};
-
-use crate::checksum::{seal, unseal};
-use crate::database::{Repeats, insert};
-use crate::{Error, Index};
 
 /// A run's headers: those that have no certificate of their own, and the last.
 pub struct RunHeaders(Vec<Header>, CertifiedHeader);
@@ -43,27 +38,4 @@ impl CertifiedOutcomes {
         let ancestors = headers.iter().filter(|it| it.height.0 >= height).cloned().collect();
         Some(Self { ancestors, head: head.clone(), outcomes })
     }
-}
-
-impl Index {
-    /// The outcomes of the block at `height`, if that has a transfer and this index executed it. A
-    /// damaged row counts as none, so that the caller asks elsewhere.
-    pub async fn outcomes_at(&self, height: u64) -> Result<Option<CertifiedOutcomes>, Error> {
-        self.in_time(0, async {
-            let select = query_scalar::<_, Vec<u8>>("SELECT body FROM proofs WHERE height = $1");
-            let body = select.bind(height as i64).fetch_optional(&self.readers).await?;
-            Ok(body.and_then(|body| unseal(height, &body)))
-        })
-        .await
-    }
-}
-
-pub(super) async fn store_proofs(
-    write: &mut AnyConnection,
-    proofs: &[(u64, CertifiedOutcomes)],
-) -> Result<(), Error> {
-    insert(write, ("proofs", 2, Repeats::Skipped), proofs, |row, (height, proof)| {
-        row.bind(*height as i64).bind(seal(height, proof))
-    })
-    .await
 }

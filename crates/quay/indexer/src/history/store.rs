@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
 
-use super::proofs::store_proofs;
+use super::proof_packs::store_proofs;
 use super::{Batch, Coverage, Entry, Gap, Position, Term, stats};
 use crate::checksum::{seal, unseal};
 use crate::copy::store_body;
@@ -20,7 +20,7 @@ pub(super) const EVERY_ENTRY: i64 = -1;
 
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
-    pub async fn record(&self, batch: Batch) -> Result<(), Error> {
+    pub async fn record(&self, mut batch: Batch) -> Result<(), Error> {
         let writing = self.in_time(batch.entries.len(), async {
             self.repair(&batch.entries).await?;
             let mut write = self.begin().await?;
@@ -30,8 +30,9 @@ impl Index {
             if !batch.leaves.is_empty() {
                 store_leaves(&mut write, &batch.before, &batch.leaves, &batch.after).await?;
             }
-            store_proofs(&mut write, &batch.proofs).await?;
-            store_blocks(&mut write, batch.heights, batch.entries).await?;
+            let lacked = store_blocks(&mut write, batch.heights, batch.entries).await?;
+            batch.headers.retain(|header| lacked.iter().any(|gap| gap.contains(header.height.0)));
+            store_proofs(&mut write, &batch.headers, &batch.proofs).await?;
             Ok(write.commit().await?)
         });
         self.noted(writing.await)
@@ -79,11 +80,12 @@ pub(super) async fn coverage(from: &mut AnyConnection) -> Result<Coverage, Error
     Ok(Coverage { height: height as u64, gaps })
 }
 
+/// Returns the gaps that these blocks were in, counting all above the height as one.
 async fn store_blocks(
     write: &mut AnyConnection,
     heights: RangeInclusive<u64>,
     mut entries: Vec<Entry>,
-) -> Result<(), Error> {
+) -> Result<Vec<Gap>, Error> {
     let (first, last) = (*heights.start(), *heights.end());
     let Coverage { height, gaps } = coverage(write).await?;
     let (mut gaps, others): (Vec<_>, Vec<_>) =
@@ -116,11 +118,11 @@ async fn store_blocks(
 
     entries.retain(|entry| {
         let at = entry.position.height();
-        heights.contains(&at)
-            && gaps.iter().any(|it| (it.first_height..=it.last_height).contains(&at))
+        heights.contains(&at) && gaps.iter().any(|gap| gap.contains(at))
     });
     insert_entries(write, &entries, Repeats::Refused).await?;
-    stats::add(write, &entries).await
+    stats::add(write, &entries).await?;
+    Ok(gaps)
 }
 
 pub(super) async fn insert_entries(
@@ -143,12 +145,18 @@ pub(super) async fn insert_entries(
 pub(super) fn terms_of(entries: &[Entry]) -> Vec<(i64, i64)> {
     let mut terms = Vec::new();
     for entry in entries {
-        let moved = entry.movements().into_iter().map(|it| it.term);
-        let credits = moved.filter(|term| matches!(term, Term::Credit(..)));
-        let keys = entry.indexed_terms().chain(credits).map(|term| term.key()).chain([EVERY_ENTRY]);
+        let keys = entry.search_terms().map(|term| term.key()).chain([EVERY_ENTRY]);
         terms.extend(keys.map(|key| (key, entry.position.0)));
     }
     terms.sort_unstable();
     terms.dedup();
     terms
+}
+
+impl Entry {
+    /// The terms that lead to it.
+    pub(super) fn search_terms(&self) -> impl Iterator<Item = Term> {
+        let moved = self.movements().into_iter().map(|it| it.term);
+        self.indexed_terms().chain(moved.filter(|term| matches!(term, Term::Credit(..))))
+    }
 }
