@@ -28,6 +28,31 @@ async fn statement(site: &Site, node: NodeId) -> Statement {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_export_has_every_transaction_and_adds_up_to_the_statement() {
+    const GIFTS: u64 = 25;
+    let (site, node) = (Site::found(Blueprint::new(4, 2, 0, 500)).await, first(OPERATOR));
+    let own = KeyOutput::wallet(site.bridge.public.roster.operators[&OperatorId(0)]);
+    for nth in 1..=GIFTS {
+        site.bridge.controls.fund(&[own.holding(Amount::from_int_btc(nth))]).await.unwrap();
+    }
+    site.bridge.start_nodes().await.unwrap();
+    let export = async || command(&site, node, "books --csv").output().await.unwrap();
+    // Until its console answers, the command says that it does without.
+    let output = until(export, |it| it.status.success() && it.stderr.is_empty()).await;
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!((1..=GIFTS).all(|nth| text.contains(&format!(",paid_in,{nth}\n"))), "{text}");
+    let shown = statement(&site, node).await;
+    assert_eq!(shown.entries.len(), 20);
+    for (name, item) in [("wallet", Item::Wallet), ("paid_in", Item::PaidIn), ("bond", Item::Bond)]
+    {
+        let cells = text.lines().filter_map(|line| line.split_once(&format!(",{name},")));
+        let coins = cells
+            .map(|it| bitcoin::SignedAmount::from_str_in(it.1, bitcoin::Denomination::Bitcoin));
+        assert_eq!(coins.map(|it| it.unwrap().to_sat()).sum::<i64>(), shown.get(item), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_operator_reads_its_books_takes_profit_and_sees_what_holds_up_its_exit() {
     let blueprint = Blueprint { lenders: 1, ..Blueprint::new(4, 2, 0, 500) };
     let (site, wallet) =

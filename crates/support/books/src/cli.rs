@@ -12,6 +12,9 @@ pub enum Reading {
         /// Print JSON, with amounts in units.
         #[arg(long)]
         json: bool,
+        /// Print the whole books as CSV: a line for each item that each transaction changed.
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
     },
     /// Print the link that opens the same in a browser. Whoever has it can read the books.
     Console,
@@ -25,11 +28,11 @@ impl Reading {
         unaided: impl AsyncFnOnce() -> anyhow::Result<Statement>,
     ) -> anyhow::Result<()> {
         let console = console.context("the configuration has no `console_listen`");
-        let Self::Books { json } = self else {
+        let Self::Books { json, csv } = self else {
             println!("{}", console?.link()?);
             return Ok(());
         };
-        let statement = match async { console?.ask().await }.await {
+        let statement = match async { console?.ask_for(csv).await }.await {
             Ok(statement) => statement,
             Err(why) => {
                 eprintln!("Reading both ledgers, since {why}.");
@@ -37,7 +40,8 @@ impl Reading {
             }
         };
         match json {
-            true => println!("{}", serde_json::to_string_pretty(&statement)?),
+            _ if csv => statement.write_csv(std::io::stdout().lock())?,
+            true => println!("{}", serde_json::to_string_pretty(&statement.abridged())?),
             false => print!("{statement}"),
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use node_runtime::{Monitor, Secret, Shutdown};
@@ -16,6 +16,8 @@ use node_runtime::{Monitor, Secret, Shutdown};
 use crate::Statement;
 
 const TOKEN_FILE: &str = "console-token";
+/// The query that asks for every entry.
+const WHOLE: &str = "whole";
 const TOKEN_CHARACTERS: usize = 64;
 /// Few, so that callers can't use up the files that the node's duties need.
 const CONNECTIONS_MAX: usize = 32;
@@ -97,8 +99,13 @@ impl Console {
 
     /// Asks the running node for its statement.
     pub async fn ask(&self) -> anyhow::Result<Statement> {
+        self.ask_for(false).await
+    }
+
+    pub(crate) async fn ask_for(&self, whole: bool) -> anyhow::Result<Statement> {
+        let url = format!("{}/books?{}", self.url(), if whole { WHOLE } else { "" });
         let http = tls::client().timeout(PATIENCE).build()?;
-        let call = http.get(format!("{}/books", self.url())).bearer_auth(self.read_token()?);
+        let call = http.get(url).bearer_auth(self.read_token()?);
         let answer = call.send().await.context("the console doesn't answer")?;
         ensure!(answer.status().is_success(), "the console says: {}", answer.text().await?);
         Ok(answer.json().await?)
@@ -137,13 +144,14 @@ where
 {
     // These hashes compare in constant time.
     let expected = blake3::hash(format!("Bearer {token}").as_bytes());
-    let books = async move |headers: HeaderMap| {
+    let books = async move |headers: HeaderMap, uri: Uri| {
         let given = headers.get(header::AUTHORIZATION).map(|it| blake3::hash(it.as_bytes()));
         if given != Some(expected) {
             return refusal();
         }
         match statement().await {
-            Ok(statement) => (HEADERS, Json(statement)).into_response(),
+            Ok(all) if uri.query() == Some(WHOLE) => (HEADERS, Json(all)).into_response(),
+            Ok(statement) => (HEADERS, Json(statement.abridged())).into_response(),
             Err(error) => {
                 (StatusCode::SERVICE_UNAVAILABLE, HEADERS, format!("{error:#}")).into_response()
             }

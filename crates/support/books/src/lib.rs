@@ -5,6 +5,7 @@
 
 mod cli;
 mod console;
+mod export;
 mod statement;
 mod text;
 

@@ -1,10 +1,13 @@
 //! What the books say at one moment. Every amount is in units, and a cost is negative.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{Amount, BlockHash, Txid};
 use serde::{Deserialize, Serialize};
 
 /// A day of ten-minute blocks.
 pub const DAY_BLOCKS: u32 = 144;
+const LATEST_ENTRIES: usize = 20;
 const YEAR_BLOCKS: u32 = 365 * DAY_BLOCKS;
 
 /// The books of one key, after one block of each ledger.
@@ -36,7 +39,7 @@ pub struct Statement {
     pub due: Vec<Due>,
     /// What stands between it and having all of its coins.
     pub exit: Vec<String>,
-    /// Its latest transactions, newest first.
+    /// Its transactions, newest first. Only an export has more than the latest.
     pub entries: Vec<Entry>,
     /// Where the books start, and what they leave out.
     pub notes: Vec<String>,
@@ -159,9 +162,21 @@ pub struct Entry {
     pub wallet_units: i64,
     /// What it added to the profit.
     pub profit_units: i64,
+    /// What it added to each item.
+    pub changes: BTreeMap<Item, i64>,
 }
 
 impl Statement {
+    /// The same with only the latest of its entries.
+    pub fn abridged(mut self) -> Self {
+        self.entries.truncate(LATEST_ENTRIES);
+        self
+    }
+
+    pub(crate) fn lines(&self) -> impl Iterator<Item = &Line> {
+        [&self.holdings, &self.income, &self.funding, &self.turnover].into_iter().flatten()
+    }
+
     /// All that it has.
     pub fn capital(&self) -> i64 {
         Line::sum(&self.holdings)
@@ -174,9 +189,7 @@ impl Statement {
 
     /// One figure, which is zero if the statement has no such line.
     pub fn get(&self, item: Item) -> i64 {
-        let mut lines = [&self.holdings, &self.income, &self.funding, &self.turnover].into_iter();
-        let line = lines.find_map(|lines| lines.iter().find(|line| line.item == item));
-        line.map_or(0, |line| line.units)
+        self.lines().find(|line| line.item == item).map_or(0, |line| line.units)
     }
 }
 

@@ -30,7 +30,6 @@ use crate::Policy;
 
 /// The books start two weeks before the founding, which is time enough to have funded a key for it.
 const BEFORE_FOUNDING_BLOCKS: u32 = 14 * DAY_BLOCKS;
-const ENTRIES_SHOWN: usize = 20;
 const PERIODS: [(&str, u32); 2] = [("Last day", DAY_BLOCKS), ("Last 30 days", 30 * DAY_BLOCKS)];
 
 /// Makes an operator's statements. It remembers the blocks that it has read, and reads only new ones.
@@ -78,7 +77,7 @@ impl Bookkeeper {
             exit: outlook.exit(),
             periods: self.periods(tip.height, profit, capital),
             turnover: self.lines(&[Item::Fronted, Item::Repaid]),
-            entries: journal.postings().iter().rev().take(ENTRIES_SHOWN).map(entry).collect(),
+            entries: journal.postings().iter().rev().map(entry).collect(),
             notes: self.notes(state),
             warnings: Vec::new(),
             holdings,
@@ -156,5 +155,6 @@ fn entry(posting: &Posting) -> Entry {
         what: posting.what.to_owned(),
         wallet_units: posting.get(Item::Wallet),
         profit_units: posting.profit(),
+        changes: posting.changes.iter().copied().filter(|it| it.1 != 0).collect(),
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Posting {
     pub block: u32,
     pub txid: Txid,
     pub what: &'static str,
-    changes: Vec<(Item, i64)>,
+    pub changes: Vec<(Item, i64)>,
 }
 
 impl Posting {
