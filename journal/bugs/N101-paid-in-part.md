@@ -1,7 +1,7 @@
 # N101: `pay-csv` prints "paid" for a row of which only the first part was paid
 
 Status: fixed
-Tests: `a row is called paid only once each of its parts is`
+Tests: `a_payout_is_paid_only_once_each_of_its_parts_is`
 
 ## How it showed
 
@@ -22,3 +22,5 @@ One read for each part. The line for a row of several parts has another form.
 ## Review
 
 An independent tester reran the case on real processes. `pay-csv` named the 62 parts that were paid and the 26 that had timed out, and said "paid" only in the control.
+
+[`ferry wallet pay-batch`](../wallet-service.md) has since replaced the script, and the tests are now its own.

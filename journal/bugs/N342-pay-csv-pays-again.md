@@ -1,7 +1,7 @@
 # N342: `pay-csv` pays a file again once it is renamed or saved by a spreadsheet
 
 Status: fixed
-Tests: `a file that is renamed, or that loses its leading zeros, pays nothing again`, `the journal that the first release kept beside a file still counts`, `a file that could be misread pays nothing, and its fault is named`
+Tests: `a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_nothing`, `every_bad_line_is_named`, `a_file_that_could_be_misread_is_refused_with_its_cause`
 
 ## How it showed
 
@@ -17,3 +17,5 @@ The journal is the account's, beside the wallet file, and ids of digits are comp
 
 A journal in the user's home folder was weighed: a container loses that silently, while the wallet file is something that people keep. Refusing a repeated payee and amount was not chosen, since payrolls repeat both.
 Capitals in ids stay refused, because a spreadsheet saves `1-2` as `02-Jan`. So is a number that it may have rounded to 15 digits.
+
+[`ferry wallet pay-batch`](../wallet-service.md) has since replaced the script, and the tests are now its own.

@@ -20,7 +20,7 @@ enum Cli {
     #[command(flatten)]
     Node(ferryd::Command),
     /// Deposit, send and withdraw coins.
-    Wallet(wallet::cli::Arguments),
+    Wallet(Box<wallet::cli::Arguments<wallet_service::cli::Command>>),
     /// Show the whole bridge at a glance. Exits 1 if anything needs attention.
     Status(inspect::status::Arguments),
     /// Found a bridge among parties who each keep their own keys.
@@ -52,7 +52,7 @@ fn run(command: Cli) -> anyhow::Result<ExitCode> {
         Cli::Bench(bench) => return Ok(bench.main()),
         Cli::Audit(arguments) => return audit::run(&arguments),
         Cli::Keelchain(arguments) => keelchain::run(arguments),
-        Cli::Wallet(arguments) => block_on(wallet::cli::run(arguments)),
+        Cli::Wallet(arguments) => block_on(wallet_service::cli::run(*arguments)),
         Cli::Ceremony(step) => block_on(ceremony::cli::run(step)),
         Cli::Web(arguments) => arguments.main(),
         Cli::Host(host) => host.main(),

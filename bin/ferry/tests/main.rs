@@ -4,6 +4,7 @@
 mod admitted;
 mod audit;
 mod bench;
+mod business;
 mod ceremony;
 mod cheats;
 mod committee;

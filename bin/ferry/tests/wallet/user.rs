@@ -89,7 +89,7 @@ impl Town {
         self.bridge.public.roster.sequencers[0].public_key(bitcoin::key::Parity::Even)
     }
 
-    async fn make(&self, name: &str, command: &str, input: &str) -> User {
+    pub async fn make(&self, name: &str, command: &str, input: &str) -> User {
         let folder = self.folder.path();
         let user = User {
             wallet: folder.join(name),
@@ -104,6 +104,11 @@ impl Town {
 impl User {
     pub fn account(&self) -> &str {
         self.identity["account"].as_str().unwrap()
+    }
+
+    /// A file beside the wallet's.
+    pub fn file(&self, name: &str) -> String {
+        self.wallet.with_file_name(name).display().to_string()
     }
 
     pub fn keelchain_address(&self) -> &str {
@@ -191,7 +196,7 @@ impl User {
         file["networks"].as_object().unwrap().values().next().cloned().unwrap_or_default()
     }
 
-    fn start(&self, command: &str) -> Child {
+    pub fn start(&self, command: &str) -> Child {
         self.command(command).spawn().unwrap()
     }
 

@@ -14,7 +14,7 @@ pub struct Unsigned {
     /// Send nothing, and write the request to this new file, for the account's owners to `sign`. It
     /// goes with `send`, `withdraw`, `cancel`, `reclaim`, `policy set` and `rotate`.
     #[arg(long, global = true, value_name = "FILE")]
-    pub(super) unsigned: Option<PathBuf>,
+    pub unsigned: Option<PathBuf>,
     /// For how long that request can be submitted: 72 by default, and 720 at most.
     #[arg(long, global = true, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=720))]
     pub(super) valid_hours: Option<u64>,

@@ -1,0 +1,148 @@
+//! Each idempotency key is paid once.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use harness::{bridge::SEQUENCER, cluster::Disk};
+use serde_json::{Value, json};
+
+use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payouts_are_made_once_while_the_service_and_a_sequencer_are_killed() {
+    const COUNT: u64 = 600;
+    let firm = Firm::start().await;
+    let cluster = &firm.town.bridge.cluster;
+    let amount = |nth| 20_000 + nth;
+    let order = |nth: u64| match nth % 3 {
+        0 => json!({ "to": ADDRESS, "amount": amount(nth) }),
+        _ => json!({ "to": payee(0), "amount": amount(nth) }),
+    };
+    let send = async |server: &Server, answers: usize| {
+        let pay = async |nth| server.api.pay(&format!("key-{nth}"), &order(nth)).await.unwrap();
+        let answers = stream::iter(0..COUNT).map(pay).buffer_unordered(100).take(answers);
+        assert!(answers.all(async |it| it["state"].is_string()).await);
+    };
+    for (round, sequencer) in (1..=3).zip(cluster.nodes_of(SEQUENCER)) {
+        let mut server = Server::start(&firm.user, "").await;
+        send(&server, 150 * round).await;
+        cluster.kill(&[sequencer]);
+        server.process.kill().await.unwrap();
+        cluster.start(&[sequencer], Disk::Kept).unwrap();
+    }
+    let (server, twin) = tokio::join!(Server::start(&firm.user, ""), Server::start(&firm.user, ""));
+    tokio::join!(send(&server, usize::MAX), send(&twin, usize::MAX));
+    let is_over =
+        |it: &Value| it["payouts"] == json!({ "pending": 0, "accepted": 0, "unknown": 0 });
+    until(async || Some(server.api.get("/v1/status").await).filter(is_over)).await;
+
+    let transfers = (0..COUNT).filter(|nth| nth % 3 != 0);
+    assert_eq!(firm.balance_of(payee(0)).await, transfers.map(amount).sum::<u64>());
+    let feed = server.api.feed_of(1 + COUNT as usize).await;
+    assert_eq!(feed[COUNT as usize]["balance"], firm.balance().await);
+    let debit = |it: &Value| {
+        let paid = -it["change"].as_i64().unwrap() - it["fee"].as_i64().unwrap();
+        (it["payout"].as_str().unwrap().to_owned(), paid as u64)
+    };
+    let ordered = BTreeSet::from_iter((0..COUNT).map(|nth| (format!("key-{nth}"), amount(nth))));
+    assert_eq!((feed.len(), BTreeSet::from_iter(feed[1..].iter().map(debit))), (601, ordered));
+    let withdrawal = twin.api.get("/v1/payouts/key-3").await;
+    let txid = serde_json::from_value(withdrawal["parts"][0]["txid"].clone()).unwrap();
+    let payout = firm.town.bridge.keelchain.transaction(txid).await.unwrap().unwrap().transaction;
+    assert!(payout.output.iter().any(|it| it.value.to_sat() == amount(3)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    let (api, order) = (&server.api, json!({ "to": payee(0), "amount": 1_000 }));
+    let mut other = api.clone();
+    other.token = "0".repeat(64);
+    assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
+    assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 7);
+    other.token =
+        std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
+    assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");
+    assert_eq!(other.feed_of(1).await[0]["memo"], "capital");
+
+    for bad in [
+        json!({ "to": payee(0), "amount": 0 }),
+        json!({ "to": payee(0), "amount": 0.5 }),
+        json!({ "to": payee(0), "amount": u64::MAX }),
+        json!({ "to": payee(0), "amount": 1, "fee": 1 }),
+        json!({ "to": payee(0), "amount": 1, "memo": "x".repeat(257) }),
+        json!({ "to": ADDRESS, "amount": 1 }),
+        json!({ "to": ADDRESS, "amount": 20_000, "memo": "x" }),
+        json!({ "to": &ADDRESS[1..], "amount": 20_000 }),
+    ] {
+        assert_eq!(api.pay("a", &bad).await.unwrap()["code"], "invalid", "{bad}");
+    }
+    assert_eq!(api.post("/v1/payouts", order.clone()).await["code"], "invalid");
+    assert_eq!(api.pay("a", &order).await.unwrap()["key"], "a");
+    let changed = json!({ "to": payee(0), "amount": 1_001 });
+    assert_eq!(api.pay("a", &changed).await.unwrap()["code"], "key_reused");
+    let both =
+        json!({ "payouts": [{ "key": "b", "order": order }, { "key": "a", "order": changed }] });
+    assert_eq!(api.post("/v1/payout-batches", both).await["code"], "key_reused");
+    assert_eq!(api.get("/v1/payouts/b").await["code"], "not_found");
+
+    let overdraft = json!({ "to": payee(0), "amount": FUNDS });
+    api.pay("too much", &overdraft).await.unwrap();
+    let failed = api.payout_when("too much", |it| it["state"] != "pending").await;
+    assert_eq!(failed["state"], "failed");
+    assert!(failed["reason"].as_str().unwrap().contains("needs 1.5 coins"), "{failed}");
+    firm.receive(10_000_000, "").await;
+    assert_eq!(api.pay("too much", &overdraft).await.unwrap(), failed);
+    api.payout_when("a", |it| it["state"] == "paid").await;
+    assert_eq!(firm.balance_of(payee(0)).await, 1_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_waits_out_a_rotation_and_its_requests_expiry() {
+    let firm = Firm::start().await;
+    let mut old = Server::start(&firm.user, "").await;
+    let address = old.api.addresses(json!(["ann"])).await;
+    let making = format!("new --no-passphrase --account {}", firm.user.account());
+    let heir = firm.town.make("heir", &making, "").await;
+    assert!(heir.fail("serve --listen 127.0.0.1:0").await.contains("not one of the account's"));
+    firm.user.run(&format!("rotate {}", key_of(&heir))).await;
+
+    old.api.pay("a", &json!({ "to": payee(0), "amount": 1_000 })).await.unwrap();
+    let first = old.api.payout_when("a", |it| it["request"].is_string()).await;
+    let second = old.api.payout_when("a", |it| it["request"] != first["request"]).await;
+    assert_eq!(second["state"], "pending");
+    let says_why = |it: &Value| it["problems"].to_string().contains("rotated out");
+    until(async || Some(old.api.get("/v1/status").await).filter(says_why)).await;
+    old.process.kill().await.unwrap();
+
+    let new = Server::start(&heir, "").await;
+    let paid = new.api.payout_when("a", |it| it["state"] != "pending").await;
+    assert_eq!((&paid["state"], firm.balance_of(payee(0)).await), (&json!("paid"), 1_000));
+    assert_eq!(new.api.addresses(json!(["ann"])).await, address);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer() {
+    let firm = Firm::start().await;
+    let mut first = Server::start(&firm.user, "").await;
+    let given = first.api.addresses(json!(["ann", "bob", "ann"])).await;
+    assert!(given[0] == given[2] && given[0] != given[1]);
+    let order = json!({ "to": payee(0), "amount": 1_000 });
+    for key in ["a", "b"] {
+        first.api.pay(key, &order).await.unwrap();
+        first.api.payout_when(key, |it| it["state"] == "paid").await;
+    }
+
+    let empty = format!("--database {}", firm.user.file("empty.sqlite"));
+    let refusal = firm.user.fail(&format!("serve --listen 127.0.0.1:0 {empty}")).await;
+    assert!(refusal.ends_with("--lost-payouts 2"), "{refusal}");
+    let second = Server::start(&firm.user, &format!("{empty} --lost-payouts 2")).await;
+    let fresh = second.api.addresses(json!(["cat"])).await;
+    assert!(!given.as_array().unwrap().contains(&fresh[0]));
+    second.api.pay("c", &order).await.unwrap();
+    second.api.payout_when("c", |it| it["state"] == "paid").await;
+    assert!(!first.process.wait().await.unwrap().success(), "it lacks the key c");
+    assert_eq!(firm.balance_of(payee(0)).await, 3_000);
+}

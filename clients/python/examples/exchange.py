@@ -1,0 +1,77 @@
+"""An exchange's back end in one page. docs/guides/exchange.md runs it.
+
+It keeps its customers' balances in exchange.sqlite, and may be killed at any moment.
+"""
+
+import csv
+import json
+import os
+import sqlite3
+import sys
+from pathlib import Path
+
+from ferrybridge import Client, Order, coins, units
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER);
+CREATE TABLE IF NOT EXISTS orders (id TEXT PRIMARY KEY, customer TEXT, payee TEXT, amount INTEGER);
+"""
+
+wallet = Client(os.environ["WALLET_URL"], Path("token").read_text())
+books = sqlite3.connect("exchange.sqlite")
+books.executescript(SCHEMA)
+
+
+def number(query: str) -> int:
+    return int(books.execute(query).fetchone()[0] or 0)
+
+
+def post_entries(wait_s: int = 0) -> None:
+    """The feed's number is the posting's key, so a credit and the cursor are saved together."""
+    with books:
+        for entry in wallet.entries(number("SELECT MAX(entry) FROM postings"), wait_s=wait_s):
+            posting = (entry.number, entry.reference, entry.change)
+            books.execute("INSERT INTO postings VALUES (?, ?, ?)", posting)
+
+
+def sign_up(count: str) -> None:
+    for customer, address in wallet.addresses(f"customer-{n}" for n in range(int(count))).items():
+        print(f"{customer},{address}")
+
+
+def credit(count: str) -> None:
+    while number("SELECT COUNT(DISTINCT customer) FROM postings") < int(count):
+        post_entries(wait_s=30)
+    owed = number("SELECT SUM(change) FROM postings WHERE customer IS NOT NULL")
+    print(f"{count} customers are credited with {coins(owed)} coins")
+
+
+def pay(file: str) -> None:
+    """Each order is saved before it is sent, and its id is its idempotency key."""
+    with books, open(file, newline="", encoding="utf-8-sig") as rows:
+        for row in csv.DictReader(rows):
+            order = (row["id"], row["reference"], row["address"], units(row["coins"]))
+            books.execute("INSERT OR IGNORE INTO orders VALUES (?, ?, ?, ?)", order)
+    saved = books.execute("SELECT * FROM orders")
+    orders = {key: Order(payee, amount, reference=customer) for key, customer, payee, amount in saved}
+    while orders:
+        orders = {it.key: it.order for it in wallet.pay_all(orders) if it.state == "pending"}
+
+
+def close(file: str) -> None:
+    statement = wallet.statement()
+    post_entries()
+    Path(file).write_text(json.dumps(statement.document))
+    ordered = sorted(books.execute("SELECT id, amount FROM orders"))
+    debits = [it for it in statement.entries if it.payout and it.change < 0]
+    if sorted((it.payout, -it.change - it.fee) for it in debits) != ordered:
+        sys.exit("the debits are not the orders")
+    booked = number(f"SELECT SUM(change) FROM postings WHERE entry <= {len(statement.entries)}")
+    if booked != statement.closing_balance:
+        sys.exit(f"the books have {booked} units, and Quay has {statement.closing_balance}")
+    print(f"{len(ordered)} orders were each paid once. The books and Quay both have {booked} units.")
+
+
+if __name__ == "__main__":
+    command, argument = sys.argv[1:]
+    {"sign-up": sign_up, "credit": credit, "pay": pay, "close": close}[command](argument)

@@ -1,0 +1,23 @@
+"""A client of `ferry wallet serve`."""
+
+from .amounts import coins, units
+from .client import Client
+from .errors import KeyReused, ServiceError, Unavailable
+from .models import Cause, Entry, Order, Part, Payout, PayoutState, Statement, Status
+
+__all__ = [
+    "Cause",
+    "Client",
+    "Entry",
+    "KeyReused",
+    "Order",
+    "Part",
+    "Payout",
+    "PayoutState",
+    "ServiceError",
+    "Statement",
+    "Status",
+    "Unavailable",
+    "coins",
+    "units",
+]

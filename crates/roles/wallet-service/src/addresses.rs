@@ -1,0 +1,147 @@
+//! A deposit address for each of the caller's references. None of it needs a spending key.
+//!
+//! A reference gets the next key of the refund descriptor for good. Its address changes with the
+//! operators, and a deposit to an old one still carries the reference.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, ensure};
+use quay_state::{bridge::AddressId, keys};
+use sqlx::{query, query_as, query_scalar};
+use tx_graph::{DepositTerms, RosterId};
+use wallet::{Bridge, Customers, DepositAddress, Descriptor};
+
+use crate::{
+    account::Account,
+    database::{Database, json},
+    feed::terms_id,
+};
+
+/// The most references in one call, and so the most keys in a row that a crash leaves unopened.
+pub(crate) const REFERENCES_MAX: u32 = 1_000;
+
+pub(crate) struct AddressBook {
+    bridge: Bridge,
+    database: Database,
+    customers: Customers,
+}
+
+impl AddressBook {
+    /// The first start stores the `chosen` descriptor, or else the wallet's `own`. It then outlasts the
+    /// wallet, whose words change with a rotation.
+    pub async fn open(
+        account: &Account,
+        chosen: Option<Descriptor>,
+        own: Option<Descriptor>,
+    ) -> anyhow::Result<Self> {
+        let Account { bridge, database, .. } = account.clone();
+        let customers_of = |descriptor| Customers::new(account.address.id(), descriptor);
+        let mut write = database.write().await?;
+        let store = "UPDATE account SET descriptor = COALESCE(descriptor, ?) RETURNING descriptor";
+        let first = chosen.as_ref().or(own.as_ref()).map(Descriptor::to_string);
+        let stored: Option<String> = query_scalar(store).bind(first).fetch_one(&mut *write).await?;
+        let stored =
+            stored.context("the first start with --watch-only needs --refund-descriptor")?;
+        ensure!(
+            chosen.is_none_or(|it| it.to_string() == stored),
+            "customers' addresses are made from another --refund-descriptor: {stored}"
+        );
+        let book = Self { bridge, database, customers: customers_of(stored.parse()?)? };
+        write.commit().await?;
+        book.skip_opened().await?;
+        Ok(book)
+    }
+
+    /// Passes over keys whose addresses are open on Quay and unknown here, as after the loss of a
+    /// database. Given out again, one customer's deposits would be credited to another.
+    async fn skip_opened(&self) -> anyhow::Result<()> {
+        let rosters = 0..=self.bridge.current_roster().await?.0;
+        loop {
+            let next = self.next_number().await?;
+            let terms = self.terms(Vec::from_iter(next..=next + REFERENCES_MAX)).await?;
+            let mut last_open = None;
+            for roster in rosters.clone().map(RosterId) {
+                let rows = terms.iter().map(|it| keys::addresses(&AddressId::of(roster, it)));
+                let rows = self.bridge.quay.read_many(&Vec::from_iter(rows)).await?.value;
+                last_open = last_open.max(rows.iter().rposition(Option::is_some));
+            }
+            let Some(last_open) = last_open else { return Ok(()) };
+            let mut write = self.database.write().await?;
+            let skip = query("UPDATE account SET next_address = MAX(next_address, ?)");
+            skip.bind(next + last_open as u32 + 1).execute(&mut *write).await?;
+            write.commit().await?;
+        }
+    }
+
+    /// Each reference's address to pay now. Quay is looking out for all of them when this returns.
+    pub async fn give(&self, references: &[String]) -> anyhow::Result<Vec<DepositAddress>> {
+        let roster = self.bridge.roster_to_pay().await?;
+        self.open_under(roster, self.numbers_of(references).await?).await
+    }
+
+    /// Keeps every customer's address under `roster` open, and reopens older ones that were paid.
+    pub async fn renew(&self, roster: RosterId) -> anyhow::Result<()> {
+        let (Self { bridge, customers, .. }, numbers) = (self, 1..self.next_number().await?);
+        bridge
+            .open_all(&bridge.customer_addresses(customers, roster, numbers.clone()).await?)
+            .await?;
+        bridge.open_paid_addresses(customers, roster, numbers).await?;
+        Ok(())
+    }
+
+    async fn next_number(&self) -> sqlx::Result<u32> {
+        query_scalar("SELECT next_address FROM account").fetch_one(&self.database.readers).await
+    }
+
+    async fn numbers_of(&self, references: &[String]) -> anyhow::Result<Vec<u32>> {
+        let mut write = self.database.write().await?;
+        let select = "SELECT reference, number FROM addresses \
+            WHERE reference IN (SELECT value FROM json_each(?))";
+        let known = query_as(select).bind(json(references)).fetch_all(&mut *write).await?;
+        let first: u32 =
+            query_scalar("SELECT next_address FROM account").fetch_one(&mut *write).await?;
+        let (mut numbers, mut new) = (HashMap::<String, u32>::from_iter(known), Vec::new());
+        for reference in references {
+            numbers.entry(reference.clone()).or_insert_with(|| {
+                new.push(reference);
+                first + new.len() as u32 - 1
+            });
+        }
+        let added = first..first + new.len() as u32;
+        let most = self.bridge.settings().addresses_max / 2;
+        ensure!(
+            u64::from(added.end) <= most + 1,
+            "Quay keeps {most} of an account's addresses open at most"
+        );
+        let terms = self.terms(added.clone().collect()).await?;
+        let rows = json(&Vec::from_iter(new.into_iter().zip(terms.iter().map(terms_id))));
+        let insert =
+            "INSERT INTO addresses SELECT ? + key, value ->> 0, value ->> 1 FROM json_each(?)";
+        query(insert).bind(first).bind(rows).execute(&mut *write).await?;
+        query("UPDATE account SET next_address = ?").bind(added.end).execute(&mut *write).await?;
+        write.commit().await?;
+        Ok(references.iter().map(|it| numbers[it]).collect())
+    }
+
+    async fn terms(&self, numbers: Vec<u32>) -> anyhow::Result<Vec<DepositTerms>> {
+        let customers = self.customers.clone();
+        let derive = move || numbers.into_iter().map(|it| customers.terms(it)).collect();
+        Ok(tokio::task::spawn_blocking(derive).await?)
+    }
+
+    async fn open_under(
+        &self,
+        roster: RosterId,
+        numbers: Vec<u32>,
+    ) -> anyhow::Result<Vec<DepositAddress>> {
+        let (version, terms) = (self.bridge.roster(roster).await?, self.terms(numbers).await?);
+        let derive = move || {
+            let context = version.context()?;
+            let addresses = terms.into_iter().map(|it| DepositAddress::new(roster, context, it));
+            anyhow::Ok(Vec::from_iter(addresses))
+        };
+        let addresses = tokio::task::spawn_blocking(derive).await??;
+        self.bridge.open_all(&addresses).await?;
+        Ok(addresses)
+    }
+}

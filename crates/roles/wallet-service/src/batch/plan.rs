@@ -1,0 +1,135 @@
+//! What paying a file would do, for its payer to agree to.
+
+use std::{collections::HashMap, fmt};
+
+use bitcoin::Amount;
+use indexer::history::date_of;
+use params::coins;
+use quay_client::wall_clock_ms;
+use serde::Serialize;
+
+use super::sheet::{Row, refuse_lines};
+use crate::{account::Account, payouts::Outlook};
+
+/// How many earlier payouts a new row is compared with.
+const PAYOUTS_COMPARED: u32 = 100_000;
+const RECENT_MS: u64 = 24 * 60 * 60 * 1_000;
+const REPEATS_SHOWN: usize = 20;
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Plan {
+    /// Rows whose ids are paid, or on their way.
+    seen_before: usize,
+    transfers: Total,
+    withdrawals: Total,
+    fees: Amount,
+    fees_max: Amount,
+    pub balance: Amount,
+    repeats: Vec<Repeat>,
+}
+
+#[derive(Debug, Default, Serialize)]
+struct Total {
+    rows: usize,
+    amount: Amount,
+}
+
+/// A new row with the payee and the amount of another.
+#[derive(Debug, Serialize)]
+struct Repeat {
+    line: u64,
+    of: String,
+    /// Whether the other was paid in the last day.
+    is_recent: bool,
+}
+
+impl Plan {
+    /// Also gives each new withdrawal the cap on its fee that the plan shows.
+    pub async fn of(
+        rows: &mut [Row],
+        account: &Account,
+        outlook: &Outlook,
+    ) -> anyhow::Result<Self> {
+        let orders = rows.iter().map(|row| (row.key.clone(), row.order.clone())).collect();
+        let standing = account.journal.standing_for(&orders).await?;
+        let earlier = account.journal.newest(PAYOUTS_COMPARED).await?;
+        let earlier: HashMap<_, _> =
+            earlier.iter().rev().map(|it| ((&it.order.to, it.order.amount), it)).collect();
+        let mut plan = Self { balance: outlook.balance(), ..Self::default() };
+        let (mut faults, mut first_lines) = (Vec::new(), HashMap::new());
+        for Row { line, key, order, .. } in rows {
+            if let Some((payout, is_repeated)) = standing.get(key) {
+                let (amount, to) = (coins(Amount::from_sat(payout.order.amount)), &payout.order.to);
+                let fault = || format!("its id belongs to another payout, of {amount} to {to}");
+                faults.extend((!is_repeated).then(|| (*line, fault())));
+                plan.seen_before += 1;
+                continue;
+            }
+            let fees = outlook.fees_of(order, &account.bridge)?;
+            if fees.operator > fees.operator_max {
+                faults.push((*line, format!("it costs {}; raise --max-fee", coins(fees.operator))));
+            }
+            let is_withdrawal = fees.operator > Amount::ZERO;
+            order.fee_max = is_withdrawal.then_some(fees.operator_max.to_sat());
+            let total = if is_withdrawal { &mut plan.withdrawals } else { &mut plan.transfers };
+            total.rows += 1;
+            add(&mut total.amount, Amount::from_sat(order.amount));
+            add(&mut plan.fees, fees.quay + fees.operator);
+            add(&mut plan.fees_max, fees.quay + fees.operator_max);
+            let first = *first_lines.entry((order.to.clone(), order.amount)).or_insert(*line);
+            if let Some(payout) = earlier.get(&(&order.to, order.amount)) {
+                let of = format!("the payout {} of {}", payout.key, date_of(payout.created_ms));
+                let is_recent = wall_clock_ms().saturating_sub(payout.created_ms) < RECENT_MS;
+                plan.repeats.push(Repeat { line: *line, of, is_recent });
+            } else if first != *line {
+                let of = format!("line {first}");
+                plan.repeats.push(Repeat { line: *line, of, is_recent: false });
+            }
+        }
+        refuse_lines(&faults).map(|()| plan)
+    }
+
+    pub fn pays_anything(&self) -> bool {
+        self.transfers.rows + self.withdrawals.rows > 0
+    }
+
+    pub fn cost(&self) -> Amount {
+        let mut cost = self.fees;
+        add(&mut cost, self.transfers.amount);
+        add(&mut cost, self.withdrawals.amount);
+        cost
+    }
+
+    pub fn has_recent_repeats(&self) -> bool {
+        self.repeats.iter().any(|it| it.is_recent)
+    }
+}
+
+/// A file of absurd amounts is refused for its cost, and must not overflow first.
+fn add(sum: &mut Amount, more: Amount) {
+    *sum = sum.checked_add(more).unwrap_or(Amount::MAX);
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, total) in [("Transfers", &self.transfers), ("Withdrawals", &self.withdrawals)] {
+            writeln!(out, "{name:<13}{}, for {}", total.rows, coins(total.amount))?;
+        }
+        writeln!(out, "Fees         {}, and {} at most", coins(self.fees), coins(self.fees_max))?;
+        writeln!(
+            out,
+            "In all       {}, of a balance of {}",
+            coins(self.cost()),
+            coins(self.balance)
+        )?;
+        writeln!(out, "Seen before  {}, and none is paid twice", self.seen_before)?;
+        write!(out, "Repeats      {}", self.repeats.len())?;
+        for Repeat { line, of, .. } in self.repeats.iter().take(REPEATS_SHOWN) {
+            write!(out, "\n  line {line} has the payee and the amount of {of}")?;
+        }
+        if self.repeats.len() > REPEATS_SHOWN {
+            write!(out, "\n  --dry-run --json lists the rest")?;
+        }
+        Ok(())
+    }
+}

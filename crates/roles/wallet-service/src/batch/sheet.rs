@@ -1,0 +1,175 @@
+//! Reading a CSV of payouts. The whole file is checked, and every bad line is named.
+
+use std::{collections::HashMap, fs::File, io::Read, path::Path};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+
+use super::amounts::coins_in;
+use crate::payouts::{Order, check_name};
+
+const BYTES_MAX: u64 = 64 << 20;
+const ROWS_MAX: usize = 100_000;
+const DELIMITERS: [u8; 3] = *b",;\t";
+const MONTHS: [&str; 12] =
+    ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
+/// A spreadsheet keeps this many digits of a number.
+const DIGITS_KEPT: usize = 15;
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Row {
+    pub line: u64,
+    /// As the file has it.
+    pub id: String,
+    /// The id as an idempotency key.
+    pub key: String,
+    pub order: Order,
+}
+
+struct Columns {
+    id: usize,
+    address: usize,
+    coins: usize,
+    memo: Option<usize>,
+    reference: Option<usize>,
+    count: usize,
+    delimiter: u8,
+}
+
+/// `check` is [`Order::checked`].
+pub(crate) fn read_rows(
+    path: &Path,
+    check: impl Fn(Order) -> anyhow::Result<Order>,
+) -> anyhow::Result<Vec<Row>> {
+    let text = read_text(path)?;
+    let headed = |delimiter| Some((delimiter, records(&text, delimiter).next()?.1));
+    let widest = DELIMITERS.into_iter().filter_map(headed).max_by_key(|it| it.1.len());
+    let (delimiter, header) = widest.context("it has no rows to pay")?;
+    let columns = Columns::named_by(&header, delimiter)?;
+    let (mut rows, mut faults, mut lines) = (Vec::new(), Vec::new(), HashMap::new());
+    // The script that this command replaced kept its journal beside the file.
+    let old_journal = Some(path.with_added_extension("journal")).filter(|it| it.is_dir());
+    for (nth, (line, record)) in records(&text, delimiter).skip(1).enumerate() {
+        ensure!(nth < ROWS_MAX, "it has over {ROWS_MAX} rows; split it");
+        let mut read = || {
+            let id = record.get(columns.id).unwrap_or_default().to_owned();
+            let key = key_of(&id)?;
+            let first = *lines.entry(key.clone()).or_insert(line);
+            ensure!(first == line, "line {first} has the same id, leading zeros aside");
+            if let Some(folder) = &old_journal {
+                let is_sent = folder.join(format!("{id}.0.request")).exists();
+                ensure!(!is_sent, "pay-csv has sent it, as {} shows", folder.display());
+            }
+            Ok(Row { line, id, key, order: check(columns.order_in(&record)?)? })
+        };
+        match read() {
+            Ok(row) => rows.push(row),
+            Err(fault) => faults.push((line, format!("{fault:#}"))),
+        }
+    }
+    refuse_lines(&faults)?;
+    ensure!(!rows.is_empty(), "it has no rows to pay");
+    Ok(rows)
+}
+
+/// Fails, naming each of them, if any line has a fault.
+pub(super) fn refuse_lines(faults: &[(u64, String)]) -> anyhow::Result<()> {
+    let lines = faults.iter().map(|(line, fault)| format!("\n  line {line}: {fault}"));
+    ensure!(faults.is_empty(), "mend these lines:{}", String::from_iter(lines));
+    Ok(())
+}
+
+fn read_text(path: &Path) -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(BYTES_MAX + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= BYTES_MAX, "it takes over {} MiB; split it", BYTES_MAX >> 20);
+    let text = String::from_utf8(bytes)
+        .map_err(|_| anyhow!("it is not UTF-8 text; save it as \"CSV UTF-8\""))?;
+    // The reader takes any line end, but counts only this kind.
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+/// The records that have something in them, each after its line's number.
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
+    let mut reader = ReaderBuilder::new();
+    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    let records = reader.from_reader(text.as_bytes()).into_records().map(|record| {
+        let record = record.expect("text in memory can be read, and rows may have any length");
+        let start = record.position().expect("a reader gives each record's position");
+        // A record's position is before the empty lines that lead up to it.
+        let skipped = text.bytes().skip(start.byte() as usize).take_while(|it| *it == b'\n');
+        (start.line() + skipped.count() as u64, record)
+    });
+    records.filter(|(_, record)| record.iter().any(|cell| !cell.is_empty()))
+}
+
+impl Columns {
+    fn named_by(header: &StringRecord, delimiter: u8) -> anyhow::Result<Self> {
+        let optional = |name: &str| {
+            let mut places = (0..header.len()).filter(|it| header[*it].eq_ignore_ascii_case(name));
+            match (places.next(), places.next()) {
+                (place, None) => Ok(place),
+                _ => bail!("its first line has two columns named {name}"),
+            }
+        };
+        let required = |name| {
+            optional(name)?.with_context(|| {
+                format!("its first line has no column named {name}; it needs id, address and coins")
+            })
+        };
+        Ok(Self {
+            id: required("id")?,
+            address: required("address")?,
+            coins: required("coins")?,
+            memo: optional("memo")?,
+            reference: optional("reference")?,
+            count: header.len(),
+            delimiter,
+        })
+    }
+
+    fn order_in(&self, record: &StringRecord) -> anyhow::Result<Order> {
+        ensure!(
+            record.iter().skip(self.count).all(str::is_empty),
+            "it has more cells than the first line; a cell with a comma in it needs quotes"
+        );
+        // A quote that is never closed takes every later row into its cell.
+        let is_row =
+            |line: &str| line.matches(char::from(self.delimiter)).count() + 1 >= self.count;
+        let has_rows = record.iter().any(|cell| cell.lines().skip(1).any(is_row));
+        ensure!(!has_rows, "a cell has other rows in it; close its quotes");
+        let cell = |place| record.get(place).unwrap_or_default();
+        let optional =
+            |place: Option<_>| place.map(cell).filter(|it| !it.is_empty()).map(Into::into);
+        Ok(Order {
+            to: cell(self.address).to_owned(),
+            amount: coins_in(cell(self.coins), self.delimiter)?.to_sat(),
+            memo: optional(self.memo),
+            fee_max: None,
+            reference: optional(self.reference),
+        })
+    }
+}
+
+/// A spreadsheet saves 00101 as 101, so those are one key. An id that it has changed in a way that
+/// can't be undone is refused, since it would be paid as a new one.
+fn key_of(id: &str) -> anyhow::Result<String> {
+    const AS_TEXT: &str = "format that column as text, and start its ids with a letter";
+    check_name("an id", id)?;
+    let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+    if is_digits(id) {
+        let digits = Some(id.trim_start_matches('0')).filter(|it| !it.is_empty()).unwrap_or("0");
+        let lost = digits.get(DIGITS_KEPT..).filter(|it| !it.is_empty());
+        let is_rounded = lost.is_some_and(|it| it.bytes().all(|it| it == b'0'));
+        ensure!(!is_rounded, "a spreadsheet may have rounded the id {id}; {AS_TEXT}");
+        return Ok(digits.to_owned());
+    }
+    let is_number = id.replace(',', ".").parse::<f64>().is_ok() && id.contains(['.', ',', '+']);
+    let is_day = |(day, month)| is_digits(day) && MONTHS.contains(&month);
+    let is_date = id.split('/').all(is_digits)
+        || id
+            .split_once('-')
+            .is_some_and(|(one, other)| is_day((one, other)) || is_day((other, one)));
+    ensure!(!is_number && !is_date, "a spreadsheet may have rewritten the id {id}; {AS_TEXT}");
+    Ok(id.to_owned())
+}

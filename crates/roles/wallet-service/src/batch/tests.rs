@@ -1,0 +1,83 @@
+use super::{amounts::coins_in, sheet::read_rows};
+
+/// Each row's key, payee and amount, or the refusal.
+fn read(bytes: impl AsRef<[u8]>) -> Result<Vec<(String, String, u64)>, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("rows.csv");
+    std::fs::write(&file, bytes).unwrap();
+    std::fs::create_dir(folder.path().join("rows.csv.journal")).unwrap();
+    std::fs::write(folder.path().join("rows.csv.journal/old-1.0.request"), "{}").unwrap();
+    let rows = read_rows(&file, Ok).map_err(|error| format!("{error:#}"))?;
+    Ok(rows.into_iter().map(|it| (it.key, it.order.to, it.order.amount)).collect())
+}
+
+#[test]
+fn a_file_means_the_same_however_it_was_saved() {
+    let expected =
+        vec![("101".into(), "x".into(), 25_000), ("INV-2".into(), "y".into(), 150_000_000)];
+    for text in [
+        "id,address,coins\n00101,x,0.00025\nINV-2,y,1.5\n",
+        "\u{feff}ID,Address,COINS\r\n101,x,2.5E-04\nINV-2,y,1.50\r\n",
+        "id;address;coins\r101;x;0,00025\r;;\rINV-2;y;1,5",
+        "id\taddress\tcoins\n101\tx\t2,5e-4\n\n\nINV-2\ty\t1.5\n\t\t\n",
+        ",,,\nnote, coins ,id,address\n\"a, b\nc\",\"0.00025\", 101 ,x\u{a0}\n,1.5,INV-2,y,,\n,,,\n",
+    ] {
+        assert_eq!(read(text).as_ref(), Ok(&expected), "{text:?}");
+    }
+}
+
+#[test]
+fn every_bad_line_is_named() {
+    let rows = [
+        ("a,x,1", ""),
+        ("", ""),
+        ("b,x,ten", "\"ten\" is not a number"),
+        ("a,x,2", "line 2 has the same id"),
+        ("7,x,1", ""),
+        ("007,x,1", "line 6 has the same id"),
+        (",x,1", "an id takes"),
+        ("c,x,1,5", "it has more cells"),
+        ("d,x,\"1,500\"", "1,500 may mean thousands"),
+        ("e,x", "\"\" is not a number"),
+        ("1234567890123450,x,1", "a spreadsheet may have rounded"),
+        ("1.23457E+15,x,1", "a spreadsheet may have rewritten"),
+        ("02-Jan,x,1", "a spreadsheet may have rewritten"),
+        ("1/2/2027,x,1", "a spreadsheet may have rewritten"),
+        ("old-1,x,1", "pay-csv has sent it"),
+    ];
+    let text = format!("id,address,coins\r\n{}", rows.map(|it| it.0).join("\r\n"));
+    let refusal = read(text).unwrap_err();
+    let faults = Vec::from_iter((2..).zip(rows).filter(|(_, row)| !row.1.is_empty()));
+    for (line, (_, fault)) in &faults {
+        assert!(refusal.contains(&format!("line {line}: {fault}")), "{line}: {refusal}");
+    }
+    assert_eq!(refusal.lines().count(), 1 + faults.len());
+}
+
+#[test]
+fn a_file_that_could_be_misread_is_refused_with_its_cause() {
+    let too_long = String::from_iter((0..=100_000).map(|it| format!("r{it},x,1\n")));
+    for (bytes, cause) in [
+        (&b""[..], "no rows"),
+        (b"id,address,coins\n,,\n", "no rows"),
+        (b"id,address,coins,Coins\na,x,0.01,0.5", "two columns named coins"),
+        (b"id,address,amount\na,x,1", "no column named coins"),
+        (b"id,address,coins,note\na,x,1,\"open\nb,y,2,\n", "close its quotes"),
+        (b"\xff\xfei\0d\0", "CSV UTF-8"),
+        (format!("id,address,coins\n{too_long}").as_bytes(), "over 100000 rows"),
+    ] {
+        assert!(read(bytes).unwrap_err().contains(cause), "{cause}");
+    }
+}
+
+#[test]
+fn an_amount_is_exact_or_refused() {
+    let units = |cell, delimiter| coins_in(cell, delimiter).ok().map(|it| it.to_sat());
+    assert_eq!(units("1E-08", b','), Some(1));
+    assert_eq!(units("1.2345678912E+02", b','), Some(12_345_678_912));
+    assert_eq!(units("1.500", b','), Some(150_000_000));
+    assert_eq!(units("0,125", b';'), Some(12_500_000));
+    for cell in ["1.500", "1,500", "1,000.5", "1 000", "-1", "1E-09", "1E400", "$5", "5%", "all"] {
+        assert_eq!(units(cell, b';'), None, "{cell}");
+    }
+}

@@ -1,0 +1,113 @@
+//! What the commands share: the wallet's own options, and where an account's database is.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Context as _;
+use network_file::NetworkOptions;
+use quay_state::AccountId;
+use serde::{Serialize, de::DeserializeOwned};
+use wallet::{Bridge, Keys, Public, cli::WalletFile};
+
+use crate::{
+    account::Account,
+    database::json,
+    history::History,
+    payouts::{Outlook, Sender},
+};
+
+const UNREACHABLE: &str = "can't reach Quay; is the bridge running?";
+
+/// As in [`wallet::cli::Arguments`].
+pub(super) struct Context {
+    pub wallet: PathBuf,
+    pub network: NetworkOptions,
+    pub json: bool,
+    pub yes: bool,
+    pub again: u8,
+}
+
+impl Context {
+    pub fn keys(&self) -> anyhow::Result<Keys> {
+        Ok(WalletFile::load(&self.wallet)?.1)
+    }
+
+    /// Clients that keep nothing on disk.
+    pub async fn connect(&self) -> anyhow::Result<(Bridge, History)> {
+        let public = self.network.load()?;
+        let bridge = Bridge::new(public.clone())?;
+        bridge.quay.refresh().await.context(UNREACHABLE)?;
+        let history = History::new(bridge.quay.clone(), &public.index_urls)?;
+        Ok((bridge, history))
+    }
+
+    pub fn print(&self, text: &str, value: &impl Serialize) {
+        if self.json { self.print_json(value) } else { println!("{text}") }
+    }
+
+    /// Prints `value` if the user asked for JSON.
+    pub fn print_json(&self, value: &impl Serialize) {
+        if self.json {
+            println!("{}", json(value));
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Place {
+    /// The account's database. By default it is beside the wallet's file, and named for the account.
+    #[arg(long, value_name = "FILE", env = "FERRY_DATABASE")]
+    database: Option<PathBuf>,
+}
+
+impl Place {
+    /// Opens the account, and says where its database is. The name leaves out the wallet's, so that a
+    /// rotated key finds the same one, and the network's, so that a refounded bridge is refused and
+    /// doesn't quietly start with no keys.
+    pub async fn open(
+        &self,
+        context: &Context,
+        public: Public,
+        id: AccountId,
+    ) -> anyhow::Result<(Account, PathBuf)> {
+        let address = public.network.address_of(id).to_string();
+        let name = format!("{address:.20}.sqlite");
+        let wallet = context.wallet.canonicalize().unwrap_or(context.wallet.clone());
+        let file = self.database.clone().unwrap_or(wallet.with_file_name(name));
+        let account = Account::open(public, id, &file).await?;
+        account.bridge.quay.refresh().await.context(UNREACHABLE)?;
+        Ok((account, file))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Paying {
+    #[command(flatten)]
+    pub place: Place,
+    /// Go on although the database lacks this many of the account's payouts. Their keys will count as
+    /// new ones.
+    #[arg(long, value_name = "COUNT")]
+    lost_payouts: Option<u64>,
+}
+
+impl Paying {
+    /// Fails unless this key and this database may pay from the account.
+    pub async fn sender(
+        &self,
+        account: &Account,
+        keys: &Keys,
+    ) -> anyhow::Result<(Arc<Sender>, Outlook)> {
+        let Account { bridge, history, journal, address, .. } = account.clone();
+        journal.check_current(&bridge.quay, address.id(), self.lost_payouts).await??;
+        let outlook = Outlook::read(&bridge.quay, address.id()).await?;
+        outlook.check_key(keys.account.public_key())?;
+        Ok((Sender::new(keys.account.clone(), bridge, history, journal), outlook))
+    }
+}
+
+pub(super) fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+    read().with_context(|| format!("can't read {}", file.display()))
+}

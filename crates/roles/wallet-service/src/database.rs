@@ -1,0 +1,87 @@
+//! An account's SQLite file.
+//!
+//! Lists go in and out as one JSON array, so that a thousand rows take one statement.
+
+use std::{fs::File, os::unix::fs::OpenOptionsExt, path::Path, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use quay_state::{AccountId, NetworkId};
+use serde::{Serialize, de::DeserializeOwned};
+use sqlx::{
+    ConnectOptions, Executor, Sqlite, SqlitePool, Transaction,
+    sqlite::{SqliteConnectOptions, SqliteJournalMode, SqlitePoolOptions, SqliteSynchronous},
+};
+
+/// As `schema.sql` sets it.
+const VERSION: i64 = 1;
+const READERS: u32 = 4;
+/// How long a write waits for that of another process.
+const LOCK_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Clones share its connections.
+#[derive(Clone)]
+pub(crate) struct Database {
+    pub readers: SqlitePool,
+    writer: SqlitePool,
+}
+
+impl Database {
+    /// Opens the account's database, or starts one.
+    pub async fn open(path: &Path, network: NetworkId, account: AccountId) -> anyhow::Result<Self> {
+        let open = async {
+            // It names customers, and SQLite would let every user of the machine read it. Closing a
+            // file drops the process's locks on it, so one that exists is left unopened.
+            let _unless_it_exists =
+                File::options().write(true).create_new(true).mode(0o600).open(path).map(drop);
+            let options = SqliteConnectOptions::new()
+                .filename(path)
+                .journal_mode(SqliteJournalMode::Wal)
+                .synchronous(SqliteSynchronous::Full)
+                .busy_timeout(LOCK_PATIENCE)
+                .disable_statement_logging();
+            let pool =
+                |most| SqlitePoolOptions::new().max_connections(most).test_before_acquire(false);
+            // SQLite doesn't wait for another process that is turning a new file's log on.
+            let turn = File::create(path.with_added_extension("lock"))?;
+            turn.lock()?;
+            let writer = pool(1).connect_with(options.clone()).await?;
+            let database = Self { readers: pool(READERS).connect_lazy_with(options), writer };
+            database.claim((network.to_string(), account.to_string())).await.map(|()| database)
+        };
+        open.await.with_context(|| format!("can't use the database {}", path.display()))
+    }
+
+    async fn claim(&self, owner: (String, String)) -> anyhow::Result<()> {
+        let mut write = self.write().await?;
+        match sqlx::query_scalar("PRAGMA user_version").fetch_one(&mut *write).await? {
+            0 => {
+                write.execute(include_str!("schema.sql")).await?;
+                let insert = sqlx::query("INSERT INTO account (network, account) VALUES (?, ?)");
+                insert.bind(&owner.0).bind(&owner.1).execute(&mut *write).await?;
+            }
+            VERSION => {}
+            found => bail!("it is of version {found}, so it needs a newer release"),
+        }
+        let select = sqlx::query_as::<_, (String, String)>("SELECT network, account FROM account");
+        let found = select.fetch_one(&mut *write).await?;
+        ensure!(
+            found == owner,
+            "it is that of another account or network; name a new one with --database, in which no key counts as paid"
+        );
+        Ok(write.commit().await?)
+    }
+
+    /// Begins a transaction that no other, in any process, writes beside. Its commit is synced.
+    pub async fn write(&self) -> sqlx::Result<Transaction<'static, Sqlite>> {
+        self.writer.begin_with("BEGIN IMMEDIATE").await
+    }
+}
+
+pub(crate) fn json(value: &(impl Serialize + ?Sized)) -> String {
+    serde_json::to_string(value).expect("no stored type has a map with other keys than text")
+}
+
+pub(crate) fn parse_all<T: DeserializeOwned>(bodies: Vec<String>) -> anyhow::Result<Vec<T>> {
+    let parsed = bodies.iter().map(|body| serde_json::from_str(body));
+    parsed.collect::<Result<_, _>>().context("a row of the database is damaged")
+}

@@ -1,0 +1,61 @@
+//! One line of the feed.
+
+use indexer::history::Cause;
+use quay_state::{Digest, RequestId};
+use serde::{Deserialize, Serialize};
+use tx_graph::DepositTerms;
+use utoipa::ToSchema;
+
+/// One change of the balance. It is final, and is never changed or removed.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Entry {
+    /// Its place in the feed, counted from 1 with no gaps.
+    pub number: u64,
+    /// The block of Quay that made it.
+    pub height: u64,
+    /// That block's time, in milliseconds of Unix time.
+    pub time_ms: u64,
+    pub cause: Cause,
+    /// What it added to the balance, fees included. A debit is negative.
+    pub change: i64,
+    /// The balance after it.
+    pub balance: u64,
+    /// The fees within a debit, or those that a deposit lost on its way in. A reclaim's is negative.
+    pub fee: i64,
+    /// The request's id, the deposit's outpoint, or the withdrawal's id.
+    #[schema(required)]
+    pub id: Option<String>,
+    /// The request that made a transfer or a withdrawal.
+    #[schema(value_type = Option<String>, required)]
+    pub request: Option<RequestId>,
+    /// The other account of a transfer, or the Keelchain address of a deposit or a withdrawal.
+    #[schema(required)]
+    pub address: Option<String>,
+    /// A transfer's memo. Anyone can write any, so escape it before you show it.
+    #[schema(required)]
+    pub memo: Option<String>,
+    /// Your reference for the deposit's address, or for the payout.
+    #[schema(required)]
+    pub reference: Option<String>,
+    /// The idempotency key of the payout that it belongs to.
+    #[schema(required)]
+    pub payout: Option<String>,
+    /// Whether it has a proof of its own. A fee or an adjustment has none, and rests on the sum of all
+    /// changes. An entry with none has no address, memo or reference.
+    pub proven: bool,
+    /// Of a deposit's address, for finding its reference.
+    #[serde(skip)]
+    pub(super) terms: Option<Digest>,
+}
+
+impl Entry {
+    /// What of it Quay and its indexers can confirm.
+    pub fn public(&self) -> Self {
+        Self { number: 0, reference: None, payout: None, terms: None, ..self.clone() }
+    }
+}
+
+/// Names a customer's addresses under every roster.
+pub(crate) fn terms_id(terms: &DepositTerms) -> Digest {
+    Digest::of("wallet/terms", terms)
+}

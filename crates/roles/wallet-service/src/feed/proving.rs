@@ -1,0 +1,278 @@
+//! Turning an indexer's list of changes into entries, without trusting it.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, anyhow, ensure};
+use bitcoin::{Address, Amount, OutPoint};
+use futures::{StreamExt, TryStreamExt, stream};
+use indexer::history::{Cause, Transfer};
+use quay_state::{
+    AccountId, Action, Expiry, Nonce, Request, RequestId, Signature,
+    bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
+};
+use wallet::Bridge;
+
+use super::{
+    checkpoint::Checkpoint,
+    entry::{Entry, terms_id},
+};
+use crate::{
+    history::{CALLS_AT_ONCE, Change, History, Subject},
+    payouts::{Journal, Payout, PayoutState},
+};
+
+/// The blocks after one checkpoint, up to and with another.
+pub(crate) struct Span<'a> {
+    pub bridge: &'a Bridge,
+    pub history: &'a History,
+    pub account: AccountId,
+    pub from: &'a Checkpoint,
+    pub to: &'a Checkpoint,
+    /// The account's own payouts, whose outcomes were proven as they were sent.
+    pub journal: Option<&'a Journal>,
+}
+
+/// The proven rows that a list names.
+#[derive(Default)]
+struct Evidence {
+    deposits: HashMap<OutPoint, Option<Deposit>>,
+    withdrawals: HashMap<WithdrawalId, Option<Withdrawal>>,
+    payouts: HashMap<RequestId, Payout>,
+}
+
+impl Span<'_> {
+    /// Its entries, not yet numbered. An indexer could pass a payment off as an adjustment, so the list
+    /// with the least unproven credit is taken.
+    pub async fn entries(&self) -> anyhow::Result<Vec<Entry>> {
+        let unproven = |entries: &[Entry]| -> i128 {
+            entries.iter().filter(|it| !it.proven).map(|it| i128::from(it.change.max(0))).sum()
+        };
+        let mut best = Err(anyhow!("the network file names no indexer"));
+        for url in self.history.urls.iter() {
+            let listed = self.listed_by(url).await;
+            best = match (best, listed.with_context(|| format!("can't use the indexer {url}"))) {
+                (_, Ok(new)) if unproven(&new) == 0 => return Ok(new),
+                (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| unproven(it))),
+                (Ok(old), Err(_)) => Ok(old),
+                (Err(_), new) => new,
+            };
+        }
+        best
+    }
+
+    async fn listed_by(&self, url: &str) -> anyhow::Result<Vec<Entry>> {
+        let heights = self.from.height + 1..=self.to.height;
+        let changes = self.history.changes(url, self.account, heights).await?;
+        let balances = running_balances(self.from, &changes, self.to)?;
+        let evidence = &self.gather(&changes).await?;
+        let prove = |(change, balance): (Change, u64)| async move {
+            let entry = self.prove(&change, balance, evidence).await;
+            entry.with_context(|| format!("it lists a change in block {}", change.height))
+        };
+        let changes = stream::iter(changes.into_iter().zip(balances));
+        changes.map(prove).buffered(CALLS_AT_ONCE).try_collect().await
+    }
+
+    async fn gather(&self, changes: &[Change]) -> anyhow::Result<Evidence> {
+        let (mut outpoints, mut ids, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+        for change in changes {
+            match &change.subject {
+                Subject::Transfer(it) => requests.push(it.request),
+                Subject::Deposit { outpoint } => outpoints.push(*outpoint),
+                Subject::Withdrawal { id, request, .. } => {
+                    ids.push(*id);
+                    requests.extend(*request);
+                }
+                Subject::Request { .. } | Subject::Adjustment {} => {}
+            }
+        }
+        let (deposits, withdrawals) =
+            tokio::try_join!(self.history.deposits(&outpoints), self.history.withdrawals(&ids))?;
+        Ok(Evidence {
+            deposits: outpoints.into_iter().zip(deposits).collect(),
+            withdrawals: ids.into_iter().zip(withdrawals).collect(),
+            payouts: match self.journal {
+                Some(journal) => journal.by_request(&requests).await?,
+                None => HashMap::new(),
+            },
+        })
+    }
+
+    async fn prove(
+        &self,
+        listed: &Change,
+        balance: u64,
+        evidence: &Evidence,
+    ) -> anyhow::Result<Entry> {
+        let Change { height, time_ms, change, cause, .. } = *listed;
+        let (id, request) = listed.subject.names();
+        let (address, memo, reference, payout, terms) = <_>::default();
+        let (number, fee, proven) = (0, 0, false);
+        let mut entry = Entry {
+            number,
+            height,
+            time_ms,
+            cause,
+            change,
+            balance,
+            fee,
+            id,
+            request,
+            address,
+            memo,
+            reference,
+            payout,
+            proven,
+            terms,
+        };
+        let payout = request.and_then(|id| evidence.payouts.get(&id));
+        match (&listed.subject, cause) {
+            (Subject::Transfer(it), Cause::Transfer) => {
+                self.prove_transfer(&mut entry, it, payout).await?;
+            }
+            (Subject::Deposit { outpoint }, Cause::Mint | Cause::Advance) => {
+                if let Some(row) = &evidence.deposits[outpoint] {
+                    self.prove_deposit(&mut entry, row).await?;
+                }
+            }
+            (Subject::Withdrawal { id, request_fee, .. }, Cause::Withdrawal | Cause::Reclaim) => {
+                if let Some(row) = &evidence.withdrawals[id] {
+                    self.prove_withdrawal(&mut entry, row, request_fee.unwrap_or(0).into())?;
+                }
+                let parts = payout.map_or(&[][..], |it| &it.parts);
+                let is_own = parts.is_empty() || parts.iter().any(|it| it.withdrawal == id.0);
+                ensure!(is_own, "its request made another withdrawal");
+            }
+            (Subject::Request { .. }, Cause::Fee) if change < 0 => {
+                return Ok(Entry { fee: -change, ..entry });
+            }
+            (Subject::Adjustment {}, Cause::Adjustment) => return Ok(entry),
+            _ => anyhow::bail!("its cause doesn't fit its kind"),
+        }
+        // Proofs from before the feed began may be gone for good, as are those of retired sequencers.
+        let believed_from = self.history.quay.succession().believed_from().0;
+        ensure!(entry.proven || self.from.height < believed_from.max(1), "nobody proves it");
+        if let Some(payout) = payout.filter(|it| entry.address.as_ref() == Some(&it.order.to)) {
+            entry.payout = Some(payout.key.clone());
+            entry.reference.clone_from(&payout.order.reference);
+        }
+        Ok(entry)
+    }
+
+    async fn prove_transfer(
+        &self,
+        entry: &mut Entry,
+        transfer: &Transfer,
+        payout: Option<&Payout>,
+    ) -> anyhow::Result<()> {
+        let Transfer { from, to, amount, fee, ref memo, .. } = *transfer;
+        let (from, to, amount) = (from.id(), to.id(), Amount::from_sat(amount));
+        let request = Request {
+            account: from,
+            nonce: Nonce(transfer.nonce),
+            expiry_s: Expiry(transfer.expiry_s),
+            fee: Amount::from_sat(fee),
+            action: Action::Transfer { to, amount, memo: memo.clone() },
+            signature: Signature([0; 64]).into(),
+        };
+        // One from before requests had an expiry was named in another way.
+        if transfer.expiry_s == 0 {
+            return Ok(());
+        }
+        ensure!(request.id() == transfer.request, "that transfer is not what its request says");
+        let is_known =
+            |it: &Payout| it.state == PayoutState::Paid && it.height == Some(entry.height);
+        if !payout.is_some_and(is_known) {
+            let Some((outcome, header)) = self.history.outcome(transfer.request).await? else {
+                return Ok(());
+            };
+            ensure!(outcome.is_accepted(), "that transfer was refused");
+            let is_dated = (header.height.0, header.time_ms) == (entry.height, entry.time_ms);
+            ensure!(is_dated, "that transfer was made at another time");
+        }
+        let (is_out, is_in) = (from == self.account, to == self.account);
+        entry.fee = if is_out { units(request.fee) } else { 0 };
+        let moved = units(amount) * (i64::from(is_in) - i64::from(is_out));
+        ensure!((is_in || is_out) && entry.change == moved - entry.fee, OTHER_AMOUNT);
+        let other = self.history.address_of(if is_out { to } else { from });
+        (entry.address, entry.proven) = (Some(other.to_string()), true);
+        entry.memo = Some(memo.clone()).filter(|it| !it.is_empty());
+        Ok(())
+    }
+
+    async fn prove_deposit(&self, entry: &mut Entry, row: &Deposit) -> anyhow::Result<()> {
+        let is_own = row.account() == self.account;
+        let is_shown = match (entry.cause, row.status, row.advance) {
+            (Cause::Mint, DepositStatus::Minted { amount, .. }, advance) => {
+                advance.map_or(is_own, |it| it.lender == self.account)
+                    && entry.change == units(amount)
+            }
+            // The row's figure can rise at the mint, and an adjustment has the difference.
+            (Cause::Advance, _, Some(advance)) => {
+                let is_party =
+                    if entry.change > 0 { is_own } else { advance.lender == self.account };
+                is_party && entry.change.unsigned_abs() <= advance.paid.to_sat()
+            }
+            _ => false,
+        };
+        ensure!(is_shown, OTHER_AMOUNT);
+        let address = self.bridge.address(row.roster, row.terms).await?.address();
+        (entry.address, entry.proven) = (Some(address.to_string()), true);
+        if entry.change > 0 && is_own {
+            (entry.fee, entry.terms) =
+                (units(row.value) - entry.change, Some(terms_id(&row.terms)));
+        }
+        Ok(())
+    }
+
+    fn prove_withdrawal(
+        &self,
+        entry: &mut Entry,
+        row: &Withdrawal,
+        request_fee: i64,
+    ) -> anyhow::Result<()> {
+        let (escrow, fee) = (units(row.amount + row.fee), units(row.fee));
+        let is_back = matches!(row.status, WithdrawalStatus::Reclaimed(_));
+        entry.fee = match entry.cause {
+            Cause::Withdrawal if entry.change == -escrow - request_fee => fee + request_fee,
+            Cause::Reclaim if is_back && entry.change == escrow => -fee,
+            // It was made and cancelled in one block.
+            Cause::Reclaim if is_back && entry.change == -request_fee => request_fee,
+            _ => anyhow::bail!(OTHER_AMOUNT),
+        };
+        ensure!(row.account == self.account, "that withdrawal is another account's");
+        let address = Address::from_script(&row.script, keel_client::NETWORK)?;
+        (entry.address, entry.proven) = (Some(address.to_string()), true);
+        Ok(())
+    }
+}
+
+const OTHER_AMOUNT: &str = "Quay proves another amount";
+
+fn units(amount: Amount) -> i64 {
+    amount.to_sat().cast_signed()
+}
+
+/// The balance after each change. It fails unless they lead from one checkpoint to the other, in
+/// order of time, with none listed twice.
+fn running_balances(
+    from: &Checkpoint,
+    changes: &[Change],
+    to: &Checkpoint,
+) -> anyhow::Result<Vec<u64>> {
+    let (mut balance, mut time_ms) = (from.balance, from.time_ms);
+    let (mut balances, mut seen) = (Vec::new(), std::collections::HashSet::new());
+    for change in changes {
+        ensure!((time_ms..=to.time_ms).contains(&change.time_ms), "its times are out of order");
+        let id = change.subject.names().0;
+        ensure!(id.is_none() || seen.insert((change.cause as u8, id)), "it lists a change twice");
+        let next = balance.checked_add_signed(change.change);
+        let next = next.filter(|it| *it <= Amount::MAX_MONEY.to_sat());
+        (balance, time_ms) =
+            (next.context("its list gives an impossible balance")?, change.time_ms);
+        balances.push(balance);
+    }
+    let proven = to.balance;
+    ensure!(balance == proven, "its list adds up to {balance} units, and Quay proves {proven}");
+    Ok(balances)
+}

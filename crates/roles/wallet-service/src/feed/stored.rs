@@ -1,0 +1,210 @@
+//! The feed on disk: adding to it, and reading it.
+
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+
+use indexer::history::Cause;
+use quay_proof::CertifiedHeader;
+use quay_state::{AccountId, QuayHeight};
+use sqlx::{SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
+use wallet::Bridge;
+
+use super::{checkpoint::Checkpoint, entry::Entry, proving::Span};
+use crate::{
+    database::{Database, json, parse_all},
+    history::History,
+    payouts::{Journal, PayoutState},
+};
+
+/// The first and the last checkpoint of each quarter of an hour are kept. Every time zone's midnight
+/// then lies between two that are about a second apart, if the service was running.
+const KEPT_EVERY_MS: u64 = 15 * 60 * 1_000;
+
+#[derive(Clone)]
+pub(crate) struct Feed {
+    account: AccountId,
+    bridge: Bridge,
+    history: History,
+    database: Database,
+    journal: Journal,
+    /// Held while it is extended, so that one process doesn't prove a span twice.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Feed {
+    /// Also gives the client of Quay what earlier runs had learnt, so that no node can show it less.
+    pub async fn open(
+        account: AccountId,
+        (bridge, history): (Bridge, History),
+        database: Database,
+        journal: Journal,
+    ) -> anyhow::Result<Self> {
+        let select = query_scalar("SELECT value FROM account, json_each(handovers)");
+        let handovers: Vec<CertifiedHeader> =
+            parse_all(select.fetch_all(&database.readers).await?)?;
+        bridge.quay.resume(&handovers, QuayHeight(newest(&database.readers).await?.height))?;
+        Ok(Self { account, bridge, history, database, journal, turn: Arc::default() })
+    }
+
+    /// Extends the feed to Quay's newest block.
+    pub async fn catch_up(&self) -> anyhow::Result<()> {
+        let _turn = self.turn.lock().await;
+        let Self { account, ref bridge, ref history, ref journal, .. } = *self;
+        let to = &Checkpoint::now(history, account).await?;
+        loop {
+            let from = &self.newest().await?;
+            if from.height >= to.height {
+                return self.settle_unknown_payouts().await;
+            }
+            let span = Span { bridge, history, account, from, to, journal: Some(journal) };
+            let entries = if to.has_row_of(from) { Vec::new() } else { span.entries().await? };
+            let mut write = self.database.write().await?;
+            // Another process may have extended it meanwhile.
+            if newest(&mut *write).await?.height == from.height {
+                append(&mut write, entries).await?;
+                self.add_checkpoint(&mut write, to).await?;
+                write.commit().await?;
+            }
+        }
+    }
+
+    /// Extends the feed to a block that is dated `time_ms` or later, and returns its checkpoint.
+    pub async fn reach(&self, time_ms: u64) -> anyhow::Result<Checkpoint> {
+        for pause_ms in [0, 0, 50, 100, 200, 400, 800, 1_600, 3_200, 6_400, 12_800, 0] {
+            let newest = self.newest().await?;
+            if newest.time_ms >= time_ms {
+                return Ok(newest);
+            }
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            self.catch_up().await?;
+        }
+        anyhow::bail!("Quay is making no blocks")
+    }
+
+    async fn add_checkpoint(
+        &self,
+        write: &mut SqliteConnection,
+        new: &Checkpoint,
+    ) -> anyhow::Result<()> {
+        let thin = "DELETE FROM checkpoints WHERE height > \
+            (SELECT height FROM checkpoints WHERE time_ms >= ? ORDER BY time_ms, height LIMIT 1)";
+        let quarter_ms = new.time_ms - new.time_ms % KEPT_EVERY_MS;
+        query(thin).bind(quarter_ms.cast_signed()).execute(&mut *write).await?;
+        let insert = "INSERT INTO checkpoints VALUES (?1 ->> 'height', ?1 ->> 'time_ms', ?1)";
+        query(insert).bind(json(new)).execute(&mut *write).await?;
+        let handovers = json(self.bridge.quay.succession().since(0));
+        query("UPDATE account SET handovers = ?").bind(handovers).execute(write).await?;
+        Ok(())
+    }
+
+    /// Nodes keep an outcome for only minutes under load, and the feed has its debit for good.
+    async fn settle_unknown_payouts(&self) -> anyhow::Result<()> {
+        for payout in self.journal.in_state(PayoutState::Unknown, None, u32::MAX).await? {
+            let Some(request) = payout.request else { continue };
+            let select = query_scalar("SELECT body FROM entries WHERE request = ? ORDER BY number");
+            let bodies = select.bind(request.to_string()).fetch_all(&self.database.readers).await?;
+            let mut debits: Vec<Entry> = parse_all(bodies)?;
+            debits.retain(|it| it.payout.is_some() && it.cause != Cause::Reclaim);
+            let paid: i64 = debits.iter().map(|it| -it.change - it.fee).sum();
+            if let Some(first) =
+                debits.first().filter(|_| paid == payout.order.amount.cast_signed())
+            {
+                let id = first.id.as_ref().filter(|_| first.cause == Cause::Withdrawal);
+                let (withdrawal, made) =
+                    (id.map(|it| it.parse()).transpose()?, (request, first.height));
+                self.journal.note_debit(&payout, made, withdrawal, self.bridge.settings()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The checkpoint that the feed ends at.
+    pub async fn newest(&self) -> anyhow::Result<Checkpoint> {
+        newest(&self.database.readers).await
+    }
+
+    /// How many withdrawals have come back.
+    pub async fn count_reclaims(&self) -> anyhow::Result<u64> {
+        let count = query_scalar("SELECT COUNT(*) FROM entries WHERE cause = 'reclaim'");
+        Ok(count.fetch_one(&self.database.readers).await?)
+    }
+
+    /// Up to `limit` entries after the one numbered `after`, of one reference or of all.
+    pub async fn page(
+        &self,
+        after: u64,
+        limit: u32,
+        reference: Option<&str>,
+    ) -> anyhow::Result<Vec<Entry>> {
+        let select = match reference {
+            None => query_scalar("SELECT body FROM entries WHERE number > ? ORDER BY number LIMIT ?"),
+            Some(reference) => query_scalar(
+                "SELECT body FROM entries WHERE reference = ? AND number > ? ORDER BY number LIMIT ?",
+            )
+            .bind(reference),
+        };
+        let select = select.bind(clamped(after)).bind(limit);
+        parse_all(select.fetch_all(&self.database.readers).await?)
+    }
+
+    /// Up to `limit` of the entries dated within `period_ms`, and the balance before them.
+    pub async fn within(
+        &self,
+        period_ms: &Range<u64>,
+        limit: u32,
+    ) -> anyhow::Result<(u64, Vec<Entry>)> {
+        let (start, end) = (clamped(period_ms.start), clamped(period_ms.end));
+        let before = "SELECT body ->> 'balance' FROM entries WHERE time_ms < ? \
+            ORDER BY time_ms DESC, number DESC LIMIT 1";
+        let opening =
+            query_scalar(before).bind(start).fetch_optional(&self.database.readers).await?;
+        let select = "SELECT body FROM entries WHERE time_ms >= ? AND time_ms < ? \
+            ORDER BY time_ms, number LIMIT ?";
+        let select = query_scalar(select).bind(start).bind(end).bind(limit);
+        Ok((opening.unwrap_or(0), parse_all(select.fetch_all(&self.database.readers).await?)?))
+    }
+
+    /// The last checkpoint before `period_ms`, and the first after it if there is one yet.
+    pub async fn around(
+        &self,
+        period_ms: &Range<u64>,
+    ) -> anyhow::Result<(Checkpoint, Option<Checkpoint>)> {
+        let last = "SELECT body FROM checkpoints WHERE time_ms < ? ORDER BY time_ms DESC LIMIT 1";
+        let first = "SELECT body FROM checkpoints WHERE time_ms >= ? ORDER BY time_ms LIMIT 1";
+        let readers = &self.database.readers;
+        let last = query_scalar(last).bind(clamped(period_ms.start)).fetch_all(readers).await?;
+        let first = query_scalar(first).bind(clamped(period_ms.end)).fetch_all(readers).await?;
+        Ok((parse_all(last)?.pop().unwrap_or_default(), parse_all(first)?.pop()))
+    }
+}
+
+fn clamped(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}
+
+async fn newest(from: impl SqliteExecutor<'_>) -> anyhow::Result<Checkpoint> {
+    let select = query_scalar("SELECT body FROM checkpoints ORDER BY height DESC LIMIT 1");
+    Ok(parse_all(select.fetch_all(from).await?)?.pop().unwrap_or_default())
+}
+
+/// Numbers the entries, gives deposits their references, and stores them.
+async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow::Result<()> {
+    let count = "SELECT COALESCE(MAX(number), 0) FROM entries";
+    let count: u64 = query_scalar(count).fetch_one(&mut *write).await?;
+    let terms = json(&Vec::from_iter(entries.iter().filter_map(|it| it.terms)));
+    let select =
+        "SELECT terms, reference FROM addresses WHERE terms IN (SELECT value FROM json_each(?))";
+    let references: HashMap<String, String> =
+        query_as(select).bind(terms).fetch_all(&mut *write).await?.into_iter().collect();
+    for (entry, number) in entries.iter_mut().zip(count + 1..) {
+        entry.number = number;
+        if let Some(terms) = entry.terms {
+            entry.reference = references.get(&terms.to_string()).cloned();
+        }
+    }
+    let insert = "INSERT INTO entries SELECT value ->> 'number', value ->> 'time_ms', value ->> 'cause', \
+        value ->> 'id', value ->> 'request', value ->> 'reference', value FROM json_each(?)";
+    for entries in entries.chunks(10_000) {
+        query(insert).bind(json(entries)).execute(&mut *write).await?;
+    }
+    Ok(())
+}

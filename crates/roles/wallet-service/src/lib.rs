@@ -1,0 +1,26 @@
+//! A business's side of the bridge: `ferry wallet serve`, `pay-batch`, `statement`, `reserves` and
+//! `verify`.
+//!
+//! They share one SQLite database for each account, and any number of them may run on it at once.
+//! `journal/wallet-service.md` has the reasons for the design.
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `payouts` | pays each idempotency key once |
+//! | `addresses` | gives each customer a deposit address |
+//! | `feed` | lists each change of the balance, and proves the list |
+//! | `statement`, `reserves` | make documents that others can check |
+//! | `batch` | reads and writes spreadsheets |
+//! | `http`, `cli` | are the two ways in |
+
+mod account;
+mod addresses;
+mod batch;
+pub mod cli;
+mod database;
+mod feed;
+mod history;
+mod http;
+mod payouts;
+mod reserves;
+mod statement;

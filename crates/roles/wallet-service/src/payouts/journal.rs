@@ -1,0 +1,264 @@
+//! The payouts on disk. Changes that come close together share a transaction, and so one sync.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, anyhow};
+use quay_client::{Client, wall_clock_ms};
+use quay_state::{AccountId, Nonce, RequestId};
+use sqlx::{SqliteExecutor, query, query_as, query_scalar};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    order::Order,
+    record::{Origin, Payout, PayoutState, Record},
+};
+use crate::database::{Database, json, parse_all};
+
+/// Every journal counts its nonces up from here, above where other clients start and below
+/// [`Nonce::OWNERS`]. So Quay's row for the account shows whether some other journal has gone further.
+const FIRST_NONCE: u64 = 5 << 50;
+const NONCES_END: Nonce = Nonce(FIRST_NONCE + (1 << 32));
+/// More than a lost journal can have had on their way.
+const NONCES_SKIPPED: u64 = 1 << 20;
+const CHANGES_A_COMMIT_MAX: usize = 4_096;
+
+/// Keys that already name other payouts.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Conflict(pub Vec<String>);
+
+/// The rows that one transaction has read.
+struct Rows {
+    records: HashMap<String, Record>,
+    next_nonce: u64,
+}
+
+fn take_nonce(next: &mut u64) -> Nonce {
+    *next += 1;
+    Nonce(*next - 1)
+}
+
+struct Change {
+    keys: Vec<String>,
+    apply: Box<dyn FnOnce(&mut Rows) + Send>,
+    saved: oneshot::Sender<Result<(), String>>,
+}
+
+/// Clones share one writer.
+#[derive(Clone)]
+pub(crate) struct Journal {
+    database: Database,
+    changes: mpsc::Sender<Change>,
+}
+
+impl Journal {
+    pub fn start(database: Database) -> Self {
+        let (changes, mut queue) = mpsc::channel::<Change>(CHANGES_A_COMMIT_MAX);
+        let own = database.clone();
+        tokio::spawn(async move {
+            let mut group = Vec::new();
+            while queue.recv_many(&mut group, CHANGES_A_COMMIT_MAX).await > 0 {
+                let keys = json(&Vec::from_iter(group.iter().flat_map(|it| &it.keys)));
+                let (edits, callers): (Vec<_>, Vec<_>) =
+                    group.drain(..).map(|it| (it.apply, it.saved)).unzip();
+                let apply = |rows: &mut Rows| edits.into_iter().for_each(|edit| edit(rows));
+                let saved = commit(&own, keys, apply).await.map_err(|error| format!("{error:#}"));
+                for caller in callers {
+                    let _it_may_have_left = caller.send(saved.clone());
+                }
+            }
+        });
+        Self { database, changes }
+    }
+
+    /// Records the orders whose keys are new, all or none, and returns each key's payout.
+    pub async fn accept(
+        &self,
+        orders: Vec<(String, Order)>,
+        origin: Origin,
+    ) -> anyhow::Result<Result<Vec<Payout>, Conflict>> {
+        let keys = orders.iter().map(|(key, _)| key.clone()).collect();
+        self.change(keys, move |Rows { records, next_nonce }| {
+            let (mut added, mut next) = (HashMap::new(), *next_nonce);
+            let (mut payouts, mut taken) = (Vec::new(), Vec::new());
+            for (key, order) in orders {
+                let record = match records.get(&key).filter(|it| !it.gives_way_to(origin)) {
+                    Some(known) => known,
+                    None => added.entry(key.clone()).or_insert_with(|| {
+                        let nonce = take_nonce(&mut next);
+                        Record::new(key.clone(), order.clone(), origin, nonce, wall_clock_ms())
+                    }),
+                };
+                taken.extend((!record.is_repeated_by(&order, origin)).then_some(key));
+                payouts.push(record.payout.clone());
+            }
+            if !taken.is_empty() {
+                return Err(Conflict(taken));
+            }
+            records.extend(added);
+            *next_nonce = next;
+            Ok(payouts)
+        })
+        .await
+    }
+
+    /// Edits some payouts as they are on disk, and returns them. `edit` can draw new nonces.
+    pub(super) async fn update(
+        &self,
+        keys: Vec<String>,
+        mut edit: impl FnMut(&mut Record, &mut dyn FnMut() -> Nonce) + Send + 'static,
+    ) -> anyhow::Result<Vec<Record>> {
+        let edited = self.change(keys.clone(), move |Rows { records, next_nonce }| {
+            let edit = |key| {
+                let record = records.get_mut(key)?;
+                edit(record, &mut || take_nonce(next_nonce));
+                Some(record.clone())
+            };
+            keys.iter().map(edit).collect::<Option<_>>()
+        });
+        edited.await?.context("a payout has gone from the database")
+    }
+
+    /// Returns what `apply` did once that is on disk.
+    async fn change<T: Send + 'static>(
+        &self,
+        keys: Vec<String>,
+        apply: impl FnOnce(&mut Rows) -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let ((saved, is_saved), (applied, result)) = (oneshot::channel(), oneshot::channel());
+        let apply = Box::new(|rows: &mut Rows| _ = applied.send(apply(rows)));
+        self.changes.send(Change { keys, apply, saved }).await.ok().context("it is stopping")?;
+        is_saved.await?.map_err(|why| anyhow!("can't write the database: {why}"))?;
+        Ok(result.await?)
+    }
+
+    /// Fails if Quay has executed payouts that this database lacks, unless the user has said that as
+    /// many are `lost`. Their keys would count as new, and be paid again. The outer error says that
+    /// it couldn't tell.
+    pub async fn check_current(
+        &self,
+        quay: &Client,
+        account: AccountId,
+        lost: Option<u64>,
+    ) -> anyhow::Result<anyhow::Result<()>> {
+        // Quay is read first, so whatever it shows of this journal's was recorded before the next read.
+        let nonces = quay.account(&account).await?.value.nonces;
+        let after_highest = nonces.highest_below(NONCES_END).map_or(0, |it| it.0 + 1);
+        let lacking = after_highest.saturating_sub(next_nonce(&self.database.readers).await?);
+        if lacking == 0 {
+            return Ok(Ok(()));
+        }
+        if lost != Some(lacking) {
+            return Ok(Err(anyhow!(
+                "this account has made payouts that the database lacks, so it is new, or an old copy, and \
+             their keys would be paid again. Name the right one with --database. If that is lost, check \
+             what was paid with `ferry wallet statement`, and then add --lost-payouts {lacking}"
+            )));
+        }
+        let next = after_highest + NONCES_SKIPPED;
+        self.change(Vec::new(), move |rows| rows.next_nonce = rows.next_nonce.max(next))
+            .await
+            .map(Ok)
+    }
+
+    pub(super) async fn records(&self, keys: &[String]) -> anyhow::Result<Vec<Record>> {
+        read(&self.database.readers, json(keys)).await
+    }
+
+    /// The payouts of those of `keys` that have one, in that order.
+    pub async fn payouts(&self, keys: &[String]) -> anyhow::Result<Vec<Payout>> {
+        Ok(self.records(keys).await?.into_iter().map(|it| it.payout).collect())
+    }
+
+    /// The payouts that a file's rows would not replace, each with whether its row repeats it.
+    pub async fn standing_for(
+        &self,
+        rows: &HashMap<String, Order>,
+    ) -> anyhow::Result<HashMap<String, (Payout, bool)>> {
+        let records = self.records(&Vec::from_iter(rows.keys().cloned())).await?;
+        let standing = records.into_iter().filter(|it| !it.gives_way_to(Origin::File)).map(|it| {
+            let is_repeated = it.is_repeated_by(&rows[&it.payout.key], Origin::File);
+            (it.payout.key.clone(), (it.payout, is_repeated))
+        });
+        Ok(standing.collect())
+    }
+
+    pub async fn by_request(
+        &self,
+        ids: &[RequestId],
+    ) -> anyhow::Result<HashMap<RequestId, Payout>> {
+        let select = "SELECT body -> 'payout' FROM payouts \
+            WHERE request IN (SELECT value FROM json_each(?))";
+        let bodies = query_scalar(select).bind(json(ids)).fetch_all(&self.database.readers).await?;
+        let payouts = parse_all::<Payout>(bodies)?.into_iter();
+        Ok(payouts.filter_map(|it| Some((it.request?, it))).collect())
+    }
+
+    /// Up to `limit` payouts in `state`, oldest first, after the one whose key is `after`.
+    pub async fn in_state(
+        &self,
+        state: PayoutState,
+        after: Option<&str>,
+        limit: u32,
+    ) -> anyhow::Result<Vec<Payout>> {
+        let select = "SELECT body -> 'payout' FROM payouts WHERE state = ? ->> '$' \
+            AND number > COALESCE((SELECT number FROM payouts WHERE key = ?), 0) \
+            ORDER BY number LIMIT ?";
+        let select = query_scalar(select).bind(json(&state)).bind(after).bind(limit);
+        parse_all(select.fetch_all(&self.database.readers).await?)
+    }
+
+    pub async fn pending_keys(&self) -> anyhow::Result<Vec<String>> {
+        let select = "SELECT key FROM payouts WHERE state = 'pending' ORDER BY number";
+        Ok(query_scalar(select).fetch_all(&self.database.readers).await?)
+    }
+
+    /// The newest `count` payouts, but for those that failed.
+    pub async fn newest(&self, count: u32) -> anyhow::Result<Vec<Payout>> {
+        let select = "SELECT body -> 'payout' FROM payouts WHERE state != 'failed' \
+            ORDER BY number DESC LIMIT ?";
+        parse_all(query_scalar(select).bind(count).fetch_all(&self.database.readers).await?)
+    }
+
+    /// How many payouts are in each state that is not final.
+    pub async fn count_open(&self) -> anyhow::Result<BTreeMap<String, u32>> {
+        let select = "SELECT value, (SELECT COUNT(*) FROM payouts WHERE state = value) \
+            FROM json_each(?)";
+        let open = json(&[PayoutState::Pending, PayoutState::Accepted, PayoutState::Unknown]);
+        let counts = query_as(select).bind(open).fetch_all(&self.database.readers).await?;
+        Ok(BTreeMap::from_iter(counts))
+    }
+}
+
+async fn read(from: impl SqliteExecutor<'_>, keys: String) -> anyhow::Result<Vec<Record>> {
+    let select = "SELECT body FROM json_each(?) AS wanted \
+        CROSS JOIN payouts ON payouts.key = wanted.value ORDER BY wanted.rowid";
+    parse_all(query_scalar(select).bind(keys).fetch_all(from).await?)
+}
+
+async fn next_nonce(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
+    let stored: u64 = query_scalar("SELECT next_nonce FROM account").fetch_one(from).await?;
+    Ok(stored.max(FIRST_NONCE))
+}
+
+async fn commit(
+    database: &Database,
+    keys: String,
+    apply: impl FnOnce(&mut Rows),
+) -> anyhow::Result<()> {
+    let mut write = database.write().await?;
+    let before = read(&mut *write, keys).await?.into_iter();
+    let before = HashMap::from_iter(before.map(|it| (it.payout.key.clone(), it)));
+    let mut rows = Rows { records: before.clone(), next_nonce: next_nonce(&mut *write).await? };
+    apply(&mut rows);
+    let is_changed = |it: &&Record| before.get(&it.payout.key) != Some(it);
+    let mut changed = Vec::from_iter(rows.records.values().filter(is_changed));
+    changed.sort_by_key(|it| it.nonce);
+    let upsert = "INSERT INTO payouts (key, state, request, body) \
+        SELECT value ->> '$.payout.key', value ->> '$.payout.state', value ->> '$.payout.request', value \
+        FROM json_each(?) WHERE true ON CONFLICT (key) \
+        DO UPDATE SET state = excluded.state, request = excluded.request, body = excluded.body";
+    query(upsert).bind(json(&changed)).execute(&mut *write).await?;
+    let count = query("UPDATE account SET next_nonce = ?").bind(rows.next_nonce.cast_signed());
+    count.execute(&mut *write).await?;
+    Ok(write.commit().await?)
+}

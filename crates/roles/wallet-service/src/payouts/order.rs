@@ -1,0 +1,91 @@
+//! What a caller asks to have paid.
+
+use anyhow::{Context, ensure};
+use bitcoin::{Address, Amount, FeeRate};
+use quay_state::{
+    AccountAddress, AccountId, BadAccount, MAX_MEMO_BYTES, Network,
+    bridge::{Settings, Traffic},
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use wallet::Link;
+
+const NAME_BYTES_MAX: usize = 200;
+
+/// A payment to make.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Order {
+    /// A Quay account, for a transfer, or a Keelchain address, for a withdrawal.
+    pub to: String,
+    /// What the payee gets. Fees come on top.
+    #[schema(minimum = 1)]
+    pub amount: u64,
+    /// For a transfer: up to 256 bytes that anyone can read.
+    pub memo: Option<String>,
+    /// For a withdrawal: the most that its operator may get. By default, a quarter more than the
+    /// quote when it is sent.
+    pub fee_max: Option<u64>,
+    /// Your own name for the customer. It is put on the feed's entries, and is never sent to Quay.
+    pub reference: Option<String>,
+}
+
+pub(crate) enum Payee {
+    Account(AccountId),
+    Address(Address),
+}
+
+impl Payee {
+    pub fn parse(text: &str, network: &Network) -> anyhow::Result<Self> {
+        match text.parse::<AccountAddress>() {
+            Err(BadAccount::NoPrefix) => {
+                ensure!(!text.contains(':'), "give a bare address, and not a link");
+                Ok(Self::Address(text.parse::<Link>()?.address))
+            }
+            account => Ok(Self::Account(account?.on(network)?)),
+        }
+    }
+}
+
+impl Order {
+    /// The order in its one spelling, or why Quay could never take it.
+    pub fn checked(mut self, network: &Network, settings: &Settings) -> anyhow::Result<Self> {
+        let amount = Amount::from_sat(self.amount);
+        ensure!(amount > Amount::ZERO, "the amount must be more than nothing");
+        let largest = Amount::from_sat(self.amount.max(self.fee_max.unwrap_or(0)));
+        ensure!(largest <= Amount::MAX_MONEY, "that is more coins than there are");
+        self.reference.as_deref().map_or(Ok(()), |it| check_name("a reference", it))?;
+        self.memo.take_if(|memo| memo.is_empty());
+        self.to = match Payee::parse(self.to.trim(), network)? {
+            Payee::Account(id) => {
+                ensure!(id.has_an_owner(), "nobody could spend what is paid to that account");
+                let memo_bytes = self.memo.as_ref().map_or(0, String::len);
+                ensure!(memo_bytes <= MAX_MEMO_BYTES, "the memo takes over {MAX_MEMO_BYTES} bytes");
+                network.address_of(id).to_string()
+            }
+            Payee::Address(address) => {
+                ensure!(self.memo.is_none(), "a payment to Keelchain can't carry a memo");
+                let script = address.script_pubkey();
+                let quote = settings.quote(FeeRate::ZERO, Traffic::default(), &script, amount);
+                quote.map_err(|why| anyhow::anyhow!("a withdrawal {why}"))?;
+                address.to_string()
+            }
+        };
+        Ok(self)
+    }
+
+    pub fn payee(&self, network: &Network) -> anyhow::Result<Payee> {
+        Payee::parse(&self.to, network).context("a payout's payee is damaged")
+    }
+}
+
+/// Checks an idempotency key or a reference, which is called `what` in the error.
+pub(crate) fn check_name(what: &str, name: &str) -> anyhow::Result<()> {
+    ensure!(
+        (1..=NAME_BYTES_MAX).contains(&name.len())
+            && !name.contains(char::is_control)
+            && name.trim() == name,
+        "{what} takes 1 to {NAME_BYTES_MAX} bytes, on one line, with no space at either end"
+    );
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! One proven read of Quay that prices, dates and judges any number of payouts.
+
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, FeeRate};
+use quay_client::{Client, Proven};
+use quay_state::{
+    Account, AccountId, Action, Blob, Expiry, Fate, Key, Policy, Request, bridge::Traffic, codec,
+    keys, transfer_fee,
+};
+use serde::de::DeserializeOwned;
+use wallet::Bridge;
+
+use super::order::{Order, Payee};
+
+pub(crate) struct Outlook {
+    pub time_ms: u64,
+    account: Option<Account>,
+    deleted: Option<Expiry>,
+    policy: Policy,
+    fee_rate: FeeRate,
+    traffic: Traffic,
+}
+
+/// What a payout costs on top of its amount.
+pub(crate) struct Fees {
+    pub quay: Amount,
+    /// The operator's, at today's quote.
+    pub operator: Amount,
+    pub operator_max: Amount,
+}
+
+impl Outlook {
+    pub async fn read(quay: &Client, account: AccountId) -> anyhow::Result<Self> {
+        let (own, deleted) = (keys::accounts(&account), keys::deleted_accounts(&()));
+        let (policy, chain, traffic) =
+            (keys::policies(&account), keys::keelchain(&()), keys::traffic(&()));
+        let wanted = [own.bytes(), deleted.bytes(), policy.bytes(), chain.bytes(), traffic.bytes()];
+        let Proven { value: rows, evidence } =
+            quay.read_encoded(wanted.into_iter().cloned().collect()).await?;
+        Ok(Self {
+            time_ms: evidence.head.header.time_ms,
+            account: decode(&own, &rows[0])?,
+            deleted: decode(&deleted, &rows[1])?,
+            policy: decode(&policy, &rows[2])?.unwrap_or(Policy::of_one_key(account)),
+            fee_rate: decode(&chain, &rows[3])?.context("Quay has no bridge")?.fee_rate,
+            traffic: decode(&traffic, &rows[4])?.unwrap_or_default(),
+        })
+    }
+
+    /// Fails unless `key` can pay with no other's signature.
+    pub fn check_key(&self, key: AccountId) -> anyhow::Result<()> {
+        let is_hot = self.policy.hot_key.as_ref().is_some_and(|it| it.key == key);
+        ensure!(
+            self.policy.has_key(key),
+            "this wallet's key is not one of the account's any more, or not yet"
+        );
+        ensure!(
+            is_hot || self.policy.threshold == 1,
+            "this wallet's key can't pay alone; use the hot key"
+        );
+        Ok(())
+    }
+
+    /// Whether `key` is a hot key whose allow-list lacks the action's payee.
+    pub fn forbids(&self, key: AccountId, action: &Action) -> bool {
+        self.policy.hot_key.as_ref().is_some_and(|it| it.key == key && !it.allows(action))
+    }
+
+    pub fn balance(&self) -> Amount {
+        self.account.as_ref().map_or(Amount::ZERO, |it| it.balance)
+    }
+
+    pub fn fate_of(&self, request: &Request) -> Fate {
+        request.fate(self.time_ms, self.account.as_ref(), self.deleted)
+    }
+
+    pub fn fees_of(&self, order: &Order, bridge: &Bridge) -> anyhow::Result<Fees> {
+        let network = bridge.quay.network();
+        let quay = transfer_fee(network.fee, order.memo.as_deref().unwrap_or_default());
+        let Payee::Address(address) = order.payee(network)? else {
+            return Ok(Fees { quay, operator: Amount::ZERO, operator_max: Amount::ZERO });
+        };
+        let (script, amount) = (address.script_pubkey(), Amount::from_sat(order.amount));
+        let operator = bridge.settings().quote(self.fee_rate, self.traffic, &script, amount)?;
+        let operator_max = order.fee_max.map_or(operator + operator / 4, Amount::from_sat);
+        Ok(Fees { quay, operator, operator_max })
+    }
+}
+
+fn decode<V: DeserializeOwned>(_: &Key<V>, row: &Option<Blob>) -> anyhow::Result<Option<V>> {
+    row.as_deref().map(codec::decode).transpose().context("Quay is of another release")
+}
