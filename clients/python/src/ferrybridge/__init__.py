@@ -1,7 +1,7 @@
 """A client of `ferry wallet serve`."""
 
 from .amounts import coins, units
-from .client import Client
+from .calls import Client
 from .errors import KeyReused, ServiceError, Unavailable
 from .models import Cause, Entry, Order, Part, Payout, PayoutState, Statement, Status
 
