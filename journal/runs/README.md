@@ -19,6 +19,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A sixth check of the promises](promise-check-2027-01-f.md) | January 2027: expiries, consent for lost disks, and the changes of balances |
 | [A seventh check of the promises](promise-check-2027-01-g.md) | January 2027: a new seed after the last fixes, and the tests that changed last |
 | [An eighth check of the promises](promise-check-2027-01-h.md) | January 2027: wiped operators, withdrawals with no deadline, added lanes and shedding |
+| [A ninth check of the promises](promise-check-2027-01-i.md) | January 2027: new seeds, a request that was pending after its expiry, and a check of quotes that was wrong |
 | [A review of the nodes](review-of-nodes-2027-01.md) | January 2027: the upgrade, old disks, expiry and the new alarms, by hand |
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
 | [A review of the wallets](review-of-wallets-2027-01.md) | January 2027: expiry, the wallets and history, under kills, halts and reorgs |
