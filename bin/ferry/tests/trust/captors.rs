@@ -180,9 +180,11 @@ impl Captors {
             let _entered = servers.enter();
             let door = self.door.clone();
             let router = wrap(quay_api::router(replica, door, &Monitor::new("captor")));
+            let keypair = cosigner::keypair(&secret(&self.bridge, node));
+            let own = node_runtime::Credentials::of_member(None, keypair, |_| None);
             servers.spawn(async move {
-                node_runtime::serve(node_runtime::listen(address).unwrap(), router, Shutdown::new())
-                    .await
+                let listener = node_runtime::listen(address).unwrap();
+                node_runtime::serve_with(listener, own, router, Shutdown::new()).await
             });
         }
         self.servers = Some(servers);
