@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm, Server, payee};
 use super::liar::liar;
+use crate::wallet::user::PATIENCE;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_service_with_no_key_credits_each_deposit_to_its_customer() {
@@ -87,4 +88,15 @@ async fn an_indexer_cannot_hide_repeat_or_misdirect_a_credit() {
     let blurred = statement_by("alone", &[&liar]).await.unwrap()["entries"].take();
     assert_eq!((&blurred[2]["proven"], &blurred[2]["memo"]), (&json!(false), &Value::Null));
     assert_eq!(statement_by("both", &[&liar, &honest]).await.unwrap()["entries"], truth);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_answers_many_calls_for_proofs_at_once() {
+    let firm = Firm::start().await;
+    let entry = firm.user.run("statement").await["entries"][0].take();
+    let (url, id) = (firm.town.bridge.cluster.url(RELAY_NODE), entry["id"].as_str().unwrap());
+    let http = tls::client().timeout(PATIENCE).build().unwrap();
+    let calls = (0..200).map(|_| http.get(format!("{url}/v1/history/request/{id}/proof")).send());
+    let answers = futures::future::try_join_all(calls).await.unwrap();
+    assert!(answers.iter().all(|it| it.status().is_success()));
 }

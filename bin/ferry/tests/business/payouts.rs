@@ -104,8 +104,7 @@ async fn a_payout_waits_out_a_rotation_and_its_requests_expiry() {
     let firm = Firm::start().await;
     let mut old = Server::start(&firm.user, "").await;
     let address = old.api.addresses(json!(["ann"])).await;
-    let making = format!("new --no-passphrase --account {}", firm.user.account());
-    let heir = firm.town.make("heir", &making, "").await;
+    let heir = firm.town.key_for("heir", &firm.user).await;
     assert!(heir.fail("serve --listen 127.0.0.1:0").await.contains("not one of the account's"));
     firm.user.run(&format!("rotate {}", key_of(&heir))).await;
 

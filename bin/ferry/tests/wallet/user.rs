@@ -89,7 +89,7 @@ impl Town {
         self.bridge.public.roster.sequencers[0].public_key(bitcoin::key::Parity::Even)
     }
 
-    pub async fn make(&self, name: &str, command: &str, input: &str) -> User {
+    async fn make(&self, name: &str, command: &str, input: &str) -> User {
         let folder = self.folder.path();
         let user = User {
             wallet: folder.join(name),

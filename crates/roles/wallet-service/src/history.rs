@@ -1,6 +1,6 @@
 //! Asking indexers about the past. Lists are on their word, and all else here is proven.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::HashMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use backon::{ExponentialBuilder, Retryable};
@@ -10,9 +10,9 @@ use indexer::history::Position;
 use quay_client::{Client, wire::Search};
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
-    AccountAddress, AccountId, Header, Key, Outcome, QuayHeight, RequestId,
+    AccountAddress, AccountId, Blob, Header, Key, Outcome, QuayHeight, RequestId,
     bridge::{CrossingId, Deposit, Finished, Withdrawal, WithdrawalId},
-    keys,
+    codec, keys,
 };
 use reqwest::StatusCode;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -78,7 +78,11 @@ struct Gap {
 #[derive(Deserialize)]
 struct TransferProof {
     proof: ProvenOutcomes,
+    encoded_outcomes: Blob,
 }
+
+/// A block's header, and the outcome of each of its requests.
+pub(crate) type BlockOutcomes = (Header, HashMap<RequestId, Outcome>);
 
 #[derive(Clone)]
 pub(crate) struct History {
@@ -136,11 +140,11 @@ impl History {
         }
     }
 
-    /// A request's outcome and its block's header, unless nobody can prove them.
-    pub async fn outcome(&self, id: RequestId) -> anyhow::Result<Option<(Outcome, Header)>> {
+    /// The outcomes of the block that holds a request, unless nobody can prove them.
+    pub async fn block_of(&self, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
         let mut answer = Ok(None);
         for url in self.urls.iter() {
-            match self.outcome_at(url, id).await {
+            match self.block_at(url, id).await {
                 Ok(None) => {}
                 Ok(found) => return Ok(found),
                 failure => answer = failure,
@@ -149,16 +153,17 @@ impl History {
         answer
     }
 
-    async fn outcome_at(
-        &self,
-        url: &str,
-        id: RequestId,
-    ) -> anyhow::Result<Option<(Outcome, Header)>> {
-        let answer = self.get(url, &format!("request/{id}/proof")).await?;
-        let Some(TransferProof { proof }) = answer else { return Ok(None) };
-        let (_, outcomes) = proof.verify(&*self.quay.succession())?;
-        let found = outcomes.into_iter().find(|it| it.0 == id && self.believes(&proof.head));
-        Ok(found.map(|(_, outcome)| (outcome, proof.header().clone())))
+    async fn block_at(&self, url: &str, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
+        let answer = self.get(url, &format!("request/{id}/proof?whole_block=true")).await?;
+        let Some(TransferProof { proof, encoded_outcomes }) = answer else { return Ok(None) };
+        let outcomes: HashMap<_, _> =
+            codec::decode::<Vec<_>>(&encoded_outcomes)?.into_iter().collect();
+        // A path that is worked out from the list leads to the root only if all of the list is true.
+        let path = replica::prove_outcome(&Vec::from_iter(outcomes.clone()), id);
+        let proof =
+            ProvenOutcomes { outcomes: vec![path.context("it is another block")?], ..proof };
+        proof.verify(&*self.quay.succession())?;
+        Ok(self.believes(&proof.head).then(|| (proof.header().clone(), outcomes)))
     }
 
     /// False if so many of its signers have retired that their old keys could have forged it.

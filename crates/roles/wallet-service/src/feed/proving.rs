@@ -7,7 +7,7 @@ use bitcoin::{Address, Amount, OutPoint};
 use futures::{StreamExt, TryStreamExt, stream};
 use indexer::history::{Cause, Transfer};
 use quay_state::{
-    AccountId, Action, Expiry, Nonce, Request, RequestId, Signature,
+    AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
     bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
 };
 use wallet::Bridge;
@@ -33,11 +33,12 @@ pub(crate) struct Span<'a> {
 }
 
 /// The proven rows that a list names.
-#[derive(Default)]
 struct Evidence {
     deposits: HashMap<OutPoint, Option<Deposit>>,
     withdrawals: HashMap<WithdrawalId, Option<Withdrawal>>,
     payouts: HashMap<RequestId, Payout>,
+    /// The height and time of each accepted transfer that is not among the paid payouts.
+    transfers: HashMap<RequestId, (u64, u64)>,
 }
 
 impl Span<'_> {
@@ -65,12 +66,14 @@ impl Span<'_> {
         let changes = self.history.changes(url, self.account, heights).await?;
         let balances = running_balances(self.from, &changes, self.to)?;
         let evidence = &self.gather(&changes).await?;
-        let prove = |(change, balance): (Change, u64)| async move {
-            let entry = self.prove(&change, balance, evidence).await;
-            entry.with_context(|| format!("it lists a change in block {}", change.height))
-        };
-        let changes = stream::iter(changes.into_iter().zip(balances));
-        changes.map(prove).buffered(CALLS_AT_ONCE).try_collect().await
+        let mut entries = Vec::new();
+        for (change, balance) in changes.iter().zip(balances) {
+            let entry = self.prove(change, balance, evidence).await;
+            entries.push(
+                entry.with_context(|| format!("it lists a change in block {}", change.height))?,
+            );
+        }
+        Ok(entries)
     }
 
     async fn gather(&self, changes: &[Change]) -> anyhow::Result<Evidence> {
@@ -88,14 +91,41 @@ impl Span<'_> {
         }
         let (deposits, withdrawals) =
             tokio::try_join!(self.history.deposits(&outpoints), self.history.withdrawals(&ids))?;
+        let payouts = match self.journal {
+            Some(journal) => journal.by_request(&requests).await?,
+            None => HashMap::new(),
+        };
         Ok(Evidence {
             deposits: outpoints.into_iter().zip(deposits).collect(),
             withdrawals: ids.into_iter().zip(withdrawals).collect(),
-            payouts: match self.journal {
-                Some(journal) => journal.by_request(&requests).await?,
-                None => HashMap::new(),
-            },
+            transfers: self.accepted_transfers(changes, &payouts).await?,
+            payouts,
         })
+    }
+
+    async fn accepted_transfers(
+        &self,
+        changes: &[Change],
+        payouts: &HashMap<RequestId, Payout>,
+    ) -> anyhow::Result<HashMap<RequestId, (u64, u64)>> {
+        let mut by_block = HashMap::<_, Vec<_>>::new();
+        for change in changes {
+            if let Subject::Transfer(it) = &change.subject
+                && !is_paid_at(payouts.get(&it.request), change.height)
+            {
+                by_block.entry(change.height).or_default().push(it.request);
+            }
+        }
+        let prove = |mut ids: Vec<RequestId>| async move {
+            let Some((header, outcomes)) = self.history.block_of(ids[0]).await? else {
+                return anyhow::Ok(Vec::new());
+            };
+            ids.retain(|id| outcomes.get(id).is_some_and(Outcome::is_accepted));
+            Ok(ids.into_iter().map(|id| (id, (header.height.0, header.time_ms))).collect())
+        };
+        let blocks =
+            stream::iter(by_block.into_values()).map(prove).buffer_unordered(CALLS_AT_ONCE);
+        Ok(blocks.try_concat().await?.into_iter().collect())
     }
 
     async fn prove(
@@ -128,7 +158,7 @@ impl Span<'_> {
         let payout = request.and_then(|id| evidence.payouts.get(&id));
         match (&listed.subject, cause) {
             (Subject::Transfer(it), Cause::Transfer) => {
-                self.prove_transfer(&mut entry, it, payout).await?;
+                self.prove_transfer(&mut entry, it, evidence)?;
             }
             (Subject::Deposit { outpoint }, Cause::Mint | Cause::Advance) => {
                 if let Some(row) = &evidence.deposits[outpoint] {
@@ -159,11 +189,11 @@ impl Span<'_> {
         Ok(entry)
     }
 
-    async fn prove_transfer(
+    fn prove_transfer(
         &self,
         entry: &mut Entry,
         transfer: &Transfer,
-        payout: Option<&Payout>,
+        evidence: &Evidence,
     ) -> anyhow::Result<()> {
         let Transfer { from, to, amount, fee, ref memo, .. } = *transfer;
         let (from, to, amount) = (from.id(), to.id(), Amount::from_sat(amount));
@@ -180,15 +210,12 @@ impl Span<'_> {
             return Ok(());
         }
         ensure!(request.id() == transfer.request, "that transfer is not what its request says");
-        let is_known =
-            |it: &Payout| it.state == PayoutState::Paid && it.height == Some(entry.height);
-        if !payout.is_some_and(is_known) {
-            let Some((outcome, header)) = self.history.outcome(transfer.request).await? else {
-                return Ok(());
-            };
-            ensure!(outcome.is_accepted(), "that transfer was refused");
-            let is_dated = (header.height.0, header.time_ms) == (entry.height, entry.time_ms);
-            ensure!(is_dated, "that transfer was made at another time");
+        if !is_paid_at(evidence.payouts.get(&transfer.request), entry.height) {
+            let Some(made) = evidence.transfers.get(&transfer.request) else { return Ok(()) };
+            ensure!(
+                *made == (entry.height, entry.time_ms),
+                "that transfer was made at another time"
+            );
         }
         let (is_out, is_in) = (from == self.account, to == self.account);
         entry.fee = if is_out { units(request.fee) } else { 0 };
@@ -248,6 +275,10 @@ impl Span<'_> {
 }
 
 const OTHER_AMOUNT: &str = "Quay proves another amount";
+
+fn is_paid_at(payout: Option<&Payout>, height: u64) -> bool {
+    payout.is_some_and(|it| it.state == PayoutState::Paid && it.height == Some(height))
+}
 
 fn units(amount: Amount) -> i64 {
     amount.to_sat().cast_signed()

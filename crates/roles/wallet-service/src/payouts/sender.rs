@@ -146,8 +146,8 @@ impl Sender {
             }
             Err(Error::Rejected(why)) => News::Rejected(why),
             Err(Error::Expired(_)) => News::NeverExecuted,
-            Err(Error::Undetermined(_)) => match self.history.outcome(id).await? {
-                Some((outcome, header)) => landed(outcome, header.height.0),
+            Err(Error::Undetermined(_)) => match self.history.block_of(id).await? {
+                Some((header, outcomes)) => landed(outcomes[&id].clone(), header.height.0),
                 None => News::Undetermined,
             },
             Err(error) => return Err(error.into()),

@@ -39,9 +39,10 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(items))
         .routes(routes!(page))
         .routes(routes!(export::csv))
-        .routes(routes!(proofs::proof))
         .routes(routes!(stats))
         .route_layer(middleware::from_fn(in_turn))
+        // It takes two turns, and calls that held the first while they waited would deadlock.
+        .routes(routes!(proofs::proof))
 }
 
 /// Middleware that admits only a few of one caller's calls at once, since the index has one queue
