@@ -72,17 +72,10 @@ A stranger's fee buys a run of at most 15 bytes, and 24 in memory, which is less
 | The simulation | Its requests never expire. It loses requests already, and one that can land at any later time is harder on the bridge. |
 | A request from before expiry | It reads as expiry 0. The upgrade keeps every old run for 30 days at least, so it is proven unexecuted, or else undetermined. Only [a state under the new rules](bugs/N420-expired-and-then-executed.md) can prove that. |
 
-## What is ready for later
+## What was built on it
 
-**Policies.** An account's id is its first key, and never changes, so addresses outlive a rotation. A request's authorization is an enum outside its id, so signatures can be gathered offline,
-and several keys are one more variant. A policy goes in a table of its own, keyed by the id. Admission must then refuse the one-key variant for an account that has one.
-
-**Deletion.** The row `deleted_accounts` is the watermark of every account with no row. Clients read it, and a new account starts from it; both are tested on a state that was edited by hand. What remains:
-
-- Queue an account when it becomes empty, under its latest expiry, and take a bounded number from the queue in each block. Delete it if it is still empty and expired, with no policy and no open crossing, and raise the watermark.
-- Wait some time after that expiry, or the watermark follows the clock and a new account can prove nothing of the moments before it was made.
-- A new account will then have a watermark, which the 16-byte form has no room for.
-- Turning `fast` on is free for an account with no spent nonce. After a deletion, an unexpired free opening could be replayed to turn it on again.
+A request's authorization is an enum outside its id, so signatures can be gathered offline: see [policies](policies.md).
+The row `deleted_accounts` is the watermark of every account with no row: see [deleting empty accounts](empty-accounts.md).
 
 ## Wrong guesses
 

@@ -33,4 +33,4 @@ Cache only the rosters in use. Accounts must keep their nonces.
 An independent review, which ran nothing, refuted the claim that accounts must keep their nonces. That holds only while a request is valid for ever.
 If requests expired at a height that their sender signs, which [K13](K13-overload.md) wants too, an empty account could be dropped once its last request had expired. That changes every client.
 
-Requests now [expire](../expiry.md), accounts forget old runs of nonces, and the formats allow for deleting an empty account. No rule deletes one yet.
+Requests now [expire](../expiry.md), accounts forget old runs of nonces, and [empty accounts are deleted](../empty-accounts.md), which also says what still grows.
