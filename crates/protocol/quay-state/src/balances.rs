@@ -52,10 +52,16 @@ impl State {
 
     /// Takes coins from an account, or changes nothing.
     pub(crate) fn debit(&mut self, account: AccountId, amount: Amount) -> Result<(), Refusal> {
-        let balance = self.balance(&account);
-        let left = balance.checked_sub(amount).ok_or(Refusal::Overdraft { balance, amount })?;
-        if amount > Amount::ZERO {
-            self.change_account(account, |account| account.balance = left);
+        let debited = self.accounts.update(&account, |row| {
+            row.balance = row.balance.checked_sub(amount)?;
+            Some(row.idle_from())
+        });
+        match debited.flatten() {
+            Some(Some(idle_from)) => self.queue_for_deletion(account, idle_from),
+            None if amount > Amount::ZERO => {
+                return Err(Refusal::Overdraft { balance: self.balance(&account), amount });
+            }
+            _ => {}
         }
         Ok(())
     }
