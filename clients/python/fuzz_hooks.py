@@ -63,12 +63,13 @@ def before_call(ctx, case, kwargs):
     if isinstance(case.body, dict):
         case.body = without_points(case.body)
     # A schema can't say that a key must be a point on the curve, and half of all are not.
-    try:
-        opening = case.body["action"]["bridge"]["open_address"]
-        if HEX32.fullmatch(opening["refund_key"]):
-            opening["refund_key"] = KNOWN["refund_key"]
-    except (KeyError, TypeError):
-        pass
+    for action in ("open_address", "open_address_for"):
+        try:
+            opening = case.body["action"]["bridge"][action]
+            if HEX32.fullmatch(opening["refund_key"]):
+                opening["refund_key"] = KNOWN["refund_key"]
+        except (KeyError, TypeError):
+            pass
 
 
 @schemathesis.hook

@@ -24,7 +24,7 @@ export function newMnemonic(): string {
 
 /** One user's keys on both ledgers: the same that `ferry wallet` derives. */
 export class Keys {
-  /** The Quay account's public key. {@link Wallet.account} is how people write it. */
+  /** The Quay account's id. {@link Wallet.account} is how people write it. */
   readonly accountKey: Hex;
   /** The Keelchain key, which also takes deposits back. */
   readonly refundKey: Hex;
@@ -36,10 +36,11 @@ export class Keys {
   readonly origin: FirstKey["origin"];
   /** False if an outside wallet has the Keelchain key. */
   readonly canSign: boolean;
+  readonly #publicKey: Hex;
   readonly #accountSeed: Uint8Array;
   readonly #keelchainSecret: Uint8Array | null;
 
-  private constructor(master: HDKey, signer?: string) {
+  private constructor(master: HDKey, signer?: string, accountKey?: Hex) {
     const account = master.derive(`m/${KEELCHAIN_ACCOUNT}`);
     const fingerprint = master.fingerprint.toString(16).padStart(8, "0");
     const own = `tr([${fingerprint}/${KEELCHAIN_ACCOUNT}]${account.publicExtendedKey}/0/*)`;
@@ -48,17 +49,30 @@ export class Keys {
     // A key that comes from a seed has its secret.
     this.#accountSeed = master.derive(QUAY_PATH).privateKey!;
     this.#keelchainSecret = this.canSign ? account.derive("m/0/0").privateKey! : null;
-    this.accountKey = hex.encode(ed25519.getPublicKey(this.#accountSeed));
+    this.#publicKey = hex.encode(ed25519.getPublicKey(this.#accountSeed));
+    this.accountKey = accountKey ?? this.#publicKey;
+    if (!/^[0-9a-f]{64}$/.test(this.accountKey)) {
+      throw new FerryError("give the account's id as keyOf returns it");
+    }
     this.refundKey = hex.encode(key);
     this.address = addressOf(p2tr(key).script);
   }
 
-  /** With `signer`, an outside wallet's descriptor, the words give only the Quay account. */
-  static fromMnemonic(words: string, signer?: string): Keys {
+  /**
+   * With `signer`, an outside wallet's descriptor, the words give only the key on Quay. With
+   * `accountKey`, that key acts for another account, whose policy must name it.
+   */
+  static fromMnemonic(words: string, signer?: string, accountKey?: Hex): Keys {
     return new Keys(
       HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonicIn(words)), TEST_VERSIONS),
       signer,
+      accountKey,
     );
+  }
+
+  /** The key that signs on Quay. */
+  get publicKey(): Hex {
+    return this.#publicKey;
   }
 
   signForQuay(message: Uint8Array): Uint8Array {

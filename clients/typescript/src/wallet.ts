@@ -132,7 +132,7 @@ export class Wallet {
    * An address that any wallet can pay, any number of times. Quay is looking out for it.
    *
    * With `fast`, lenders may advance the deposits that reach it from now on. Left out, that stays as
-   * it is. A change costs Quay's fee, except that a new account turns it on for nothing.
+   * it is. A change costs Quay's fee, except that a new or emptied account turns it on for nothing.
    */
   async depositAddress(choice: { fast?: boolean } = {}): Promise<string> {
     const [{ announcementReader, quay, rosters, network }, { refundKey }] = [
@@ -175,8 +175,8 @@ export class Wallet {
     const { quay, rosters, announcementReader, network } = this.bridge;
     const opened = await this.#opened((await rosters.toPay(quay, announcementReader)).roster);
     if (!opened || opened.fast === fast) return 0;
-    const hasSigned = (await quay.get(rows.account(this.keys.accountKey)))?.spentNonces.length;
-    return fast && !hasSigned ? 0 : network.fee;
+    const row = await quay.get(rows.account(this.keys.accountKey));
+    return fast && (!row?.spentNonces.length || row.balance < network.fee) ? 0 : network.fee;
   }
 
   /** Whether Quay still looks out for the address under `roster`. Newer addresses evict it. */
@@ -341,6 +341,11 @@ export class Wallet {
   /** Takes the timeout path for a withdrawal that is `reclaimable`. */
   async reclaim(withdrawal: number, form: ReclaimForm = "on_quay"): Promise<Confirmed> {
     return this.submit(this.sign({ bridge: { reclaim: { withdrawal, form } } }));
+  }
+
+  /** Gets back a withdrawal that is still `queued`, with its operator's fee. It is free. */
+  async cancel(withdrawal: number): Promise<Confirmed> {
+    return this.submit(this.sign({ bridge: { cancel: { withdrawal } } }));
   }
 
   deposits(paging?: Paging): Promise<Page<Deposit>> {

@@ -15,7 +15,13 @@ import { raw32, Reader } from "./codec.ts";
 import { Committees, headerDigest, quorum } from "./committees.ts";
 import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
 import { NoAnswer, type Node, Nodes, wordsIn } from "./nodes.ts";
-import { requestId, type SignedRequest, spendsNonce, USUAL_LIFETIME_S } from "./requests.ts";
+import {
+  bodyOf,
+  requestId,
+  type SignedRequest,
+  spendsNonce,
+  USUAL_LIFETIME_S,
+} from "./requests.ts";
 import * as rows from "./rows.ts";
 import { type Proof, shows } from "./trie.ts";
 
@@ -127,7 +133,7 @@ export class Quay {
   async submit(request: SignedRequest): Promise<Confirmed> {
     const id = requestId(request);
     const ask = async (node: Node) => {
-      const status = await node.call("/v1/requests", { min_height: this.floor }, request);
+      const status = await node.call("/v1/requests", { min_height: this.floor }, bodyOf(request));
       return this.checkOutcome(node, id, status);
     };
     const outcome = await this.nodes.ask("request", ask).catch(async (error) => {

@@ -11,7 +11,8 @@ export type Action =
   | { bridge: { open_address: { roster: number; refund_key: Hex; fast?: boolean } } }
   | { bridge: { withdraw: WithdrawalTerms } }
   | { bridge: { withdraw_without_deadline: WithdrawalTerms } }
-  | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } };
+  | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } }
+  | { bridge: { cancel: { withdrawal: number } } };
 
 interface WithdrawalTerms {
   script: Hex;
@@ -37,6 +38,13 @@ export interface SignedRequest {
   fee: number;
   action: Action;
   signature: Hex;
+  /** The key that signed it, if that is not the account's id. */
+  key?: Hex;
+}
+
+/** A request as the API takes it. */
+export function bodyOf({ key, signature, ...terms }: SignedRequest): object {
+  return { ...terms, signature: key ? [{ key, signature }] : signature };
 }
 
 /** How long a request lives unless its signer says otherwise. */
@@ -76,6 +84,9 @@ function encode(action: Action): Uint8Array {
       byte(["on_quay", "from_vault"].indexOf(form)),
     );
   }
+  if ("cancel" in action.bridge) {
+    return join(byte(1), byte(29), varint(action.bridge.cancel.withdrawal));
+  }
   const { script, amount, fee_max } = withdrawalIn(action)!;
   const kind = "withdraw" in action.bridge ? 1 : 26;
   return join(byte(1), byte(kind), blob(hex.decode(script)), varint(amount), varint(fee_max));
@@ -97,7 +108,8 @@ export function signRequest(
   const request = { account: keys.accountKey, ...terms };
   const namespace = utf8ToBytes("ferrybridge/quay/request");
   const message = join(blob(namespace), raw32(network), raw32(requestId(request)));
-  return { ...request, signature: hex.encode(keys.signForQuay(message)) };
+  const signed = { ...request, signature: hex.encode(keys.signForQuay(message)) };
+  return keys.publicKey === keys.accountKey ? signed : { ...signed, key: keys.publicKey };
 }
 
 /** Random, so that programs that share a key all but never meet, with room to count up. */

@@ -34,6 +34,8 @@ export interface Crossing {
   exit: { open: true } | { open: false; inBlocks: number } | null;
   /** Whether its Refund waits in the mempool, and could be sent again at today's fee rate. */
   mayBump?: boolean;
+  /** Whether it is a withdrawal that no batch has taken yet. */
+  mayCancel?: boolean;
   facts: [string, string | Name][];
 }
 
@@ -74,6 +76,7 @@ export function stopped(crossing: Crossing, why: "down" | "halted"): Crossing {
   return {
     ...crossing,
     left: left && why,
+    mayCancel: false,
     steps: isOnKeelchain || !left ? steps : steps.with(done, { ...steps[done]!, detail }),
     // A withdrawal times out by the blocks that Quay has seen.
     exit: isFrozen && (why === "halted" || !exit?.open) ? null : exit,

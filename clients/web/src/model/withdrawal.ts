@@ -26,6 +26,7 @@ export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string)
     height: row.requested_height,
     carrier: row.txid ? { name: "Payout", txid: row.txid, isMined: confirmations > 0 } : null,
     exit: null,
+    mayCancel: row.state === "queued",
     facts,
     steps: [
       REQUESTED,
@@ -54,6 +55,10 @@ export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string)
     case "reclaiming":
       return { ...common, status: "Reclaiming", tone: "busy", steps: reclaiming(row), done: 3 };
     case "reclaimed":
+      if (row.updated_height < row.reclaim_height) {
+        const steps = [REQUESTED, { title: "Back on Quay, with the payout's fee" }];
+        return { ...common, status: "Cancelled", tone: "neutral", steps, done: steps.length };
+      }
       return { ...common, status: "Reclaimed", tone: "neutral", steps: reclaiming(row), done: 4 };
   }
 }

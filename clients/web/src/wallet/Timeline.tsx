@@ -14,6 +14,7 @@ import { useTask } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Badge, Button, Facts, Notice, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
+import { Cancelling } from "./Cancelling.tsx";
 import { Refunding } from "./Refunding.tsx";
 import { SpeedUp } from "./SpeedUp.tsx";
 
@@ -49,6 +50,14 @@ export function Timeline({ crossing, account }: { crossing: Crossing; account: A
           </ol>
           {seen.current.note && <Notice tone="neutral">{seen.current.note}</Notice>}
           {crossing.left === "underpaid" && <SpeedUp account={account} outpoint={crossing.id} />}
+          {crossing.kind === "withdrawal" && (
+            <Cancelling
+              account={account}
+              id={Number(crossing.id)}
+              isQueued={crossing.mayCancel === true}
+              onTaken={() => summary.current?.focus()}
+            />
+          )}
           {(crossing.exit || crossing.mayBump) && (
             <Exit {...{ crossing, account }} onTaken={() => summary.current?.focus()} />
           )}

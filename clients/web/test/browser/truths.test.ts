@@ -113,11 +113,18 @@ test("payments are listed, and one that can't work is refused before its review"
     await user.press("Confirm payment");
     await user.balance("Quay", (units) => units === 0);
 
+    // An emptied account turns Fast on for nothing, from the second after its last request.
+    const laterMs = Date.now() + 1_000;
+    await user.getTestCoins();
+    await devnet.control("setpace", "on_demand", 0);
+    await page.waitForFunction((ms) => Date.now() > ms, laterMs);
     await user.moveFrom("Keelchain");
     await user.press(page.getByRole("radio", { name: "Fast" }));
+    await user.deposit("1");
+    await user.press(page.getByRole("radio", { name: "Standard" }));
     await user.type("Amount", "1");
     await user.press("Review deposit");
-    await user.sees(/^Changing the speed costs .* Make a standard deposit first/);
+    await user.sees(/^Changing the speed costs .* Make a fast deposit first/);
   }));
 
 test("a dropped payment is cancelled, and each deposit is refunded alone, for a fee that is shown", (t) =>

@@ -9,7 +9,7 @@ use bitcoin::Amount;
 
 use crate::{Account, AccountId, Day, MAX_LIFETIME, State, bridge::DepositStatus};
 
-/// How many queued accounts a block looks at: some 20 ms of work.
+/// How many queued accounts a block looks at. They cost less than as many transfers.
 const REVIEWED_MAX: usize = 2_048;
 
 impl Account {

@@ -3,7 +3,8 @@
 #![allow(dead_code, reason = "these types are described and never made")]
 
 pub(crate) use indexer::schema::{Account, Hex32, OutPointText};
-use utoipa::ToSchema;
+use utoipa::openapi::{ArrayBuilder, OneOfBuilder, RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
 
 /// 64 bytes, in hexadecimal.
 #[derive(serde::Serialize, ToSchema)]
@@ -34,43 +35,58 @@ pub(crate) enum Action {
     SetPolicy(Policy),
 }
 
-/// One signature by the key that is the account's id, or those of its policy's keys.
-#[derive(serde::Serialize, ToSchema)]
-#[serde(untagged)]
-pub(crate) enum Authorization {
-    Key(Hex64),
-    /// The hot key's, or those of exactly as many owners as the threshold, in ascending order of keys.
-    Keys(Vec<KeySignature>),
+/// Written out, since the derive can't bound a variant's list.
+pub(crate) struct Authorization;
+
+impl PartialSchema for Authorization {
+    fn schema() -> RefOr<Schema> {
+        let list = ArrayBuilder::new()
+            .items(KeySignature::schema())
+            .max_items(Some(quay_state::MAX_OWNERS));
+        let words = "One signature by the key that is the account's id. Or a list, with the hot \
+                     key's, or those of just as many owners as the threshold, in ascending order of keys.";
+        OneOfBuilder::new().item(Hex64::schema()).item(list).description(Some(words)).into()
+    }
+}
+
+impl ToSchema for Authorization {
+    fn schemas(named: &mut Vec<(String, RefOr<Schema>)>) {
+        KeySignature::schemas(named);
+    }
 }
 
 #[derive(serde::Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct KeySignature {
     #[schema(value_type = Hex32)]
-    key: String,
+    key: (),
     signature: Hex64,
 }
 
 /// Who may sign for an account.
-#[derive(ToSchema)]
+#[derive(serde::Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Policy {
     /// How many owners must sign a request.
     #[schema(maximum = 15)]
     threshold: u8,
     /// Their ed25519 public keys: at most 15.
-    owners: Vec<Hex32>,
+    #[schema(value_type = Vec<Hex32>)]
+    owners: (),
     hot_key: Option<HotKey>,
 }
 
 /// A key that may transfer, withdraw, cancel and reclaim alone, with nonces below 3 * 2^51.
-#[derive(ToSchema)]
+#[derive(serde::Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct HotKey {
-    key: Hex32,
+    #[schema(value_type = Hex32)]
+    key: (),
     /// The most that it takes from the account in any 24 hours, fees included.
     daily_limit: u64,
     /// The only ones that it may pay: at most 16. With none, it may pay anyone.
-    #[schema(required = false)]
-    payees: Vec<Payee>,
+    #[schema(required = false, value_type = Vec<Payee>)]
+    payees: (),
 }
 
 #[derive(ToSchema)]
@@ -84,7 +100,7 @@ pub(crate) enum Payee {
 #[schema(rename_all = "snake_case")]
 pub(crate) enum BridgeAction {
     /// Free: makes Quay look out for the signer's deposit address. `fast` lets lenders advance its
-    /// deposits. Changing that costs the usual fee, unless an account that has never paid one turns it on.
+    /// deposits. Changing that costs the usual fee, unless a new or emptied account turns it on.
     OpenAddress {
         roster: u32,
         refund_key: Hex32,

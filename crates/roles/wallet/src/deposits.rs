@@ -167,7 +167,7 @@ impl Bridge {
         Ok(self.quay.read(&address.row()).await?.value.is_some_and(|row| row.fast))
     }
 
-    /// Changes that. It costs Quay's fee, except that a new account turns it on for nothing.
+    /// Changes that. It costs Quay's fee, except that a new or emptied account turns it on for nothing.
     pub async fn set_fast(
         &self,
         signer: &Signer,

@@ -291,6 +291,18 @@ fn a_replayed_opening_cannot_undo_its_owners_choice() {
 }
 
 #[test]
+fn an_emptied_account_turns_fast_on_for_nothing_but_not_by_a_replay() {
+    let (mut world, by) = (World::new(), By::Stranger);
+    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
+    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
+    let on = until(expiry, opening(&world, by, (true, Amount::ZERO), 0));
+    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
+    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
+    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
+    assert_eq!(world.state.admit(&until(expiry + 1, on)), Ok(()));
+}
+
+#[test]
 fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     let (world, deposit) = ready();
     let action = Action::from(BridgeAction::Advance(world.advance_offer(&[deposit; ADVANCES_MAX])));

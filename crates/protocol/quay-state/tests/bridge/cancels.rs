@@ -1,6 +1,9 @@
 //! Taking back a withdrawal that is still queued.
 
-use quay_state::bridge::{BridgeAction::Cancel, BridgeRefusal, WithdrawalId, WithdrawalStatus};
+use quay_state::bridge::{
+    BridgeAction::{Cancel, ReportDeepReorg},
+    BridgeRefusal, WithdrawalId, WithdrawalStatus,
+};
 use testkit::world::{By, World, coins};
 
 /// Each lane has a batch that nobody pays, so the next withdrawal stays queued.
@@ -35,4 +38,14 @@ fn one_that_an_operator_may_be_paying_is_not_cancelled() {
     let mut world = with_busy_lanes();
     let answer = world.ask(By::User, Cancel { withdrawal: WithdrawalId(0) });
     assert_eq!(answer, Err(BridgeRefusal::NotQueued));
+}
+
+#[test]
+fn nor_is_any_during_a_deep_reorg() {
+    let mut world = with_busy_lanes();
+    let (withdrawal, buried) = (world.withdraw(coins(1)), world.state.keelchain().buried.hash);
+    for seat in 0..=world.state.cheats_max() as u8 {
+        world.ask(By::Sequencer(seat), ReportDeepReorg { buried }).unwrap();
+    }
+    assert_eq!(world.ask(By::User, Cancel { withdrawal }), Err(BridgeRefusal::DeepReorg));
 }

@@ -66,6 +66,7 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
         BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: true },
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay },
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::FromVault },
+        BridgeAction::Cancel { withdrawal },
     ];
     let memo = "Rechnung Nº 7 ✓".repeat(9);
     let fee = quay_state::transfer_fee(network.fee, &memo);

@@ -8,7 +8,7 @@ use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
 use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Settings, Step};
-use crate::{AccountId, OutputKey, State};
+use crate::{AccountId, Expiry, OutputKey, State};
 
 /// How many of its deposits an address lists.
 pub const DEPOSITS_LISTED: usize = 16;
@@ -33,15 +33,15 @@ impl State {
     }
 
     /// The fee for opening an address, or why it can't be opened. Opening is free, but anyone can
-    /// replay a free request, so changing `fast` costs a fee, which spends a nonce. An account that
-    /// has never spent a nonce may turn `fast` on for free: it has never turned it off, so a replay
-    /// undoes nothing. With no `fast` the opening is a stranger's, which has no say in that.
+    /// replay a free request, so changing `fast` costs a fee, which spends a nonce. With no `fast`
+    /// the opening is a stranger's, which has no say in that.
     pub(crate) fn opening_fee(
         &self,
         roster: RosterId,
         account: AccountId,
         refund_key: XOnlyPublicKey,
         fast: Option<bool>,
+        expiry: Expiry,
     ) -> Result<Amount, BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
         let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
@@ -51,15 +51,23 @@ impl State {
                 if let Some(fast) = fast
                     && address.fast != fast =>
             {
-                let is_new =
-                    self.accounts.get(&account).is_none_or(|it| it.nonces.highest().is_none());
-                Ok(if fast && is_new { Amount::ZERO } else { self.rules().fee })
+                let is_free = fast && self.turns_fast_on_free(account, expiry);
+                Ok(if is_free { Amount::ZERO } else { self.rules().fee })
             }
             Some(address) if !address.is_renewable(opened, self.settings()) => {
                 Err(BridgeRefusal::AlreadyDone)
             }
             _ => Ok(Amount::ZERO),
         }
+    }
+
+    /// A new or emptied account has nothing to pay with. Its opening must outlast all that the
+    /// account has executed, so that a replay can't undo a later request that turned `fast` off.
+    fn turns_fast_on_free(&self, account: AccountId, expiry: Expiry) -> bool {
+        self.accounts.get(&account).is_none_or(|it| {
+            it.nonces.highest().is_none()
+                || (it.balance < self.rules().fee && it.nonces.latest_expiry() < expiry)
+        })
     }
 }
 

@@ -15,7 +15,8 @@ impl State {
         let withdrawal = self.withdrawals.get(&id).ok_or(BridgeRefusal::Unknown)?;
         match withdrawal.status {
             _ if withdrawal.account != from => Err(BridgeRefusal::NotYours),
-            WithdrawalStatus::Queued => Ok(()),
+            // A deep reorg may have undone the Void that put it back in the queue.
+            WithdrawalStatus::Queued => self.check_no_deep_reorg(),
             WithdrawalStatus::Batched(_) | WithdrawalStatus::Escaping => {
                 Err(BridgeRefusal::NotQueued)
             }
