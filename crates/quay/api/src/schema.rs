@@ -68,7 +68,7 @@ pub(crate) struct KeySignature {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Policy {
     /// How many owners must sign a request.
-    #[schema(maximum = 15)]
+    #[schema(maximum = 255)]
     threshold: u8,
     /// Their ed25519 public keys: at most 15.
     #[schema(value_type = Vec<Hex32>)]
