@@ -28,6 +28,7 @@ const NEIGHBOURS: Record<number, bigint> = {
   81: 2n ** 64n - 1n,
   168: 128n,
   169: 128n,
+  233: 2n ** 64n - 1n,
 };
 
 function neighbourhood(key: Uint8Array): Uint8Array | undefined {
