@@ -1,7 +1,7 @@
 //! `ferry keelchain`: the simulated base ledger as a process of its own.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use keelchain::{Config, Node, Spacing};
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// A TOML file of settings; docs/reference/keelchain.md lists them
     #[arg(long)]
     config: Option<PathBuf>,
+    /// Also run the node of this settings file, checking each signature once for both. Repeat it for more
+    #[arg(long, value_name = "FILE")]
+    beside: Vec<PathBuf>,
     /// The chain's folder [default: .ferry/keelchain]
     #[arg(long)]
     data: Option<PathBuf>,
@@ -45,10 +48,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     node_runtime::logs::init(&LogConfig::default())?;
+    let others = arguments.beside.iter().map(|it| load(it)).collect::<Result<Vec<_>, _>>()?;
     let config = arguments.into_config()?;
     node_runtime::run(1, async |shutdown| {
         let has_controls = config.has_controls;
-        let chain = Node::start_with(config, Monitor::new("keelchain").router())?;
+        let health = Monitor::new("keelchain").router();
+        let chain = Node::start_with(config, health.clone())?;
+        let start = |config| chain.start_beside(config, health.clone());
+        let _running = others.into_iter().map(start).collect::<Result<Vec<_>, _>>()?;
         println!("rpc {}", chain.rpc_url());
         if has_controls {
             println!("control {}", chain.control_url());
@@ -60,13 +67,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
+fn load(path: &Path) -> anyhow::Result<Config> {
+    let mut config: Config = node_runtime::config::load("keelchain", path)?;
+    node_runtime::config::resolve(path, &mut config.data);
+    Ok(config)
+}
+
 impl Arguments {
     fn into_config(self) -> anyhow::Result<Config> {
-        let mut file = Config::default();
-        if let Some(path) = &self.config {
-            file = node_runtime::config::load("keelchain", path)?;
-            node_runtime::config::resolve(path, &mut file.data);
-        }
+        let file = self.config.as_deref().map(load).transpose()?.unwrap_or_default();
         Ok(Config {
             data: Some(self.data.or(file.data).unwrap_or_else(|| DEFAULT_DATA.into())),
             rpc: self.rpc.unwrap_or(file.rpc),

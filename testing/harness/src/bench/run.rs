@@ -93,8 +93,9 @@ impl Run {
     }
 
     /// The same run, with its nodes on other machines. Faults fall on those that stay on this one.
-    pub fn on_hosts(self, mut hosts: HostList) -> anyhow::Result<Self> {
-        let nodes = &self.blueprint.keelchain_nodes;
+    pub fn on_hosts(mut self, mut hosts: HostList) -> anyhow::Result<Self> {
+        let nodes = &mut self.blueprint.keelchain_nodes;
+        nodes.share_a_process = false;
         hosts.beside.extend(
             nodes.followers().into_iter().filter_map(|id| Some((id, nodes.member_of(id)?))),
         );

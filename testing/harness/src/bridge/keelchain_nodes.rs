@@ -7,7 +7,7 @@ use keel_client::{Controls, Link, MiningPace};
 use serde::{Deserialize, Serialize};
 
 use super::roles::{KEELCHAIN, KEELCHAIN_NODE};
-use crate::cluster::{CONFIG_FILE, Cluster, NodeId};
+use crate::cluster::{CONFIG_FILE, Cluster, Disk, NodeId};
 
 /// Who uses which Keelchain node. By default there is only the miner.
 #[derive(Debug, Clone, Default)]
@@ -16,17 +16,33 @@ pub struct KeelchainNodes {
     pub members: Vec<Vec<NodeId>>,
     /// Whether they list the miner too, to move on to.
     pub has_spare: bool,
+    /// Whether the process of `keelchain-1` runs the later nodes too. None can then be killed alone.
+    pub share_a_process: bool,
 }
 
 impl KeelchainNodes {
     /// A node for each of `members`.
     pub fn one_each(members: impl IntoIterator<Item = NodeId>) -> Self {
-        Self { members: members.into_iter().map(|member| vec![member]).collect(), has_spare: false }
+        Self {
+            members: members.into_iter().map(|member| vec![member]).collect(),
+            ..Self::default()
+        }
     }
 
     /// Every node but the miner.
     pub fn followers(&self) -> Vec<NodeId> {
         (1..=self.members.len()).map(|index| NodeId { role: KEELCHAIN, index }).collect()
+    }
+
+    pub(super) fn start(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let mut nodes = self.followers();
+        if self.share_a_process && !nodes.is_empty() {
+            let file = |id| cluster.folder_of(id).join(CONFIG_FILE);
+            let others = nodes.drain(1..).map(|id| format!("--beside={}", file(id).display()));
+            let command = Vec::from_iter([KEELCHAIN.to_owned()].into_iter().chain(others));
+            cluster.set_command(nodes[0], &Vec::from_iter(command.iter().map(String::as_str)));
+        }
+        cluster.start(&nodes, Disk::Kept)
     }
 
     /// The node that `member` uses.

@@ -46,12 +46,14 @@ pub(super) fn add_keelchain(
     blueprint: &Blueprint,
     id: NodeId,
 ) -> anyhow::Result<SocketAddr> {
+    // A node that is never restarted needs no disk.
+    let has_own_process = id.index <= 1 || !blueprint.keelchain_nodes.share_a_process;
     let miner = Some(KEELCHAIN_NODE).filter(|miner| *miner != id);
     let config = keelchain::Config {
         follow: cluster.routed_urls(id, miner.as_slice())?,
         rpc: cluster.new_address_of(id)?,
         control: cluster.new_address()?,
-        data: Some(DATA_FOLDER.into()),
+        data: has_own_process.then(|| DATA_FOLDER.into()),
         spacing: keelchain::Spacing::OnDemand,
         background_fill: 0.0,
         // TOML has no larger integers.

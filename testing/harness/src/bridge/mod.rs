@@ -109,9 +109,11 @@ impl Bridge {
     /// Starts every node but Keelchain's miner, and waits until all are ready. Keelchain
     /// stands still until [`Bridge::start_mining`].
     pub async fn start_nodes(&self) -> anyhow::Result<()> {
+        let keelchain_nodes = &self.blueprint.keelchain_nodes;
+        keelchain_nodes.start(&self.cluster)?;
+        self.cluster.wait_ready(&keelchain_nodes.followers(), START_TIMEOUT).await?;
         let followers = [WATCHER, LENDER].map(|role| self.cluster.nodes_of(role)).concat();
-        for nodes in [self.blueprint.keelchain_nodes.followers(), servers(&self.cluster), followers]
-        {
+        for nodes in [servers(&self.cluster), followers] {
             self.cluster.start(&nodes, Disk::Kept)?;
             self.cluster.wait_ready(&nodes, START_TIMEOUT).await?;
         }

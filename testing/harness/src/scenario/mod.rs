@@ -302,7 +302,9 @@ impl Scenario {
             NodeOwners::EachRegion => (0..self.regions.len()).map(in_region).collect(),
             NodeOwners::EachMember => KeelchainNodes::one_each(all()).members,
         };
-        KeelchainNodes { members, has_spare: self.keelchain.spare_node }
+        // A fault on a region may kill its nodes.
+        let share_a_process = self.regions.is_empty();
+        KeelchainNodes { members, has_spare: self.keelchain.spare_node, share_a_process }
     }
 
     /// The number of a node's region. The users and Keelchain's miner have none: they are as near as

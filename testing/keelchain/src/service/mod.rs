@@ -6,11 +6,13 @@ mod cache;
 mod pace;
 mod peering;
 mod quirks;
+mod script_cache;
 mod store;
 
 pub use pace::Spacing;
 pub(crate) use pace::{BlockPace, Schedule};
 pub(crate) use quirks::{Quirks, ScanSlot};
+pub(crate) use script_cache::ScriptCache;
 pub(crate) use store::Store;
 
 use crate::chain::{Block, Change, Touch};
@@ -51,6 +53,8 @@ pub(crate) struct Service {
     pub has_caught_up: AtomicBool,
     pub quirks: RwLock<Quirks>,
     pub scan_slot: ScanSlot,
+    /// Only a node that follows others uses it.
+    pub scripts: ScriptCache,
     pub blocks: Cache<BlockHash>,
     /// What a block's inputs and outputs at these places did.
     pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
@@ -72,6 +76,7 @@ impl Service {
             store: Mutex::new(store),
             quirks: RwLock::default(),
             scan_slot: ScanSlot::default(),
+            scripts: ScriptCache::default(),
             blocks: Cache::new(),
             activity: Cache::new(),
             link: watch::Sender::default(),
@@ -132,6 +137,9 @@ impl Service {
         let candidates =
             transactions.into_par_iter().with_min_len(per_task).map(Candidate::new).collect();
         let prepared = self.ledger.read().prepare(candidates);
+        if !self.outboxes.is_empty() {
+            return self.scripts.verify(prepared);
+        }
         prepared.into_par_iter().with_min_len(per_task).map(|prepared| prepared?.verify()).collect()
     }
 

@@ -10,17 +10,14 @@ use crate::gossip::{
 };
 use crate::ledger::ForeignBlock;
 use crate::mempool::policy::MAX_PACKAGE_TRANSACTIONS;
-use crate::{NodeError, Prepared, Rejection, Verified};
+use crate::{Candidate, NodeError, Prepared, Rejection, Verified};
 use bitcoin::Txid;
-use rayon::prelude::*;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A message takes no more blocks once it has this much of them, and they make a longer chain.
 const BLOCKS_BYTES: usize = 8 << 20;
-/// A block's transactions are mostly known, so it takes this many to be worth another thread.
-const TRANSACTIONS_PER_THREAD: usize = 512;
 
 /// Why a peer's blocks were not taken.
 #[derive(Debug, thiserror::Error)]
@@ -94,7 +91,10 @@ impl Service {
         let prepared = self.ledger.read().prepare_branch(&news.blocks)?;
         self.ledger.write().hear_estimate(news.units_per_vbyte);
         if !prepared.is_empty() {
-            let blocks = prepared.into_iter().map(verify).collect::<Result<Vec<_>, _>>()?;
+            let blocks = prepared
+                .into_iter()
+                .map(|it| self.verify_block(it))
+                .collect::<Result<Vec<_>, _>>()?;
             self.advance(|ledger, now_ms| {
                 ledger.plan_branch(&blocks, news.dropped, now_ms).map_err(BranchError::from)
             })?;
@@ -139,14 +139,20 @@ impl Service {
             |it: &&RawTransaction| ledger.known(&it.txid).is_none() && seen.insert(it.txid);
         let unknown = Vec::from_iter(packages.iter().flatten().filter(is_new));
         drop(ledger);
-        let verified = self.verify(unknown.into_iter().flat_map(RawTransaction::parse).collect());
+        let bodies = unknown.into_iter().flat_map(RawTransaction::parse);
+        let candidates = bodies.map(Candidate::new).collect();
+        let prepared = self.ledger.read().prepare(candidates);
+        let verified = self.scripts.verify(prepared);
         verified.into_iter().flatten().map(|it| (it.txid, it)).collect()
     }
-}
 
-fn verify(block: ForeignBlock<Prepared>) -> Result<ForeignBlock<Arc<Verified>>, Rejection> {
-    let ForeignBlock { header, coinbase, transactions } = block;
-    let shared = transactions.into_par_iter().with_min_len(TRANSACTIONS_PER_THREAD);
-    let transactions = shared.map(Prepared::verify).collect::<Result<_, _>>()?;
-    Ok(ForeignBlock { header, coinbase, transactions })
+    fn verify_block(
+        &self,
+        block: ForeignBlock<Prepared>,
+    ) -> Result<ForeignBlock<Arc<Verified>>, Rejection> {
+        let ForeignBlock { header, coinbase, transactions } = block;
+        let verdicts = self.scripts.verify(transactions.into_iter().map(Ok).collect());
+        let transactions = verdicts.into_iter().collect::<Result<_, _>>()?;
+        Ok(ForeignBlock { header, coinbase, transactions })
+    }
 }

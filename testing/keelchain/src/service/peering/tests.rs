@@ -19,6 +19,11 @@ fn payment(units_per_vbyte: u64, spoil: impl Fn(&mut Transaction)) -> Arc<Verifi
     Verified::trusted(body, txid, vec![output.clone()]).unwrap()
 }
 
+/// It has the txid of the sound payment at that rate.
+fn forgery() -> Arc<Verified> {
+    payment(10, |it| it.input[0].witness = Witness::from_slice(&[[1; 64]]))
+}
+
 /// News of a block 1 that holds anything at all, and whose miner takes `extra` beside the fees.
 fn news_of(transactions: Vec<Arc<Verified>>, extra: Amount) -> News {
     let parent = service().tip.borrow().hash;
@@ -39,8 +44,6 @@ fn news_of(transactions: Vec<Arc<Verified>>, extra: Amount) -> News {
 #[test]
 fn a_block_that_breaks_a_rule_is_refused() {
     let sound = payment(10, |_| ());
-    // It has the txid of the sound one, which the node has verified.
-    let forged = payment(10, |it| it.input[0].witness = Witness::from_slice(&[[1; 64]]));
     let rival = payment(20, |_| ());
     let mut swapped = news_of(vec![sound.clone()], Amount::ZERO);
     swapped.blocks[0].transactions[1] =
@@ -48,7 +51,7 @@ fn a_block_that_breaks_a_rule_is_refused() {
     let node = service();
     node.submit(vec![sound.body.clone()]).0.remove(0).unwrap();
     for (news, reason) in [
-        (news_of(vec![forged], Amount::ZERO), "script-verify"),
+        (news_of(vec![forgery()], Amount::ZERO), "script-verify"),
         (news_of(vec![sound.clone(), rival], Amount::ZERO), "missingorspent"),
         (news_of(vec![sound.clone()], Amount::ONE_SAT), "bad-blk"),
         (swapped, "bad-blk"),
@@ -62,4 +65,16 @@ fn a_block_that_breaks_a_rule_is_refused() {
 
     let no_longer = node.hear(news_of(Vec::new(), Amount::ZERO)).unwrap_err();
     assert!(no_longer.to_string().contains("too-little-chainwork"), "{no_longer}");
+}
+
+#[test]
+fn nodes_in_one_process_share_a_transaction_but_not_its_verdict_with_a_forgery() {
+    let (first, mut second) = (service(), service());
+    second.scripts = first.scripts.clone();
+    let sound = || news_of(vec![payment(10, |_| ())], Amount::ZERO);
+    first.hear(sound()).unwrap();
+    second.hear(news_of(vec![forgery()], Amount::ZERO)).unwrap_err();
+    second.hear(sound()).unwrap();
+    let [one, other] = [first, second].map(|node| node.tip.borrow().transactions[1].clone());
+    assert!(Arc::ptr_eq(&one, &other));
 }
