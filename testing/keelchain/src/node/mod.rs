@@ -5,7 +5,7 @@ mod config;
 pub use config::Config;
 
 use crate::rpc::{self, Port};
-use crate::service::{BlockPace, Schedule, ScriptCache, Service, Store};
+use crate::service::{BlockPace, Caches, Schedule, Service, Store};
 use crate::{Ledger, NodeError, Spacing, network};
 use axum::Router;
 use axum::extract::{Request, State};
@@ -32,7 +32,7 @@ pub struct Node {
     rpc: SocketAddr,
     control: SocketAddr,
     failure: watch::Receiver<String>,
-    scripts: ScriptCache,
+    caches: Arc<Caches>,
     runtime: Option<Runtime>,
 }
 
@@ -45,19 +45,19 @@ impl Node {
 
     /// Also serves `routes`, such as a health check, on the RPC port.
     pub fn start_with(config: Config, routes: Router) -> Result<Self, NodeError> {
-        Self::start_sharing(config, routes, ScriptCache::default())
+        Self::start_sharing(config, routes, Arc::default())
     }
 
     /// Starts another node, with a chain, a mempool and ports of its own. If both follow others, each
     /// transaction's signatures are checked, and its bytes kept, once for the two of them.
     pub fn start_beside(&self, config: Config, routes: Router) -> Result<Self, NodeError> {
-        Self::start_sharing(config, routes, self.scripts.clone())
+        Self::start_sharing(config, routes, self.caches.clone())
     }
 
     fn start_sharing(
         mut config: Config,
         routes: Router,
-        scripts: ScriptCache,
+        caches: Arc<Caches>,
     ) -> Result<Self, NodeError> {
         let peers = config.peers()?;
         if !peers.is_empty() {
@@ -74,7 +74,7 @@ impl Node {
         ledger.set_floor(config.floor);
         ledger.set_strangers(config.strangers()?);
         let mut service = Service::new(ledger, store, pace);
-        service.scripts = scripts.clone();
+        service.caches = caches.clone();
         let peers = Vec::from_iter(peers.into_iter().map(|url| (url, service.add_peer())));
         let service = Arc::new(service);
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -89,7 +89,7 @@ impl Node {
         let _context = handle.enter();
         let (report, failure) = watch::channel(String::new());
         let Config { rpc, control, has_controls, .. } = config;
-        let mut node = Self { rpc, control, failure, scripts, runtime: Some(runtime) };
+        let mut node = Self { rpc, control, failure, caches, runtime: Some(runtime) };
         let router = |port| rpc::router(service.clone(), port, &config);
         let gate = map_request_with_state(service.clone(), refuse_until_caught_up);
         node.rpc = serve(rpc, router(Port::Core).merge(routes).layer(gate))?;

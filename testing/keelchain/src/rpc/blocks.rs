@@ -48,7 +48,7 @@ pub(super) fn header(chain: &Chain, call: &Call) -> Answer {
 pub(super) fn block(service: &Service, call: &Call) -> Answer {
     let block = find(service.ledger.read().chain(), &call.required(0, "blockhash")?)?.clone();
     if !call.verbose(1, "verbosity", true)? {
-        return Ok(service.blocks.get(block.hash, || const_hex::encode(block.encode())));
+        return Ok(service.caches.blocks.get(block.hash, || const_hex::encode(block.encode())));
     }
     let frame_bytes = bitcoin::block::Header::SIZE + VarInt::from(block.transactions.len()).size();
     let bodies = || block.transactions.iter().map(|transaction| &transaction.body);

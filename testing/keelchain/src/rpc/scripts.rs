@@ -94,7 +94,7 @@ pub(super) fn activity(service: &Service, call: &Call) -> Answer {
     if let ([block], []) = (&blocks[..], &waiting[..]) {
         let touches = touches(block);
         let make = || BTreeMap::from([("activity", events(block, &touches))]);
-        return Ok(service.activity.get((block.hash, touches.clone()), make));
+        return Ok(service.caches.activity.get((block.hash, touches.clone()), make));
     }
     blocks.sort_unstable_by_key(|block| block.height);
     let mut activity = Vec::from_iter(blocks.iter().flat_map(|it| events(it, &touches(it))));

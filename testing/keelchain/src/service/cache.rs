@@ -13,11 +13,13 @@ type Slot = Arc<OnceLock<Arc<RawValue>>>;
 /// The newest few answers. A key must fix its answer for ever.
 pub(crate) struct Cache<K>(Mutex<VecDeque<(K, Slot)>>);
 
-impl<K: PartialEq> Cache<K> {
-    pub fn new() -> Self {
+impl<K> Default for Cache<K> {
+    fn default() -> Self {
         Self(Mutex::default())
     }
+}
 
+impl<K: PartialEq> Cache<K> {
     /// Those who ask while the answer is being made wait for it; other keys are not held up.
     pub fn get<T: serde::Serialize>(&self, key: K, make: impl FnOnce() -> T) -> Arc<RawValue> {
         let encode = || serde_json::value::to_raw_value(&make()).expect("an answer is JSON").into();

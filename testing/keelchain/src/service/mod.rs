@@ -12,7 +12,6 @@ mod store;
 pub use pace::Spacing;
 pub(crate) use pace::{BlockPace, Schedule};
 pub(crate) use quirks::{Quirks, ScanSlot};
-pub(crate) use script_cache::ScriptCache;
 pub(crate) use store::Store;
 
 use crate::chain::{Block, Change, Touch};
@@ -22,6 +21,7 @@ use bitcoin::{Amount, BlockHash, Transaction, Txid};
 use cache::Cache;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
+use script_cache::ScriptCache;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -44,6 +44,16 @@ pub(crate) struct Link {
     pub lag_blocks: u32,
 }
 
+/// Results that are the same on every node, so that those in one process can share them.
+#[derive(Default)]
+pub(crate) struct Caches {
+    /// Only a node that follows others uses it.
+    scripts: ScriptCache,
+    pub blocks: Cache<BlockHash>,
+    /// What a block's inputs and outputs at these places did.
+    pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
+}
+
 pub(crate) struct Service {
     pub ledger: RwLock<Ledger>,
     pub tip: watch::Sender<Arc<Block>>,
@@ -53,11 +63,7 @@ pub(crate) struct Service {
     pub has_caught_up: AtomicBool,
     pub quirks: RwLock<Quirks>,
     pub scan_slot: ScanSlot,
-    /// Only a node that follows others uses it.
-    pub scripts: ScriptCache,
-    pub blocks: Cache<BlockHash>,
-    /// What a block's inputs and outputs at these places did.
-    pub activity: Cache<(BlockHash, BTreeSet<Touch>)>,
+    pub caches: Arc<Caches>,
     /// Held from planning a change to applying it, so that no plan goes stale.
     store: Mutex<Option<Store>>,
     /// Held while one peer's news is taken.
@@ -76,9 +82,7 @@ impl Service {
             store: Mutex::new(store),
             quirks: RwLock::default(),
             scan_slot: ScanSlot::default(),
-            scripts: ScriptCache::default(),
-            blocks: Cache::new(),
-            activity: Cache::new(),
+            caches: Arc::default(),
             link: watch::Sender::default(),
             has_caught_up: true.into(),
             hearing: Mutex::default(),
@@ -138,7 +142,7 @@ impl Service {
             transactions.into_par_iter().with_min_len(per_task).map(Candidate::new).collect();
         let prepared = self.ledger.read().prepare(candidates);
         if !self.outboxes.is_empty() {
-            return self.scripts.verify(prepared);
+            return self.caches.scripts.verify(prepared);
         }
         prepared.into_par_iter().with_min_len(per_task).map(|prepared| prepared?.verify()).collect()
     }

@@ -18,9 +18,9 @@ const TRANSACTIONS_PER_THREAD: usize = 16;
 
 type Verdict = Arc<OnceLock<Submission>>;
 
-/// Recent verdicts. Clones share them.
-#[derive(Clone, Default)]
-pub(crate) struct ScriptCache(Arc<Mutex<Generations>>);
+/// Recent verdicts.
+#[derive(Default)]
+pub(crate) struct ScriptCache(Mutex<Generations>);
 
 #[derive(Default)]
 struct Generations {

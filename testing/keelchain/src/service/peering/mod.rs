@@ -142,7 +142,7 @@ impl Service {
         let bodies = unknown.into_iter().flat_map(RawTransaction::parse);
         let candidates = bodies.map(Candidate::new).collect();
         let prepared = self.ledger.read().prepare(candidates);
-        let verified = self.scripts.verify(prepared);
+        let verified = self.caches.scripts.verify(prepared);
         verified.into_iter().flatten().map(|it| (it.txid, it)).collect()
     }
 
@@ -151,7 +151,7 @@ impl Service {
         block: ForeignBlock<Prepared>,
     ) -> Result<ForeignBlock<Arc<Verified>>, Rejection> {
         let ForeignBlock { header, coinbase, transactions } = block;
-        let verdicts = self.scripts.verify(transactions.into_iter().map(Ok).collect());
+        let verdicts = self.caches.scripts.verify(transactions.into_iter().map(Ok).collect());
         let transactions = verdicts.into_iter().collect::<Result<_, _>>()?;
         Ok(ForeignBlock { header, coinbase, transactions })
     }

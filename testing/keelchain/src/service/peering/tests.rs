@@ -70,7 +70,7 @@ fn a_block_that_breaks_a_rule_is_refused() {
 #[test]
 fn nodes_in_one_process_share_a_transaction_but_not_its_verdict_with_a_forgery() {
     let (first, mut second) = (service(), service());
-    second.scripts = first.scripts.clone();
+    second.caches = first.caches.clone();
     let sound = || news_of(vec![payment(10, |_| ())], Amount::ZERO);
     first.hear(sound()).unwrap();
     second.hear(news_of(vec![forgery()], Amount::ZERO)).unwrap_err();
