@@ -1,5 +1,6 @@
 //! Deposits go on, on real processes, while signers fail in each way that they can.
 
+mod own_nodes;
 mod spoiler;
 mod yard;
 

@@ -12,6 +12,8 @@ pub enum Spoil {
     BadGraphShare,
     /// The last step: by then the graph is stored and everyone else has signed.
     WithheldSweepShare,
+    /// The same, with the plea that its Keelchain node is behind.
+    FeignedLag,
 }
 
 struct Spoiler(SignerService, Spoil);
@@ -28,6 +30,7 @@ impl Respond for Spoiler {
                     Ok(Answer::Shares(shares))
                 }
                 (_, Spoil::WithheldSweepShare, true) => std::future::pending().await,
+                (_, Spoil::FeignedLag, true) => Err(Refusal::Lagging),
                 (answer, ..) => Ok(answer),
             }
         }

@@ -1,6 +1,5 @@
 //! Reading Keelchain through Bitcoin Core's calls.
 
-use crate::endpoint::Endpoint;
 use crate::error::{check, found};
 use crate::nodes::Nodes;
 use crate::transport::Transport;
@@ -74,16 +73,6 @@ impl Client {
     pub fn raw_request(&self) -> Result<reqwest::RequestBuilder, Error> {
         let nodes = &self.transport.nodes;
         nodes.all[*nodes.choice().borrow()].request()
-    }
-
-    /// A client of each of its nodes alone, after that node's URL without the password.
-    pub fn each_node(&self) -> Vec<(String, Self)> {
-        let alone = |node: &Endpoint| {
-            let mut client = self.clone();
-            client.transport.nodes = Nodes::new(vec![node.clone()]);
-            (node.origin(), client)
-        };
-        self.transport.nodes.all.iter().map(alone).collect()
     }
 
     /// How long a call may take before it counts as unanswered; 30 s unless set.

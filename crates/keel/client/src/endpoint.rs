@@ -23,8 +23,12 @@ pub(crate) struct Limit {
     pub is_of_silence: bool,
 }
 
+/// The URLs in a list that has commas between them. There is at least one.
+pub fn split_urls(urls: &str) -> impl Iterator<Item = &str> {
+    urls.trim().trim_end_matches(',').split(',').map(str::trim)
+}
+
 impl Endpoint {
-    /// One for each URL between the commas, and at least one.
     pub fn list(urls: &str) -> Vec<Self> {
         let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
         let http = builder.build().expect("its TLS is already set up");
@@ -32,7 +36,7 @@ impl Endpoint {
             let url = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
             Self { http: http.clone(), cookie: Cookie::from_environment(&url), url }
         };
-        urls.trim_matches([',', ' ']).split(',').map(str::trim).map(endpoint).collect()
+        split_urls(urls).map(endpoint).collect()
     }
 
     /// Its URL without the password.

@@ -18,6 +18,7 @@ mod types;
 
 pub use client::Client;
 pub use controls::{BestChainTimes, Controls, Link, MiningPace, Quirks, Reorg, Reorged};
+pub use endpoint::split_urls;
 pub use error::{Error, Refusal, faults};
 pub use follower::{Connected, Event, Follower, Mode};
 pub use handoff::{BlockGiver, BlockTaker};

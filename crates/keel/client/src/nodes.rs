@@ -49,7 +49,7 @@ impl Nodes {
     }
 
     /// Each node's height, or `None` if it is silent.
-    pub async fn heights(&self) -> Vec<Option<u32>> {
+    async fn heights(&self) -> Vec<Option<u32>> {
         let request = json!({ "jsonrpc": "2.0", "id": 0, "method": "getblockcount" });
         let ask = async |node: &Endpoint| {
             let reply: Value = node.post(&request, HEIGHT_LIMIT).await.ok()?;

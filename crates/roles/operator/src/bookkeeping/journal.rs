@@ -71,7 +71,11 @@ impl Journal {
         let cursor = cursor.context("its Keelchain node is behind")?;
         let mode = Mode::Transactions(rules.scripts());
         let mut follower = Follower::new(self.keelchain.clone(), cursor, mode);
-        while let Some(event) = follower.poll(Duration::ZERO).await? {
+        loop {
+            let polled = follower.poll(Duration::ZERO).await;
+            // The cursor may be an orphan that only another of the operator's nodes ever had.
+            self.cursor.take_if(|_| matches!(polled, Err(keel_client::Error::UnknownCursor(_))));
+            let Some(event) = polled? else { break };
             match &event {
                 Event::Connected(block) => self.connect(&rules, block).await?,
                 Event::Disconnected { parent, .. } => self.forget_after(parent.height),
