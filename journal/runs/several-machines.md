@@ -102,3 +102,12 @@ withdrawal more than 2. Quay begins to forget finished crossings at block 288, a
 
 **Neither memory nor disk had quite stopped growing.** A sequencer gained 76 MiB of memory in the second 500 blocks, and its most was 935, so a longer run might pass our aim of 1 GiB.
 That is about 100 MiB more than at `8706449`, which passed too, with 831 MiB a sequencer and 771 an operator. We haven't found why. A run at `a779d3d` had reached 1,317 MiB at block 900.
+
+## As it would be deployed
+
+**The question that one machine can't answer:** with 5 million wallets and a Keelchain node for each member, does the bridge refuse nothing in a run of withdrawals, while a region 80 to 240 ms from the others really loses power?
+Its 52 replicas take 1.2 to 1.3 GiB each, 64 more Keelchain nodes check every block, and the run is 5,100 crossings a second, which is more than 32 cores carry. A killed process also keeps its unsynced writes.
+
+`scenarios/hosts/as-deployed.toml` was rehearsed once, on three loopback hosts and 4 shared cores, in the dev profile. It had all of its wallets and blocks, but 4 sequencers, 4 operators, a tenth of the load and no delays.
+One host, with a sequencer, an operator and a watcher, was killed at block 32.5 and started 24 s later, with the files that it had fetched emptied.
+It passed: nothing was refused, and the slowest 1% waited 7 blocks in and 2 out. A sequencer reached 1,361 MiB, an operator 1,249 and a Keelchain node 218.

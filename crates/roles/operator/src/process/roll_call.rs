@@ -30,7 +30,7 @@ pub(super) async fn run(sequencers: Peers, replica: Replica, monitor: Monitor) {
         let refusing = Vec::from_iter(refusing.map(|(seat, _)| seat.0));
         if refusing.len() > cheats_max {
             let reason = format!(
-                "places {refusing:?} of `sequencers` refuse calls for those seats, so it can't be \
+                "places {refusing:?} of `sequencers` hold other keys than those seats, so it can't be \
                  repaid; list them in the order of the genesis"
             );
             monitor.raise(Alarm::SequencersMisplaced, reason);
