@@ -1,0 +1,86 @@
+"""The `ferrybridge` package, against a real `ferry wallet serve`."""
+
+import json
+import socket
+import subprocess
+import urllib.request
+from collections.abc import Iterator
+from dataclasses import fields
+from datetime import date
+from decimal import Decimal
+from pathlib import Path
+from typing import get_args
+
+import ferrybridge
+import pytest
+from ferrybridge import (
+    Client,
+    KeyReused,
+    Order,
+    ServiceError,
+    Unavailable,
+    coins,
+    units,
+)
+
+
+@pytest.fixture(scope="module")
+def about(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
+    wallet = ["ferry", "wallet", "--json", "--wallet", str(tmp_path_factory.mktemp("firm") / "wallet")]
+    subprocess.run([*wallet, "new", "--no-passphrase"], check=True, stdout=subprocess.DEVNULL)
+    with subprocess.Popen([*wallet, "serve", "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE) as service:
+        try:
+            assert service.stdout
+            yield json.loads(service.stdout.readline())
+        finally:
+            service.terminate()
+
+
+@pytest.fixture
+def client(about: dict[str, str]) -> Client:
+    return Client(about["url"], Path(about["token_file"]).read_text())
+
+
+def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> None:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(about["url"] + "/openapi.json") as answer:
+        schemas = json.load(answer)["components"]["schemas"]
+    for name in ["Order", "Part", "Payout", "Entry", "Status"]:
+        assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
+    for name in ["PayoutState", "Cause"]:
+        assert set(get_args(getattr(ferrybridge, name))) == set(schemas[name]["enum"])
+
+
+def test_any_text_is_a_key_and_names_one_payout(client: Client, about: dict[str, str]) -> None:
+    key, order = "zoë/1?a=%2F#", Order(about["account"], 1)
+    assert client.payout(key) is None
+    made = client.pay(key, order, wait_s=0)
+    found = client.payout(key)
+    assert found and (found.order, found.created_ms) == (order, made.created_ms)
+    with pytest.raises(KeyReused):
+        client.pay(key, Order(about["account"], 2))
+
+
+def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> None:
+    references = [f"{'é' * 90}{nth}" for nth in range(1_001)]
+    addresses = client.addresses(references)
+    assert len(set(addresses.values())) == len(references)
+    assert client.address(references[-1]) == addresses[references[-1]]
+
+
+def test_a_refusal_is_told_from_no_answer(client: Client, about: dict[str, str]) -> None:
+    with pytest.raises(ServiceError, match="has not begun") as refusal:
+        client.statement(date(2100, 1, 1))
+    assert refusal.value.code == "invalid"
+    with pytest.raises(ServiceError, match="Authorization"):
+        Client(about["url"], "wrong").status()
+    with socket.socket() as closed, pytest.raises(Unavailable):
+        closed.bind(("127.0.0.1", 0))
+        Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "token", patience_s=0).status()
+
+
+def test_amounts_are_exact() -> None:
+    assert units("20999999.99999999") == 2_099_999_999_999_999
+    assert coins(-25_000) == Decimal("-0.00025")
+    with pytest.raises(ValueError):
+        units("0.000000001")
