@@ -25,6 +25,8 @@ pub(super) async fn start(
     for tier in [&between, &serving].into_iter().filter(|tier| !tier.is_empty()) {
         for &id in tier {
             let keelchain_url = cluster.routed_urls(id, &[KEELCHAIN_NODE])?.pop();
+            // An upstream relay keeps no index, since it would pass on no block before that was written.
+            let keelchain_url = keelchain_url.filter(|_| serving.contains(&id));
             add_relay(cluster, id, cluster.routed_urls(id, upstream)?, keelchain_url)?;
         }
         cluster.start(tier, Disk::Kept)?;

@@ -39,6 +39,8 @@ pub(super) struct Listener {
     account: AccountId,
     scripts: Vec<ScriptBuf>,
     cursor: Cursor,
+    /// The block at which the balance was last proven.
+    balance_height: u64,
     is_caught_up: bool,
     shown: Shown,
     /// Pays for the stream's own memory, `shown` included.
@@ -119,8 +121,20 @@ impl Listener {
             endings: Endings::of(head.state(), account),
         });
         service.listeners.inc();
-        let (is_caught_up, shown, share) = Default::default();
-        Self { service, hub, caller, account, scripts, cursor, is_caught_up, shown, share, wakers }
+        let (balance_height, is_caught_up, shown, share) = Default::default();
+        Self {
+            service,
+            hub,
+            caller,
+            account,
+            scripts,
+            cursor,
+            balance_height,
+            is_caught_up,
+            shown,
+            share,
+            wakers,
+        }
     }
 
     /// Everything as it stands and all that was missed, then a `head`, and then each change.
@@ -168,11 +182,10 @@ impl Listener {
 
     async fn tell_of(&mut self, subject: Subject, events: &mut Events) -> Result<(), ApiError> {
         match subject {
-            Subject::Balance => {
-                self.tell_balance(events)?;
-                self.tell_payments(events).await?;
+            Subject::Balance => self.tell_balance(events).await?,
+            Subject::Payments => {
+                self.tell_payments(node_runtime::worker_place().await, events).await?
             }
-            Subject::Payments => self.tell_payments(events).await?,
             Subject::Crossings => self.tell_crossings(events).await?,
             Subject::Bridge => self.tell_bridge(events)?,
             Subject::Coins => self.tell_coins(events),
@@ -180,26 +193,35 @@ impl Listener {
         Ok(())
     }
 
-    fn tell_balance(&self, events: &mut Events) -> Result<(), ApiError> {
-        let head = self.hub.head();
+    /// The balance, and the payments up to the same block. A wallet takes no cursor from past what
+    /// has been proven to it.
+    async fn tell_balance(&mut self, events: &mut Events) -> Result<(), ApiError> {
+        let (hub, place) = (self.hub.clone(), node_runtime::worker_place().await);
+        let turn = if self.is_caught_up { None } else { Some(hub.latecomers.acquire().await) };
+        let head = hub.head();
+        self.balance_height = head.height().0;
         let proof = head.read(&[keys::accounts(&self.account).bytes().clone()]);
         let proof = proof.ok_or_else(|| self.service.behind(head.height()))?;
+        drop(head);
         events.push(&News::Account(AccountView::new(&self.service, self.account, proof)?));
-        Ok(())
+        self.tell_payments((place, turn), events).await
     }
 
-    async fn tell_payments(&mut self, events: &mut Events) -> Result<(), ApiError> {
-        let (height, after) = (self.hub.head().height().0, self.cursor.payments);
+    /// `places` are held while the index is read.
+    async fn tell_payments(
+        &mut self,
+        places: impl Send,
+        events: &mut Events,
+    ) -> Result<(), ApiError> {
+        let (height, after) = (self.balance_height, self.cursor.payments);
         self.wakers.more_payments = None;
         let Some(index) = self.service.index.as_ref().filter(|_| after < end_of(height)) else {
             return Ok(());
         };
         let lists = lists_of(self.account, Some("transfer"), None, Term::movements)?;
         let paging = Paging { cursor: Some(after), limit: PAGE_MAX, order: Order::Oldest };
-        let place = node_runtime::worker_place().await;
-        let turn = if self.is_caught_up { None } else { Some(self.hub.latecomers.acquire().await) };
         let page = index.changes(&lists, paging).await?;
-        drop((place, turn));
+        drop(places);
         let whole_to = end_of(page.coverage.height.min(height));
         let next = page.next_cursor.and_then(|it| it.parse().ok()).filter(|it| *it < whole_to);
         let reached = next.unwrap_or(whole_to).max(after);
