@@ -18,6 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Account, AccountId, Blob, Entry, LayerName, ShardLoader, StoredLayer, Subtrie, Writes,
     codec::{self, DecodeError},
+    subtrie::start_of,
     table::{Entries, Stored, canonical},
     wallet_rows::{Layered, WalletTable},
 };
@@ -219,8 +220,14 @@ trait Value: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 's
 impl<V: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static> Value for V {}
 
 impl<V: Value, const PREFIX: u8> WalletTable for Shards<V, PREFIX> {
-    fn encode_under(&self, subtries: &[Subtrie], rows: &mut Writes) {
-        self.under(subtries).for_each(|(place, value)| rows.push(&(PREFIX, place.id), Some(value)));
+    fn encode_under(&self, subtries: &[Subtrie], skipped: &[[u8; 32]], rows: &mut Writes) {
+        for (place, value) in self.under(subtries) {
+            if skipped.binary_search_by_key(&place.start, start_of).is_err()
+                || skipped.binary_search(&path_of(PREFIX, &place.id)).is_err()
+            {
+                rows.push(&(PREFIX, place.id), Some(value));
+            }
+        }
     }
 
     fn layers(&self) -> Vec<(LayerName, &dyn StoredLayer)> {

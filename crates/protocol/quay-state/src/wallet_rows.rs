@@ -21,8 +21,13 @@ pub type LayerName = [u8; 3];
 impl WalletRows {
     /// The rows in `subtries`, which must be in order and apart.
     pub fn under(&self, subtries: &[Subtrie]) -> Writes {
+        self.under_except(subtries, &[])
+    }
+
+    /// The same, but for those whose paths are in the sorted `skipped`.
+    pub fn under_except(&self, subtries: &[Subtrie], skipped: &[[u8; 32]]) -> Writes {
         let mut rows = Writes::default();
-        self.0.iter().for_each(|table| table.encode_under(subtries, &mut rows));
+        self.0.iter().for_each(|table| table.encode_under(subtries, skipped, &mut rows));
         rows
     }
 
@@ -33,7 +38,7 @@ impl WalletRows {
 }
 
 pub(crate) trait WalletTable: Send + Sync {
-    fn encode_under(&self, subtries: &[Subtrie], rows: &mut Writes);
+    fn encode_under(&self, subtries: &[Subtrie], skipped: &[[u8; 32]], rows: &mut Writes);
 
     fn layers(&self) -> Vec<(LayerName, &dyn StoredLayer)>;
 }

@@ -8,6 +8,10 @@ use quay_state::{State, Subtrie};
 use replica::{Peers, Restore, Snapshot, SnapshotError};
 use tokio::time::Instant;
 
+/// The API's pieces are small, and one at a time would leave a long link idle.
+const QUESTIONS_A_NODE: usize = 4;
+/// So many pieces pass a thin link before the first is given up.
+const QUESTIONS_MAX: usize = 16;
 /// The pause after a node has given no piece. It may be a block behind.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -32,11 +36,10 @@ struct Nodes {
 }
 
 impl Peers for Nodes {
-    /// The API's pieces are small, and one at a time would leave a long link idle.
-    const QUESTIONS_AT_ONCE: usize = 4;
-
-    fn count(&self) -> usize {
-        self.sources.count()
+    fn sources(&self) -> impl Iterator<Item = usize> {
+        let (count, offerer) = (self.sources.count(), self.sources.evidence().node);
+        let nodes = std::iter::once(offerer).chain((0..count).filter(move |node| *node != offerer));
+        nodes.cycle().take(QUESTIONS_MAX.min(QUESTIONS_A_NODE * count))
     }
 
     async fn ask(&self, node: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {

@@ -142,8 +142,18 @@ impl Log {
     /// Visits every record, oldest first.
     pub(crate) fn scan(
         &self,
+        visit: impl FnMut(Record) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        self.scan_from(QuayHeight::GENESIS, visit)
+    }
+
+    /// Visits those from `first` on.
+    pub(crate) fn scan_from(
+        &self,
+        first: QuayHeight,
         mut visit: impl FnMut(Record) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        self.0.rows(BLOCKS, &[]).try_for_each(|row| visit(Record::decode(&row?.1)?))
+        let mut rows = self.0.rows(BLOCKS, &first.0.to_be_bytes());
+        rows.try_for_each(|row| visit(Record::decode(&row?.1)?))
     }
 }

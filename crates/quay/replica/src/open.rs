@@ -15,10 +15,12 @@ use crate::{
     StoreError,
     checkpoints::{self, Checkpoints},
     handle::Shared,
+    hash_pool,
     history::History,
     lazy_tree::LazyTree,
     log::{Log, Record},
     old_blocks::OldBlocks,
+    saved_state,
     tree::Tree,
     writer::Writer,
 };
@@ -151,19 +153,31 @@ impl Replica {
         if options.flush == Flush::Rarely && !log.is_unchecked()? {
             log.mark_unchecked()?;
         }
-        let (mut checkpoints, saved) =
-            Checkpoints::open(checkpoint.clone(), &succession, &options)?;
-        checkpoints.copy = copy.clone();
-        let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
-        log.write_handovers(succession.since(logged_epoch))?;
-        if log.begins_above(base.height().next())? {
-            tracing::warn!("the checkpoint is missing or old, so the state will be fetched again");
-            log.write(&[], QuayHeight(u64::MAX))?;
-        }
-        let mut replay = Replay::new(base);
-        log.scan(|record| replay.add(record))?;
-        checkpoints.logged_bytes = replay.replayed_bytes;
-        let (head, history) = replay.finish()?;
+        let rows =
+            checkpoints::whole_header(&checkpoint)?.map_or(0, |it| saved_state::rows_max(&it));
+        let reach_head = || -> Result<_, StoreError> {
+            let (mut checkpoints, saved) =
+                Checkpoints::open(checkpoint.clone(), &succession, &options)?;
+            checkpoints.copy = copy.clone();
+            let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
+            log.write_handovers(succession.since(logged_epoch))?;
+            if log.begins_above(base.height().next())? {
+                tracing::warn!(
+                    "the checkpoint is missing or old, so the state will be fetched again"
+                );
+                log.write(&[], QuayHeight(u64::MAX))?;
+            }
+            let (first, mut replay) = (base.height().next(), Replay::new(base));
+            log.scan_from(first, |record| replay.add(record))?;
+            checkpoints.logged_bytes = replay.replayed_bytes;
+            Ok((checkpoints, replay.finish()?))
+        };
+        let (reached, history) = hash_pool::beside(rows, reach_head, || history_of(&log));
+        let (checkpoints, head) = reached?;
+        // A log that stops short of the checkpoint is left from before a snapshot was installed.
+        let end = head.height().next();
+        let history = history?.filter(|history| history.end() == end);
+        let history = history.unwrap_or_else(|| History::starting_at(end));
         if let Some(certified) = head.certified()
             && (certified.certificate.epoch > succession.epoch() || succession.lacks(&certified))
         {
@@ -231,13 +245,32 @@ pub(crate) fn first_head(
     Ok(Head { executed: Arc::new(executed), certificate: None })
 }
 
+/// What memory holds of `log`, unless that is empty.
+fn history_of(log: &Log) -> Result<Option<History>, StoreError> {
+    let mut history = None;
+    log.scan(|record| {
+        let (height, size_bytes) = (record.header().height, record.size_bytes());
+        let history = history.get_or_insert_with(|| History::starting_at(height));
+        if height != history.end() {
+            return Err(unlinked(height));
+        }
+        history.push(record, size_bytes);
+        history.shed(height);
+        Ok(())
+    })?;
+    Ok(history)
+}
+
+fn unlinked(height: QuayHeight) -> StoreError {
+    StoreError::damaged(format!("block {height} doesn't follow its parent"))
+}
+
 /// The log's blocks were checked before they were written. So replay checks no signatures, and
 /// only the last state's trie is built.
 struct Replay {
     header: Header,
     certificate: Option<Certificate>,
     state: State,
-    history: Option<History>,
     replayed_bytes: u64,
     is_converted: bool,
 }
@@ -249,48 +282,33 @@ impl Replay {
             state: base.state().clone(),
             is_converted: base.executed.is_converted(),
             certificate: base.certificate,
-            history: None,
             replayed_bytes: 0,
         }
     }
 
     fn add(&mut self, record: Record) -> Result<(), StoreError> {
-        let (block, size_bytes) = (&record.applied.block, record.size_bytes());
-        let height = block.header.height;
-        let history = self.history.get_or_insert_with(|| History::starting_at(height));
-        let is_new = height > self.header.height;
-        if height != history.end() || is_new && block.header.parent != self.header.digest() {
-            return Err(StoreError::damaged(format!("block {height} doesn't follow its parent")));
+        let block = &record.applied.block;
+        if block.header.parent != self.header.digest() {
+            return Err(unlinked(block.header.height));
         }
-        if is_new && record.is_carried {
+        if record.is_carried {
             return Err(StoreError::damaged("the file `final-state` is missing"));
         }
-        if is_new {
-            self.is_converted = false;
-            let effects =
-                Execution::run_without_writes(&self.state, block.header.slot(), &block.body)
-                    .map_err(StoreError::damaged)?;
-            self.state = effects.state;
-            self.header = block.header.clone();
-            self.certificate = record.certificate.clone();
-            self.replayed_bytes += size_bytes;
-        }
-        history.push(record, size_bytes);
-        history.shed(height);
+        let effects = Execution::run_without_writes(&self.state, block.header.slot(), &block.body);
+        (self.state, self.header) =
+            (effects.map_err(StoreError::damaged)?.state, block.header.clone());
+        self.replayed_bytes += record.size_bytes();
+        (self.certificate, self.is_converted) = (record.certificate, false);
         Ok(())
     }
 
-    fn finish(self) -> Result<(Head, History), StoreError> {
+    fn finish(self) -> Result<Head, StoreError> {
         if self.replayed_bytes > 0 && self.certificate.is_none() {
             return Err(StoreError::damaged("the log's last block has no certificate"));
         }
-        // A log that stops short of the checkpoint is left from before a snapshot was installed.
-        let end = self.header.height.next();
-        let history = self.history.filter(|history| history.end() == end);
         let tree = LazyTree::from(Tree::default()).unbuilt(&self.state);
         let executed =
             Arc::new(Executed::loaded(self.header, self.state, tree).converted(self.is_converted));
-        let head = Head { executed, certificate: self.certificate };
-        Ok((head, history.unwrap_or_else(|| History::starting_at(end))))
+        Ok(Head { executed, certificate: self.certificate })
     }
 }

@@ -147,6 +147,11 @@ fn write_other_rows(batch: &mut Batch, state: &State) -> Result<u32, Fault> {
     parts
 }
 
+/// The most wallets that the state under `header` can have.
+pub(crate) fn rows_max(header: &Header) -> usize {
+    header.state_bytes as usize / size_of::<quay_state::AccountId>()
+}
+
 /// The saved state, if there is one. Its header's certificate is checked, but its root is not.
 pub(crate) fn load(
     store: &Store,
@@ -155,13 +160,11 @@ pub(crate) fn load(
     let Some(head) = store.get(PARTS, &HEADER)? else { return Ok(None) };
     let (head, mut state) = (codec::decode::<CertifiedHeader>(&head)?, State::default());
     head.verify(succession).map_err(StoreError::damaged)?;
-    // No wallet's row takes fewer bytes.
-    let rows_max = (head.header.state_bytes / 32) as usize;
     state.restore_layers(|loaders| {
         let mut jobs = Vec::from_iter(loaders.into_iter().map(|loader| (loader, Ok(()))));
         // Tables differ in size and shards don't, so this order shares the work evenly.
         jobs.sort_by_key(|(([_, shard], _), _)| *shard);
-        hash_pool::each(rows_max, &mut jobs, &|((name, loader), loaded)| {
+        hash_pool::each(rows_max(&head.header), &mut jobs, &|((name, loader), loaded)| {
             *loaded = load_shard(store, *name, *loader);
         });
         jobs.into_iter().try_for_each(|(_, loaded)| loaded)

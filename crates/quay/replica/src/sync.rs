@@ -15,11 +15,9 @@ const MISSES_MAX: u32 = 3;
 
 /// The nodes that may hold a snapshot, numbered from 0, and the runtime that reaches them.
 pub trait Peers: Sync {
-    /// How many questions each may have open.
-    const QUESTIONS_AT_ONCE: usize;
-
-    /// How many there are.
-    fn count(&self) -> usize;
+    /// Those to ask, each once for every question that it may have open. All their answers together
+    /// must pass the thinnest link allowed before any is given up.
+    fn sources(&self) -> impl Iterator<Item = usize>;
 
     /// What `peer` says is the first piece of `subtrie`. It must give up by itself after some seconds.
     fn ask(
@@ -51,10 +49,9 @@ struct Source {
 impl Restore {
     /// Fetches every piece. While one peer answers truly, no other can hold it up: a peer with nothing
     /// else to fetch is asked for what the others still owe.
-    pub async fn fetch<P: Peers>(mut self, peers: &P) -> Result<Snapshot, SnapshotError> {
-        let sources = (0..P::QUESTIONS_AT_ONCE).flat_map(|_| 0..peers.count());
+    pub async fn fetch(mut self, peers: &impl Peers) -> Result<Snapshot, SnapshotError> {
         let mut sources =
-            Vec::from_iter(sources.map(|peer| Source { peer, asked: None, misses: 0 }));
+            Vec::from_iter(peers.sources().map(|peer| Source { peer, asked: None, misses: 0 }));
         let (mut answers, mut waited) = (FuturesUnordered::new(), Duration::ZERO);
         while !self.is_complete() {
             if waited > SnapshotChunk::time_allowed(self.received_bytes) {

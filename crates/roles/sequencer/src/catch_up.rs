@@ -25,6 +25,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer may take to offer a snapshot, and then over each piece.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every peer sends one at once, and all must pass a thin link within the timeout.
+const PIECE_BYTES: usize = 256 << 10;
 /// The pause before each question. Links drop what exceeds their rate limit.
 const QUESTION_GAP: Duration = Duration::from_millis(10);
 
@@ -81,8 +83,8 @@ fn answer(replica: &Replica, peer: Seat, question: Question) -> Answer {
             replica.snapshot_for(blocks::index(peer)).map(Box::new).map(Answer::Offer)
         }
         Question::Piece { height, subtrie } => {
-            let (seat, bytes_max) = (Some(blocks::index(peer)), quay_proof::MAX_CHUNK_BYTES);
-            replica.snapshot_piece_for(seat, height, subtrie, bytes_max).ok().map(Answer::Piece)
+            let seat = Some(blocks::index(peer));
+            replica.snapshot_piece_for(seat, height, subtrie, PIECE_BYTES).ok().map(Answer::Piece)
         }
     };
     answer.unwrap_or(Answer::Unavailable)
@@ -200,10 +202,8 @@ struct Holders<'a, E> {
 }
 
 impl<E: Runtime> Peers for Holders<'_, E> {
-    const QUESTIONS_AT_ONCE: usize = 1;
-
-    fn count(&self) -> usize {
-        self.seats.len()
+    fn sources(&self) -> impl Iterator<Item = usize> {
+        0..self.seats.len()
     }
 
     async fn ask(&self, peer: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {

@@ -2,7 +2,7 @@
 //!
 //! A version appends the nodes that it changes, and names the rest by their places. So it counts no
 //! references and frees nothing, each of which would cost a cache miss for every node.
-//! Wallets' rows are kept only from a write to the next compaction: their tables have them too.
+//! Wallets' small rows are kept only from a write to the next compaction: their tables have them too.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use nomt_core::{
 use quay_proof::Hasher;
 use quay_state::{Digest, Subtrie, WalletRows};
 
-use super::rows::{Hash, Row, side, sort, split};
+use super::rows::{DROPPABLE_BYTES_MAX, Hash, Row, side, sort, split};
 
 /// The subtries at this depth each have their own memory, so that threads can share a large block,
 /// and no block has to compact more than a small part of the trie.
@@ -39,7 +39,7 @@ pub(super) enum Node {
     #[default]
     Empty,
     /// From one row to [`MAX_BUCKET_ROWS`]. The arena has `kept` of them, sorted by path: either
-    /// all, or those that are not wallets'.
+    /// all, or those that are not droppable.
     Bucket {
         start: u32,
         kept: u8,
@@ -79,16 +79,37 @@ fn place(index: usize) -> u32 {
     index.try_into().expect("2^32 nodes would take 270 GiB in one shard")
 }
 
+/// Buckets that have dropped rows, in order.
+#[derive(Default)]
+pub(super) struct Lacking {
+    buckets: Vec<Subtrie>,
+    /// The paths of their rows that are too large to drop.
+    kept: Vec<KeyPath>,
+}
+
+impl Lacking {
+    fn add(&mut self, bucket: Subtrie, kept: &[Row]) {
+        self.buckets.push(bucket);
+        let large = kept.iter().filter(|row| row.size_bytes > DROPPABLE_BYTES_MAX);
+        self.kept.extend(large.map(|row| row.path));
+    }
+
+    /// The rows that they have dropped, in order.
+    pub(super) fn fetch(&self, wallets: &WalletRows) -> Vec<Row> {
+        Row::of_wallets(wallets, &self.buckets, &self.kept)
+    }
+}
+
 impl Arena {
     pub(super) fn push_branch(&mut self, branch: Branch) -> u32 {
         self.branches.push(branch);
         place(self.branches.len() - 1)
     }
 
-    /// Appends a bucket of `count` rows. Any that are not among the sorted `rows` are wallets'.
+    /// Appends a bucket of `count` rows. Any that are not among the sorted `rows` were dropped.
     pub(super) fn push_bucket(&mut self, rows: &[Row], count: usize, keeps_all: bool) -> Node {
         let start = self.rows.len();
-        self.rows.extend(rows.iter().filter(|row| keeps_all || !row.is_a_wallets));
+        self.rows.extend(rows.iter().filter(|row| keeps_all || !row.is_droppable));
         self.bucket_from(start, count)
     }
 
@@ -124,10 +145,11 @@ impl Arena {
             siblings.push(Digest(branch.hashes[1 - side]));
             node = branch.children[side];
         }
-        let lacking =
-            (node.dropped_rows() > 0).then(|| Subtrie::above(*path, siblings.len() as u8));
-        let mut bucket = Vec::new();
-        self.whole_bucket(node, &Row::of_wallets(wallets, lacking.as_slice()), &mut bucket);
+        let (mut lacking, mut bucket) = (Lacking::default(), Vec::new());
+        if node.dropped_rows() > 0 {
+            lacking.add(Subtrie::above(*path, siblings.len() as u8), &self.rows[node.kept_rows()]);
+        }
+        self.whole_bucket(node, &lacking.fetch(wallets), &mut bucket);
         let mut rows = &bucket[..];
         while rows.len() > 1 {
             let depth = siblings.len();
@@ -142,7 +164,7 @@ impl Arena {
     /// lets their misses overlap, where one path at a time would wait for each in turn.
     ///
     /// It adds to `lacking`, in order, the buckets on those paths that have dropped rows.
-    pub(super) fn prefetch(&self, top: Node, changes: &[Row], lacking: &mut Vec<Subtrie>) {
+    pub(super) fn prefetch(&self, top: Node, changes: &[Row], lacking: &mut Lacking) {
         if let Node::Empty = top {
             return;
         }
@@ -164,14 +186,14 @@ impl Arena {
             if node.dropped_rows() > 0 && last.is_none_or(|last| last < Digest(change.path)) {
                 let bucket = Subtrie::above(change.path, depth);
                 last = Some(Digest(*bucket.paths().end()));
-                lacking.push(bucket);
+                lacking.add(bucket, &self.rows[node.kept_rows()]);
             }
         }
         std::hint::black_box(read);
     }
 
     /// Copies one version's nodes from `old`, joins its small subtries into buckets, and drops
-    /// the wallets' rows.
+    /// the rows that it can.
     pub(super) fn copy(&mut self, old: &Self, node: Node) -> Node {
         let at = match node {
             Node::Branch(at) => at,

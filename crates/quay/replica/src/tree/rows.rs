@@ -15,8 +15,8 @@ pub struct Row {
     pub(super) value_hash: [u8; 32],
     /// The size of the key and value. Zero marks a removal, and a key is never empty.
     pub(super) size_bytes: u32,
-    /// Whether it is among [`WalletRows`], so that the trie need not keep it.
-    pub(super) is_a_wallets: bool,
+    /// Whether it is small and among [`WalletRows`], so that the trie need not keep it.
+    pub(super) is_droppable: bool,
 }
 
 impl Row {
@@ -27,7 +27,7 @@ impl Row {
             path: path.0,
             value_hash: value_hash.0,
             size_bytes: size_bytes(Write { key, value }),
-            is_a_wallets: quay_state::is_wallet_key(key),
+            is_droppable: is_droppable(Write { key, value }),
         }
     }
 
@@ -44,12 +44,16 @@ impl Row {
         Self::each_here(writes)
     }
 
-    /// The wallets' rows in `subtries`, in the order of paths.
-    pub(super) fn of_wallets(wallets: &WalletRows, subtries: &[Subtrie]) -> Vec<Self> {
+    /// The wallets' rows in `subtries` that are not `kept`, in the order of paths.
+    pub(super) fn of_wallets(
+        wallets: &WalletRows,
+        subtries: &[Subtrie],
+        kept: &[KeyPath],
+    ) -> Vec<Self> {
         if subtries.is_empty() {
             return Vec::new();
         }
-        sorted(&Self::each_here(&mut Vec::from_iter(wallets.under(subtries).iter())))
+        sorted(&Self::each_here(&mut Vec::from_iter(wallets.under_except(subtries, kept).iter())))
     }
 
     /// As [`Row::each`], on the caller's thread, so the caller may hold an arena's lock.
@@ -66,11 +70,18 @@ impl Row {
                 let (_, start) = *last.insert(known.unwrap_or_else(|| (own, Leaf::start_of(own))));
                 path[..start.len()].copy_from_slice(&start);
             }
-            let is_a_wallets = quay_state::is_wallet_key(write.key);
-            Self { path, value_hash, size_bytes: size_bytes(*write), is_a_wallets }
+            let is_droppable = is_droppable(*write);
+            Self { path, value_hash, size_bytes: size_bytes(*write), is_droppable }
         };
         writes.iter().zip(hashes).map(row).collect()
     }
+}
+
+/// A larger row stays in the trie. Otherwise each proof of a neighbour would hash it again, for free.
+pub(super) const DROPPABLE_BYTES_MAX: u32 = 256;
+
+fn is_droppable(write: Write) -> bool {
+    quay_state::is_wallet_key(write.key) && size_bytes(write) <= DROPPABLE_BYTES_MAX
 }
 
 fn size_bytes(Write { key, value }: Write) -> u32 {

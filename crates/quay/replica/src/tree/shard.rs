@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use quay_state::{Digest, Subtrie, WalletRows};
 
 use super::{
-    arena::{Arena, MAX_BUCKET_ROWS, Node, SHARD_DEPTH},
+    arena::{Arena, Lacking, MAX_BUCKET_ROWS, Node, SHARD_DEPTH},
     hashing::Slot,
     rows::{self, Hash, ROWS_AT_ONCE, Row, split},
     update::{Size, Update, Workspace, fill},
@@ -58,12 +58,12 @@ impl Shard {
     /// Makes sorted changes to distinct paths, in shards that follow each other and were made from
     /// `wallets`. Clones don't see them. One shard alone has too few to fill the hashing's lanes.
     pub(super) fn change_together(shards: &mut [(&mut Self, &[Row])], wallets: &WalletRows) {
-        let mut lacking = Vec::new();
+        let mut lacking = Lacking::default();
         for (shard, changes) in shards.iter_mut() {
             shard.make_room(changes.len());
             shard.arena.read().prefetch(shard.top, changes, &mut lacking);
         }
-        let fetched = Row::of_wallets(wallets, &lacking);
+        let fetched = lacking.fetch(wallets);
         let (fetched, mut workspace, mut ends) = (&mut &fetched[..], WORKSPACE.take(), vec![0]);
         for (Self { arena, top, size, .. }, changes) in shards.iter_mut() {
             let (arena, workspace) = (&mut *arena.write(), &mut workspace);
@@ -122,7 +122,7 @@ fn build(
             update.join(left, right)
         }
         None => {
-            let mut rows = Row::of_wallets(wallets, &[subtrie]);
+            let mut rows = Row::of_wallets(wallets, &[subtrie], &[]);
             rows.extend(others);
             rows::sort(&mut rows);
             rows.iter().for_each(|row| update.size.add(row));

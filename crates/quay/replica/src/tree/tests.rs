@@ -186,6 +186,12 @@ fn holding(units: u64) -> Account {
     Account { balance: Amount::from_sat(units), ..Account::default() }
 }
 
+/// An account whose row is as large as so many `gaps` between its nonces make it.
+fn with_gaps(units: u64, gaps: u64) -> Account {
+    let runs = vec![(1_u64, 0_u64, quay_state::Expiry(1)); gaps as usize + 1];
+    quay_state::codec::decode(&quay_state::codec::encode(&(units, Some((0_u32, runs))))).unwrap()
+}
+
 fn after_writes(tree: &Tree, state: &mut State) -> Tree {
     let changes = Row::each(&mut Vec::from_iter(state.take_writes().iter()));
     tree.with(&changes, state.wallet_rows())
@@ -217,7 +223,11 @@ fn forks_that_read_wallets_from_their_tables_have_the_roots_and_proofs_of_their_
                     (0, false) => _ = state.queued.remove(&withdrawal),
                     (1, true) => _ = state.newest_withdrawals.insert(id, WithdrawalId(value)),
                     (1, false) => _ = state.newest_withdrawals.remove(&id),
-                    (_, true) => _ = state.accounts.insert(id, holding(value)),
+                    (_, true) => {
+                        _ = state
+                            .accounts
+                            .insert(id, with_gaps(value, u64::from(value % 7 == 1) * 100))
+                    }
                     (_, false) => _ = state.accounts.remove(&id),
                 }
             }
@@ -251,5 +261,21 @@ fn a_trie_takes_less_for_each_wallet_than_a_copy_of_its_row_would() {
         tree = after_writes(&tree, &mut state);
         let bytes: usize = tree.0.shards.iter().map(Shard::arena_bytes).sum();
         assert!(bytes < WALLETS as usize * size_of::<Row>(), "{bytes} bytes at block {block}");
+    }
+}
+
+/// It is given other tables, in which only the large accounts differ.
+#[test]
+fn no_proof_hashes_a_large_account_again() {
+    let mut state = State::default();
+    (0..500).for_each(|number| {
+        _ = state.accounts.insert(wallet(number), with_gaps(1, number % 2 * 100))
+    });
+    let (tree, mut other) = (Tree::of(&state), state.clone());
+    (0..250).for_each(|half| _ = other.accounts.insert(wallet(2 * half + 1), holding(0)));
+    let tree = tree.with(&[], other.wallet_rows());
+    for key in (0..500).map(|number| keys::accounts(&wallet(number))) {
+        let (key, root) = (key.bytes(), tree.root());
+        assert!(tree.prove(key).shows(root, key, state.read(key).as_deref()));
     }
 }

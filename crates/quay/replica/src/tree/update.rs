@@ -10,7 +10,7 @@ use super::{
 #[derive(Clone, Copy, Default)]
 pub(super) struct Size {
     pub(super) rows: usize,
-    /// Those that are not wallets' rows, and so are always in the arena.
+    /// Those that are not droppable, and so are always in the arena.
     pub(super) other_rows: usize,
     pub(super) bytes: u64,
 }
@@ -18,13 +18,13 @@ pub(super) struct Size {
 impl Size {
     pub(super) fn add(&mut self, row: &Row) {
         self.rows += 1;
-        self.other_rows += usize::from(!row.is_a_wallets);
+        self.other_rows += usize::from(!row.is_droppable);
         self.bytes += u64::from(row.size_bytes);
     }
 
     fn remove(&mut self, row: &Row) {
         self.rows -= 1;
-        self.other_rows -= usize::from(!row.is_a_wallets);
+        self.other_rows -= usize::from(!row.is_droppable);
         self.bytes -= u64::from(row.size_bytes);
     }
 }

@@ -50,10 +50,8 @@ impl Network {
 }
 
 impl Peers for Network {
-    const QUESTIONS_AT_ONCE: usize = 1;
-
-    fn count(&self) -> usize {
-        self.peers.len()
+    fn sources(&self) -> impl Iterator<Item = usize> {
+        0..self.peers.len()
     }
 
     async fn ask(&self, peer: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {
