@@ -13,4 +13,6 @@ pub(crate) struct EpochContext {
     pub closing: Closing,
     pub guard: Guard,
     pub pace: EnginePace,
+    /// The time by which fetches of blocks run out.
+    pub fetch_pace: EnginePace,
 }

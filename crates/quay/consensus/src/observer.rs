@@ -37,6 +37,7 @@ pub(crate) struct Observer<R> {
     context: R,
     pacer: Pacer,
     pace: EnginePace,
+    fetch_pace: EnginePace,
     guard: Guard,
     standing: Arc<Mutex<RejoinStanding>>,
     lost_disks: LostDisks,
@@ -53,7 +54,7 @@ impl<R: Runtime> Observer<R> {
         mut peers: impl LimitedSender<PublicKey = PublicKey>,
         status: watch::Sender<Status>,
     ) -> Self {
-        let EpochContext { member, timing, guard, pace, .. } = epoch_context;
+        let EpochContext { member, timing, guard, pace, fetch_pace, .. } = epoch_context;
         let committee = member.committee;
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
@@ -71,6 +72,7 @@ impl<R: Runtime> Observer<R> {
             context,
             pacer,
             pace,
+            fetch_pace,
             guard,
             standing,
             lost_disks,
@@ -81,8 +83,10 @@ impl<R: Runtime> Observer<R> {
     /// Fits the timeouts to the distance of a quorum, and gives up on a leader that has vanished.
     pub fn sounded(&mut self, sounding: Sounding) {
         let now = self.context.current();
-        let Sounding::Echo { peer, round_trip } = sounding else { return self.pacer.called(now) };
-        self.pacer.answered(peer);
+        let Sounding::Echo { peer, took, round_trip } = sounding else {
+            return self.pacer.called(now);
+        };
+        self.pacer.answered(peer, took);
         self.pacer.measured(round_trip);
         self.pace.set_stretch(self.pacer.stretch(), now);
         if self.pacer.has_lost_its_leader(now) {
@@ -96,12 +100,18 @@ impl<R: Runtime> Observer<R> {
     /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
     pub fn look_around(&mut self) -> bool {
         self.check_link_to_leader();
-        self.pacer.is_calm(self.context.current())
+        let (linked, now) = (self.linked_seats(), self.context.current());
+        self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
+        self.pacer.is_calm(now)
+    }
+
+    fn linked_seats(&mut self) -> Vec<Seat> {
+        (self.linked)().iter().filter_map(|key| self.committee.seat(key)).collect()
     }
 
     fn check_link_to_leader(&mut self) {
-        let linked = (self.linked)().into_iter().filter_map(|key| self.committee.seat(&key));
-        if self.pacer.linked_to(&Vec::from_iter(linked)) {
+        let linked = self.linked_seats();
+        if self.pacer.linked_to(&linked) {
             self.pace.set_hurried(true);
         }
     }

@@ -51,6 +51,7 @@ pub(crate) struct Voter {
     pub witnesses: Option<Witnesses>,
     pub memory: Memory,
     pub pace: EnginePace,
+    pub fetch_pace: EnginePace,
     pub stores: Stores,
     pub marshal: Marshal,
     pub status: watch::Sender<Status>,
@@ -101,8 +102,8 @@ impl Voter {
             status: self.status.clone(),
         };
         let guard = self.guard(&context, logged, proven.clone(), inquiry);
-        let Self { member, timing, closing, pace, .. } = self;
-        let epoch_context = EpochContext { member, timing, closing, guard, pace };
+        let Self { member, timing, closing, pace, fetch_pace, .. } = self;
+        let epoch_context = EpochContext { member, timing, closing, guard, pace, fetch_pace };
         let EpochContext { member, closing, guard, .. } = epoch_context.clone();
         let (committee, stores) = (&member.committee, self.stores);
         let turns = Turns::new(self.application, epoch_context.clone());

@@ -85,15 +85,22 @@ fn overdue_cutoff(status: &Status, now: SystemTime) -> SystemTime {
 
 /// Drops requests that can no longer land, and resends this node's that are overdue.
 pub(crate) async fn tend(context: impl Runtime, intake: Intake, chain: Chain, outbox: Outbox) {
+    let mut resent_at = None;
     loop {
         context.sleep(TEND_EVERY).await;
         let cutoff = overdue_cutoff(&chain.status().borrow(), context.current());
         intake.sweep(cutoff, SWEPT_A_QUEUE);
+        // With no new block, the last copies may still be on their way, and more would fill a thin link.
+        let height = chain.status().borrow().tip_height;
+        if resent_at == Some(height) {
+            continue;
+        }
         let mut budget = RESENT;
         let pool = intake.pool();
         let overdue = pool.own_overdue(cutoff);
         let overdue: Vec<_> = overdue.take_while(|request| budget.spend(request)).collect();
         if !overdue.is_empty() {
+            resent_at = Some(height);
             outbox.broadcast(codec::encode(&overdue).into());
         }
     }

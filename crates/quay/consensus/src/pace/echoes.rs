@@ -42,8 +42,8 @@ impl Echoes {
 pub(crate) enum Sounding {
     /// Every peer has been called.
     Called,
-    /// `peer` has answered, and a quorum is now `round_trip` away.
-    Echo { peer: Seat, round_trip: Duration },
+    /// `peer` has answered, which `took` so long, and a quorum is now `round_trip` away.
+    Echo { peer: Seat, took: Duration, round_trip: Duration },
 }
 
 /// Calls and answers until the links close.
@@ -60,28 +60,29 @@ pub(crate) async fn measure_round_trips(
     let (mut call_at, mut rests_until) = (started, started);
     loop {
         tokio::select! {
-            biased;
-            () = clock.sleep_until(call_at) => {
-                let now = clock.current();
-                if now >= rests_until || !is_calm() {
-                    outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
-                    rests_until = now + CALM_GAP;
-                    report(Sounding::Called);
+                    biased;
+                    () = clock.sleep_until(call_at) => {
+                        let now = clock.current();
+                        if now >= rests_until || !is_calm() {
+                            outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
+                            rests_until = now + CALM_GAP;
+                            report(Sounding::Called);
+                        }
+                        call_at = now + Timing::RETRY;
+                    }
+                    heard = inbox.next() => {
+                        let Some((peer, bytes)) = heard else { return };
+                        let Some((kind, stamp)) = bytes.split_first() else { continue };
+                        let Ok(stamp) = <[u8; 8]>::try_from(stamp) else { continue };
+                        if *kind == CALL {
+                            outbox.send(peer, message(ECHO, stamp));
+                            continue;
+                        }
+                        let (now, sent) = (clock.current(), Duration::from_millis(u64::from_le_bytes(stamp)));
+                        let took = age(now).saturating_sub(sent);
+        echoes.hear(peer, took, now);
+                        report(Sounding::Echo { peer, took, round_trip: echoes.to_quorum(quorum, now) });
+                    }
                 }
-                call_at = now + Timing::RETRY;
-            }
-            heard = inbox.next() => {
-                let Some((peer, bytes)) = heard else { return };
-                let Some((kind, stamp)) = bytes.split_first() else { continue };
-                let Ok(stamp) = <[u8; 8]>::try_from(stamp) else { continue };
-                if *kind == CALL {
-                    outbox.send(peer, message(ECHO, stamp));
-                    continue;
-                }
-                let (now, sent) = (clock.current(), Duration::from_millis(u64::from_le_bytes(stamp)));
-                echoes.hear(peer, age(now).saturating_sub(sent), now);
-                report(Sounding::Echo { peer, round_trip: echoes.to_quorum(quorum, now) });
-            }
-        }
     }
 }

@@ -27,6 +27,9 @@ const ROUNDS_A_DOUBLING_WITHOUT_BASE: usize = 2;
 
 /// A leader has vanished if its echo is this much later than a quorum's, which is the shortest timeout.
 const ECHO_LATE_MAX: Duration = Duration::from_millis(400);
+/// How much longer a fetch may take while this node's link is full: enough for the largest block at
+/// 256 kbit/s.
+const CROWDED_STRETCH: u32 = 256;
 /// A quorum is far away if its round trip stays above this.
 const FAR: Duration = Duration::from_millis(50);
 /// The most that one echo adds to the distance. One quick round trip takes it all back.
@@ -61,6 +64,10 @@ pub(crate) struct Pacer {
     endorsements: BTreeMap<Seat, View>,
     /// For each seat: when the first call since its last echo went out.
     unanswered_since: Vec<Option<SystemTime>>,
+    /// For each seat: how long that echo took.
+    round_trips: Vec<Duration>,
+    /// When this node's own link was first and last seen to be full, in the present spell.
+    crowded: Option<(SystemTime, SystemTime)>,
     /// The factor on the timeouts that failed turns have led to.
     stretch: u32,
     /// The round trip to the nearest quorum.
@@ -91,6 +98,8 @@ impl Pacer {
             skips: BTreeMap::new(),
             endorsements: BTreeMap::new(),
             unanswered_since: vec![None; sequencers],
+            round_trips: vec![Duration::ZERO; sequencers],
+            crowded: None,
             stretch: 1,
             round_trip: Duration::ZERO,
             distance: Duration::ZERO,
@@ -178,17 +187,38 @@ impl Pacer {
     }
 
     /// `peer` has sent one.
-    pub fn answered(&mut self, peer: Seat) {
+    pub fn answered(&mut self, peer: Seat, took: Duration) {
+        self.round_trips[usize::from(peer.0)] = took;
         self.unanswered_since[usize::from(peer.0)] = None;
     }
 
     /// Whether the echoes of `peer` have stopped: one that loses its power or its network closes no link.
     /// Echoes also queue behind a large block, so this is off while the timeouts are stretched.
     pub fn has_vanished(&self, peer: Seat, now: SystemTime) -> bool {
-        let is_late = |since: SystemTime| now >= since + self.round_trip + ECHO_LATE_MAX;
-        peer != self.me
-            && self.stretch() == 1
-            && self.unanswered_since[usize::from(peer.0)].is_some_and(is_late)
+        peer != self.me && self.stretch() == 1 && self.is_late(peer, now)
+    }
+
+    fn is_late(&self, peer: Seat, now: SystemTime) -> bool {
+        let (since, usual) =
+            (self.unanswered_since[usize::from(peer.0)], self.round_trips[usize::from(peer.0)]);
+        since.is_some_and(|since| now >= since + usual + ECHO_LATE_MAX)
+    }
+
+    /// How many times longer than usual a peer may take to supply a block.
+    ///
+    /// A silent link is dropped, so one that is `linked` and brings no echo is busy with something
+    /// else. If more are than cheats explain, this node's own link is full. A fetch that timed out then
+    /// would throw its answer away, and ask for another copy.
+    pub fn fetch_stretch(&mut self, linked: &[Seat], now: SystemTime) -> u32 {
+        let busy = linked.iter().filter(|peer| self.is_late(**peer, now)).count();
+        if busy > self.spare {
+            self.crowded = Some((self.crowded.map_or(now, |(first, _)| first), now));
+        }
+        // The peer that was asked last finishes last. A cheat can at most double the spell.
+        self.crowded.take_if(|(first, last)| {
+            busy == 0 || now > *last + last.duration_since(*first).unwrap_or_default()
+        });
+        self.crowded.map_or(self.stretch(), |_| CROWDED_STRETCH)
     }
 
     /// Returns whether to give the view up now, because its leader has vanished without proposing.

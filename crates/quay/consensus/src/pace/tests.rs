@@ -122,3 +122,16 @@ fn timeouts_grow_slowly_while_the_epochs_first_parent_is_missing() {
     play(&mut node, 3..9, 12);
     assert_eq!(node.0.stretch(), 16);
 }
+
+#[test]
+fn fetches_wait_while_more_links_are_busy_than_cheats_explain() {
+    let mut pacer = Pacer::new(Timing::new(Duration::from_secs(30)), Seat(0), 12, 9);
+    let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+    let peers = Vec::from_iter((1..12).map(Seat));
+    pacer.called(at(0));
+    peers[4..].iter().for_each(|peer| pacer.answered(*peer, Duration::ZERO));
+    assert_eq!(pacer.fetch_stretch(&peers[1..], at(1)), 1, "one of the four is down");
+    assert_eq!([1, 11].map(|second| pacer.fetch_stretch(&peers, at(second))), [256; 2]);
+    pacer.answered(peers[0], Duration::ZERO);
+    assert_eq!([20, 22].map(|second| pacer.fetch_stretch(&peers, at(second))), [256, 1]);
+}

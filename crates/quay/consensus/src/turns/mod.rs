@@ -142,7 +142,7 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new(application: Arc<dyn Application>, epoch_context: EpochContext) -> Self {
-        let EpochContext { member, timing, closing, guard, pace } = epoch_context;
+        let EpochContext { member, timing, closing, guard, pace, .. } = epoch_context;
         let (committee, never) = (member.committee, SystemTime::UNIX_EPOCH);
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
         Self { application, committee, closing, guard, pace, clock: Arc::new(Mutex::new(clock)) }
