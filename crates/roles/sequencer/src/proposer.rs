@@ -6,7 +6,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Ancestry, Application, Chain, Opening, Runtime, ViewStage};
+use consensus::{Ancestry, Application, Chain, Opening, Runtime, Status, ViewStage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -34,6 +34,10 @@ const BUSY_GAP: Duration = Duration::from_millis(300);
 /// beside them, and a longer gap would only lower the capacity.
 const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
+/// No distance explains a round trip this long, so blocks are queueing on the links.
+const CLOGGED_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// If stretched timeouts have let no block through for this long, the blocks may be too large.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// A leader that passes over a request for this much of its turn loses the rest of it. An honest one
 /// that was never sent the request loses no more, so cheats can shorten turns but not end them all.
 /// It is doubled whenever the timeouts are.
@@ -108,12 +112,19 @@ impl<E: Runtime> Proposer<E> {
             return Some(block);
         }
         self.gather(&parent, opening.until).await;
+        let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
+        let requests = requests_max(
+            &self.chain.status().borrow(),
+            parent.requests(),
+            Duration::from_millis(age_ms),
+        );
+        let budget = Budget { requests, ..BLOCK };
         let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.fact_source.changes());
         let (facts, requests) = loop {
             arrivals.mark_unchanged();
             sightings.mark_unchanged();
             let facts = self.fact_source.facts(parent.state());
-            let requests = self.intake.pool().select(parent.state(), BLOCK);
+            let requests = self.intake.pool().select(parent.state(), budget);
             let is_due = self.context.current() >= opening.until;
             if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
                 break (facts, requests);
@@ -305,6 +316,19 @@ fn filling(requests: &[Request]) -> Filling {
     let is_short = requests.len() < REQUESTS_MIN
         && requests.iter().map(Request::size_bytes).sum::<usize>() < SHORT_BYTES;
     if is_short { Filling::Short(requests.len()) } else { Filling::Full }
+}
+
+/// The most requests for a block whose parent had `parent_requests`. Timeouts stretch only so far, so
+/// on thin links blocks must shrink to fit them. They grow and shrink as TCP's window does.
+fn requests_max(status: &Status, parent_requests: usize, parent_age: Duration) -> usize {
+    let requests = if status.backoff > 0 && parent_age > STUCK_AFTER {
+        parent_requests / 2
+    } else if status.round_trip > CLOGGED_ROUND_TRIP {
+        parent_requests * 2
+    } else {
+        BLOCK.requests
+    };
+    requests.clamp(REQUESTS_MIN, BLOCK.requests)
 }
 
 /// How long to take requests for, on a parent of this `age`.

@@ -22,3 +22,15 @@ fn a_leader_fills_for_longer_while_blocks_are_slow_but_for_half_of_its_timeout_a
         |age_ms, backoff| super::filling_time(Duration::from_millis(age_ms), backoff).as_millis();
     assert_eq!([ms(300, 0), ms(900, 0), ms(900, 1), ms(9_000, 1)], [100, 200, 300, 400]);
 }
+
+#[test]
+fn blocks_shrink_only_when_the_links_are_clogged() {
+    let most = |backoff, round_trip_ms, age_s| {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let status = consensus::Status { backoff, round_trip, ..Default::default() };
+        super::requests_max(&status, 1_000, Duration::from_secs(age_s))
+    };
+    assert_eq!(most(0, 300, 60), 16_384, "a quorum has come back");
+    assert_eq!(most(2, 300, 4), 16_384, "the machines are short of CPU");
+    assert_eq!([most(2, 3_000, 4), most(2, 3_000, 20)], [2_000, 500]);
+}
