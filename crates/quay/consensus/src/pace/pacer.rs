@@ -119,6 +119,10 @@ impl Pacer {
 
     /// A quorum is `round_trip` away. The farthest voter waits that long for each proposal.
     pub fn measured(&mut self, round_trip: Duration) {
+        // Zero says that no quorum has answered lately, and a full link is no reason to wait less.
+        if round_trip.is_zero() && self.crowded.is_some() {
+            return;
+        }
         self.round_trip = round_trip;
         self.distance = round_trip.min(self.distance + DISTANCE_AN_ECHO);
     }
