@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use commonware_consensus::types::View;
 
+use crate::timing::FETCH_TIMEOUT;
 use crate::{Seat, Timing};
 
 /// The most that timeouts are multiplied by: enough for round trips of several seconds. It also
@@ -222,7 +223,13 @@ impl Pacer {
         self.crowded.take_if(|(first, last)| {
             busy == 0 || now > *last + last.duration_since(*first).unwrap_or_default()
         });
-        self.crowded.map_or(self.stretch(), |_| CROWDED_STRETCH)
+        // Between smaller blocks the echoes do come, and show how long the queues are.
+        let mut trips =
+            Vec::from_iter(linked.iter().map(|peer| self.round_trips[usize::from(peer.0)]));
+        trips.sort_unstable();
+        let queueing = trips.into_iter().nth_back(self.spare).unwrap_or_default();
+        let needed = (2.0 * queueing.div_duration_f64(FETCH_TIMEOUT)) as u32;
+        self.crowded.map_or(needed.clamp(self.stretch(), CROWDED_STRETCH), |_| CROWDED_STRETCH)
     }
 
     /// Returns whether to give the view up now, because its leader has vanished without proposing.

@@ -134,4 +134,7 @@ fn fetches_wait_while_more_links_are_busy_than_cheats_explain() {
     assert_eq!([1, 11].map(|second| pacer.fetch_stretch(&peers, at(second))), [256; 2]);
     pacer.answered(peers[0], Duration::ZERO);
     assert_eq!([20, 22].map(|second| pacer.fetch_stretch(&peers, at(second))), [256, 1]);
+
+    peers[..4].iter().for_each(|peer| pacer.answered(*peer, Duration::from_secs(10)));
+    assert_eq!([&peers[1..], &peers].map(|linked| pacer.fetch_stretch(linked, at(30))), [1, 40]);
 }
