@@ -51,8 +51,9 @@ impl Plan {
         outlook: &Outlook,
     ) -> anyhow::Result<Self> {
         let orders = rows.iter().map(|row| (row.key.clone(), row.order.clone())).collect();
-        let standing = account.journal.standing_for(&orders).await?;
+        // In this order, a row that another run records meanwhile isn't taken for a repeat of itself.
         let earlier = account.journal.newest(PAYOUTS_COMPARED).await?;
+        let standing = account.journal.standing_for(&orders).await?;
         let earlier: HashMap<_, _> =
             earlier.iter().rev().map(|it| ((&it.order.to, it.order.amount), it)).collect();
         let mut plan = Self { balance: outlook.balance(), ..Self::default() };
