@@ -1,9 +1,10 @@
 //! A bridge that goes on by itself.
 
 use bitcoin::Amount;
-use harness::bridge::{Blueprint, OPERATOR, SEQUENCER};
+use harness::bridge::{Blueprint, OPERATOR, SEQUENCER, Wallets};
 use keel_client::Reorg;
 use quay_state::keys;
+use tx_graph::{Coin, Draft, output::KeyOutput};
 
 use super::users::{COUNT, Users};
 use crate::operating::site::{Site, until};
@@ -57,4 +58,31 @@ async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
         let alarms = async || bridge.cluster.health(node).await.ok().map(|it| it.alarms);
         until(alarms, |it| it.as_ref().is_some_and(|it| it.is_empty())).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_parent_that_pays_no_fee_is_sent_again_with_its_child() {
+    let site = site(1).await;
+    let (node, controls, key) =
+        (&site.bridge.keelchain, &site.bridge.controls, Wallets::refund_key(0));
+    let (wallet, value) = (KeyOutput::wallet(key.x_only_public_key().0), Amount::ONE_BTC);
+    let mut outpoint = controls.fund(&[wallet.holding(value)]).await.unwrap()[0];
+    let package = [Amount::ZERO, Amount::from_sat(10_000)].map(|fee| {
+        let draft = Draft::v3(
+            vec![wallet.spend(Coin { outpoint, value })],
+            vec![wallet.holding(value - fee)],
+        );
+        let draft = draft.unwrap().sign(&key).unwrap();
+        outpoint = draft.coin(0).unwrap().outpoint;
+        draft.finish().unwrap()
+    });
+    node.send_package(&package).await.unwrap();
+    let newest = controls.mine(2).await.unwrap()[1];
+    controls.reorg(&Reorg { depth: 2, ..Reorg::default() }).await.unwrap();
+    site.lose_the_mempool().await;
+    assert_eq!(node.transaction(outpoint.txid).await.unwrap(), None);
+    let lost = node.lost_transactions(newest, [outpoint.txid].into()).await.unwrap();
+    assert_eq!(lost, package);
+    node.send_again(&lost).await.unwrap();
+    assert!(node.transaction(outpoint.txid).await.unwrap().is_some());
 }
