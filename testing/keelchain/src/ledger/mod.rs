@@ -163,6 +163,12 @@ impl Ledger {
         lost
     }
 
+    /// Drops every waiting transaction but the strangers'.
+    pub(crate) fn lose_mempool(&mut self) {
+        let sent = self.mempool.entries().filter(|it| !self.crowd.funded(&it.transaction));
+        self.mempool.evict(sent.map(|it| it.transaction.txid).collect());
+    }
+
     fn draft<'a>(&'a self, fork: &'a Block, now_ms: u64) -> Draft<'a> {
         let capacity = Weight::from_vb_unchecked(self.rules.block_vbytes.into());
         Draft::new(&self.chain, fork, capacity.min(Weight::MAX_BLOCK), now_ms)

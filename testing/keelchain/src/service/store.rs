@@ -23,6 +23,8 @@ impl Store {
             ledger.apply(&Change::decode(&bytes, ledger.chain())?);
             store.count += 1;
         }
+        // Replaying a reorg returns its lost transactions to the mempool, which a restart loses.
+        ledger.lose_mempool();
         Ok(store)
     }
 
