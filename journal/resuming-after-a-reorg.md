@@ -33,7 +33,7 @@ The next facts treat everything above the ancestor as a shallow reorg's blocks. 
 **Operators need no change.** One that had yet to check a fact when the reorg came would find its transaction at another height, and call Quay a liar. It now allows that, but only if its own view lost the fact's block at 6 confirmations.
 Heights decide whether a Sweep is late, so it can't allow it always. One that was down through the reorg still needs its owner.
 
-**The first test of sending again proved nothing.** It restarted the simulated Keelchain to empty the mempool, but a restart replayed the reorg, which filled it again. A smaller test that looked at the mempool showed that, and the simulation now loses it.
+**The first test of sending again proved nothing.** It restarted the simulated Keelchain to empty the mempool, but a restart replayed the reorg, which filled it again. A smaller test that looked at the mempool showed that, and the simulation now loses it. The test then failed: deposits that Quay had seen but not settled were never sent again. Now they are too.
 
 ## What is left
 

@@ -28,7 +28,7 @@ async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
     users.mine(8).await;
     let (_, minted) = tokio::join!(users.trade(), users.deposit(&everyone));
     users.mine(6).await;
-    tokio::join!(users.trade(), users.deposit(&everyone));
+    let (_, unminted) = tokio::join!(users.trade(), users.deposit(&everyone));
     let tip = bridge.keelchain.tip().await.unwrap().height;
     for node in bridge.cluster.nodes_of(OPERATOR) {
         let look = async || bridge.cluster.health(node).await.ok().map(|it| it.details);
@@ -52,7 +52,10 @@ async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
     };
     until(step, |has_stopped| !has_stopped).await;
 
-    users.mine(7).await;
+    for (_, deposit, _) in unminted {
+        let watch = keys::watches(&deposit.outpoint);
+        users.mine_until(async || users.quay.read(&watch).await.unwrap().value.is_none()).await;
+    }
     users.withdraw_everything().await;
     for node in [SEQUENCER, OPERATOR].into_iter().flat_map(|it| bridge.cluster.nodes_of(it)) {
         let alarms = async || bridge.cluster.health(node).await.ok().map(|it| it.alarms);

@@ -1,8 +1,10 @@
 //! A sequencer's duties when its Keelchain has lost a block that Quay takes as buried: to tell Quay,
 //! to send the lost transactions again, and to tell Quay once they are all buried again.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
+use bitcoin::Txid;
+use quay_state::State;
 use quay_state::bridge::{Aftermath, BridgeAction, Unknown};
 use tokio::time::timeout;
 
@@ -24,25 +26,39 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         }
         let tip = service.feed.view().tip();
         let aftermath = service.feed.view().aftermath(state);
-        match aftermath {
-            Aftermath::Reburied(report)
-                if state.may_report_reburial(bridge.index, &report).is_ok() =>
-            {
-                bridge.offer(bridge.request(BridgeAction::ReportReburial(Box::new(report))));
+        let missing = match aftermath {
+            Aftermath::TooDeep => continue,
+            Aftermath::Missing(txids) => txids,
+            Aftermath::Shallow => HashSet::new(),
+            Aftermath::Reburied(report) => {
+                if state.may_report_reburial(bridge.index, &report).is_ok() {
+                    bridge.offer(bridge.request(BridgeAction::ReportReburial(Box::new(report))));
+                }
+                HashSet::new()
             }
-            Aftermath::Missing(txids) if sent_at != tip => {
-                let (count, one) = (txids.len(), txids.iter().min().copied());
-                tracing::warn!(count, ?one, "Quay waits for transactions that a deep reorg took");
-                let send = async {
-                    let lost =
-                        service.keelchain.lost_transactions(state.settled_block().hash, txids);
-                    service.keelchain.send_again(&lost.await?).await
-                };
-                let sent =
-                    service.monitor.note_attempt("sending what a reorg took", (), send.await);
-                sent_at = sent.and(tip);
-            }
-            _ => {}
+        };
+        if sent_at != tip {
+            let (count, one) = (missing.len(), missing.iter().min().copied());
+            tracing::warn!(count, ?one, "Quay waits for transactions that a deep reorg took");
+            let sent = send_again(&service.keelchain, state, missing).await;
+            sent_at = service.monitor.note_attempt("sending what a reorg took", (), sent).and(tip);
         }
     }
+}
+
+/// Sends the `missing` transactions, and those that Quay had seen and not yet settled, such as deposits.
+async fn send_again(
+    keelchain: &keel_client::Client,
+    state: &State,
+    mut missing: HashSet<Txid>,
+) -> Result<(), keel_client::Error> {
+    for (outpoint, watch) in state.watches.iter() {
+        missing.extend(watch.spender.map(|by| by.txid).into_iter().chain([outpoint.txid]));
+    }
+    // The node may never have had Quay's tip, and after a second reorg the two are on different branches.
+    for newest in [state.settled_block(), state.keelchain().tip] {
+        let lost = keelchain.lost_transactions(newest.hash, missing.clone()).await?;
+        keelchain.send_again(&lost).await?;
+    }
+    Ok(())
 }
