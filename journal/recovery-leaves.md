@@ -49,3 +49,7 @@ So the Branches need 27 of those earlier keys. A bridge where over 13 of them ha
 There the seal and all but `k - 1` operators should be able to repay one that has no Claim. At `k = 1` that is every operator, who can sign by the lot's key path, so no leaf is needed.
 Above that it takes a leaf on the lot itself. A lot's script now follows from its signers alone, and an upgraded bridge keeps its size of stake, so no tree could mark the new script.
 It needs a field in `Signers`, and so a conversion of lots, plans and mirrors. It would move only the lots of bridges with `k` above 1.
+Either way operators must gather each other's signatures on a Redeem, each from its own checked state, and no call does that.
+
+So five bugs stay open with the veto on. That path would end [H1](bugs/H1-left-out-of-lots.md), [H2](bugs/H2-challenged-claim.md), [M6](bugs/M6-a-lot-it-cant-claim.md) and [N78](bugs/N78-no-unsweep-under-other-settings.md) while fewer than `k` operators cheat.
+It would not touch [N68](bugs/N68-outage-vetoes-honest-claims.md), which is about what an operator can know.
