@@ -73,11 +73,11 @@ Mixed rows are half transfers and half withdrawals, timed until Quay has accepte
 | `reserves`; starting the service | 0.07 s | 0.03 s; 0.09 s |
 
 100,000 transfers by `pay-batch` took 33 s, and left 157 MB with their entries. A payout takes three commits, so at one sync each the disk alone would allow 130 a second.
-With commits shared, the ten nodes that check and execute each request on the same cores are what remains.
+With commits shared, a whole run of 10,000 addresses, 10,000 deposits and 5,000 payouts cost the service under 4 s of CPU, and ten nodes executed each request on the same cores.
 
 ## Wrong guesses
 
 - The lying indexer's test passed, and so the feed seemed done. Only the guide's 2,500 transfers asked for proofs in parallel, and found that the indexer deadlocks.
 - `pay-batch` read which ids were known, and then the earlier payouts. Four runs at once showed that a row recorded in between was taken for a repeat of itself, and refused.
-- "Carried out however long it takes" needed a way out: a withdrawal that never fits, or a thief's, would have stayed pending for ever. Hence `cancel`.
+- "Carried out however long it takes" needed a way out: the new key would have paid whatever a thief had left pending. Hence `cancel`.
 - The database's name first had the network in it. A refounded bridge would then have started an empty one without a word.

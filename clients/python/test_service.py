@@ -59,6 +59,7 @@ def test_any_text_is_a_key_and_names_one_payout(client: Client, about: dict[str,
     assert found and (found.order, found.created_ms) == (order, made.created_ms)
     with pytest.raises(KeyReused):
         client.pay(key, Order(about["account"], 2))
+    assert client.cancel(key).key == key
 
 
 def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> None:

@@ -7,6 +7,7 @@ use harness::{bridge::SEQUENCER, cluster::Disk};
 use serde_json::{Value, json};
 
 use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
+use crate::wallet::user::Town;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payouts_are_made_once_while_the_service_and_a_sequencer_are_killed() {
@@ -61,7 +62,7 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     other.token = "0".repeat(64);
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
     assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
-    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 7);
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 8);
     other.token =
         std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");
@@ -144,4 +145,32 @@ async fn a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer() {
     second.api.payout_when("c", |it| it["state"] == "paid").await;
     assert!(!first.process.wait().await.unwrap().success(), "it lacks the key c");
     assert_eq!(firm.balance_of(payee(0)).await, 3_000);
+}
+
+/// The one lane can promise three batches of a tenth of a coin.
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawals_wait_for_room_and_can_be_cancelled_meanwhile() {
+    let town = Town::with(|blueprint| {
+        (blueprint.lanes, blueprint.adds_lanes) = (2, false);
+        blueprint.settings.batch_max = bitcoin::Amount::ONE_BTC / 10;
+    });
+    let firm = Firm::within(town.await).await;
+    let server = Server::start(&firm.user, "").await;
+    let (api, keys) = (&server.api, ["a", "b", "c", "d", "e"]);
+    for key in keys {
+        api.pay(key, &json!({ "to": ADDRESS, "amount": 10_000_000 })).await.unwrap();
+    }
+    until(async || (firm.balance().await < FUNDS - 10_000_000).then_some(())).await;
+    api.pay("huge", &json!({ "to": ADDRESS, "amount": 30_000_000 })).await.unwrap();
+    api.payout_when("huge", |it| it["reason"].to_string().contains("within 2 hours")).await;
+    api.post("/v1/payouts/huge/cancel", json!({})).await;
+    let huge = api.payout_when("huge", |it| it["state"] != "pending").await;
+    assert_eq!([&huge["state"], &huge["reason"]], ["failed", "it was cancelled"]);
+    firm.town.bridge.start_mining().await.unwrap();
+    for key in keys {
+        api.payout_when(key, |it| it["state"] == "paid").await;
+    }
+    let feed = api.feed_of(1 + keys.len()).await;
+    assert!(feed.iter().all(|it| it["payout"] != "huge"));
+    assert!((FUNDS - 51_000_000..FUNDS - 50_000_000).contains(&firm.balance().await));
 }

@@ -103,6 +103,7 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
         town.until(name, "/health", is_well).await;
     }
     check_sequencers_histories(&town).await;
+    check_statements(&town).await;
     for name in ["o0", "o1"] {
         assert!(
             !town.party(name).read("log").contains("quay_untrusted"),
@@ -119,6 +120,16 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
     nodes.push(town.start("lender"));
     town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;
+}
+
+/// A statement reaches back over the upgrade, though the old transfers have no proofs.
+async fn check_statements(town: &Town) {
+    for user in USERS {
+        let line = format!("wallet statement --json --account {}", town.account(user));
+        let statement: Value = serde_json::from_str(&town.party("bob").run(&line).await).unwrap();
+        let account = town.get("relay", &format!("/v1/accounts/{}", town.account(user))).await;
+        assert_eq!(statement["closing_balance"], account["balance"], "{user}");
+    }
 }
 
 /// Each adds up to its balance, though the old index listed no fees.

@@ -69,6 +69,10 @@ class Client:
                 return None
             raise
 
+    def cancel(self, key: str) -> Payout:
+        """Stops sending a pending payout. It may still be paid, so `wait` for its end."""
+        return Payout.from_json(self._call(f"/v1/payouts/{quote(key, safe='')}/cancel", body={}))
+
     def wait(self, key: str, *, timeout_s: float = float("inf")) -> Payout:
         """The payout, once it is neither pending nor waiting for Keelchain."""
         deadline = time.monotonic() + timeout_s

@@ -45,7 +45,7 @@ pub(crate) enum Subject {
     Deposit { outpoint: OutPoint },
     Withdrawal { id: WithdrawalId, request: Option<RequestId>, request_fee: Option<u32> },
     Request { request: RequestId },
-    Adjustment {},
+    Adjustment { reason: Option<indexer::history::AdjustmentReason> },
 }
 
 impl Subject {
@@ -56,7 +56,7 @@ impl Subject {
             | Self::Request { request } => (Some(request.to_string()), Some(request)),
             Self::Deposit { outpoint } => (Some(outpoint.to_string()), None),
             Self::Withdrawal { id, request, .. } => (Some(id.0.to_string()), request),
-            Self::Adjustment {} => (None, None),
+            Self::Adjustment { .. } => (None, None),
         }
     }
 }

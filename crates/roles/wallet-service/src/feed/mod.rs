@@ -4,6 +4,7 @@
 //! lists the changes in between. They are added only if each payment has a proof, and together they
 //! make up the difference to the unit.
 
+mod balances;
 mod checkpoint;
 mod entry;
 mod proving;

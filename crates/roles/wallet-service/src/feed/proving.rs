@@ -13,6 +13,7 @@ use quay_state::{
 use wallet::Bridge;
 
 use super::{
+    balances::{bring_forward_old_credit, running_balances},
     checkpoint::Checkpoint,
     entry::{Entry, terms_id},
 };
@@ -63,7 +64,8 @@ impl Span<'_> {
 
     async fn listed_by(&self, url: &str) -> anyhow::Result<Vec<Entry>> {
         let heights = self.from.height + 1..=self.to.height;
-        let changes = self.history.changes(url, self.account, heights).await?;
+        let mut changes = self.history.changes(url, self.account, heights).await?;
+        bring_forward_old_credit(&mut changes);
         let balances = running_balances(self.from, &changes, self.to)?;
         let evidence = &self.gather(&changes).await?;
         let mut entries = Vec::new();
@@ -86,7 +88,7 @@ impl Span<'_> {
                     ids.push(*id);
                     requests.extend(*request);
                 }
-                Subject::Request { .. } | Subject::Adjustment {} => {}
+                Subject::Request { .. } | Subject::Adjustment { .. } => {}
             }
         }
         let (deposits, withdrawals) =
@@ -176,7 +178,7 @@ impl Span<'_> {
             (Subject::Request { .. }, Cause::Fee) if change < 0 => {
                 return Ok(Entry { fee: -change, ..entry });
             }
-            (Subject::Adjustment {}, Cause::Adjustment) => return Ok(entry),
+            (Subject::Adjustment { .. }, Cause::Adjustment) => return Ok(entry),
             _ => anyhow::bail!("its cause doesn't fit its kind"),
         }
         // Proofs from before the feed began may be gone for good, as are those of retired sequencers.
@@ -282,28 +284,4 @@ fn is_paid_at(payout: Option<&Payout>, height: u64) -> bool {
 
 fn units(amount: Amount) -> i64 {
     amount.to_sat().cast_signed()
-}
-
-/// The balance after each change. It fails unless they lead from one checkpoint to the other, in
-/// order of time, with none listed twice.
-fn running_balances(
-    from: &Checkpoint,
-    changes: &[Change],
-    to: &Checkpoint,
-) -> anyhow::Result<Vec<u64>> {
-    let (mut balance, mut time_ms) = (from.balance, from.time_ms);
-    let (mut balances, mut seen) = (Vec::new(), std::collections::HashSet::new());
-    for change in changes {
-        ensure!((time_ms..=to.time_ms).contains(&change.time_ms), "its times are out of order");
-        let id = change.subject.names().0;
-        ensure!(id.is_none() || seen.insert((change.cause as u8, id)), "it lists a change twice");
-        let next = balance.checked_add_signed(change.change);
-        let next = next.filter(|it| *it <= Amount::MAX_MONEY.to_sat());
-        (balance, time_ms) =
-            (next.context("its list gives an impossible balance")?, change.time_ms);
-        balances.push(balance);
-    }
-    let proven = to.balance;
-    ensure!(balance == proven, "its list adds up to {balance} units, and Quay proves {proven}");
-    Ok(balances)
 }

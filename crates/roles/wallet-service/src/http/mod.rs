@@ -35,6 +35,7 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(payouts::pay, payouts::list))
         .routes(routes!(payouts::pay_many))
         .routes(routes!(payouts::payout))
+        .routes(routes!(payouts::cancel))
         .routes(routes!(addresses::addresses))
         .routes(routes!(feed::entries))
         .routes(routes!(feed::statement))

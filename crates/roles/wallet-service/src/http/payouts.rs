@@ -88,7 +88,6 @@ async fn make(
     orders: Vec<KeyedOrder>,
     waiting: Waiting,
 ) -> Result<Vec<Payout>, Problem> {
-    let watch_only = || Problem::new(Code::Forbidden, "this token or this service is watch-only");
     let sender = service.sender.as_ref().filter(|_| access.may_pay).ok_or_else(watch_only)?;
     let (bridge, journal) = (&service.account.bridge, &service.account.journal);
     let check = |KeyedOrder { key, order }| {
@@ -122,6 +121,29 @@ async fn make(
 pub(super) async fn payout(service: Shared, Path(key): Path<String>) -> Answer<Payout> {
     let found = service.account.journal.payouts(&[key]).await?.pop();
     found.map(Json).ok_or_else(|| Problem::new(Code::NotFound, "no payout has that key"))
+}
+
+/// Stops sending a `pending` payout, and does nothing to any other.
+///
+/// It becomes `failed` once its request has expired, within 2 minutes. Until then it may still be paid.
+#[utoipa::path(
+    post,
+    path = "/v1/payouts/{key}/cancel",
+    params(("key" = String, Path)),
+    responses((status = 200, body = Payout), (status = "default", body = Problem)),
+)]
+pub(super) async fn cancel(
+    service: Shared,
+    Extension(access): Extension<Access>,
+    key: Path<String>,
+) -> Answer<Payout> {
+    access.may_pay.then_some(()).ok_or_else(watch_only)?;
+    let Json(found) = payout(service.clone(), key).await?;
+    Ok(Json(service.account.journal.cancel(found.key).await?))
+}
+
+fn watch_only() -> Problem {
+    Problem::new(Code::Forbidden, "this token or this service is watch-only")
 }
 
 #[derive(Deserialize, IntoParams)]

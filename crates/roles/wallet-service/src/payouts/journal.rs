@@ -118,6 +118,11 @@ impl Journal {
         edited.await?.context("a payout has gone from the database")
     }
 
+    /// Stops a payout if it is pending, and returns it as it then stands.
+    pub async fn cancel(&self, key: String) -> anyhow::Result<Payout> {
+        Ok(self.update(vec![key], |record, _| record.cancel()).await?.remove(0).payout)
+    }
+
     /// Returns what `apply` did once that is on disk.
     async fn change<T: Send + 'static>(
         &self,

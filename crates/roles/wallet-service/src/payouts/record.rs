@@ -78,6 +78,8 @@ pub(super) struct Record {
     pub nonce: Nonce,
     /// The request that may be on its way.
     pub attempt: Option<Attempt>,
+    /// Whether its caller has asked that it be sent no more.
+    pub is_cancelled: bool,
 }
 
 /// With the order and the nonce, these make a request. A request's id leaves out its signature, so
@@ -111,7 +113,7 @@ impl Record {
             height: None,
             parts: Vec::new(),
         };
-        Self { payout, origin, nonce, attempt: None }
+        Self { payout, origin, nonce, attempt: None, is_cancelled: false }
     }
 
     /// Whether a file's row may take this one's key. A row's id names an invoice, which is still owed
@@ -139,6 +141,16 @@ impl Record {
             && self.nonce == nonce
         {
             (self.attempt, self.payout.request) = (Some(attempt), Some(id));
+        }
+    }
+
+    /// Stops a pending payout. A request that is on its way can still land until it expires.
+    pub fn cancel(&mut self) {
+        if self.payout.state == PayoutState::Pending {
+            (self.is_cancelled, self.payout.reason) = (true, Some("it was cancelled".into()));
+            if self.attempt.is_none() {
+                self.payout.state = PayoutState::Failed;
+            }
         }
     }
 
@@ -178,6 +190,9 @@ impl Record {
                 payout.state = Unknown;
                 payout.reason = Some("it may have landed, and no node has its outcome".into());
             }
+        }
+        if self.is_cancelled {
+            self.cancel();
         }
     }
 }
@@ -266,6 +281,18 @@ mod tests {
             let mut record = after(news);
             record.begin(record.nonce, ATTEMPT, SECOND);
             assert_eq!((record.payout.request, record.nonce), (Some(request), Nonce(nonce)));
+        }
+    }
+
+    #[test]
+    fn a_cancelled_payout_fails_only_if_its_request_never_lands() {
+        let paid = landed(Outcome::Accepted { number: None });
+        for (news, state) in [(News::NeverExecuted, Failed), (paid, Paid)] {
+            let mut record = after([]);
+            record.cancel();
+            assert_eq!(record.payout.state, Pending);
+            record.hear(FIRST, news, || Nonce(2));
+            assert_eq!(record.payout.state, state);
         }
     }
 

@@ -122,6 +122,7 @@ impl Sender {
         ensure!(record.payout.request == Some(id), "the payout {} is damaged", record.payout.key);
         let news = match outlook.fate_of(&request) {
             Fate::NeverExecuted => News::NeverExecuted,
+            Fate::Open if record.is_cancelled => return Ok(()),
             _ => self.submit(request, record, &outlook).await?,
         };
         let heard = self.journal.update(keys, move |it, nonce| it.hear(id, news.clone(), nonce));
