@@ -26,7 +26,8 @@ async fn killed_again_and_again_and_then_run_four_times_at_once_it_pays_each_row
     let command = |count| {
         let rows = (0..count).map(|nth| format!("r{nth},{},{}E-08\n", to(nth), 20_000 + nth));
         let text = format!("id,address,coins\n{}", String::from_iter(rows));
-        format!("pay-batch {}", firm.write("rows.csv", text))
+        // The quote follows the traffic, and a killed run's rows keep their caps.
+        format!("pay-batch --max-fee 0.001 {}", firm.write("rows.csv", text))
     };
     for count in [100, 200, 300] {
         let (before, mut run) = (firm.balance().await, firm.user.start(&command(count)));

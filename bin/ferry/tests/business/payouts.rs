@@ -39,8 +39,11 @@ async fn payouts_are_made_once_while_the_service_and_a_sequencer_are_killed() {
 
     let transfers = (0..COUNT).filter(|nth| nth % 3 != 0);
     assert_eq!(firm.balance_of(payee(0)).await, transfers.map(amount).sum::<u64>());
-    let feed = server.api.feed_of(1 + COUNT as usize).await;
-    assert_eq!(feed[COUNT as usize]["balance"], firm.balance().await);
+    let balance = firm.balance().await;
+    let is_whole = |feed: &Vec<Value>| feed.last().unwrap()["balance"] == balance;
+    let mut feed = until(async || Some(server.api.feed_of(1).await).filter(is_whole)).await;
+    // A withdrawal that a block refuses for want of room costs a fee, and is sent anew.
+    feed.retain(|it| it["cause"] != "fee");
     let debit = |it: &Value| {
         let paid = -it["change"].as_i64().unwrap() - it["fee"].as_i64().unwrap();
         (it["payout"].as_str().unwrap().to_owned(), paid as u64)
