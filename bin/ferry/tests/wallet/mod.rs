@@ -2,6 +2,7 @@
 
 mod advances;
 mod custody;
+mod custody_under_load;
 mod devnet;
 mod dropped;
 mod expiry;
