@@ -14,6 +14,7 @@ addresses closed with nobody to renew them. In a trial, a coin paid to one was n
 
 A stranger can't choose `fast`. Two rosters with the same members share a script, and the row that was opened last gets its deposits, so a stranger's opening copies `fast` from that row.
 A stranger can make a deposit of their own appear in an account's list, with their own refund key. It is a gift if it is minted, so a business goes by the refund key, and by mints.
+That first seemed harmless to wallets, and [was not](bugs/N770-strangers-deposit-shown-as-own.md).
 
 | a request opens | |
 | --- | --- |

@@ -60,6 +60,7 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public
     txid: (ending ?? spender)?.txid ?? null,
     confirmations: ending ? params.burial_blocks : spender ? tip - spender.height + 1 : 0,
     minted: ending?.amount ?? null,
+    refund_key: row.refundKey,
     fast: row.fast,
     advanced: row.advance?.paid ?? null,
     advanced_height: row.advance?.at ?? null,

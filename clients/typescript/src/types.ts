@@ -150,6 +150,8 @@ export interface Deposit {
   confirmations: number;
   /** It went to the lender if there was an advance. */
   minted: number | null;
+  /** The key that can take it back, unless Quay has forgotten it. It says whose address was paid. */
+  refund_key?: Hex;
   /** Whether a lender may advance it. */
   fast: boolean;
   /** What a lender paid the account for it. That is final, whatever becomes of the deposit. */

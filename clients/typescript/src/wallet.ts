@@ -348,8 +348,14 @@ export class Wallet {
     return this.submit(this.sign({ bridge: { cancel: { withdrawal } } }));
   }
 
-  deposits(paging?: Paging): Promise<Page<Deposit>> {
-    return this.bridge.deposits(this.account, paging);
+  async deposits(paging?: Paging): Promise<Page<Deposit>> {
+    const page = await this.bridge.deposits(this.account, paging);
+    return { ...page, items: page.items.filter((it) => this.#isOwn(it)) };
+  }
+
+  /** A deposit that another key can take back is the wallet's only once the account has its coins. */
+  #isOwn({ refund_key, minted, advanced }: Deposit): boolean {
+    return refund_key === this.keys.refundKey || minted !== null || advanced !== null;
   }
 
   /** As `bridge.deposit`, but one that Quay has forgotten is followed on Keelchain to its Refund. */
@@ -384,6 +390,7 @@ export class Wallet {
       { account: this.account, scripts, cursor },
       signal,
     )) {
+      if (news.kind === "deposit" && !this.#isOwn(news.item)) continue;
       if (!coins && news.kind === "coins") continue;
       if (!coins && news.kind === "head") news = { ...news, coins_height: null };
       reopener.hear(news);
@@ -392,12 +399,11 @@ export class Wallet {
   }
 
   /** The newest crossings as they are, and then as they change, until `signal` or a `break`. */
-  updates(signal = new AbortController().signal, limit = 25): AsyncGenerator<Update> {
-    return updates(
-      this.bridge,
-      { account: this.account, limit, news: (signal) => this.news({ signal }) },
-      signal,
-    );
+  async *updates(signal = new AbortController().signal, limit = 25): AsyncGenerator<Update> {
+    const news = (signal: AbortSignal) => this.news({ signal });
+    for await (const it of updates(this.bridge, { account: this.account, limit, news }, signal)) {
+      if (it.kind !== "deposit" || this.#isOwn(it.item)) yield it;
+    }
   }
 
   /** Deposits that are not yet swept or refunded, on Keelchain's word alone. */

@@ -227,11 +227,15 @@ impl Bridge {
 
     /// The account's deposits in Quay's state that are not among `known`, and whether a node has
     /// named all that it has. An address's row lists only its latest, and Keelchain only those unswept.
+    ///
+    /// Anyone can make an address for the account, so a deposit with another refund key than that of
+    /// `terms` counts only once the account has its coins.
     pub async fn other_deposits(
         &self,
-        account: AccountId,
+        terms: DepositTerms,
         known: &BTreeSet<OutPoint>,
     ) -> Result<(Vec<(OutPoint, DepositProgress)>, bool), Error> {
+        let account = AccountId(terms.account);
         let (named, mut found) = (self.quay.deposits_of(account).await?, Vec::new());
         let mut seen = known.clone();
         for cursor in &named {
@@ -239,6 +243,9 @@ impl Bridge {
                 && seen.insert(outpoint)
                 && let Some(row) = self.quay.read(&keys::deposits(&outpoint)).await?.value
                 && row.account() == account
+                && (row.terms == terms
+                    || row.advance.is_some()
+                    || matches!(row.status, DepositStatus::Minted { .. }))
             {
                 found.push((outpoint, self.progress_by_row(outpoint, Some(row)).await?));
             }

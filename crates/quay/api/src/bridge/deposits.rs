@@ -1,6 +1,6 @@
 //! How far a deposit has come.
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Txid, XOnlyPublicKey};
 use params::KeelHeight;
 use quay_state::bridge::{Deposit, DepositStatus, PlanStage};
 use quay_state::{AccountAddress, Amount, Blob, State, keys};
@@ -60,6 +60,10 @@ pub struct DepositView {
     /// and otherwise to the account.
     #[schema(value_type = Option<u64>, required)]
     pub minted: Option<Amount>,
+    /// The key that can take it back, which says whose address was paid. Anyone can make an address
+    /// for an account with a key of their own.
+    #[schema(value_type = Hex32)]
+    pub refund_key: XOnlyPublicKey,
     /// Whether a lender may advance it.
     pub fast: bool,
     /// What a lender paid the account for it. That is final, whatever becomes of the deposit.
@@ -100,6 +104,7 @@ impl DepositView {
             txid: spend.map(|(txid, _)| txid),
             confirmations: spend.map_or(0, |(_, depth)| depth),
             minted,
+            refund_key: deposit.terms.refund_key,
             fast: deposit.fast,
             advanced: deposit.advance.map(|it| it.paid),
             advanced_height: deposit.advance.map(|it| it.at),

@@ -164,7 +164,7 @@ impl Session {
             }
             listed.extend(outpoints);
         }
-        let (others, is_all) = match self.bridge.other_deposits(self.signer.id(), &listed).await {
+        let (others, is_all) = match self.bridge.other_deposits(self.keys.terms(), &listed).await {
             Err(Error::Quay(quay_client::Error::Unavailable(_))) => (Vec::new(), false),
             others => others?,
         };
