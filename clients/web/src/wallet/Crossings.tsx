@@ -102,7 +102,9 @@ export function useCrossings(account: Account) {
       withdrawalCrossing(row, clock, keelchain?.payouts.get(row.id)),
     ),
     ...depositCrossings(quay?.deposits ?? [], payments, clock),
-  ].sort(inOrderOfInterest);
+  ]
+    .filter((it) => !isFinished(it) || it.height >= (quay?.reachedHeight ?? 0))
+    .sort(inOrderOfInterest);
   const why = quay?.hasDeepReorg ? "halted" : account.isQuayDown ? "down" : null;
   return { crossings: why ? crossings.map((it) => stopped(it, why)) : crossings, clock };
 }

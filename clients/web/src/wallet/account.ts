@@ -56,6 +56,8 @@ interface OnQuay {
   deposits: Deposit[];
   withdrawals: Withdrawal[];
   hasOlder: boolean;
+  /** The Keelchain height that both lists reach back to. Together they would have gaps below it. */
+  reachedHeight: number;
   /** Whether crossings that have left Quay's state are listed too. */
   hasArchive: boolean;
   keelchainHeight: number;
@@ -266,8 +268,13 @@ export async function readQuay(wallet: Wallet, pages: number): Promise<OnQuay> {
     readPages((cursor) => wallet.deposits({ cursor, limit: PAGE_SIZE }), pages),
     readPages((cursor) => wallet.withdrawals({ cursor, limit: PAGE_SIZE }), pages),
   ]);
+  const reachedHeight = Math.max(
+    (deposits.next_cursor && deposits.items.at(-1)?.mined_height) || 0,
+    (withdrawals.next_cursor && withdrawals.items.at(-1)?.requested_height) || 0,
+  );
   return {
     balance,
+    reachedHeight,
     deposits: deposits.items,
     withdrawals: [...withdrawals.items, ...(await readOpen(wallet, withdrawals.state_cursor))],
     hasOlder: deposits.next_cursor !== null || withdrawals.next_cursor !== null,

@@ -32,6 +32,17 @@ test("every open withdrawal is read, however many newer ones there are", async (
   assert.deepEqual([reads, read.hasOlder], [4, true]);
 });
 
+test("activity goes back only as far as the list that is cut short", async () => {
+  const reached = async (next_cursor: string | null) => {
+    const items = [{ requested_height: 90 }, { requested_height: 70 }];
+    const withdrawals = async () => ({ items, next_cursor, state_cursor: null });
+    const deposits = async () => ({ items: [{ mined_height: 10 }], next_cursor: null });
+    const wallet = { balance: async () => 0, deposits, withdrawals } as unknown as Wallet;
+    return (await readQuay(wallet, 1)).reachedHeight;
+  };
+  assert.deepEqual([await reached("5"), await reached(null)], [70, 0]);
+});
+
 test("a deposit address that Quay has evicted is opened again", async () => {
   let [isOpen, openings] = [false, 0];
   const depositAddress = async () => (([isOpen, openings] = [true, openings + 1]), "address");
