@@ -111,3 +111,7 @@ Its 52 replicas take 1.2 to 1.3 GiB each, 64 more Keelchain nodes check every bl
 `scenarios/hosts/as-deployed.toml` was rehearsed once, on three loopback hosts and 4 shared cores, in the dev profile. It had all of its wallets and blocks, but 4 sequencers, 4 operators, a tenth of the load and no delays.
 One host, with a sequencer, an operator and a watcher, was killed at block 32.5 and started 24 s later, with the files that it had fetched emptied.
 It passed: nothing was refused, and the slowest 1% waited 7 blocks in and 2 out. A sequencer reached 1,361 MiB, an operator 1,249 and a Keelchain node 218.
+
+A second rehearsal had the full load and the three distances as [regions](../regions.md), with 4 sequencers, 8 operators and 400,000 wallets on 12 cores. The first region was dead for 8 of the run's 10 blocks.
+Nothing was refused, no promise broke, and the slowest 1% waited 9 blocks in and 4 out, **which leaves withdrawals no margin**. Confirmations took 762 ms at the median.
+It **failed** with 5 lots not yet taken, since its drain had been cut to 20 blocks to save time.
