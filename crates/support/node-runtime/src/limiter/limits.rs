@@ -21,8 +21,11 @@ pub struct Limits {
     pub connections: usize,
     /// The most listeners. The next is refused, so the other connections stay free for calls.
     pub listeners: usize,
-    /// The memory that all connections, calls and answers may hold together.
+    /// The memory that all connections, calls and answers may hold together, before any listener comes.
     pub budget_bytes: usize,
+    /// What the budget gains for each of the most listeners that there have been at once. A flood of
+    /// calls could otherwise fill the memory that is meant for them.
+    pub listener_bytes: usize,
 }
 
 impl Limits {
@@ -31,6 +34,7 @@ impl Limits {
         connections: 2 * OTHER_CONNECTIONS,
         listeners: OTHER_CONNECTIONS,
         budget_bytes: BUDGET_BYTES,
+        listener_bytes: 0,
     };
 
     /// As many listeners as fit in `memory_bytes`, and under this process's limit on open files.
@@ -42,7 +46,8 @@ impl Limits {
         Self {
             connections: listeners + OTHER_CONNECTIONS,
             listeners,
-            budget_bytes: BUDGET_BYTES + listeners * each_bytes,
+            budget_bytes: BUDGET_BYTES,
+            listener_bytes: each_bytes,
         }
     }
 }

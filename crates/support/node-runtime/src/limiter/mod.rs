@@ -111,6 +111,8 @@ pub(crate) struct Limiter {
     /// At least the number of lines in `accounts`, so that they are counted only near the limit.
     lines_at_most: AtomicUsize,
     listeners: Arc<Semaphore>,
+    /// The most listeners that there have been at once.
+    listeners_peak: AtomicUsize,
     budget: Arc<Semaphore>,
     refusals: Arc<Semaphore>,
     accepted: AtomicU64,
@@ -173,6 +175,7 @@ impl Limiter {
             accounts: Mutex::default(),
             lines_at_most: AtomicUsize::new(0),
             listeners: Arc::new(Semaphore::new(limits.listeners)),
+            listeners_peak: AtomicUsize::new(0),
             budget: Arc::new(Semaphore::new(limits.budget_bytes)),
             refusals: Arc::new(Semaphore::new(REFUSALS_MAX)),
             accepted: AtomicU64::new(0),
@@ -195,6 +198,17 @@ impl Limiter {
 
     fn listening(&self) -> usize {
         self.limits.listeners - self.listeners.available_permits()
+    }
+
+    fn grow_for_listeners(&self) {
+        let listening = self.listening();
+        let peak = self.listeners_peak.fetch_max(listening, Ordering::Relaxed);
+        self.budget.add_permits(listening.saturating_sub(peak) * self.limits.listener_bytes);
+    }
+
+    fn budget_bytes(&self) -> usize {
+        let peak = self.listeners_peak.load(Ordering::Relaxed);
+        self.limits.budget_bytes + peak * self.limits.listener_bytes
     }
 
     fn sample(&self) {
@@ -277,7 +291,7 @@ impl Caller {
 
     /// The memory that all of the server's calls hold now.
     pub fn server_held_bytes(&self) -> usize {
-        self.limiter.limits.budget_bytes - self.limiter.budget.available_permits()
+        self.limiter.budget_bytes().saturating_sub(self.limiter.budget.available_permits())
     }
 
     /// How many calls the server has turned away before they reached a route, or in place of its answer.

@@ -53,6 +53,7 @@ impl Caller {
             && let Some(permit) = take(&self.limiter.listeners, Some(self), of_line).await
         {
             self.line.listening.get_or_init(|| permit);
+            self.limiter.grow_for_listeners();
         }
         of_line(&self.line) > 0
     }

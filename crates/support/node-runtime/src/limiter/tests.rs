@@ -46,6 +46,19 @@ async fn listeners_past_the_limit_are_refused_unless_one_address_has_far_more() 
     assert_eq!(hung_up(&crowd), [false; 3]);
 }
 
+#[tokio::test]
+async fn the_listeners_memory_joins_the_budget_only_as_they_come() {
+    let limiter = Limiter::within(Limits { listener_bytes: 100, ..Limits::MEMBER });
+    for (at_once, gained_bytes) in [(0, 0), (2, 200), (1, 200), (3, 300)] {
+        let crowd = Vec::from_iter((0..at_once).map(|_| limiter.admit(MEMBER.into(), 9)));
+        for caller in &crowd {
+            assert!(caller.start_listening().await);
+        }
+        crowd.iter().for_each(|caller| drop(caller.leave(&mut limiter.accounts.lock())));
+        assert_eq!(limiter.budget.available_permits(), BUDGET_BYTES + gained_bytes);
+    }
+}
+
 #[test]
 fn room_is_made_only_at_the_cost_of_a_far_greedier_address() {
     let limiter = Limiter::new();
