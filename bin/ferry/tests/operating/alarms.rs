@@ -169,6 +169,8 @@ async fn a_missing_index_fails_doctor_and_the_duty_that_needs_it() {
         let failed = failures(&mut doctor(&site.config(operator))).await;
         assert!(failed.iter().any(|check| check == "indexes"), "{failed:?}");
     }
+    // The index isn't needed for coins that the mempool spends, as it may all of the operator's by now.
+    controls.mine(1).await.unwrap();
     let reason = site.until_raised(operator, "duty_failing").await;
     assert!(
         reason.contains("reading the mempool") && reason.contains("txospenderindex"),
