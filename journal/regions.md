@@ -24,3 +24,14 @@ Loss and slow start. A timeout on `connect` alone never fires. Loopback's socket
 ## Where the users are
 
 The users and the miner are as near as the first region, and a fault on that region spares them. They stand for the world outside, which doesn't vanish with a data centre. So confirmations are timed from one place.
+
+## First runs
+
+Each is one run of `scenarios/three-continents.toml` on seed 1, in the dev profile on a shared machine. Neither broke a promise or refused a request. It has not been run at its full load.
+
+| form | slowest 1%, blocks in and out | confirmations, ms: median, slowest 1% | verdict |
+| --- | --- | --- | --- |
+| 4 sequencers and 4 operators on one Keelchain node, 12 blocks of 2 s, `--load 0.01` | 10, 4 | 380, 935 | passed |
+| All 68 nodes on 12 cores, `--load 0.25` | **11**, 4 | 354, 1,047 | **failed**: the limit on deposits is 10 |
+
+The late deposits weren't traced. Sequencers accused members only within about 2 s of the cut, so distance alone suspended nobody.
