@@ -60,10 +60,15 @@ Dev profile, on 8 cores of a shared machine: 4 sequencers, 4 operators, the same
 | First version | 1,491 | 4.6 |
 | Streams that are catching up queue apart, three at a time | 403 | 4.9 |
 
+The longest wait was still 3,054 ms, since a stream that had queued called itself caught up with a block from before its wait. It now reads the head after the wait.
+A later run of that size, behind two upstream relays with no index, gave p99 608 ms, a longest wait of 689, and all caught up in 11.5 s. The machine was busier and the
+index had changed too, so those two changes have no figures of their own.
+
 In Chromium on a devnet, whose page polled ten times as often as a real bridge's, an idle wallet made 1,580 calls in a minute before and none after (`idle.test.ts`).
 
 ## Wrong guesses
 
 - We expected accepting 15,000 connections to be the danger. That took under 2 s. It was their queries for missed payments that held up everyone else's news, in the index's pool of four readers.
 - We expected the stream to replace all polling. A browser test then waited for good for "Fee too low": fee estimates are nobody's news. The web wallet polls while a payment waits for its block.
+- The listeners' memory was first simply added to the limiter's budget, so a flood of any calls could take it. `floods_leave_memory_bounded` caught a relay at 1 GiB. The budget now grows only as listeners come.
 - A listener is charged 40 KiB, and measured 43.
