@@ -2,6 +2,8 @@
 
 **The three tables with a row for each wallet are sorted layers that never change. The others stay in `imbl`'s B-tree.**
 
+Rows have since been [ordered by their paths in the trie](ten-million-wallets.md), and take 66 bytes.
+
 ## The problem
 
 Once [the trie was in arenas](state-in-arenas.md), the B-tree was as dear as the trie: 42% of a written row, against 44% (`perf`, 400,000 accounts).

@@ -84,3 +84,30 @@ So our aim of 2% in the second half is missed, with 10 to 14% until `addresses_m
 Closing idle addresses would flatten it at once. We haven't, because a payment to a closed address isn't minted until its owner's wallet opens it again, and exchanges pay old addresses.
 
 **Wrong guess:** that the allocator's empty pages were creeping. They are over half of a node, but they had all but stopped growing by block 800. An [earlier trial](archive.md#results) with capped addresses grew 6% from block 700 to 1,300, and this one did not.
+
+## With the bounds set low
+
+Two runs of the peak's traffic had 4 sequencers, 400,000 wallets and about one block a second, on 4 cores of a shared machine. The first was `4671558f` in the release profile, with the default bounds.
+The second had [the smaller trie](ten-million-wallets.md) in the dev profile, `--set addresses_max=30000` and 64 MiB of `old_blocks_bytes`. Both were meant for 2,000 blocks, and were ended early because the machine ran short of memory.
+Figures are MiB, each the median of one node's samples.
+
+| up to block | 400 | 600 | 800 | 1,000 | 1,200 | 1,400 | 1,800 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Defaults: a sequencer's memory | 798 | 822 | 912 | 924 | 924 | 991 | 1,069 |
+| an operator's | 605 | 654 | 727 | 764 | 771 | 796 | 841 |
+| a sequencer's disk | 390 | 647 | 865 | 980 | 1,087 | 1,238 | 1,399 |
+| an operator's | 347 | 532 | 611 | 629 | 644 | 661 | 685 |
+| Low bounds: a sequencer's memory | 856 | 915 | 988 | 986 | 1,027 | 1,024 | |
+| an operator's | 771 | 798 | 878 | 873 | 915 | 930 | |
+| a sequencer's disk | 430 | 599 | 810 | 883 | 926 | 929 | |
+| an operator's | 384 | 496 | 597 | 606 | 616 | 630 | |
+
+Each file was sampled by itself. The log stopped at 382 MiB, old blocks at their bound, and the engine's folder near 370. **With the defaults, two things are still growing at block 2,000**: old blocks, towards 16 GiB, and open addresses.
+Both bounds are defences, for an absent operator and for a payer to an old address, so we left them. With low bounds the last 600 blocks still added 4 to 6%.
+Rows that come with a wallet's first crossing, and the vault's lots, are the growth that we know of; we didn't weigh them.
+
+The second run's nodes were larger than the first's. They were short of CPU, and [kept their last eight states](ten-million-wallets.md#wrong-guesses) however large the blocks were, which has been changed since.
+After block 1,400 other work took most of their cores, and a sequencer reached 1,375 MiB.
+
+**A third of a node is the allocator's huge pages.** Four relays followed that cluster side by side for 100 s. The default ended at 831 MiB, and `MIMALLOC_ALLOW_THP=0` at 557, for 4% more CPU.
+Keeping huge pages but purging parts of them gave 665, and a tenth of the purge delay added nothing to turning them off.

@@ -86,6 +86,8 @@ A cluster of 4 sequencers and 12 operators played 14 blocks of the peak on 12 co
 
 ## What is left
 
+[Ten million wallets](ten-million-wallets.md) has since taken up the first two of these.
+
 **Memory rose, and the aim of 1.5 GiB with 10 million wallets is missed.** A row takes 82 bytes in the trie, about 35 more of room to append, and 58 in its table (derived).
 The allocator also keeps a compacted arena for some seconds: with no such delay, 4,000,000 accounts took 704 MiB in place of 1,015.
 The way to the aim is to stop keeping each account twice. Compaction could leave, for a cold bucket, only the first bytes of its accounts' ids, and a write or a proof would hash those rows again from the table.

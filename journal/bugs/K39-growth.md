@@ -34,3 +34,6 @@ An independent review, which ran nothing, refuted the claim that accounts must k
 If requests expired at a height that their sender signs, which [K13](K13-overload.md) wants too, an empty account could be dropped once its last request had expired. That changes every client.
 
 Requests now [expire](../expiry.md), accounts forget old runs of nonces, and [empty accounts are deleted](../empty-accounts.md), which also says what still grows.
+
+A wallet now takes [about 90 bytes of memory](../ten-million-wallets.md), and an index [half of what it did](../packing-the-index.md). An index still keeps every crossing for good, which is its job.
+[Flat memory](../memory.md#with-the-bounds-set-low) has what grows in a member, file by file.
