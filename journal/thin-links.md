@@ -10,7 +10,7 @@ The runs are of `scenarios/trade-offs/thin-members.toml` and `thin-quorum.toml`,
 | cause | change | before | after |
 | --- | --- | --- | --- |
 | A message had 5 s | 16 KiB have 5 s to be read, and 128 KiB have 60 s to be written | 7 Mbit/s (derived) | 4 MiB cross 64 kbit/s, in a unit test |
-| A fetch had 500 ms, and a late answer was dropped | Fetches have a clock of their own, which slows when more peers' echoes are late than cheats explain | At 3 Mbit/s, a sequencer took in 23 MB in 75 s, and gained no block | It was level within 25 s, after 5 MB |
+| A fetch had 500 ms, and a late answer was dropped | Fetches have a clock of their own, which slows when more peers' echoes are late than cheats explain | At 3 Mbit/s, a sequencer took in 23 MB in 75 s, and gained no block | It was level within 25 s in one run, after 5 MB, and within 65 s in another, after 18 |
 | Overdue requests were resent four times a second | Once for each confirmed block | 2 Mbit/s to each peer during a stall (derived) | Nothing during a stall |
 | A block that outlasted the longest timeout was proposed again for ever | While the links are clogged, a block has at most twice its parent's requests, or half of them if Quay is stuck | | Not measured by itself |
 | A follower left a source that took 150 ms, and then raced four over the same link | It times a source in the middle of a frame, and stays once more nodes have been slow than can cheat | A block had to arrive in about 16 s, on a quarter of the link (derived) | At 1 Mbit/s an operator was level within 80 s |
@@ -29,5 +29,5 @@ link is to blame. The price is that a cheat who sends part of a frame now holds 
 
 ## What is left
 
-When every quorum needs the thin link, Quay gets through, but slowly. THINQUORUM
+When every quorum needs the thin link, Quay gets through, but slowly. At 4 Mbit/s the burst took 60 s, with a stall of 27 s, and 145 requests were refused.
 Users resend each batch to other sequencers every few seconds, over the same link.

@@ -1,7 +1,7 @@
 # N370: With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
 
-Status: open
-Tests: `bad_week_on_slow_disks` (expected to fail)
+Status: fixed
+Tests: `bad_week_on_slow_disks`
 
 ## How it shows
 
@@ -24,11 +24,11 @@ The run with a p99 of 16 does look bound by its disks, since Quay made 12 to 15 
 Each Quay block waits for many syncs in a row: about 700 ms a block is over 20 of them (derived). A deposit needs several blocks, for its plan, its graphs and its mint, and each fault of the scenario costs a few more.
 These Keelchain blocks are 300 times as fast as real ones, so on a real chain the same disk would cost seconds, and no block.
 
-## What to try
+## Fix
 
-Fewer syncs in a row for each block, and fewer blocks for each deposit. Long round trips need the same.
+Most of those syncs created and deleted a file for each view, or saved a certificate. [Votes now go to one journal](../syncs-in-a-row.md), and a block waits for 5 syncs, not 15.
+Quay makes about 8 blocks to each of Keelchain's. Three full runs of a release build, on 8 cores each, passed with a p99 of 11, 10 and 11. One of 66 blocks, in the dev profile on a busy machine, gave 11.
 
 ## The test
 
-It ends once 25 deposits, a quarter more than a 99th percentile allows, are sure to be late: they are unswept at a depth from which even the quickest mint would miss the limit. A crash, a broken promise in a finished run or
-any other missed limit fails it with other words. `bad_week` is its control: the same seed and victims with sound disks. A run that ends early is not audited.
+It now asks that the whole scenario pass, audit included. It ends early only if too many deposits are sure to be late. `bad_week` is its control: the same seed and victims with sound disks.

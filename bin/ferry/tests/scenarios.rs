@@ -44,18 +44,13 @@ fn bad_week() {
     assert_passes("bad-week");
 }
 
-/// It ends as soon as too many deposits are late. Any other failure has other words.
 #[test]
-#[should_panic(expected = "slow syncs made deposits late")] // Known issue N370.
 fn bad_week_on_slow_disks() {
     let out = tempfile::tempdir().expect("there is a temporary folder");
     let (week, scenario) = (file("bad-week"), out.path().join("scenario.toml"));
     let week = std::fs::read_to_string(week).expect("the scenario is shipped");
     std::fs::write(&scenario, week + include_str!("slow-disks.toml")).expect("there is room");
-    let mut failures = failures(bench(&scenario, out.path()).arg("--fail-fast"));
-    let late = failures.extract_if(.., |it| it.contains("deposit_wait_blocks_p99")).count();
-    assert_eq!(failures, [""; 0]);
-    assert_eq!(late, 0, "slow syncs made deposits late");
+    assert_eq!(failures(bench(&scenario, out.path()).arg("--fail-fast")), [""; 0]);
 }
 
 #[test]
