@@ -49,7 +49,7 @@ Elsewhere nothing changed:
 Only the last was built. The key's `Scheme` notes each signature, and the next sync is then a real one, which also saves all that came before. Other syncs wait for that one.
 So a crash can lose only certificates that came after the last vote. [The rejoin rule](rejoin.md) needs a signer to have saved how it reached the view that it voted in, and that still holds.
 
-`every_vote_is_on_the_disk_before_it_is_sent` kills a quorum 24 times, each just after a vote, and looks for the signatures on the disks. A test for equivocation wouldn't do, since the rejoin rule hides a lost vote.
+`every_vote_is_on_the_disk_before_it_is_sent` kills a quorum 24 times, each just after a vote, and looks for the signatures on the disks. A test for equivocation wouldn't do, since the rejoin rule hides a lost vote. With the sync of votes to finalize taken out by hand, it fails.
 
 **One journal has a cost that we first missed.** A damaged page used to lose one view, and now the journal cuts off all that follows it. So the log compares what was cut with the most that one sync writes, about two views.
 If more has gone, the node treats its disk as old, and waits for intact peers. It does so for that run only.

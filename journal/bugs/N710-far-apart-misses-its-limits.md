@@ -1,0 +1,12 @@
+# N710: On three continents, with 3-second blocks, twice the peak narrowly misses its limits
+
+Status: open
+Tests: none, since it takes a whole machine of 32 cores; `ferry bench scenarios/three-continents.toml` shows it
+
+## How it shows
+
+Three of four full-size runs had a deposits' p99 of 11 blocks, against a limit of 10. One of those also had a median confirmation of 619 ms against 600, and another a p99 of 1,521 ms against 1,500. Nothing was refused.
+
+## Cause, and what to try
+
+Signing a plan takes seconds on these links, and several random blocks can come in that time. With 10-minute blocks it would cost none (derived). [Round trips](../round-trips.md#what-is-left) has the runs, and what is left to cut.
