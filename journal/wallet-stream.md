@@ -63,6 +63,7 @@ Dev profile, on 8 cores of a shared machine: 4 sequencers, 4 operators, the same
 The longest wait was still 3,054 ms, since a stream that had queued called itself caught up with a block from before its wait. It now reads the head after the wait.
 A later run of that size, behind two upstream relays with no index, gave p99 608 ms, a longest wait of 689, and all caught up in 11.5 s. The machine was busier and the
 index had changed too, so those two changes have no figures of their own.
+The same again, once the budget grew with the listeners, gave 554 ms, 575 ms and 9.2 s.
 
 In Chromium on a devnet, whose page polled ten times as often as a real bridge's, an idle wallet made 1,580 calls in a minute before and none after (`idle.test.ts`).
 
