@@ -14,4 +14,8 @@ Tables of runs by commit are in [runs/](runs/README.md), and [bugs/](bugs/) has 
 | **Running it** | [Founding with no shared secret](ceremony.md) · [Status, doctor and alerts](running-a-node.md) · [TLS and the release](tls.md) · [Operators' and lenders' books](books.md) · [Failing disks](failing-disks.md) · [Clock steps](clock-steps.md) · [Changing the roster](changing-the-roster.md) · [Lots that never roll](lots-that-never-roll.md) · [Claims and Sweeps that never end](unfinished-claims.md) · [The web app](web-app.md) · [Moving coins](moving-coins.md) · [Users' mistakes](mistakes.md) · [The API and its client](bridge-api.md) · [An alarm for any failing duty](failing-duties.md) · [Replacing a payment](replacing-payments.md) · [The same in TypeScript](typescript-payments.md) · [Both wallets' vectors](wallet-vectors.md) · [Proven payments](proven-payments.md) · [A row for each change of a balance](balance-changes.md) |
 | **The code** | [The field's words](words.md) · [The tree, the binary and the checks](tree-and-binary.md) · [Folders, rows and circles](state-folders.md) · [Patches on patches](patches-on-patches.md) · [A new reader](a-new-reader.md) |
 | **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [Reads that share a call](shared-reads.md) · [Attestations](attestations.md) · [No trie](no-trie.md) · [Flat memory](memory.md) · [The archive](archive.md) · [The history](history.md) · [Faults at the peak](faults-at-peak.md) · [Five times the peak](five-times.md) · [The state store, again: in place, on disk, or in arenas](state-in-arenas.md) · [Accounts in sorted layers](accounts-in-layers.md) · [What Quay costs with nothing to do](fixed-cost.md) · [Work that doesn't grow with the vault](vault-index.md) · [Asking Keelchain less, and answering for less](asking-keelchain-less.md) |
+| **Distance** | [Keelchain as a network](keelchain-network.md) · [Ordinary lag costs only the lag](ordinary-lag.md) · [Syncs in a row](syncs-in-a-row.md) · [Round trips on three continents](round-trips.md) · [A thin link is slow, and not dead](thin-links.md) · [One authenticated channel between members](members-channel.md) · [Regions in scenarios](regions.md) |
+| **Many wallets** | [One stream for a wallet](wallet-stream.md) · [A relay's index of Keelchain's coins](coin-index.md) · [Ten million wallets](ten-million-wallets.md) · [Packing the index](packing-the-index.md) · [Deleting empty accounts](empty-accounts.md) |
+| **Recovery** | [Resuming after a deep reorg](resuming-after-a-reorg.md) · [Refounding](refounding.md) |
+| **Businesses** | [The wallet service](wallet-service.md) · [Accounts with a policy](policies.md) · [Watch-only addresses](watch-only.md) · [Cancelling a withdrawal](cancelling.md) |
 | **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) · [At production's timing](production-timing.md) · [What new seeds found](new-seeds.md) · [Invariants](invariants.md) · [Searching the order of blocks](search.md) · [One set of cheats, one world](test-lab.md) · [Were the changed tests as strict?](changed-tests.md) · [The test loop](test-loop.md) · [The rig: shipped settings, slow syncs and pauses](test-rig.md) |

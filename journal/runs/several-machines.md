@@ -115,3 +115,24 @@ It passed: nothing was refused, and the slowest 1% waited 7 blocks in and 2 out.
 A second rehearsal had the full load and the three distances as [regions](../regions.md), with 4 sequencers, 8 operators and 400,000 wallets on 12 cores. The first region was dead for 8 of the run's 10 blocks.
 Nothing was refused, no promise broke, and the slowest 1% waited 9 blocks in and 4 out, **which leaves withdrawals no margin**. Confirmations took 762 ms at the median.
 It **failed** with 5 lots not yet taken, since its drain had been cut to 20 blocks to save time.
+
+### On nine machines
+
+One run, at `ff8393ea` on seed 9101, on virtual EPYC machines of 8 cores, whose processors can differ by a factor of two and whose traffic goes through tunnels that use those cores. The first region's two hosts lost power at block 31.2, for 24 s.
+
+**No promise broke, but it failed four limits.** It refused 95,104 requests and paid 123,935 withdrawals of the 210,000 that it should have. The slowest 1% waited 16 blocks in and 10 out, against 10 and 4.
+Until the run began it kept up with twice the peak, and over all 47 blocks the median confirmation took 516 ms. A few seconds after the power was cut, Quay stalled for 16.7 s. The rehearsal, with 4 sequencers, had shown nothing of that.
+
+| region | each with its own Keelchain node | busy cores, mean | most | memory, GiB |
+| --- | --- | ---: | ---: | ---: |
+| first | the users and the miner | 1.1 | 3.9 | 2.3 |
+| first | 2 sequencers, 4 operators | 2.7 | 7.9 | 11.7 |
+| first | 1 sequencer, 6 operators | 2.8 | 7.9 | 13.5 |
+| second | 2 sequencers, 4 operators | 2.4 | 5.9 | 12.8 |
+| second | 1 sequencer, 6 operators | 2.2 | 7.0 | 14.3 |
+| second | 2 sequencers, 4 operators | 2.4 | 6.3 | 13.7 |
+| second | 1 sequencer, 6 operators | 2.1 | 7.4 | 14.0 |
+| third | 2 sequencers, 4 operators | 1.9 | 7.3 | 12.6 |
+| third | 1 sequencer, 6 operators | 2.5 | 7.0 | 13.9 |
+
+A sequencer reached 3,026 MiB, an operator 1,553 and a Keelchain node 519.
