@@ -194,9 +194,19 @@ impl Fork {
             let (accounts, burned) =
                 (quay_state::keys::accounts(&request.account), quay_state::keys::burned(&()));
             let fees = [accounts.bytes()[0], burned.bytes()[0]];
-            let [written, idle] = [&effects.writes, &idle.writes].map(|writes| {
-                Vec::from_iter(writes.iter().filter(|it| !fees.contains(&it.key[0])))
-            });
+            // Its nonce is spent too, so a sender that is left with nothing is queued for deletion.
+            let is_empty = effects.state.balance(&request.account) == Amount::ZERO;
+            let queued = effects
+                .state
+                .emptied
+                .iter()
+                .rfind(|((_, id), _)| is_empty && *id == request.account);
+            let queued = queued.map(|(key, _)| quay_state::keys::emptied(key));
+            let is_cost = |key: &[u8]| {
+                fees.contains(&key[0]) || queued.as_ref().is_some_and(|it| **it.bytes() == *key)
+            };
+            let [written, idle] = [&effects.writes, &idle.writes]
+                .map(|writes| Vec::from_iter(writes.iter().filter(|it| !is_cost(it.key))));
             assert_eq!(written, idle, "refused: {request:?}");
             let burned = effects.state.total_burned() - self.state.total_burned();
             assert_eq!(burned, request.fee.min(self.state.rules().fee / 2), "{request:?}");
