@@ -18,6 +18,9 @@ Quay then makes 2.5 blocks for each crossing. Nearly half of the growth was the 
 
 Each is one run on a shared machine. Sizes don't depend on the build's profile.
 
+Three more changes were then measured together: 64 headers to a certificate in place of 32, no stored root for a few outcomes, and zstd's level 9. They gave **1,461** over 1,153 crossings,
+but Quay made only 2.0 blocks a crossing in that run, which is part of the gain. At 300 times real time, 36,141 crossings took **1,010** each.
+
 ## Options
 
 | | why, or why not |

@@ -50,12 +50,29 @@ The cluster had 10 million wallets, 4 sequencers and 2 operators, the peak's cro
 
 No checkpoint was due yet, so those restarts read the genesis. The sequencer fetched a snapshot, and the operator caught up by blocks.
 
-For the trie's CPU, 4 sequencers and 12 operators played the peak with 400,000 wallets under `perf`, once each. `4671558f` in the release profile and the new trie in the dev profile both took 26,900 samples.
-So it is no dearer, and no gain is shown.
+`scenarios/ten-million.toml` then ran in the release profile on a quiet machine, twice side by side on 14 cores each, with `history_blocks = 1024`. Its first phase has 13,000 transfers a second.
+Both runs were cut off at 240 s, before the empty-disk nodes were healthy, so those have no figure and nothing was audited.
+
+| a sequencer, an operator | shipped allocator | `MIMALLOC_ALLOW_THP=0` |
+| --- | ---: | ---: |
+| Peak in that phase, MiB | **1,940, 1,663** | **1,595**, 1,385 |
+| Healthy after a restart with a full log, s | **5.6, 5.7** | **6.4, 7.1** |
+| Peak in the 20 s after that, at the peak's rates | **1,540**, 1,446 | 1,345, 1,337 |
+
+**So both aims are missed: 5 s narrowly, and 1,536 MiB in a sequencer.**
+
+For the trie's CPU, 4 sequencers and 12 operators played 24 s of the peak with 400,000 wallets under `perf`, once each, in the release profile on 8 cores of a shared machine. The later build has many other changes too.
+
+| samples | the trie's code | account tables | all SHA-256 | all copying and new pages | everything |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `4671558f` | 1,592 | 432 | 988 | 1,893 | 28,222 |
+| `ff8393ea` | 1,849 | 757 | 1,027 | 1,691 | 29,927 |
+
+Those four together rose by 9%. **No gain is shown, and the trie may be somewhat dearer.** An earlier pair, with the new trie in the dev profile, had equal totals.
 
 ## What is left
 
-- The margin is thin, and a node [grows by some hundreds of MiB](memory.md#with-the-bounds-set-low) over its first thousand blocks at this pace. So a long run would pass 1.5 GiB, unless huge pages are off.
+- A node also [grows by some hundreds of MiB](memory.md#with-the-bounds-set-low) over its first thousand blocks at this pace. Turning huge pages off once a large state has loaded is the next thing to try.
 - A wallet that has crossed has up to two more rows, and an open address.
 - An indexer's own copy of Quay is still written whole, after as many bytes of blocks. `flush = "rarely"` still hashes the whole state at each check.
 
