@@ -52,7 +52,7 @@ So a crash can lose only certificates that came after the last vote. [The rejoin
 `every_vote_is_on_the_disk_before_it_is_sent` kills a quorum 24 times, each just after a vote, and looks for the signatures on the disks. A test for equivocation wouldn't do, since the rejoin rule hides a lost vote. With the sync of votes to finalize taken out by hand, it fails.
 
 **One journal has a cost that we first missed.** A damaged page used to lose one view, and now the journal cuts off all that follows it. So the log compares what was cut with the most that one sync writes, about two views.
-If more has gone, the node treats its disk as old, and waits for intact peers. It does so for that run only.
+If more has gone, the node treats its disk as old, and waits for intact peers. A restart doesn't end that ([N830](bugs/N830-damaged-votes-forgotten.md)).
 
 bb0feab3's files are moved into the journal at the first start.
 

@@ -178,19 +178,13 @@ impl Voter {
         context: E,
         unsaved_vote: UnsavedVote,
     ) -> Result<VoteLog<E>, StartError> {
-        let (epoch, waiting) = (self.member.committee.epoch(), context.child("damage"));
+        let epoch = self.member.committee.epoch();
         let (log, is_whole) = VoteLog::open(context, &self.stores, epoch, unsaved_vote).await?;
         if !is_whole {
             tracing::warn!(
                 "its log of votes is damaged, so it waits for peers that have kept theirs"
             );
-            let (memory, mut status) = (self.memory.clone(), self.status.subscribe());
-            memory.lose();
-            waiting.spawn(async move |_| {
-                if status.wait_for(Status::has_rejoined).await.is_ok() {
-                    memory.restore();
-                }
-            });
+            self.memory.lose();
         }
         Ok(log)
     }

@@ -62,6 +62,11 @@ impl Mark {
         Ok(Self(path))
     }
 
+    fn remove(self) -> io::Result<()> {
+        fs::remove_file(&self.0)?;
+        File::open(self.0.with_file_name("."))?.sync_all()
+    }
+
     /// This needs no flush, since either name is true.
     fn date(self, height: u64) -> io::Result<Self> {
         let path = self.0.with_extension(height.to_string());
@@ -104,32 +109,40 @@ impl Provenance {
     }
 
     /// Marks the folder once the node has caught up or its owner consents, and keeps the mark dated.
+    /// The mark goes again if the folder turns out to lack votes, since nothing else would tell a restart.
     pub async fn keep(self, mut status: watch::Receiver<Status>) {
         let Self { memory, marks, mut mark, consent } = self;
-        if !memory.is_intact() {
-            tokio::select! {
-                Ok(_) = status.wait_for(Status::has_rejoined) => {}
-                () = take_consent(consent) => tracing::warn!("its owner has accepted its history"),
-            }
-            memory.restore();
-        }
         let mut dated = None;
         loop {
+            if !memory.is_intact() {
+                if let Some(old) = mark.take()
+                    && let Ok(Err(error)) = spawn_blocking(|| old.remove()).await
+                {
+                    tracing::warn!(%error, "can't remove the mark of an original folder");
+                }
+                tokio::select! {
+                    Ok(_) = status.wait_for(Status::has_rejoined) => {}
+                    () = take_consent(&consent) => tracing::warn!("its owner has accepted its history"),
+                }
+                memory.restore();
+                dated = None;
+            }
             let (height, marks, old) = (status.borrow().tip_height, marks.clone(), mark.clone());
             if dated.replace(height) != Some(height) {
                 let date = move || old.map_or_else(|| Mark::make(&marks), |it| it.date(height));
                 // After a failure the old mark stands, or the next block brings another try.
                 mark = spawn_blocking(date).await.ok().and_then(Result::ok).or(mark);
             }
-            if status.changed().await.is_err() {
-                return;
+            tokio::select! {
+                changed = status.changed() => if changed.is_err() { return },
+                () = memory.until_lost() => {}
             }
         }
     }
 }
 
-async fn take_consent(file: PathBuf) {
-    while tokio::fs::remove_file(&file).await.is_err() {
+async fn take_consent(file: &Path) {
+    while tokio::fs::remove_file(file).await.is_err() {
         tokio::time::sleep(CONSENT_GAP).await;
     }
 }
@@ -190,6 +203,35 @@ mod tests {
     #[test]
     fn the_original_stays_so_when_it_is_moved_or_its_modes_are_set() {
         assert!(is_original_after("mv data away; mv away data; chmod -R g+w data"));
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_turns_out_to_lack_votes_is_no_original_until_its_owner_consents() {
+        let data = tempfile::tempdir().unwrap();
+        mark_as_original(data.path()).unwrap();
+        let provenance = Provenance::of(data.path()).unwrap();
+        let (memory, marks) = (provenance.memory.clone(), provenance.marks.clone());
+        let status = watch::Sender::new(Status { tip_height: 1, ..Status::default() });
+        tokio::spawn(provenance.keep(status.subscribe()));
+        let until_dated = async |wanted: Option<&str>| {
+            let is_wanted = |mark: Option<Mark>| {
+                mark.as_ref().and_then(|it| it.0.extension()?.to_str()) == wanted
+            };
+            let looking = async {
+                while !Mark::find(&marks).is_ok_and(is_wanted) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(30), looking).await
+        };
+        until_dated(Some("1")).await.unwrap();
+        memory.lose();
+        until_dated(None).await.expect("a restart would take it for the original");
+        assert!(!memory.is_intact());
+
+        File::create(data.path().join(CONSENT_FILE)).unwrap();
+        until_dated(Some("0")).await.expect("its owner's consent is ignored");
+        assert!(memory.is_intact());
     }
 
     #[test]

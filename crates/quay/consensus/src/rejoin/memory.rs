@@ -2,36 +2,41 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use commonware_consensus::types::View;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{Committee, Seat};
 
 /// Whether this node's disk is known to be the one that it last voted from. Clones share it.
 #[derive(Clone, Debug)]
-pub struct Memory(Arc<AtomicBool>);
+pub struct Memory(watch::Sender<bool>);
 
 impl Memory {
     /// A disk that is not `is_intact` may be empty or old.
     pub fn new(is_intact: bool) -> Self {
-        Self(Arc::new(is_intact.into()))
+        Self(watch::Sender::new(is_intact))
     }
 
     /// Whether the node may vote without hearing from intact peers, and counts as one for them.
     pub fn is_intact(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        *self.0.borrow()
     }
 
     /// The disk has turned out to lack votes.
-    pub(crate) fn lose(&self) {
-        self.0.store(false, Ordering::Release);
+    pub fn lose(&self) {
+        self.0.send_replace(false);
+    }
+
+    /// Waits until it is not intact.
+    pub async fn until_lost(&self) {
+        let _never_closed = self.0.subscribe().wait_for(|is_intact| !is_intact).await.is_ok();
     }
 
     /// The node has caught up, or its owner answers for what it lacks.
     pub fn restore(&self) {
-        self.0.store(true, Ordering::Release);
+        self.0.send_replace(true);
     }
 }
 
