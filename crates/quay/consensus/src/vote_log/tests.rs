@@ -1,5 +1,8 @@
-use commonware_runtime::deterministic::{self, Context};
+use commonware_runtime::deterministic::{
+    self, Context, FaultConfig, PartialWriteMode, WriteConfig,
+};
 use commonware_runtime::{Runner, Supervisor, WriteOptions};
+use commonware_utils::Probability;
 
 use super::*;
 
@@ -36,8 +39,17 @@ impl Run {
 }
 
 async fn fill(disk: &impl Storage, partition: &str, view: u64, byte: u8) {
-    let (file, _) = disk.open(partition, &view.to_be_bytes()).await.unwrap();
-    file.write_at(0, vec![byte; PAGE_BYTES as usize], WriteOptions::SYNC).await.unwrap();
+    try_fill(disk, partition, view, byte).await.unwrap();
+}
+
+async fn try_fill(
+    disk: &impl Storage,
+    partition: &str,
+    view: u64,
+    byte: u8,
+) -> Result<(), commonware_runtime::Error> {
+    let (file, _) = disk.open(partition, &view.to_be_bytes()).await?;
+    file.write_at(0, vec![byte; PAGE_BYTES as usize], WriteOptions::SYNC).await
 }
 
 fn partitions() -> [String; 2] {
@@ -109,4 +121,39 @@ fn the_last_releases_votes_are_moved_in() {
             assert!(names_in(&context, &released).await.unwrap().is_empty());
         }
     });
+}
+
+/// Each cut tears the largest write that the log makes: two views that waited, and a vote.
+#[test]
+fn power_cuts_lose_no_saved_vote_and_are_not_taken_for_damage() {
+    const VIEWS_KEPT: u64 = 16;
+    let (mut runner, mut voted) = (deterministic::Runner::default(), 0u64);
+    for cut in 0..120 {
+        let run_until_the_cut = async move |context: Context| {
+            *context.storage_fault_config().write() = FaultConfig::default();
+            let run = Run::start(&context).await;
+            let (views, next) = (run.views().await, voted + 1 + cut % 23);
+            let mut saved = voted.saturating_sub(VIEWS_KEPT)..voted;
+            assert!(run.is_whole && saved.all(|it| views.contains(&(it, b'v'))), "cut {cut}");
+            for view in voted..next {
+                let old = view.wrapping_sub(VIEWS_KEPT).to_be_bytes();
+                run.log.remove("", Some(&old)).await.unwrap();
+                run.vote(view, b'v').await;
+            }
+            fill(&run.log, "", next + 1, b'c').await;
+            fill(&run.log, "", next + 2, b'c').await;
+            *context.storage_fault_config().write() = FaultConfig::default().write(WriteConfig {
+                failure_rate: Probability::new(1, 1).unwrap(),
+                retention_rate: Probability::new([5_000, 9_998, 10_000][cut as usize % 3], 10_000)
+                    .unwrap(),
+                mode: [PartialWriteMode::Prefix, PartialWriteMode::Subset][cut as usize % 2],
+            });
+            run.unsaved_vote.note();
+            try_fill(&run.log, "", next, b'v').await.unwrap_err();
+            next
+        };
+        let (next, disk) = runner.start_and_recover(run_until_the_cut);
+        (runner, voted) = (disk.into(), next);
+    }
+    assert!(voted * u64::from(PAGE_BYTES) > SECTION_BYTES, "the journal must begin a second file");
 }

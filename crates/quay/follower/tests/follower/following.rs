@@ -171,6 +171,30 @@ async fn a_node_that_drips_a_snapshot_doesnt_hold_a_follower() {
     );
 }
 
+/// No honest node can supply what this cheat withholds, so the follower must ask for another offer.
+#[tokio::test]
+async fn nor_does_one_that_offers_a_state_which_it_alone_holds() {
+    let (cheat, leader, follower) = (pruned_chain(), pruned_chain(), Chain::at_genesis());
+    (0..40).for_each(|_| drop(leader.grow(Vec::new())));
+    let (replica, was_asked) = (cheat.replica.clone(), Arc::new(AtomicBool::new(false)));
+    assert!(leader.replica.snapshot_piece(replica.head().height(), Default::default()).is_err());
+    let asked = was_asked.clone();
+    let first_piece_only = async move |call: Bytes| {
+        let Piece { height, subtrie } = quay_state::codec::decode(&call).unwrap();
+        let piece = replica.snapshot_piece_for(None, height, subtrie, 1).ok();
+        asked.fetch_or(piece.is_some(), Ordering::Relaxed);
+        wire::frames(piece.filter(|_| subtrie.depth() == 0).as_slice())
+    };
+    let cheat =
+        Router::new().route(Piece::PATH, post(first_piece_only)).fallback_service(cheat.router());
+    let urls = [serve(cheat), leader.serve(), leader.serve(), leader.serve()];
+    let options = quay_client::Options { first_choices: 1, ..Default::default() };
+    let client = Client::with_options(leader.replica.network().clone(), urls, options).unwrap();
+    tokio::spawn(follower::follow(follower.replica.clone(), client, &Monitor::new("test")));
+    reaches(&follower.replica, &leader.replica).await;
+    assert!(was_asked.load(Ordering::Relaxed));
+}
+
 /// A network file lists the operators after the sequencers, and any number of those may be gone.
 #[tokio::test]
 async fn operators_that_are_gone_dont_keep_a_client_from_a_verdict() {

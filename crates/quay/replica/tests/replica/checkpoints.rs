@@ -56,3 +56,26 @@ fn a_checkpoint_writes_little_of_a_state_that_has_changed_little() {
         assert_same_head(&open(), &chain.leader);
     }
 }
+
+/// Layers merge, go and are refreshed meanwhile, and none may be left over from an earlier checkpoint.
+#[test]
+fn each_of_many_checkpoints_in_a_row_loads_as_the_whole_state() {
+    let (chain, log, checkpoint) = (Chain::new(3_000), Counted::default(), Counted::default());
+    let open = |log, checkpoint| {
+        let options = replica::Options { history_bytes: 0, ..forgetful() };
+        Replica::open_on(log, checkpoint, &chain.genesis, options).unwrap()
+    };
+    let copy = |file: &Counted| {
+        let (copy, mut bytes) = (Counted::default(), vec![0; file.len().unwrap() as usize]);
+        file.read(0, &mut bytes).unwrap();
+        copy.set_len(bytes.len() as u64).and_then(|()| copy.write(0, &bytes)).unwrap();
+        copy
+    };
+    let (follower, mut checkpoints) = (open(log.clone(), checkpoint.clone()), 0);
+    for round in 0..60 {
+        follower.confirm(vec![chain.grow(1, [150, 3, 400, 40][round % 4])]).unwrap();
+        checkpoints += u32::from(checkpoint.1.swap(0, Relaxed) > 0);
+        assert_same_head(&open(copy(&log), copy(&checkpoint)), &chain.leader);
+    }
+    assert!(checkpoints > 16, "only {checkpoints}, so not every layer was refreshed");
+}

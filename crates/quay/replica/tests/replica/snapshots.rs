@@ -1,6 +1,6 @@
 //! Syncing state from a peer that may lie, while the chain moves on.
 
-use quay_proof::SnapshotPiece;
+use quay_proof::{CertifiedHeader, SnapshotPiece};
 use quay_state::*;
 use replica::{HistoryError, Options, Restore, SnapshotError};
 
@@ -96,6 +96,19 @@ fn a_peer_cannot_make_a_download_endless() {
 
     head.header.state_bytes = u64::MAX;
     assert!(matches!(Restore::new(chain.network(), head), Err(SnapshotError::Unproven(_))));
+}
+
+#[test]
+fn nor_can_a_quorum_that_certifies_too_small_a_size() {
+    let chain = Chain::new(10);
+    let mut blocks = chain.grow(1, 1).blocks;
+    let height = chain.leader.snapshot().unwrap().header.height;
+    let piece = chain.leader.snapshot_piece(height, Subtrie::default()).unwrap();
+    blocks[0].header.state_bytes -= 1;
+    let header = blocks[0].header.clone();
+    let head = CertifiedHeader { header, certificate: chain.certify(blocks).certificate };
+    let added = Restore::new(chain.network(), head).unwrap().add(piece);
+    assert!(matches!(added, Err(SnapshotError::TooLarge)));
 }
 
 #[test]
