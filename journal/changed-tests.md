@@ -649,3 +649,27 @@ No independent review has read this. The guide to running a node now repeats its
 Quay's lag behind half-second blocks is the likely cause (reasoned), and that refusal is documented.
 
 The cause was [N592](bugs/N592-no-room-with-idle-lanes.md), and the guide is as it was again.
+
+## The changes for distance and size
+
+[An independent review](runs/review-of-distance-and-size.md) read these changes, all since `4671558f`. It didn't run the planted bugs or the full-size scenarios.
+
+| what changed | verdict |
+| --- | --- |
+| `shedding_tests`: a door has a twelfth of the light load. The intake's fixture has 10,000 waiting, not 5,000 | **Looser, by the new rule.** They now stand for a flood at all twelve doors. As floods at one door alone, three fail: all 10,000 requests of one are taken, not 1,200, and another waits 2.25 s, past its bound |
+| The follower's dripped and unfinished snapshots | **Looser:** honest nodes now supply the pieces, so no offer was ever given up. **Restored** by `nor_does_one_that_offers_a_state_which_it_alone_holds` |
+| `a_peer_cannot_make_a_download_endless`: `FalsePiece` for `TooLarge` | **Looser:** nothing tested the bound on size. **Restored** by `nor_can_a_quorum_that_certifies_too_small_a_size` |
+| K40's test: the honest caller has a login | **Narrower.** A caller with none still waits behind a flood from its own address |
+| `nothing_is_signed_while_behind_…` | By the new rule: heartbeats pass within two blocks. The seal is still refused |
+| Fuzz `cosigner_calls`. The test of the memory of replays is deleted | Narrower, but `wiretaps::` replays a call and garbles an answer. No test garbles a call |
+| The other cosigner tests, and `trust::captors` | As strict, or stricter: a call in the clear is refused |
+| `bad_week_on_slow_disks`, `a_tampered_snapshot_is_refused` | Stricter |
+| The simulation goes on while a free lot is spent on Keelchain | Stricter: every closing check still runs, and a lot that stays so leaves the run unfinished |
+| The audit excuses a stuck or split node | As strict for every older fault. **Too kind to the new ones:** it excuses a member that has a spare node too. Only `members_with_a_second_node_…` holds that promise |
+| The audit takes a snapshot's rows in any order, and knows policies and cancels | As strict: the same pairs of lots and leavers are checked. The rest adds checks |
+| Cheats send to the miner, and list their accomplices' claims lazily | The same attacks, with no relay to wait for |
+| `a_missing_index_fails_doctor_…` mines a block | As strict. The alarm is due only once a duty needs the index |
+| The checker's P62: a fee may match a quote of the later block that it landed in | Looser, and no further than the promise. Within one block it is as before |
+| The browser's liars: the test fires `visibilitychange` | As strict on each lie. An idle page no longer reads those routes |
+| Tests of a stopped bridge reorg past the founding, or drop a Sweep | The same assertions, by the new rule |
+| `entries_resume_after_any_key`, `far_apart`, `questions_about_snapshots_…`, fuzz `quay_snapshots`, schema 5's index, new arguments and renames | As strict, or deleted with what it tested |
