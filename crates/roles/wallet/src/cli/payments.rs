@@ -170,6 +170,12 @@ impl Session {
     /// Ties this command's `--id` to its `order` for good.
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
+        ensure!(
+            self.memory().named.contains_key(&hash)
+                || self.memories().all(|it| !it.named.contains_key(&hash)),
+            "nothing was sent: this wallet has used that --id on another network, such as one that \
+             this one replaces. If the payment doesn't count here, give it another --id"
+        );
         let named = self.memory().named.entry(hash);
         let first =
             &named.or_insert_with(|| Named { order: order.clone(), ..<_>::default() }).order;

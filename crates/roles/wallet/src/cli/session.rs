@@ -219,6 +219,11 @@ impl Session {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
     }
 
+    /// What the wallet remembers of every network.
+    pub(super) fn memories(&self) -> impl Iterator<Item = &Memory> {
+        self.file.networks.values()
+    }
+
     fn remembered(&self) -> Option<&Memory> {
         self.file.networks.get(&self.bridge.quay.network().id)
     }
