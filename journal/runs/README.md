@@ -11,6 +11,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [Several machines](several-machines.md) | Five times the peak, three regions, and a thousand blocks |
 | [The simulation and the fuzzer](simulation-and-fuzzing.md) | Campaigns of seeds and inputs, and following the guides by hand |
 | [The independent checks](independent-checks.md) | Every scenario, judged by two checkers |
+| [A review of recovery](review-of-recovery.md) | Attacks on resuming, refounding and the recovery leaves, and the runbook by hand |
 | [The check of the promises](promise-check-2027-01.md) | January 2027: 71 promises, judged from outside while nodes fail |
 | [A second check of the promises](promise-check-2027-01-b.md) | January 2027: new seeds and episodes, and scenarios with cheats |
 | [A third check of the promises](promise-check-2027-01-c.md) | January 2027: the rows that were left out, and hung disks, bad links and hot backups |

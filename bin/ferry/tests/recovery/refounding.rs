@@ -86,7 +86,8 @@ impl<'a> Members<'a> {
         let mut wallet = json(desk.run("wallet new --no-passphrase --json").await);
         let address: Address<NetworkUnchecked> =
             serde_json::from_value(wallet["keelchain_address"].take()).unwrap();
-        let script_pubkey = address.assume_checked().script_pubkey();
+        let address = address.assume_checked();
+        let script_pubkey = address.script_pubkey();
         bridge
             .controls
             .fund(&[TxOut { value: Amount::from_int_btc(50), script_pubkey }])
@@ -101,6 +102,10 @@ impl<'a> Members<'a> {
             .await;
         let forecast = json(desk.run(&format!("ceremony show deed.json {old} --json")).await);
         let fingerprint = forecast["fingerprint"].as_str().unwrap();
+        let shown = desk.run(&format!("ceremony show deed.json {old}")).await;
+        for line in ["New sequencer 3", "New operator  1", "Any 3 of those 4", "turn_ms = 200"] {
+            assert!(shown.contains(line), "{shown}");
+        }
         let sign = |node: NodeId, agreed: &str| {
             let key = self.old_key(node);
             format!(
@@ -115,6 +120,8 @@ impl<'a> Members<'a> {
             format!("ceremony move deed.json {files} {old}")
         };
         assert!(desk.fail(&moving(&signers[1..])).await.contains("too few signatures"));
+        let careless = desk.fail(&format!("{} --abandon 0", moving(&signers[1..]))).await;
+        assert!(careless.contains("more than --abandon allows"), "{careless}");
         let moved = desk.run(&moving(signers)).await;
         bridge.controls.set_pace(MiningPace::OnDemand).await.unwrap();
 
@@ -139,6 +146,12 @@ impl<'a> Members<'a> {
         for node in members.iter().filter(|it| it.role == OPERATOR) {
             desk.run(&format!("operator --config {node}/operator.toml bond")).await;
         }
+
+        // A wallet that follows to the new bridge doesn't pay an invoice a second time.
+        let pay = format!("wallet pay 1 {address} --id invoice --yes --no-wait --network");
+        desk.run(&format!("{pay} old.json")).await;
+        let again = desk.fail(&format!("{pay} {}/network.json", members[0])).await;
+        assert!(again.contains("on another network"), "{again}");
 
         // A deposit's Sweep takes the moved coins into lots.
         let users = users.follow(bridge, public);

@@ -43,9 +43,9 @@ pub struct Arguments {
     first_start: bool,
     #[command(flatten)]
     old: OldFiles,
-    /// Accept a refounding that left coins in the old vault, or an old Payout or Sweep that can still be mined.
-    #[arg(long, requires = "old_network")]
-    abandon: bool,
+    /// Accept a refounding that left up to this much in the old vault, or an old Payout or Sweep that can still be mined.
+    #[arg(long, value_name = "UNITS", requires = "old_network")]
+    abandon: Option<u64>,
 }
 
 pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -71,13 +71,17 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let review = Review::new(deed.clone(), &old, &keelchain)?;
         let settled = review.settlement().await?;
         let genesis = review.genesis(&settled).await?;
-        review.print(&settled);
+        review.print(&settled)?;
         let is_whole =
-            settled.pending().count() + settled.stranded.len() + settled.unrefunded.len() == 0;
-        ensure!(
-            is_whole || abandon,
-            "not all had moved by the cut-off: give --abandon if you agree to that"
-        );
+            settled.pending().count() + settled.stranded.len() + settled.unrefunded.len() == 0
+                && settled.unsweeps.is_empty();
+        match abandon {
+            Some(most) => settled.check_left(bitcoin::Amount::from_sat(most), |_| true)?,
+            None => ensure!(
+                is_whole,
+                "not all had moved by the cut-off: give --abandon if you agree to that"
+            ),
+        }
         genesis
     } else {
         deed.genesis(bury(&deed, &keel_client::Client::new(&keelchain)).await?)?

@@ -86,7 +86,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let burial = bury(&deed, &keelchain).await?;
     if deed.predecessor.is_some() || arguments.old.is_given() {
         let review = Review::new(deed, &arguments.old, &arguments.keelchain)?;
-        review.print(&review.settlement().await?);
+        review.print(&review.settlement().await?)?;
         println!("Send {shown} to every old member, to check and sign.");
         return Ok(());
     }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
+use bitcoin::Amount;
 use node_runtime::Secret;
 use params::KeelHeight;
 use quay_state::bridge::KeelBlockId;
@@ -37,10 +38,10 @@ pub struct MoveArguments {
     sources: Sources,
     /// The old members' files from `ceremony sign`.
     signatures: Vec<PathBuf>,
-    /// Go on without whatever these signatures can't move, which is lost to the new bridge, and
-    /// without waiting for depositors' Refunds.
-    #[arg(long)]
-    abandon: bool,
+    /// Don't wait for depositors' Refunds or operators' signatures, and leave up to this much in the
+    /// old vault, where it is lost to the new bridge.
+    #[arg(long, value_name = "UNITS")]
+    abandon: Option<u64>,
     /// Where to write the deed with its cut-off.
     #[arg(long, value_name = "FILE", default_value = "settled-deed.json")]
     out: PathBuf,
@@ -54,7 +55,7 @@ pub(super) async fn sign(arguments: SignArguments) -> anyhow::Result<()> {
     let keypair = cosigner::keypair(&Secret::unlock(&key, review.old.kept().rules().devnet)?);
     let settled = review.settlement().await?;
     let signed = Signatures::make(&keypair, settled.pending())?;
-    review.print(&settled);
+    review.print(&settled)?;
     files::write_json(&out, &signed)?;
     println!(
         "Wrote {} signatures to {}. Send it to the organiser.",
@@ -81,11 +82,19 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
         let tip = node.tip().await?;
         let now = review.settlement_at(tip.height).await?;
         let awaited = signed_moves(&now, &signed, abandon)?;
-        if awaited.is_empty() && (abandon || now.unrefunded.is_empty()) {
+        let are_deposits_back = now.unrefunded.is_empty() && now.unsweeps.is_empty();
+        let mut news =
+            vec![format!("{} coins have yet to move. Waiting for Keelchain...", awaited.len())];
+        for unsweep in &now.unsweeps {
+            if let Err(error) = node.send(unsweep).await {
+                news.push(format!("Keelchain won't take {} yet: {error}", unsweep.compute_txid()));
+            }
+        }
+        if awaited.is_empty() && (abandon.is_some() || are_deposits_back) {
             let buried = review.settlement_at(tip.height.saturating_sub(depth)).await?;
             let coins = |it: &Settlement| Vec::from_iter(it.pending().map(|it| it.coin));
-            if (&buried.moved, &buried.unrefunded, coins(&buried))
-                == (&now.moved, &now.unrefunded, coins(&now))
+            if (&buried.moved, &buried.unrefunded, &buried.unsweeps, coins(&buried))
+                == (&now.moved, &now.unrefunded, &now.unsweeps, coins(&now))
             {
                 break node
                     .block_at(tip.height.saturating_sub(depth))
@@ -93,8 +102,6 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
                     .context("Keelchain has shrunk")?;
             }
         }
-        let mut news =
-            vec![format!("{} coins have yet to move. Waiting for Keelchain...", awaited.len())];
         news.extend(now.unrefunded.iter().map(|it| {
             format!("Waiting for a Refund of {it}, or of another deposit in its Sweep...")
         }));
@@ -114,7 +121,7 @@ async fn close(review: &Review, out: &std::path::Path) -> anyhow::Result<()> {
     let network = review.genesis(&settled).await?.network();
     let predecessor = Some(review.predecessor.clone());
     files::write_json(out, &FundedGenesis { predecessor, ..review.deed.clone() })?;
-    review.print(&settled);
+    review.print(&settled)?;
     println!("Send {} to every founder.\nNetwork {}", out.display(), network.id);
     Ok(())
 }
@@ -124,11 +131,15 @@ async fn close(review: &Review, out: &std::path::Path) -> anyhow::Result<()> {
 fn signed_moves<'a>(
     settled: &'a Settlement,
     signed: &[Signatures],
-    abandon: bool,
+    abandon: Option<u64>,
 ) -> anyhow::Result<Vec<&'a Move>> {
     let is_signed = |of: &&Move| of.drafts.iter().all(|it| complete(of, it, signed).is_some());
     let (ready, unsigned): (Vec<_>, Vec<_>) = settled.pending().partition(is_signed);
-    if let Some(first) = unsigned.first().filter(|_| !abandon) {
+    if let Some(most) = abandon {
+        settled.check_left(Amount::from_sat(most), |it| !is_signed(&it))?;
+        return Ok(ready);
+    }
+    if let Some(first) = unsigned.first() {
         anyhow::bail!(
             "{} coins have too few signatures, such as {}: have the old members sign, or sign again",
             unsigned.len(),
@@ -136,7 +147,7 @@ fn signed_moves<'a>(
         );
     }
     ensure!(
-        abandon || settled.stranded.is_empty(),
+        settled.stranded.is_empty(),
         "some coins can't move, as `ceremony show` says: make another deed, or give --abandon"
     );
     Ok(ready)

@@ -138,11 +138,21 @@ impl Review {
         Ok(genesis)
     }
 
-    /// Prints who gets the vault, where its coins are, and who bears a shortfall.
-    pub fn print(&self, settled: &Settlement) {
-        for party in self.deed.genesis_spec.parties() {
-            println!("New member {:<20} {}", party.name, party.key);
+    /// Prints who gets the vault on what terms, where its coins are, and who bears a shortfall.
+    pub fn print(&self, settled: &Settlement) -> anyhow::Result<()> {
+        let founders = &self.deed.genesis_spec;
+        println!("{}", toml::to_string(&founders.terms)?);
+        for (seat, (party, _)) in founders.sequencers().enumerate() {
+            println!("New sequencer {seat:<3} {:<20} {}", party.name, party.key);
         }
+        for (id, party) in founders.operators() {
+            println!("New operator  {:<3} {:<20} {}", id.0, party.name, party.key);
+        }
+        let seats = founders.sequencers().count();
+        println!(
+            "Any {} of those {seats} sequencers can spend all that moves.",
+            params::quorum(seats)
+        );
         let line = |label: &str, values: Vec<Amount>| {
             println!(
                 "{label:<24} {} in {} outputs",
@@ -169,6 +179,7 @@ impl Review {
         }
         println!("{:<24} {}", "Owed to nobody", coins(settled.shares.surplus));
         println!("Fingerprint {}", self.fingerprint());
+        Ok(())
     }
 }
 
@@ -199,7 +210,7 @@ pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyh
         println!("{report}");
         return Ok(());
     }
-    review.print(&settled);
+    review.print(&settled)?;
     balance.inspect(|it| println!("The account opens with {}", coins(*it)));
     network.inspect(|id| println!("Network {id}"));
     Ok(())

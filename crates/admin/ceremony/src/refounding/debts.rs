@@ -1,11 +1,11 @@
 //! The kept state's debts, corrected wherever Keelchain has gone further than that state, or back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use quay_state::bridge::{DepositStatus, LotStatus, Tallied};
 use quay_state::{AccountId, State};
-use tx_graph::Claimant;
+use tx_graph::{ClaimTag, Claimant};
 
 use super::books::{Books, add, take};
 use super::chain::Chain;
@@ -29,7 +29,8 @@ pub(super) async fn close(
     payouts.return_escrow(&mut books, &mut charges);
     payouts.settle(&mut books);
     charges.into_iter().for_each(|(account, amount)| books.charge(account, amount));
-    charge_takes(old, vault, &mut books)?;
+    charge_takes(old, vault, &mut books, chain).await?;
+    return_disputed_bonds(old, &mut books);
     Ok(books)
 }
 
@@ -136,7 +137,12 @@ async fn restore_undone_takes(
 ///
 /// That state takes a Release which another side approved for a forfeit of its receipts. So forfeited
 /// credit pays for such lots first, and what is left of it is owed, after all else.
-fn charge_takes(old: &OldBridge, vault: &Vault, books: &mut Books) -> anyhow::Result<()> {
+async fn charge_takes(
+    old: &OldBridge,
+    vault: &Vault,
+    books: &mut Books,
+    chain: &impl Chain,
+) -> anyhow::Result<()> {
     let (kept, mut forfeited) = (old.kept(), BTreeMap::new());
     for (&id, row) in kept.operators.iter() {
         add(
@@ -153,7 +159,8 @@ fn charge_takes(old: &OldBridge, vault: &Vault, books: &mut Books) -> anyhow::Re
             && lot.side != 0
             && *height <= kept.keelchain().buried.height.0
             && !kept.alarms.contains(&lot.coin.outpoint);
-        if let Some(taker) = taker(old, lot, spender).filter(|_| !is_settled) {
+        let signer = signer_beside(old, spender, chain).await?;
+        if let Some(taker) = signer.or_else(|| taker(old, lot, spender)).filter(|_| !is_settled) {
             books.charge(taker, take(&mut forfeited, taker, lot.coin.value));
         }
     }
@@ -161,6 +168,35 @@ fn charge_takes(old: &OldBridge, vault: &Vault, books: &mut Books) -> anyhow::Re
         *books.unbacked_credit.entry(account).or_default() += units;
     }
     Ok(())
+}
+
+/// The kept state takes a Claim that another side answered for a false one. So a bond that only it
+/// has taken is owed again, after all else, since a bounty may have been paid out of it.
+fn return_disputed_bonds(old: &OldBridge, books: &mut Books) {
+    for account in BTreeSet::from_iter(old.kept().operators.iter().map(|(_, it)| it.account)) {
+        let lost = |state: &State| state.tally(account, Tallied::BondLost);
+        let undisputed = old.sides.iter().map(lost).min().unwrap_or_default();
+        add(&mut books.unbacked_credit, account, lost(old.kept()) - undisputed);
+    }
+}
+
+/// The operator whose coin a transaction spends second: a Redeem's receipt, or a Take's connector.
+/// This needs no row of the lot, and no output, since the operator chooses those and the fee.
+async fn signer_beside(
+    old: &OldBridge,
+    spender: &Transaction,
+    chain: &impl Chain,
+) -> anyhow::Result<Option<AccountId>> {
+    let Some(coin) = spender.input.get(1).map(|it| it.previous_output) else { return Ok(None) };
+    let Some((_, maker)) = chain.mined(coin.txid).await? else { return Ok(None) };
+    let is_connector =
+        ClaimTag::read(&maker).is_some() && coin == ClaimTag::take_connector_of(coin.txid);
+    // Anyone can write a Claim's tag, but only its operator can spend a stake output.
+    let (coin, owners) = match is_connector {
+        true => (maker.input[0].previous_output, &old.stake_scripts),
+        false => (coin, &old.operator_scripts),
+    };
+    Ok(chain.output(coin).await?.and_then(|it| owners.get(&it.script_pubkey).copied()))
 }
 
 /// A Take is known by its connector, since its claimant can make it pay another operator's wallet,

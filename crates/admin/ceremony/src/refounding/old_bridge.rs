@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, ensure};
 use bitcoin::{ScriptBuf, Transaction, Txid};
 use quay_state::{AccountId, State, bridge::Signers};
-use tx_graph::{EscapeKind, EscapeScript, OperatorId};
+use tx_graph::{Claimant, EscapeKind, EscapeScript, OperatorId};
 
 use super::chain::Chain;
 
@@ -25,6 +25,8 @@ pub(crate) struct OldBridge {
     pub(super) baton_scripts: HashSet<ScriptBuf>,
     /// The account behind each operator's wallet and receipts.
     pub(super) operator_scripts: HashMap<ScriptBuf, AccountId>,
+    /// The account behind each operator's stake outputs.
+    pub(super) stake_scripts: HashMap<ScriptBuf, AccountId>,
 }
 
 /// The account of an operator's newest key.
@@ -40,8 +42,14 @@ impl OldBridge {
             !sides[0].params().veto_is_on(),
             "a bridge with the veto on can't be refounded, since its lots have no script path"
         );
-        let (vault_scripts, baton_scripts, operator_scripts) = Default::default();
-        let mut old = Self { sides: Vec::new(), vault_scripts, baton_scripts, operator_scripts };
+        let (vault_scripts, baton_scripts, operator_scripts, stake_scripts) = Default::default();
+        let mut old = Self {
+            sides: Vec::new(),
+            vault_scripts,
+            baton_scripts,
+            operator_scripts,
+            stake_scripts,
+        };
         for (side, state) in sides.iter().enumerate().rev() {
             old.learn_scripts(side, state)?;
         }
@@ -71,6 +79,8 @@ impl OldBridge {
         }
         let context = state.latest_context();
         for (&id, _) in state.operators.iter() {
+            let stake_script = context.stake_script(Claimant::Operator(id))?;
+            self.stake_scripts.insert(stake_script.into(), account_of(state, id)?);
             for output in [context.wallet(id)?, context.receipt(id)?] {
                 self.operator_scripts.insert(output.script_pubkey().into(), account_of(state, id)?);
             }

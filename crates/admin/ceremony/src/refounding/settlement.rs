@@ -1,6 +1,6 @@
 //! All that follows from the old states, the deed and Keelchain up to one block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, Script, Transaction};
@@ -27,6 +27,8 @@ pub(crate) struct Settlement {
     /// A deposit of each old Sweep that could still be mined. After the cut-off that would take its
     /// deposits into lots which no bridge counts. One Refund ends it.
     pub unrefunded: BTreeSet<OutPoint>,
+    /// What returns the deposits of each Sweep that was mined too late to be minted for.
+    pub unsweeps: Vec<Transaction>,
     /// With no cut-off yet, this counts on every one of `moves`.
     pub shares: Shares,
 }
@@ -70,6 +72,23 @@ impl Settlement {
                 Err(reason) => stranded.push((found.coin, reason.to_string())),
             }
         }
+        let mut unsweeps = BTreeMap::new();
+        for state in &old.sides {
+            for (_, row) in state.unsweeps.iter() {
+                let outpoint = row.first_lot();
+                if let Some(lot) = chain.output(outpoint).await?
+                    && chain.spender(outpoint).await?.is_none()
+                    && vault.unmoved.iter().all(|it| it.coin.outpoint != outpoint)
+                {
+                    let signed =
+                        unsweeps.entry(Coin { outpoint, value: lot.value }).or_insert(None);
+                    *signed = signed.take().or_else(|| state.signed_unsweep(row));
+                }
+            }
+        }
+        for (coin, _) in unsweeps.iter().filter(|(_, signed)| signed.is_none()) {
+            stranded.push((*coin, "its Sweep came too late, and has no signed Unsweep".to_owned()));
+        }
         let awaited = moves.iter().filter(|_| deed.cut_off.is_none());
         let arriving = awaited.filter_map(|it| it.drafts.last()?.coin(0));
         let assets = moved.iter().copied().chain(arriving).map(|it| it.value).sum();
@@ -81,6 +100,7 @@ impl Settlement {
             stranded,
             cancellations,
             unrefunded,
+            unsweeps: unsweeps.into_values().flatten().collect(),
             shares: Shares::of(&books, assets)?,
         })
     }
@@ -88,6 +108,19 @@ impl Settlement {
     /// What `moves` will pay miners out of the vault.
     pub fn fees(&self) -> Amount {
         self.moves.iter().filter_map(|it| it.drafts.last()).map(|it| it.fee()).sum()
+    }
+
+    /// Fails if the stranded coins and those of the moves that `stays` picks are worth over `most`.
+    pub fn check_left(&self, most: Amount, stays: impl Fn(&Move) -> bool) -> anyhow::Result<()> {
+        let unmoved = self.moves.iter().filter(|it| stays(it)).map(|it| it.coin);
+        let left: Amount =
+            unmoved.chain(self.stranded.iter().map(|it| it.0)).map(|it| it.value).sum();
+        ensure!(
+            left <= most,
+            "{} units would stay in the old vault, which is more than --abandon allows",
+            left.to_sat()
+        );
+        Ok(())
     }
 
     /// Everything that the old members have yet to get mined.
@@ -108,13 +141,16 @@ async fn unrefunded(
             Vec::from_iter(coins.map(|it| it.outpoint))
         })
     });
+    let overdue = old.sides.iter().flat_map(|state| state.unsweeps.iter());
+    let overdue = overdue
+        .map(|(_, it)| Vec::from_iter(it.unsweep.sweep.deposits.iter().map(|it| it.coin.outpoint)));
     let lost = undone.iter().filter_map(|it| {
         let (_, guard) = old.vault_scripts.get(&it.output.first()?.script_pubkey)?;
         matches!(guard, Guard::Lot(_))
             .then(|| it.input.iter().map(|it| it.previous_output).collect())
     });
     let mut deposits = BTreeSet::new();
-    'sweeps: for inputs in planned.chain(lost) {
+    'sweeps: for inputs in planned.chain(overdue).chain(lost) {
         for &input in &inputs {
             if chain.output(input).await?.is_none() || chain.spender(input).await?.is_some() {
                 continue 'sweeps;

@@ -1,11 +1,11 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use keelchain::Reorg;
-use quay_state::bridge::{LotId, View};
+use quay_state::bridge::{Approval, BridgeAction, LotId, View};
 use quay_state::{Action, NetworkId, State};
 use testkit::world::{BOND, By, OPENING_BALANCE, RATE, World, coins};
-use tx_graph::OperatorId;
+use tx_graph::{OperatorId, Redeem};
 
 use super::chain::Chain;
 use super::moves::{Signatures, complete};
@@ -276,4 +276,97 @@ async fn without_the_seal_a_lot_outlasts_two_vetoes_and_the_third_puts_it_in_the
         assert_eq!(settled.stranded.iter().map(|it| it.0.value).sum::<Amount>(), lost);
         assert_has(&settled, By::Operator(0), BOND - lost / 4);
     }
+}
+
+#[tokio::test]
+async fn a_redeem_that_is_mined_after_the_halt_is_charged_for_whatever_its_fee() {
+    let mut world = world();
+    let receipt = world.earn(1, coins(12));
+    world.leave_out(1, LotId(0));
+    let fee_rate = FeeRate::from_sat_per_vb_u32(40_000);
+    let redeem = Redeem { fee_rate, ..World::redeem_terms(1, &[receipt]) };
+    let draft = world.state.redeem_draft(world.state.lots.get(&LotId(0)).unwrap(), &redeem);
+    let approval = Approval::Redeem { operator: redeem.operator, txid: draft.unwrap().txid() };
+    world.ask(By::Operator(1), BridgeAction::Redeem { lot: LotId(0), redeem }).unwrap();
+    world.send(&world.signed(world.sealed(approval).remove(0), 1).finish().unwrap());
+    world.keelchain.mine(world.time_ms);
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert_has(&settled, By::Operator(0), BOND);
+    assert_has(&settled, By::Operator(1), BOND + coins(2));
+}
+
+#[tokio::test]
+async fn another_sides_take_is_charged_for_wherever_it_paid_the_lot() {
+    let mut world = world();
+    let other = on_another_side(&mut world, |world| {
+        let receipt = world.earn(1, coins(90));
+        world.claim_and_take(1, LotId(1), receipt);
+    });
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    assert_has(&settled, By::User, OPENING_BALANCE - coins(90));
+    assert_has(&settled, By::Operator(0), BOND);
+}
+
+#[tokio::test]
+#[should_panic(expected = "and not 10 BTC")] // Known issue N817.
+async fn so_is_its_take_of_a_lot_that_it_made_itself() {
+    let mut world = world();
+    let other = on_another_side(&mut world, |world| {
+        let [deposit] = world.deposit([coins(8)]);
+        world.sweep(deposit);
+        let (lot, _) = world.state.lots.iter().next_back().unwrap();
+        let (lot, receipt) = (*lot, world.earn(1, coins(8)));
+        world.claim_and_take(1, lot, receipt);
+    });
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    (0..4).for_each(|id| assert_has(&settled, By::Operator(id), BOND));
+}
+
+#[tokio::test]
+async fn an_overdue_sweep_keeps_the_books_open_too() {
+    let (world, deposit, _) = with_an_overdue_sweep();
+    assert!(settle(&world, &[], &[], true).await.unrefunded.contains(&deposit));
+}
+
+#[tokio::test]
+async fn an_overdue_sweep_that_is_mined_after_the_halt_is_undone() {
+    let (mut world, _, withheld) = with_an_overdue_sweep();
+    world.send(&withheld);
+    world.keelchain.mine(world.time_ms);
+    let [unsweep] = settle(&world, &[], &[], true).await.unsweeps.try_into().unwrap();
+    assert_eq!(unsweep.input[0].previous_output.txid, withheld.compute_txid());
+    world.send(&unsweep);
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert!(settled.unsweeps.is_empty());
+    assert_has(&settled, By::User, OPENING_BALANCE);
+}
+
+/// A deposit, and its signed Sweep, which was held back until Quay wrote it off.
+fn with_an_overdue_sweep() -> (World, OutPoint, Transaction) {
+    let mut world = world();
+    let [deposit] = world.deposit([coins(3)]);
+    let plan = world.plan_of(deposit);
+    let due = world.state.plans.get(&plan).unwrap().sweep.due().unwrap();
+    let withheld = world.sign_plan(plan);
+    world.mine((due + 6u32).since(world.state.tip()) as u16);
+    world.store_unsweeps(0);
+    assert!(!world.state.unsweeps.is_empty());
+    (world, deposit.outpoint, withheld)
+}
+
+#[tokio::test]
+#[should_panic(expected = "and not 20 BTC")] // Known issue N818.
+async fn a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spent_twice() {
+    let mut world = world();
+    let earned_before = world.earn(2, coins(10));
+    let other = on_another_side(&mut world, |world| {
+        let (_, claim) = world.claim(2, LotId(0));
+        let release = world.release(2, LotId(0), &[earned_before]).unwrap();
+        world.keelchain.submit_package(vec![claim, release]).unwrap();
+        world.earn(1, coins(100));
+    });
+    let (fee, stranger) = (world.state.rules().fee, By::Stranger.key().id());
+    world.request(By::User, fee, Action::transfer(stranger, world.balance(By::User) - fee));
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    assert_has(&settled, By::Operator(2), BOND + coins(10));
 }

@@ -1,7 +1,7 @@
 //! Sequencers' reports of a reorg that removed a buried block.
 
 use keelchain::Reorg;
-use quay_state::bridge::{Aftermath, BridgeAction, BridgeRefusal, Unknown};
+use quay_state::bridge::{Aftermath, BridgeAction, BridgeRefusal, LotId, Reburial, Unknown};
 use testkit::world::{Answer, By, World, coins};
 
 fn report(world: &mut World, by: By) -> Answer {
@@ -118,4 +118,48 @@ fn a_buried_deposit_that_the_reorg_took_before_its_sweep_is_seen_to_be_gone() {
     report_reburial(&mut world);
     world.learn();
     assert_eq!(world.row(deposit).mined, None);
+}
+
+#[test]
+fn false_reports_short_of_a_quorum_move_nothing_and_hold_up_no_true_ones() {
+    let mut world = after_a_reorg(false);
+    world.mine(6);
+    let Aftermath::Reburied(truth) = world.view.aftermath(&world.state) else { panic!() };
+    let lie = BridgeAction::ReportReburial(Reburial { settled: truth.buried, ..truth }.into());
+    assert_eq!(world.ask(By::Operator(0), lie.clone()), Err(BridgeRefusal::NotASequencer));
+    let (before, seats) = (world.state.keelchain().buried, world.cast.sequencers.len() as u8);
+    for seat in (0..seats).rev().take(world.state.quorum() - 1) {
+        world.ask(By::Sequencer(seat), lie.clone()).unwrap();
+    }
+    assert_eq!(world.state.keelchain().buried, before);
+    report_reburial(&mut world);
+    assert_eq!(world.state.settled_block(), truth.settled);
+    assert_eq!(world.ask(By::Sequencer(0), lie), Err(BridgeRefusal::Outdated));
+}
+
+#[test]
+fn a_release_and_a_donation_that_are_read_again_count_once_and_eject_nobody() {
+    let mut world = World::new();
+    world.must_be_solvent = false;
+    let receipt = world.earn(1, coins(12));
+    let (graph, claim) = world.claim(1, LotId(0));
+    world.mine(8);
+    let start = world.state.tip();
+    let release = world.release(1, LotId(0), &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim.clone(), release.clone()]).unwrap();
+    world.donate(1);
+    world.mine(2);
+    let books = |it: &World| (it.credit(1), it.state.stake_trees.len(), it.state.owed());
+    let before = books(&world);
+    world.reorg(Reorg { depth: world.state.tip().since(start), ..Reorg::default() });
+    let _may_be_there = world.keelchain.submit_package(vec![claim, release]);
+    world.mine(7);
+    report_reburial(&mut world);
+    world.must_be_solvent = true;
+    world.mine_with_sequencers(36);
+    world.take(LotId(0), &graph);
+    world.mine(6);
+    assert_eq!(books(&world), before);
+    assert!(world.state.alarms.is_empty() && !world.state.lots.contains(&LotId(0)));
+    assert_eq!(world.state.sitting_operators().count(), 4);
 }
