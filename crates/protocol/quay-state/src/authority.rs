@@ -54,6 +54,11 @@ impl State {
         })
     }
 
+    /// Whether the key that is the account's id still acts for it alone. Only that key can accept a seat.
+    pub(crate) fn has_its_first_key(&self, account: AccountId) -> bool {
+        self.policies.get(&account).is_none_or(|it| it.is_quorum([account].into_iter()))
+    }
+
     /// A thief with a member's key could use a first policy to stop the member from rotating its seat.
     pub(crate) fn may_set_policy(
         &self,

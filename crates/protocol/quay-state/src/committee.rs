@@ -55,7 +55,7 @@ impl State {
         if self.member(key).is_ok() || self.retired.contains(&key) {
             return Err(CommitteeRefusal::KeyReused);
         }
-        if !candidacy.is_signed() {
+        if !candidacy.is_signed() || !self.has_its_first_key(key) {
             return Err(CommitteeRefusal::Unsigned);
         }
         if self.has_bridge() { self.may_reseal(seat, candidacy.seal_key) } else { Ok(()) }

@@ -2,7 +2,8 @@
 
 use quay_state::bridge::{AddressId, BridgeAction, BridgeRefusal, DepositStatus};
 use quay_state::{
-    Action, Amount, HotKey, NetworkId, Nonce, Outcome, Policy, PolicyRefusal, Refusal,
+    Action, Amount, CommitteeRefusal, Forge, HotKey, NetworkId, Nonce, Outcome, Policy,
+    PolicyRefusal, Refusal,
 };
 use testkit::world::{By, World, coins};
 use tx_graph::RosterId;
@@ -77,4 +78,17 @@ fn a_members_account_takes_no_policy() {
         let outcome = set_policy(&mut World::new(), member, policy.clone());
         assert_eq!(outcome, Outcome::Refused(PolicyRefusal::Member.into()));
     }
+}
+
+#[test]
+fn a_key_that_was_replaced_cannot_accept_a_seat_for_its_account() {
+    let mut world = World::new();
+    let ((_, heir), candidacy) = (world.rotated_to(0), world.candidacy(3));
+    for account in [heir.account, candidacy.successor.key] {
+        world.state.policies.insert(account, Policy::of_one_key(By::Stranger.key().id()));
+    }
+    assert_eq!(
+        (world.bequeath(0, heir), world.endorse(By::Sequencer(0), Some(&candidacy))),
+        (Err(BridgeRefusal::BadStatement), Err(CommitteeRefusal::Unsigned))
+    );
 }

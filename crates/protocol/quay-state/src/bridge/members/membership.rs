@@ -102,7 +102,9 @@ impl Step<'_> {
             SeatAction::Join(newcomer) => return self.join(from, newcomer).map(Some),
             SeatAction::Rotate { rotated_to, signature, acceptance } => {
                 let operator = sender?;
-                if !is_signed_digest(rotated_to.account, rotated_to.offer(), acceptance) {
+                if !is_signed_digest(rotated_to.account, rotated_to.offer(), acceptance)
+                    || !self.has_its_first_key(rotated_to.account)
+                {
                     return Err(BridgeRefusal::BadStatement.into());
                 }
                 return Ok(self.rotate(operator, rotated_to, *signature)?);
