@@ -59,7 +59,8 @@ The id covers no signature, so anyone with a key can sign a request that others 
 | Withdraw and cancel, to get the limit back | A cancel gives none back. |
 | Empty the account, so that the rotation can't pay its fee | Not stopped. The owners pay in more than the limit has left. |
 | With an operator's key: set a policy, so that the operator can't finish rotating its seat | A member can't take a first policy. |
-| With a key that was rotated out: accept a seat for the account, so that it is a member and its policy is frozen | That is why only the *first* is barred. |
+| With a key that was rotated out: accept a seat for the account, so that it is a member and its policy is frozen | [Refused](bugs/N823-replaced-key-accepts-a-seat.md). |
+| Wait for an earlier proposal to land, which still names the key | [Proposals that replace one policy share a nonce](bugs/N820-stale-rotation-brings-a-key-back.md). |
 
 **The refund key can't be rotated**, since it is in the address's script. Whoever has a wallet's words can take any payment to its address that times out. Putting Quay's seal
 in that leaf would fix it, and lose the promise that a refund needs nobody. So a rotated wallet has new words and a new address, `rotate` says what is still exposed, anyone can keep the old

@@ -97,6 +97,30 @@ async fn a_hot_key_pays_within_its_limit_and_two_owners_sign_the_rest_in_files()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_that_was_written_earlier_cannot_bring_a_replaced_key_back() {
+    let town = Town::start().await;
+    let firm = town.funded_user("firm").await;
+    firm.run("deposit 1").await;
+    let key = async |name| key_of(&town.key_for(name, &firm).await).await;
+    let (leaked, hot, heir) = (key("leaked").await, key("hot").await, key("heir").await);
+    let (owner, file) = (key_of(&firm).await, firm.file("rotation"));
+    let set = |limit| {
+        format!("policy set --threshold 1 --owner {owner} --hot-key {leaked} --daily-limit {limit}")
+    };
+    // A policy that has been in force before can be replaced again.
+    for limit in [1, 2, 1] {
+        firm.run(&set(limit)).await;
+    }
+    firm.run(&format!("rotate {heir} --unsigned {file}")).await;
+    firm.run(&format!("sign {file}")).await;
+    firm.run(&format!("rotate {hot} --old {leaked}")).await;
+
+    let refusal = firm.fail(&format!("submit {file}")).await;
+    assert!(refusal.contains("policy has changed"), "{refusal}");
+    assert_eq!(firm.run("policy show").await["hot_key"]["key"], hot);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn customers_addresses_need_no_wallet_and_a_stray_payment_is_refunded_with_quay_down() {
     let town = Town::with(|blueprint| blueprint.settings.addresses_max = 200).await;
     let (firm, secp) = (town.user("firm").await, Secp256k1::new());

@@ -4,11 +4,23 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{Amount, secp256k1::rand};
 use quay_state::{
-    AccountId, Action, Authorization, Expiry, Nonce, Policy, Request, keys, policy_fee,
-    signatures_fee, transfer_fee,
+    AccountId, Action, Authorization, Digest, Expiry, Nonce, Nonces, Policy, Request, keys,
+    policy_fee, signatures_fee, transfer_fee,
 };
 
 use crate::{Bridge, Error};
+
+/// All proposals to replace one policy share a nonce, so only one of them lands. Each names every
+/// key, and a second would bring back those that the first had replaced.
+fn nonce_to_replace(policy: &Policy, spent: &Nonces) -> Nonce {
+    let digest = Digest::of("wallet/policy", policy).0;
+    let mut nonce = Nonce::for_owners(u64::from_le_bytes(std::array::from_fn(|it| digest[it])));
+    // The account may have had this policy before.
+    while spent.is_spent(nonce) {
+        nonce.0 += 1;
+    }
+    nonce
+}
 
 impl Bridge {
     /// The keys that act for an account now.
@@ -26,16 +38,21 @@ impl Bridge {
         lifetime: Duration,
     ) -> Result<Request, Error> {
         let usual = self.quay.network().fee;
-        let policy = self.quay.read(&keys::policies(&account)).await?;
-        let extra = signatures_fee(usual, policy.value.map_or(1, |it| it.threshold.into()));
+        let spent = self.quay.account(&account).await?.value.nonces;
+        let row = self.quay.read(&keys::policies(&account)).await?;
+        let policy = row.value.unwrap_or(Policy::of_one_key(account));
+        let extra = signatures_fee(usual, policy.threshold.into());
         let fee = match &action {
             Action::Transfer { memo, .. } => transfer_fee(usual, memo) + extra,
             Action::SetPolicy(policy) => policy_fee(usual, policy) + extra,
             Action::Bridge(action) if action.withdrawing().is_some() => usual + extra,
             _ => Amount::ZERO,
         };
-        let nonce = Nonce::for_owners(rand::random());
-        let now_ms = quay_client::wall_clock_ms().max(policy.evidence.head.header.time_ms);
+        let nonce = match action {
+            Action::SetPolicy(_) => nonce_to_replace(&policy, &spent),
+            _ => Nonce::for_owners(rand::random()),
+        };
+        let now_ms = quay_client::wall_clock_ms().max(row.evidence.head.header.time_ms);
         let expiry_s = Expiry::after(now_ms, lifetime);
         Ok(Request { account, nonce, expiry_s, fee, action, signature: Authorization::default() })
     }

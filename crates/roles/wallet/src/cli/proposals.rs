@@ -128,7 +128,7 @@ pub(super) async fn submit(public: Public, paths: &[PathBuf]) -> anyhow::Result<
         Fate::Open => bridge.quay.submit(bridge.complete(request, &copies).await?).await,
         _ => bridge.quay.settle(request).await,
     };
-    use quay_client::Error::{Rejected, Unavailable};
+    use quay_client::Error::{Rejected, Unavailable, Undetermined};
     let number = match answer.map(|it| it.value) {
         Ok(Outcome::Accepted { number }) => number,
         Ok(Outcome::Refused(refusal)) => bail!(Error::Refused(refusal)),
@@ -136,6 +136,12 @@ pub(super) async fn submit(public: Public, paths: &[PathBuf]) -> anyhow::Result<
             "{error}. It can still land until it expires, so submit the same file again, and sign no \
              other for this payment"
         ),
+        Err(Undetermined(Fate::NonceSpent)) if matches!(request.action, Action::SetPolicy(_)) => {
+            bail!(
+                "the account's policy has changed since this was written, so it can't land now. If \
+                 `ferry wallet policy show` lacks its change, write a new one"
+            )
+        }
         Err(error) => bail!(error),
     };
     let made = number.map(|it| format!(" It made withdrawal {it}.")).unwrap_or_default();
