@@ -12,8 +12,11 @@ fn in_coins(units: i64) -> String {
     SignedAmount::from_sat(units).to_string_in(Denomination::Bitcoin)
 }
 
+/// A statement is printed, and a control character in a stranger's memo could rewrite its lines.
 fn text(cell: &Option<String>) -> Option<String> {
-    cell.as_deref().map(as_cell)
+    let shown =
+        |it: char| if it.is_control() { it.escape_default().to_string() } else { it.into() };
+    Some(as_cell(&String::from_iter(cell.as_ref()?.chars().map(shown))))
 }
 
 /// One line for each row, with its payout as it stands.
@@ -45,4 +48,13 @@ pub(crate) fn write_statement(out: impl Write, statement: &Statement) -> csv::Re
     }
     out.serialize(edge(statement.to_ms, "closing", statement.closing_balance))?;
     Ok(out.flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_memo_is_neither_a_formula_nor_a_command_to_a_terminal() {
+        let cell = super::text(&Some("=é\x1b[2K\r;@".into()));
+        assert_eq!(cell.unwrap(), r"'=é\u{1b}[2K\r;'@");
+    }
 }
