@@ -6,7 +6,7 @@ use quay_client::wire::{Call, Code, Lookup, Problem, Submit, SubmitNews, decode_
 use quay_state::{Amount, Rejection};
 use serde_json::{Value, json};
 
-use super::firm::{ADDRESS, FUNDS, Firm, payee, until};
+use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
 use super::liar::{Answer, liar};
 
 /// The amounts that have left the firm, less their fees, smallest first.
@@ -37,6 +37,31 @@ async fn killed_again_and_again_and_then_run_four_times_at_once_it_pays_each_row
     let command = command(400);
     join_all([(); 4].map(|()| firm.user.run(&command))).await;
     assert_eq!(paid(&firm).await, Vec::from_iter(20_000..20_400));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_once_a_row_has_landed_and_before_it_has_heard_so_it_pays_that_row_once() {
+    let firm = Firm::start().await;
+    let honest = &firm.town.bridge.public.quay_urls;
+    let withhold = |path: &str, _: &[u8], answer: &mut Answer| {
+        if [Submit::PATH, Lookup::PATH].contains(&path) {
+            *answer = (StatusCode::BAD_GATEWAY, <_>::default());
+        }
+    };
+    for row in [format!("w,{ADDRESS},0.01"), format!("t,{},0.02", payee(0))] {
+        let file = firm.write("rows.csv", format!("id,address,coins\n{row}"));
+        let (command, before) = (format!("pay-batch {file}"), firm.balance().await);
+        firm.edit_network_file(|it| {
+            it.quay_urls = honest.iter().map(|url| liar(url.clone(), withhold)).collect()
+        });
+        let mut run = firm.user.start(&command);
+        until(async || (firm.balance().await < before).then_some(())).await;
+        assert_eq!(run.try_wait().unwrap(), None);
+        run.kill().await.unwrap();
+        firm.edit_network_file(|it| it.quay_urls.clone_from(honest));
+        assert_eq!(firm.user.run(&command).await["plan"]["seen_before"], 1);
+    }
+    assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -75,6 +100,64 @@ async fn a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_n
     assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
     user.run(&format!("{} --again", batch("july.csv", repeat))).await;
     assert_eq!(paid(&firm).await, [1_000_000, 2_000_000, 2_000_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_with_leading_zeros_is_one_key_in_a_file_and_in_a_call() {
+    let firm = Firm::start().await;
+    let (server, shop) = (Server::start(&firm.user, "").await, payee(0));
+    let call = async |key, amount| {
+        server.api.pay(key, &json!({ "to": shop, "amount": amount })).await.unwrap();
+        server.api.payout_when(key, |it| it["state"] == "paid").await["key"].take()
+    };
+    assert_eq!(call("00101", 1_000_000).await, "00101");
+    let rows = format!("id,address,coins\n101,{shop},0.01\n00102,{shop},0.02");
+    firm.user.run(&format!("pay-batch --again {}", firm.write("rows.csv", rows))).await;
+    assert_eq!(call("00102", 2_000_000).await, "00102");
+    assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
+    let rest = server.api.get("/v1/payouts?state=paid&after=00101").await;
+    assert_eq!(rest["payouts"][0]["key"], "00102");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_whose_last_payout_failed_notices_that_another_has_paid() {
+    let firm = Firm::start().await;
+    let mut server = Server::start(&firm.user, "").await;
+    server.api.pay("too much", &json!({ "to": payee(0), "amount": FUNDS })).await.unwrap();
+    server.api.payout_when("too much", |it| it["state"] == "failed").await;
+    server.process.kill().await.unwrap();
+
+    let batch = |id, coins| {
+        let rows = format!("id,address,coins\n{id},{},{coins}", payee(0));
+        format!("pay-batch {}", firm.write(id, rows))
+    };
+    let (first, second) = (batch("a", "0.01"), batch("b", "0.02"));
+    let elsewhere = format!("{first} --database {}", firm.user.file("other.sqlite"));
+    firm.user.run(&elsewhere).await;
+    let refusal = firm.user.fail(&first).await;
+    assert!(refusal.ends_with("--lost-payouts 1"), "{refusal}");
+    firm.user.run(&format!("{second} --lost-payouts 1 --dry-run")).await;
+    firm.user.run(&second).await;
+    let refusal = firm.user.fail(&elsewhere).await;
+    assert!(refusal.ends_with("--lost-payouts 1"), "{refusal}");
+    assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_failed_is_paid_once_when_the_file_is_run_again() {
+    let firm = Firm::start().await;
+    let hot = firm.town.key_for("hot", &firm.user).await;
+    let keys = format!("--owner {} --hot-key {}", key_of(&firm.user), key_of(&hot));
+    firm.user.run(&format!("policy set --threshold 1 {keys} --daily-limit 0.015")).await;
+    let rows = format!("id,address,coins\na,{0},0.01\nb,{0},0.02", payee(0));
+    let (file, database) = (firm.write("rows.csv", rows), firm.user.file("firm.sqlite"));
+    let command = format!("pay-batch {file} --database {database}");
+    let summary = hot.fail(&command).await;
+    assert!(summary.contains("1 paid, 1 failed"), "{summary}");
+    for seen_before in [1, 2] {
+        assert_eq!(firm.user.run(&command).await["plan"]["seen_before"], seen_before);
+    }
+    assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

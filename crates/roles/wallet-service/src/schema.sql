@@ -20,6 +20,9 @@ CREATE TABLE payouts (
 CREATE INDEX payouts_by_state ON payouts (state);
 CREATE INDEX payouts_by_request ON payouts (request) WHERE request IS NOT NULL;
 
+-- Of payouts that failed before any block held them. Only another database can spend one.
+CREATE TABLE unused_nonces (nonce INTEGER PRIMARY KEY) STRICT;
+
 CREATE TABLE addresses (
     number INTEGER PRIMARY KEY,
     reference TEXT NOT NULL UNIQUE,

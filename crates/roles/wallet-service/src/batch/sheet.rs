@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 
 use super::amounts::coins_in;
-use crate::payouts::{Order, check_name};
+use crate::payouts::{Order, canonical_key, check_name};
 
 const BYTES_MAX: u64 = 64 << 20;
 const ROWS_MAX: usize = 100_000;
@@ -151,18 +151,18 @@ impl Columns {
     }
 }
 
-/// A spreadsheet saves 00101 as 101, so those are one key. An id that it has changed in a way that
-/// can't be undone is refused, since it would be paid as a new one.
+/// An id that a spreadsheet has changed in a way that can't be undone is refused, since it would be
+/// paid as a new one.
 fn key_of(id: &str) -> anyhow::Result<String> {
     const AS_TEXT: &str = "format that column as text, and start its ids with a letter";
     check_name("an id", id)?;
     let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
     if is_digits(id) {
-        let digits = Some(id.trim_start_matches('0')).filter(|it| !it.is_empty()).unwrap_or("0");
+        let digits = canonical_key(id);
         let lost = digits.get(DIGITS_KEPT..).filter(|it| !it.is_empty());
         let is_rounded = lost.is_some_and(|it| it.bytes().all(|it| it == b'0'));
         ensure!(!is_rounded, "a spreadsheet may have rounded the id {id}; {AS_TEXT}");
-        return Ok(digits.to_owned());
+        return Ok(digits);
     }
     let is_number = id.replace(',', ".").parse::<f64>().is_ok() && id.contains(['.', ',', '+']);
     let is_day = |(day, month)| is_digits(day) && MONTHS.contains(&month);

@@ -53,7 +53,7 @@ impl PayBatch {
         let unwritable = || format!("can't write {}", results.display());
         let out = File::create(&results).with_context(unwritable).with_context(unpaid)?;
 
-        let orders = rows.iter().map(|row| (row.key.clone(), row.order.clone())).collect();
+        let orders = rows.iter().map(|row| (row.id.clone(), row.order.clone())).collect();
         let taken =
             |Conflict(ids)| anyhow!("other payouts have just taken the ids {}", ids.join(", "));
         let (journal, keys) =

@@ -1,6 +1,9 @@
 //! The payouts on disk. Changes that come close together share a transaction, and so one sync.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    iter::successors,
+};
 
 use anyhow::{Context, anyhow};
 use quay_client::{Client, wall_clock_ms};
@@ -9,7 +12,7 @@ use sqlx::{SqliteExecutor, query, query_as, query_scalar};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    order::Order,
+    order::{Order, canonical_key},
     record::{Origin, Payout, PayoutState, Record},
 };
 use crate::database::{Database, json, parse_all};
@@ -57,11 +60,11 @@ impl Journal {
         tokio::spawn(async move {
             let mut group = Vec::new();
             while queue.recv_many(&mut group, CHANGES_A_COMMIT_MAX).await > 0 {
-                let keys = json(&Vec::from_iter(group.iter().flat_map(|it| &it.keys)));
+                let keys = Vec::from_iter(group.iter_mut().flat_map(|it| it.keys.drain(..)));
                 let (edits, callers): (Vec<_>, Vec<_>) =
                     group.drain(..).map(|it| (it.apply, it.saved)).unzip();
                 let apply = |rows: &mut Rows| edits.into_iter().for_each(|edit| edit(rows));
-                let saved = commit(&own, keys, apply).await.map_err(|error| format!("{error:#}"));
+                let saved = commit(&own, &keys, apply).await.map_err(|error| format!("{error:#}"));
                 for caller in callers {
                     let _it_may_have_left = caller.send(saved.clone());
                 }
@@ -81,9 +84,10 @@ impl Journal {
             let (mut added, mut next) = (HashMap::new(), *next_nonce);
             let (mut payouts, mut taken) = (Vec::new(), Vec::new());
             for (key, order) in orders {
-                let record = match records.get(&key).filter(|it| !it.gives_way_to(origin)) {
+                let name = canonical_key(&key);
+                let record = match records.get(&name).filter(|it| !it.gives_way_to(origin)) {
                     Some(known) => known,
-                    None => added.entry(key.clone()).or_insert_with(|| {
+                    None => added.entry(name).or_insert_with(|| {
                         let nonce = take_nonce(&mut next);
                         Record::new(key.clone(), order.clone(), origin, nonce, wall_clock_ms())
                     }),
@@ -108,8 +112,8 @@ impl Journal {
         mut edit: impl FnMut(&mut Record, &mut dyn FnMut() -> Nonce) + Send + 'static,
     ) -> anyhow::Result<Vec<Record>> {
         let edited = self.change(keys.clone(), move |Rows { records, next_nonce }| {
-            let edit = |key| {
-                let record = records.get_mut(key)?;
+            let edit = |key: &String| {
+                let record = records.get_mut(&canonical_key(key))?;
                 edit(record, &mut || take_nonce(next_nonce));
                 Some(record.clone())
             };
@@ -148,7 +152,15 @@ impl Journal {
         // Quay is read first, so whatever it shows of this journal's was recorded before the next read.
         let nonces = quay.account(&account).await?.value.nonces;
         let after_highest = nonces.highest_below(NONCES_END).map_or(0, |it| it.0 + 1);
-        let lacking = after_highest.saturating_sub(next_nonce(&self.database.readers).await?);
+        let readers = &self.database.readers;
+        // A journal whose last payouts failed is ahead of Quay, so another can pay without passing it.
+        let select = "SELECT nonce FROM unused_nonces \
+            WHERE EXISTS (SELECT 1 FROM unused_nonces WHERE nonce = ? - 1)";
+        let unused = query_scalar(select).bind(after_highest.cast_signed()).fetch_all(readers);
+        let taken = unused.await?.into_iter().filter(|it| nonces.is_spent(Nonce(*it))).count();
+        let next = next_nonce(readers).await?;
+        let spent = successors(nonces.highest_below(NONCES_END), |it| nonces.highest_below(*it));
+        let lacking = (taken + spent.take_while(|it| it.0 >= next).count()) as u64;
         if lacking == 0 {
             return Ok(Ok(()));
         }
@@ -160,13 +172,16 @@ impl Journal {
             )));
         }
         let next = after_highest + NONCES_SKIPPED;
-        self.change(Vec::new(), move |rows| rows.next_nonce = rows.next_nonce.max(next))
-            .await
-            .map(Ok)
+        self.change(Vec::new(), move |rows| rows.next_nonce = rows.next_nonce.max(next)).await?;
+        let mut write = self.database.write().await?;
+        let forget = query("DELETE FROM unused_nonces WHERE nonce < ?");
+        forget.bind(after_highest.cast_signed()).execute(&mut *write).await?;
+        write.commit().await?;
+        Ok(Ok(()))
     }
 
     pub(super) async fn records(&self, keys: &[String]) -> anyhow::Result<Vec<Record>> {
-        read(&self.database.readers, json(keys)).await
+        read(&self.database.readers, keys).await
     }
 
     /// The payouts of those of `keys` that have one, in that order.
@@ -181,8 +196,9 @@ impl Journal {
     ) -> anyhow::Result<HashMap<String, (Payout, bool)>> {
         let records = self.records(&Vec::from_iter(rows.keys().cloned())).await?;
         let standing = records.into_iter().filter(|it| !it.gives_way_to(Origin::File)).map(|it| {
-            let is_repeated = it.is_repeated_by(&rows[&it.payout.key], Origin::File);
-            (it.payout.key.clone(), (it.payout, is_repeated))
+            let key = canonical_key(&it.payout.key);
+            let is_repeated = it.is_repeated_by(&rows[&key], Origin::File);
+            (key, (it.payout, is_repeated))
         });
         Ok(standing.collect())
     }
@@ -208,6 +224,7 @@ impl Journal {
         let select = "SELECT body -> 'payout' FROM payouts WHERE state = ? ->> '$' \
             AND number > COALESCE((SELECT number FROM payouts WHERE key = ?), 0) \
             ORDER BY number LIMIT ?";
+        let after = after.map(canonical_key);
         let select = query_scalar(select).bind(json(&state)).bind(after).bind(limit);
         parse_all(select.fetch_all(&self.database.readers).await?)
     }
@@ -234,10 +251,11 @@ impl Journal {
     }
 }
 
-async fn read(from: impl SqliteExecutor<'_>, keys: String) -> anyhow::Result<Vec<Record>> {
+async fn read(from: impl SqliteExecutor<'_>, keys: &[String]) -> anyhow::Result<Vec<Record>> {
+    let keys = Vec::from_iter(keys.iter().map(|it| canonical_key(it)));
     let select = "SELECT body FROM json_each(?) AS wanted \
         CROSS JOIN payouts ON payouts.key = wanted.value ORDER BY wanted.rowid";
-    parse_all(query_scalar(select).bind(keys).fetch_all(from).await?)
+    parse_all(query_scalar(select).bind(json(&keys)).fetch_all(from).await?)
 }
 
 async fn next_nonce(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
@@ -247,22 +265,25 @@ async fn next_nonce(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
 
 async fn commit(
     database: &Database,
-    keys: String,
+    keys: &[String],
     apply: impl FnOnce(&mut Rows),
 ) -> anyhow::Result<()> {
     let mut write = database.write().await?;
     let before = read(&mut *write, keys).await?.into_iter();
-    let before = HashMap::from_iter(before.map(|it| (it.payout.key.clone(), it)));
+    let before = HashMap::from_iter(before.map(|it| (canonical_key(&it.payout.key), it)));
     let mut rows = Rows { records: before.clone(), next_nonce: next_nonce(&mut *write).await? };
     apply(&mut rows);
-    let is_changed = |it: &&Record| before.get(&it.payout.key) != Some(it);
-    let mut changed = Vec::from_iter(rows.records.values().filter(is_changed));
-    changed.sort_by_key(|it| it.nonce);
+    let changed = rows.records.iter().filter(|(key, it)| before.get(*key) != Some(it));
+    let mut changed = Vec::from_iter(changed);
+    changed.sort_by_key(|(_, it)| it.nonce);
     let upsert = "INSERT INTO payouts (key, state, request, body) \
-        SELECT value ->> '$.payout.key', value ->> '$.payout.state', value ->> '$.payout.request', value \
+        SELECT value ->> 0, value ->> '$[1].payout.state', value ->> '$[1].payout.request', value -> 1 \
         FROM json_each(?) WHERE true ON CONFLICT (key) \
         DO UPDATE SET state = excluded.state, request = excluded.request, body = excluded.body";
     query(upsert).bind(json(&changed)).execute(&mut *write).await?;
+    let unused = Vec::from_iter(changed.iter().filter_map(|(_, it)| it.unused_nonce()));
+    let insert = query("INSERT OR IGNORE INTO unused_nonces SELECT value FROM json_each(?)");
+    insert.bind(json(&unused)).execute(&mut *write).await?;
     let count = query("UPDATE account SET next_nonce = ?").bind(rows.next_nonce.cast_signed());
     count.execute(&mut *write).await?;
     Ok(write.commit().await?)

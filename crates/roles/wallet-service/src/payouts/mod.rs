@@ -13,7 +13,7 @@ mod sender;
 mod tracking;
 
 pub(crate) use journal::{Conflict, Journal};
-pub(crate) use order::{Order, check_name};
+pub(crate) use order::{Order, canonical_key, check_name};
 pub(crate) use outlook::Outlook;
 pub(crate) use record::{Origin, Payout, PayoutState};
 pub(crate) use sender::Sender;

@@ -79,6 +79,17 @@ impl Order {
     }
 }
 
+/// What a payout is found by. A spreadsheet saves 00101 as 101, so those are one key.
+pub(crate) fn canonical_key(key: &str) -> String {
+    let is_number = key.bytes().all(|it| it.is_ascii_digit());
+    match key.trim_start_matches('0') {
+        "" if !key.is_empty() => "0",
+        digits if is_number => digits,
+        _ => key,
+    }
+    .to_owned()
+}
+
 /// Checks an idempotency key or a reference, which is called `what` in the error.
 pub(crate) fn check_name(what: &str, name: &str) -> anyhow::Result<()> {
     ensure!(

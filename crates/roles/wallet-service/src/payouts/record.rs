@@ -14,7 +14,7 @@ use super::order::Order;
 /// A payment, and how far it has come.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Payout {
-    /// Its idempotency key.
+    /// Its idempotency key, as it was first given.
     pub key: String,
     pub order: Order,
     pub state: PayoutState,
@@ -132,6 +132,12 @@ impl Record {
                 (&own.to, own.amount, &own.memo) == (&order.to, order.amount, &order.memo)
             }
         }
+    }
+
+    /// Its nonce, if it has failed without spending that.
+    pub fn unused_nonce(&self) -> Option<Nonce> {
+        let Payout { state, height, .. } = self.payout;
+        (state == PayoutState::Failed && height.is_none()).then_some(self.nonce)
     }
 
     /// Adopts a request, unless another process was quicker.

@@ -17,7 +17,7 @@ use wallet::Bridge;
 
 use super::{
     journal::Journal,
-    order::Payee,
+    order::{Payee, canonical_key},
     outlook::Outlook,
     record::{Attempt, News, PayoutState, Record},
 };
@@ -54,10 +54,10 @@ impl Sender {
 
     /// Works on these payouts in the background for as long as they are pending.
     pub async fn send(self: &Arc<Self>, mut keys: Vec<String>) -> anyhow::Result<()> {
-        keys.retain(|key| !self.sending.lock().contains_key(key));
+        keys.retain(|key| !self.sending.lock().contains_key(&canonical_key(key)));
         for record in self.journal.records(&keys).await? {
             if record.payout.state == PayoutState::Pending {
-                self.sending.lock().entry(record.payout.key.clone()).or_insert_with(|| {
+                self.sending.lock().entry(canonical_key(&record.payout.key)).or_insert_with(|| {
                     tokio::spawn(self.clone().finish(record));
                     watch::Sender::new(())
                 });
@@ -69,7 +69,7 @@ impl Sender {
     /// Returns once it works on none of these.
     pub async fn wait_for(&self, keys: &[String]) {
         for key in keys {
-            let work = self.sending.lock().get(key).map(watch::Sender::subscribe);
+            let work = self.sending.lock().get(&canonical_key(key)).map(watch::Sender::subscribe);
             if let Some(mut work) = work {
                 let _has_closed = work.changed().await;
             }
@@ -97,7 +97,7 @@ impl Sender {
             pause = PAUSE_MAX.min(2 * pause);
         }
         *self.trouble.lock() = None;
-        self.sending.lock().remove(&record.payout.key);
+        self.sending.lock().remove(&canonical_key(&record.payout.key));
     }
 
     /// Sends the payout's request once, and records the answer.
