@@ -38,6 +38,11 @@ const CROWDED_GAP: Duration = Duration::from_millis(200);
 const CLOGGED_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// If stretched timeouts have let no block through for this long, the blocks may be too large.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A block for a distant quorum should take about this long to be spread and executed, which is well
+/// within a view's timeout. It is doubled whenever the timeouts are.
+const FAR_BLOCK_TIME: Duration = Duration::from_millis(1200);
+/// Such a block may always take this many requests, since a small parent may only show a light load.
+const FAR_REQUESTS_MIN: usize = 2048;
 /// A leader that passes over a request for this much of its turn loses the rest of it. An honest one
 /// that was never sent the request loses no more, so cheats can shorten turns but not end them all.
 /// It is doubled whenever the timeouts are.
@@ -328,7 +333,20 @@ fn requests_max(status: &Status, parent_requests: usize, parent_age: Duration) -
     } else {
         BLOCK.requests
     };
-    requests.clamp(REQUESTS_MIN, BLOCK.requests)
+    let in_time = requests_in_time(status, parent_requests, parent_age);
+    requests.min(in_time).clamp(REQUESTS_MIN, BLOCK.requests)
+}
+
+/// How many requests a distant quorum has shown that it can take in [`FAR_BLOCK_TIME`].
+///
+/// A lost turn leaves a backlog. A block with all of it would miss its timeout too, and so would
+/// every leader's after it. The parent ages with each lost turn, so each tries a smaller block.
+fn requests_in_time(status: &Status, parent_requests: usize, parent_age: Duration) -> usize {
+    if !status.is_far {
+        return BLOCK.requests;
+    }
+    let parents = (FAR_BLOCK_TIME * (1 << status.backoff)).div_duration_f64(parent_age);
+    FAR_REQUESTS_MIN.max((parent_requests as f64 * parents) as usize)
 }
 
 /// How long to take requests for, on a parent of this `age`.
