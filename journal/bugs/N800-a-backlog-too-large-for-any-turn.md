@@ -1,0 +1,55 @@
+# N800: Far apart, one lost turn in a run of withdrawals stalls Quay for several more
+
+Status: open
+Tests: none for what is left, which takes 12 cores. `proposer::tests` has the rule for a block's size, but no test in CI plays the stall.
+
+The longest stalls are cured. It stays open because shorter ones and refusals remain, and because the nine machines have not been run again.
+
+## How it showed
+
+[On nine machines](../runs/several-machines.md#on-nine-machines), 3 of 12 sequencers lost power during 5,000 withdrawals a second, so every quorum needed a round trip of 240 ms. Seven seconds later Quay stalled for 16.7 s, and the run refused 95,104 requests.
+
+## Cause
+
+On one machine, with each step of a block logged:
+
+1. One turn is lost, which costs 2.4 s. A full block's worth of requests arrives meanwhile.
+2. The next leader takes all 14,000, or 2 MiB. Its only measure was its own time to fill the block, and it has no signatures to check and no link to cross.
+3. The block takes 0.5 s to make, 1.5 s to cross and 0.5 s to execute, so it misses the view's 2.4 s. So does each later leader's.
+4. Timeouts double only after four turns with no block, as three could be cheats'. Blocks shrank only after that, and the next one was full again.
+
+The nine machines logged no views, so there the cause is inferred. It fits: nine turns ended between blocks 31 and 45, of which three at most were dead sequencers', and 22,000 requests were open in both places.
+Why a full block was slow there is not known. TCP's slow start, the tunnels and 5 million wallets could each add to it.
+
+## What was changed
+
+If a quorum is far away, a leader takes as many requests as Quay would carry in 1.2 s at the pace of the parent block, and may always take 2,048. The parent ages with each lost turn, so each leader tries less than the last.
+The 1.2 s doubles with the timeouts. Nothing changes when a quorum is close by, nor in what gets a vote.
+
+## Runs
+
+`three-continents.toml`'s 12 sequencers, with round trips of 80, 160 and 240 ms and the users in america; 5 operators; even blocks of 3 s. There were 15,000 withdrawals a block from block 3 to 13, and europe was cut off from 4 to 14.
+Each run had 12 cores of a shared machine. `ff8393ea` was a release build, and the rest were in the dev profile. Seeds differ, and so does whether the leader is cut off.
+
+| the link of 240 ms, and wallets | build | longest stall, s | confirmation's p99, s | refused, thousands |
+| --- | --- | --- | --- | --- |
+| 40 Mbit/s, 1.5 million | `ff8393ea` | 21.8, which broke promise 3 | 24.0 | 124 |
+| | with [the cures for thin links](../thin-links.md) | 13.8, 9.4, 13.7 | 27.4, 15.4, 21.6 | 122, 99, 114 |
+| | and this change | **3.1, 7.0, 3.7** | 5.2, 8.2, 5.8 | 61, 100, 63 |
+| no limit, 0.3 million | `ff8393ea` | 2.2 | 4.8 | 0.04 |
+| | with the cures for thin links | 0.7 | 1.1 | 0 |
+| | and this change | 0.6 | 0.9 | 0 |
+
+So distance alone didn't show it. The limit of 40 Mbit/s stands in for whatever slowed the real blocks. Their copies alone need 18 to 36 of it (derived), so some refusals are to be expected.
+
+## Not chosen
+
+- A cap of 2,048 on every block after a skipped view, on top of a like rule. Its one run stalled for 3.8 s, which is no better, and with short turns it would cap most blocks.
+- Doubling the timeouts after one lost turn when three peers are silent. It was not run: behind full blocks, the count of silent peers swung from 0 to 9.
+
+## What is left
+
+- The stall of 7.0 s was not traced. Nor was the first lost turn on the nine machines.
+- The rule counts requests, so 2,048 large ones can still fill a block.
+- While requests are overdue, each is forwarded to every sequencer, over the same link. Its share was not measured; see [N711](N711-a-burst-on-a-thin-quorum.md).
+- Run `scenarios/hosts/as-deployed.toml` again.
