@@ -21,6 +21,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A seventh check of the promises](promise-check-2027-01-g.md) | January 2027: a new seed after the last fixes, and the tests that changed last |
 | [An eighth check of the promises](promise-check-2027-01-h.md) | January 2027: wiped operators, withdrawals with no deadline, added lanes and shedding |
 | [A ninth check of the promises](promise-check-2027-01-i.md) | January 2027: new seeds, a request that was pending after its expiry, and a check of quotes that was wrong |
+| [A tenth check of the promises](promise-check-2027-01-j.md) | January 2027: streams, policies and cancels; four late withdrawals, and operators that restart in a deep reorg |
 | [A review of the nodes](review-of-nodes-2027-01.md) | January 2027: the upgrade, old disks, expiry and the new alarms, by hand |
 | [A review for businesses](review-of-business.md) | January 2027: the wallet service under kills, rotations, and the deletion of accounts |
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
