@@ -18,7 +18,7 @@ Each record was then spoilt in 28 to 34 ways, and all were caught.
 
 **Four withdrawals of 763 took 13 blocks** in 1602, against a promise of 12. That is [N841](../bugs/N841-a-slow-offer-misses-the-block-that-stands.md).
 
-**Operators that restart during a deep reorg accuse Quay falsely, and stop paying** (N840). A reorg of 7 took a buried Sweep and Payout, with 4 sequencers and 2 operators up, and no load.
+**Operators that restart during a deep reorg accuse Quay falsely, and stop paying** ([N840](../bugs/N840-a-restart-in-a-deep-reorg.md)). A reorg of 7 took a buried Sweep and Payout, with 4 sequencers and 2 operators up, and no load.
 
 | while the alarm was up | Quay | operators |
 | --- | --- | --- |
