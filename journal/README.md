@@ -3,6 +3,27 @@
 One file for each design decision: the problem and how we knew, the options with their numbers, and the wrong guesses.
 Tables of runs by commit are in [runs/](runs/README.md), and [bugs/](bugs/) has a file for each bug that the reviews of January 2027 found.
 
+## Twelve decisions to read first
+
+Each entry uses the words and figures of its own time. [The manual](../docs/README.md) says what is true now.
+
+| | the question | the answer |
+| ---: | --- | --- |
+| 1 | [How does a chain that checks only signatures settle a claim?](settling-a-claim.md) | Nobody proves a claim false. It dies unless nine sequencers answer for it. |
+| 2 | [What if no Challenge is ever mined?](sealed-takes.md) | Reviews robbed the vault that way twice, so the Take needs the sequencers' signatures too. |
+| 3 | [Can other keys and timelocks stop nine dishonest sequencers?](signatures-alone.md) | Not without giving up another promise. It takes a proof system, which is not built. |
+| 4 | [Which consensus engine, and how do leaders take turns?](engine.md) | commonware's simplex, with turns measured in time. |
+| 5 | [How does Quay act on Keelchain blocks that may vanish?](keelchain-facts.md) | Its blocks carry facts that each voter checks, since waiting for burial twice would take 12 blocks. |
+| 6 | [Which of 40 operators pays a withdrawal?](payout-racing.md) | One is assigned, and others step in without all jumping at once. |
+| 7 | [What should a sequencer do when its disk may be old?](original-folders.md) | Wait for someone who holds the blocks, or for the owners. A timer was patched seven times before that. |
+| 8 | [How does a client know that a request will never land?](expiry.md) | Its sender signs an expiry. That also lets empty accounts be deleted. |
+| 9 | [Why did more load give less work?](one-budget.md) | Overload fed itself. All work is now admitted from one budget, by its cost. |
+| 10 | [Where does the state live?](state-in-arenas.md) | In memory, in arenas, which were measured against changing it in place and keeping it on disk. |
+| 11 | [What does a crossing cost, and what is its floor?](cpu-a-crossing.md) | Forty operators each sign every deposit and check every block. The aim of half the cost was missed. |
+| 12 | [How do a running bridge's rules change?](changing-the-rules.md) | By a halt and a one-way conversion, so that a release holds one version of the rules. |
+
+## Every entry
+
 | | |
 | --- | --- |
 | **The graph** | [Settling a claim without script arithmetic](settling-a-claim.md) · [The shape of its code and transactions](graph-shape.md) · [Attacks on it](attacks-on-the-graph.md) · [Nothing to pin](nothing-to-pin.md) · [MuSig2 sessions](musig-sessions.md) · [One small stake](one-small-stake.md) · [Recovery leaves and spare Escapes](recovery-leaves.md) · [Migrating by rescue](migrating-by-rescue.md) |

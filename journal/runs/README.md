@@ -27,3 +27,6 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [Before and after the fixes](fixes-2027-01.md) | January 2027: the peak, and the whole test suite |
 | [A review of the wallets](review-of-wallets-2027-01.md) | January 2027: expiry, the wallets and history, under kills, halts and reorgs |
 | [A review of the work on speed](review-of-speed-work.md) | January 2027: dropped defences, quarantine and the ration |
+| [A review of withdrawals](review-of-withdrawals.md) | January 2027: attacks on spare lanes and partial Payouts |
+| [A review of migration](review-of-migration.md) | January 2027: attacks on migrating by rescue, under each row of the trust table |
+| [A review of distance and size](review-of-distance-and-size.md) | January 2027: Keelchain's network, the members' channel, large states, and the tests that changed |
