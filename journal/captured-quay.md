@@ -37,4 +37,4 @@ Two of the four tests passed at first against the old operator, so they showed n
 still inside a young bridge's view, and the snapshot became the trusted state only with the next block. We found that only by
 running them with the fixes taken out.
 
-What is still open is at the end of [docs/concepts/trust.md](../docs/concepts/trust.md).
+What is still open is at the end of [the trust page](../docs/concepts/assumptions.md#what-one-honest-operator-does-not-guard), and [another entry](trust-tests.md) maps each row to its tests.

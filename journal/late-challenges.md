@@ -119,9 +119,25 @@ block, seed 77 of the simulation paid 0.24 coin when the going rate asked 0.0007
 
 **A Payout** believed any going rate after six blocks, and paid 35.5 coins to deliver 2. Its operator now sets a ceiling. It is an amount and not a rate, since an amount is what one can afford.
 
+## The price of censoring a Challenge
+
+These are the prices of stealing lots of 500 coins if Takes need no seal. All are derived, for a stake of 0.5 coin, a window of 108 blocks and the default policy.
+
+| the attacker | against the stake alone | against an operator with coins |
+| --- | --- | --- |
+| pays each block's miner to leave it out | 0.5 coin a block, 54 a lot | over 50 coins in each of the last 36 blocks: 1,800 a lot |
+| removes the CPFP child by replacement cycling, just before each block | | the same |
+| fills every block at a higher rate | 390,000 coins, for any number of lots | 6 million |
+| raises the mempool's minimum fee with transactions that a reorg then invalidates | no fee; 180,000 coins held for a moment | 8.6 million held |
+| raises it under Keelchain's [hostile rules](../reference/keelchain.md#rules), which no real node is known to have | 112 coins, for any number | 5,400, so it pays at about 12 lots |
+
+The right column lasts as long as the operators' coins do. Each claim costs them 292 vbytes at the attacker's rate, less
+the stake, and each cheating operator can claim each lot once. So **only the second lock makes a large vault safe from
+an attacker who controls the mempool**.
+
 ## What is left
 
-- A floor or a bribe above the ceiling wins, and so do more claims than the operators have coins for. [The prices](../docs/concepts/graph.md#settings) are finite, and the lowest is far below the vault.
+- A floor or a bribe above the ceiling wins, and so do more claims than the operators have coins for. [The prices](#the-price-of-censoring-a-challenge) are finite, and the lowest is far below the vault.
 - Claims on lots worth ten times an operator's wallet can still empty it. Their stakes are about a hundredth of that wallet or more (derived).
 - A Release is three to seven times a Challenge's size. So between their two rates, a floor lets in only the Challenge, and an honest stake is lost if its Claim was mined alone.
 - While Quay is silent, a Release's child is sent apart from it, which doesn't pass a floor.

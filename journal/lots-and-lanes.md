@@ -70,7 +70,7 @@ No false claim was paid. The lot's size sets how *long* the storm lasts, and not
 stays. The gang pays the same either way, so halving the lots doubles what its money buys. With 10-minute blocks, Keelchain is jammed for about 10 hours at 500 and
 20 at 250.
 
-We once counted the price of outbidding the Challenges as the best argument for larger lots. But [the cheap ways to keep one out](../docs/concepts/graph.md#settings) fill no block, and
+We once counted the price of outbidding the Challenges as the best argument for larger lots. But [the cheap ways to keep one out](late-challenges.md#the-price-of-censoring-a-challenge) fill no block, and
 no size of lot makes the stakes alone enough. A founder who expects a large vault and rich operators
 could reasonably choose 1,000: it was no worse than 500 in bytes or coins owed. We didn't, because it doubles the batch, and so the least that an operator must
 hold to be of use. Safety rests on one operator being honest, so we would rather that more could afford to join.

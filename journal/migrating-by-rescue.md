@@ -48,7 +48,7 @@ Against the nine we built three things.
 - It now checks ejections against Keelchain with the veto off too. Otherwise Quay could eject the other 39 for Claims that nobody made, and they would be in none of the new lots' leaves.
 - An operator now notices a lot's buried spend that Quay leaves out. Before, nothing checked for facts that were missing, so those left out could be shown a quiet fork in which the lots never moved.
 
-So each other operator either has the graphs or has an alarm, two weeks before an Escape can mature. What is left is in [the trust page](../docs/concepts/trust.md#a-rescue-of-lots).
+So each other operator either has the graphs or has an alarm, two weeks before an Escape can mature. What is left is in [the map of the trust tests](trust-tests.md#a-rescue-of-lots).
 
 [An independent review](runs/review-of-migration.md) found a way past each of the three, now closed, and that the recovery leaves let a fork take what it has migrated.
 

@@ -94,7 +94,7 @@ Now a lot adds its eighth when its graph is stored. A coordinator that works has
 
 ## Some that still fail
 
-None loses a user's coins, and the checks are unchanged. With the two cures above, 2 of 83,000 new seeds failed ([the runs](../docs/internals/testing.md)), and no bid passed the limit.
+None loses a user's coins, and the checks are unchanged. With the two cures above, 2 of 83,000 new seeds failed ([the runs](runs/simulation-and-fuzzing.md)), and no bid passed the limit.
 
 - **Seed 100212.** A deposit of 6 lots was opened 11 blocks late, and asked for seeds. A later deposit took 3 of them, so its notice began again, and the tests' timeout of 48 blocks came first. Production's is 288. It is fixed ([K14](bugs/K14-later-deposit-takes-stakes.md)).
 - **Seed 269776, and `--replacing` 257194.** A reorg left two batches unmined in one lane, and a cheat paid the miner to leave out six Voids of each in turn. The second's users weren't given back in the 18 blocks that the books allow.

@@ -55,7 +55,7 @@ Both stay. Together they count a bribe twice, which looked like a mistake, and i
 All of the older tests of Payouts passed with only the memory, and with the one rule, so we might have deleted it unawares. `a_bribe_of_twenty_times_the_going_rate_is_made_up_for_every_batch` now holds the second row.
 Each of the other corrections has a planted bug that a test catches.
 
-The last row of waits is not new. A Payout that the operator's own node refuses never shows in the mempool, so there is no bribe to measure, and the ladder stops at 35 times the going rate. It is now among [the limits](../docs/limits.md#faults).
+The last row of waits is not new. A Payout that the operator's own node refuses never shows in the mempool, so there is no bribe to measure, and the ladder stops at 35 times the going rate. It is now among [the limits](../docs/limits.md#when-it-is-slow).
 
 ## The signing window
 

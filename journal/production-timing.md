@@ -43,7 +43,7 @@ refunded, as promised. The check that a deposit is swept "with nothing amiss" no
 ## Cheats that keep a Challenge out
 
 [An independent check](changed-tests.md#planted-bugs) planted the reviews' thefts, and these seeds missed them. The timing was right, but no cheat ever stood in a Challenge's way.
-So four cheats were added, drawn only here and from dice of their own. [Testing](../docs/internals/testing.md#the-simulation) lists them.
+So four cheats were added, drawn only here and from dice of their own. [The last section](#the-four-thieves) lists them.
 
 | choice | why |
 | --- | --- |
@@ -88,3 +88,17 @@ The pin's child is larger than the simulation's blocks, so it is never mined. Th
 An independent review showed that a real coordinator would go on asking, and could accuse the honest sealers that refused. So the skip is gone, and Quay gives the plan up, as it does when a stand-in is replaced.
 
 **`--shifting` seed 3821** benched honest operators for three days. It is cured with [the failures of later seeds](new-seeds.md).
+
+## The four thieves
+
+In half of the `--production` seeds that have a cheating operator, one of them tries a theft instead:
+
+| sealed Takes | the thief |
+| --- | --- |
+| off | mines a Claim alone, pins its sealed Release in the mempool with a child that no Challenge or bump can replace, and spends a receipt just ahead of its Take |
+| off | claims falsely, and bribes the miner to leave out the Challenge, with the stake and up to a fifth of an honest operator's highest bump |
+| off | claims falsely, and raises the mempool's minimum fee over the Challenge's rate, if that is under about 3,000 units a vbyte |
+| on | claims falsely, bribes the miner with more than the lot, and tries the Take with a forged seal and by the leaf that recovers the stake |
+
+The second and third thieves give up unless an honest operator with 12 full lots' worth of coins has been up all along.
+In as many seeds, a cheat pays the miner to leave out each deposit's first Sweep, and pins that with a large child if it has an anchor.

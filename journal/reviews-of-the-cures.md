@@ -510,7 +510,7 @@ With the veto on, graphs are now verified if any deposit is to an older one. No 
 it believed a spend that never was. The answer's block must now be older than the view. No test plays that race.
 
 **Open, all reasoned.**
-- Medium: a deposit that Quay makes up swaps a good lot for one with no graph ([docs/concepts/trust.md](../docs/concepts/trust.md#what-one-honest-operator-does-not-guard)).
+- Medium: a deposit that Quay makes up swaps a good lot for one with no graph ([the trust page](../docs/concepts/assumptions.md#what-one-honest-operator-does-not-guard)).
 - Low: a Release that was left out is looked for only in the view. And an operator that has been away from Keelchain since before a lot was planned, and for longer than its view, can't check a false claim on it, and needs a restart.
 
 **What held.** `a_true_ejection_is_no_breach_however_late_it_is_checked`. By reading: a Sweep's id holds its plan's number and a Payout's its baton, so neither counts twice. A spend of a receipt that is late or left out moves its credit once.

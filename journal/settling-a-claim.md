@@ -6,7 +6,7 @@ An operator says "I paid withdrawals worth this lot". Keelchain has to end up gi
 not if it is false. Its scripts check signatures, hashlocks and timelocks, and nothing else. Bridges of the BitVM
 family settle this with a SNARK of the side ledger, which Keelchain can't check.
 
-Figures are marked *measured* (here, with the command in `docs/concepts/graph.md`), *read* (in the source named, looked up for this
+Figures are marked *measured* (here, with `testkit`'s examples `size_table` and `signing_cost`), *read* (in the source named, looked up for this
 entry), *derived* (arithmetic on those), or *survey* (from the project's first survey of the family's code, not checked again).
 
 ## Options

@@ -44,7 +44,7 @@ as the same 25 had at `38e7c09`. Each run had an 8-core virtual machine to itsel
 
 At `b983da6`, `first-light` passed on three seeds, at 135 to 139 vbytes a crossing and at most 330 MiB an operator. With a graph for each deposit
 (`--set deposits_per_sweep=1`) it passed its one run on 32 cores, at 236 vbytes and 326 MiB.
-Speed is in [performance.md](../../docs/reference/performance.md), and runs on several machines are in [hosts.md](../../docs/internals/hosts.md).
+Speed is in [performance.md](../../docs/reference/performance.md), and runs on several machines are in [several-machines.md](several-machines.md).
 
 ## The other scenarios on the final code
 

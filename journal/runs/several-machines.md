@@ -1,6 +1,6 @@
 # Runs on several machines
 
-Each figure is of the commit that it names. [The current ones](../../docs/internals/hosts.md) are in the documents.
+Each figure is of the commit that it names. [The current ones](../../docs/reference/performance.md) are in the documents.
 
 These are virtual machines whose traffic goes through tunnels. Their processors differ by up to a factor of
 two, so the figures are rough. Each is one run.

@@ -1,6 +1,6 @@
 # Runs of the simulation, the fuzzer and the guides
 
-Each figure is of the commit that it names. [The current ones](../../docs/internals/testing.md) are in the documents.
+Each figure is of the commit that it names. [Testing](../../docs/internals/testing.md) has the commands.
 
 ## The simulation
 

@@ -1,25 +1,23 @@
-# The trust table, demonstrated
+# The tests behind the trust table
 
-Each row of the [README's table](../../README.md#what-you-trust) has tests. That includes the rows where coins are lost,
-which are in bold here: such a test asserts that nothing is lost, and is expected to fail. The [glossary](../glossary.md) has the terms, and
+Each row of the [trust table](../docs/concepts/assumptions.md) has tests. That includes the rows where coins are lost,
+which are in bold here: such a test asserts that nothing is lost, and is expected to fail. The [glossary](../docs/glossary.md) has the terms, and
 the older words in the tests' names.
 
 ```sh
 scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 ```
 
-- `trust::` tests play the production operator, watcher and state machine in one thread, with real transactions on a
-  Keelchain in memory. That world has 4 sequencers and 4 operators, so 3 sequencers stand for the 9.
-- In `trust::`, the honest operator is a real process. The test holds the keys of all 12 sequencers, and serves it
-  whatever they certify.
-- Other `cluster_` names are test binaries under `bin/ferry/tests`, which run real processes. A plain name before a
-  colon is a crate.
+- The operator crate's `trust::` tests play the production operator, watcher and state machine in one thread, on a Keelchain in memory.
+  That world has 4 sequencers and 4 operators, so 3 sequencers stand for the 9.
+- In those under `bin/ferry/tests`, the honest operator is a real process. The test holds the keys of all 12 sequencers, and serves it whatever they certify.
+- A plain name before a colon is a crate.
 
 ## Inside the assumptions
 
 | statement | shown by |
 | --- | --- |
-| All five promises hold | The [scenarios](../reference/scenarios.md) with the [audit](../reference/audit.md), `cheats::`, and the [simulation](../internals/testing.md) |
+| All five promises hold | The [scenarios](../docs/reference/scenarios.md) with the [audit](../docs/reference/audit.md), `cheats::`, and the [simulation](../docs/internals/testing.md) |
 | Every lot can repay an honest operator of its roster, though it was left out of the lot or its claim was challenged | operator: `left_out::`, `redeems::`; quay-state: `redeems::`; the end of each simulated run; `scenarios/check/left-out.toml` |
 | Only a lender can lose by an advance, and within its limits | `scenarios/advance-reorgs.toml`; quay-state: `advances::`; the `lender` crate's tests; `operating::`: `lending::` |
 | With sealed Takes, even if no Challenge is mined | `scenarios/bribed-miners.toml`; `cheats::`: `false_claims_take_nothing_though_bribed_miners_leave_out_every_challenge`; `takes::` in tx-graph and quay-state |
@@ -46,7 +44,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | They raise an alarm, and take no lot | operator: `snapshots::veto_off_a_forged_balance_`, `snapshots::in_quarantine_`; `vouching::operators_that_were_all_cut_off_` |
 | One that started with an empty disk takes a lot a day, and no more | operator: `snapshots::on_a_ration_`, `ration::`; `vouching::one_that_starts_`, `vouching::a_ration_` |
 | A restart clears no alarm, and skips no fact | `admitted::`: `snapshots::a_restart_`; `going_on::` |
-| One that was only cut off takes lots again once another [vouches](../../journal/vouching.md) | `vouching::` |
+| One that was only cut off takes lots again once another [vouches](vouching.md) | `vouching::` |
 | Nor does a false fact get past them under a made-up block | operator: `guarding::a_false_fact_cant_hide_` |
 | **12 take a lot, by an Escape, when no operator is live** | `twelve_sequencers_take_a_lot_when_no_operator_is_live` |
 | They can't while one honest operator is live to veto it | `twelve_sequencers_take_no_lot_while_one_honest_operator_is_live` |
@@ -58,7 +56,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | Nor by a forged roster, under rules that the operator doesn't know | `admitted` and `admitted::`: `forged_roster::` |
 | Nor by upgrading Quay to rules that it doesn't know, and then giving its mirror a lot with an old number or an absurd count | `new_rules::`; `unchecked_rows::` |
 | Nor by forging the fee or the payee of its Redeem | operator: `redeems::it_signs_no_redeem_`, `redeems::nor_one_that_pays_` |
-| Nor by having it sign the Unsweep of a Sweep that was mined in time, or one that pays others, [with limits](../../journal/unsweep.md#under-each-row-of-the-trust-table) | operator: `unsweeps::` |
+| Nor by having it sign the Unsweep of a Sweep that was mined in time, or one that pays others, [with limits](unsweep.md#under-each-row-of-the-trust-table) | operator: `unsweeps::` |
 | Nor by a snapshot whose rows crash it, before or after a restart, nor if its decisions hang | `absurd_rows::` |
 
 Sequencers freeze a balance simply by refusing its owner's requests. That has no test of its own, but those in
@@ -69,8 +67,8 @@ Sequencers freeze a balance simply by refusing its owner's requests. That has no
 | statement | shown by |
 | --- | --- |
 | **With 9, the vault is robbed** | `trust::quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`, and `cheats::`: `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault` |
-| **They can also pass a forged request**, by that operator's [attestation](../operating/operator.md#who-checks-requests-signatures). Not with the veto on, and not without an operator | `trust::`: `attestations::` |
-| A fork doesn't rob it, so it takes 9 and not 6. With 6 to 8, no more leaves the vault than users gave up on one side of the fork | quay-state: `forks::`, and `credit::after_a_rogue_seal_`; the forked games of [the search](../internals/testing.md#the-search) |
+| **They can also pass a forged request**, by that operator's [attestation](attestations.md). Not with the veto on, and not without an operator | `trust::`: `attestations::` |
+| A fork doesn't rob it, so it takes 9 and not 6. With 6 to 8, no more leaves the vault than users gave up on one side of the fork | quay-state: `forks::`, and `credit::after_a_rogue_seal_`; the forked games of [the search](../docs/internals/testing.md#the-search) |
 | Nor do Redeems on both sides | quay-state: `redeems::two_sides_of_a_fork_`; the forked games of the search |
 | Nor does a fork with an Escape that nobody vetoes, whichever side knows of the lot | quay-state: `forks::a_balance_is_paid_once_through_`, `forks::a_side_that_approved_the_same_announcement_keeps_the_escrow`, `forks::one_users_escrow_covers_no_harbour_payout_to_another` |
 | **6 can still move a lot to an escape output**, which 9 could spend with no operator. They must keep the honest operator from signing that lot or [rescue it](#a-rescue-of-lots), the fork must last `escape_blocks`, and the veto must be off | the same tests |
@@ -100,7 +98,7 @@ alone, and they can steal a deposit to one before it is swept.
 
 | statement | shown by |
 | --- | --- |
-| **With the veto off they can take Quay's stake outputs** by [the recovery leaves](graph.md#recovery-leaves), and with those every lot's Escapes | tx-graph: `every_path_with_the_veto_off` |
+| **With the veto off they can take Quay's stake outputs** by [the recovery leaves](../docs/concepts/graph.md#recovery-leaves), and with those every lot's Escapes | tx-graph: `every_path_with_the_veto_off` |
 | They take no lot while one operator won't sign, even if 6 of them fork Quay and [migrate the lots](#a-rescue-of-lots) to their side | quay-state: `forks::nor_does_a_side_that_has_two_thirds_of_the_operators` |
 | Nor if that side ejects every honest operator | quay-state: `forks::a_side_that_ejects_the_honest_operators_takes_no_lot_` |
 | A running operator vetoes their claims | operator: `a_claim_by_the_recovery_leaf_is_vetoed_and_so_is_each_spare` |
@@ -130,7 +128,7 @@ Which operators count, when they change:
 
 ## A rescue of lots
 
-With the veto off, one operator and the seal can [migrate a lot](members.md#when-a-signer-is-missing).
+With the veto off, one operator and the seal can [migrate a lot](../docs/concepts/members.md#when-a-signer-is-missing).
 
 | statement | shown by |
 | --- | --- |
@@ -162,34 +160,8 @@ signs a lot that is already in the vault, as they can for a new one. Nothing is 
 | --- | --- |
 | Every sequencer and operator raises `deep_reorg`. Quay learns no more of Keelchain, so it mints nothing | `signers::`: `after_a_deep_reorg_every_signer_raises_an_alarm_and_quay_stays_where_it_was` |
 | It goes on once all that it had settled is buried again, and not before | `recovery::resuming::`; quay-state: `deep_reorg::` |
-| Otherwise the members can [refound it](../operating/recovery.md#refounding), as after a fork or with 5 keys lost | `recovery::refounding::`; ceremony: `refounding::` |
+| Otherwise the members can [refound it](../docs/operating/recovery.md#refounding), as after a fork or with 5 keys lost | `recovery::refounding::`; ceremony: `refounding::` |
 | What was sealed before is not sealed again | `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved` |
 | Operators stop fronting | `guarding::nothing_is_fronted_after_a_deep_reorg` |
 
-## What one honest operator does not guard
-
-These limits matter only once Quay is captured. They come from reading the code, and few have a test.
-
-- **An operator with an empty disk takes Quay's state on trust.** With the veto off, it fronts whatever balances that holds. One that kept its disk checks the facts since it last ran, and
-  stops at a lie. With the veto on it vetoes a claim whose approval it can't check, [6 blocks later](../../journal/bugs/N40-restart-spares-forged-claims.md). With an empty disk it also has only the graphs that Quay
-  gives it, and may sign [a second graph](../../journal/second-graphs.md#what-is-left) for a Sweep that is being held
-  back. A graph on a damaged disk is lost too, unless Quay serves it again.
-- **A snapshot is checked only where graphs depend on it.** Other forged rows can crash or hang the operator's
-  decisions. It then raises `only_guarding`, and goes on vetoing without fee bumps. After a crash it also challenges,
-  and exchanges Veto signatures with other operators; a hang may stall those. Rows that make it run out of memory would
-  still end it.
-- **Forged rows can mislead without crashing.** If the counter of lots jumps, a watcher's mirror misses later lots,
-  though an operator's doesn't. Where a Veto takes several operators, false URLs keep them from exchanging signatures.
-- **It guards only the lots that it signed.** A captured Quay can eject it, by certifying a false Claim that it never
-  made. Addresses made after that are under the other operators' keys alone, and lots under those and a quorum of
-  sequencers'. So deposits should stop when an alarm rises. With the veto on it then trusts no later approval, until its
-  owner consents.
-- **Deposits are not checked, only their Sweeps.** Cheats can pass their own UTXO off as a deposit, and be minted for a
-  lot that has no graph. They gain nothing by it. But they can withdraw from good lots, and leave the vault with ones
-  that move only if every operator signs. With the veto on it sees that false graph, and trusts no later approval.
-- **A deposit on its way in is not yet a lot.** Sequencers can hold back a signed Sweep until Quay and the watchers have
-  dropped its graph, and then send it. Only the operators that signed it still hold the graph, and nothing need be
-  minted for it.
-
-[The journal](../../journal/captured-quay.md) tells how writing these tests showed two rows to be false, and what was
-fixed.
+[Another entry](captured-quay.md) tells how writing these tests showed two rows to be false, and what was fixed.
