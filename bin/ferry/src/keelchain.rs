@@ -14,7 +14,7 @@ const DEFAULT_DATA: &str = ".ferry/keelchain";
 /// Each flag overrides the key of the same name in the file.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A TOML file of settings; docs/reference/keelchain.md lists them
+    /// A TOML file of settings; config/keelchain.toml lists them
     #[arg(long)]
     config: Option<PathBuf>,
     /// Also run the node of this settings file, checking each signature once for both. Repeat it for more

@@ -1,4 +1,4 @@
-//! Rows of the README's trust table that need real processes. `docs/concepts/trust.md` has the map.
+//! Rows of the README's trust table that need real processes. `journal/trust-tests.md` has the map.
 
 mod absurd_rows;
 mod attestations;

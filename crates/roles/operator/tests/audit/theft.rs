@@ -180,7 +180,7 @@ fn nor_does_one_with_confirmed_funding_at_tenfold_fees() {
     play_with_production_timeouts(units(139_000_000), 10, Ballast::Child);
 }
 
-/// Blocks that full cost 55 coins each. `docs/concepts/graph.md` counts on 3,600.
+/// Blocks that full cost 55 coins each. `journal/late-challenges.md` counts on 3,600.
 #[test]
 fn a_parked_release_steals_no_full_lot_at_a_sixtieth_of_the_challenges_rate() {
     play_with_production_timeouts(coins(500), 550, Ballast::Parent);

@@ -1,5 +1,5 @@
 //! The README's trust table, row by row, with the rows where coins are lost.
-//! `docs/concepts/trust.md` has the map. Of this world's 4 sequencers, 3 are a quorum.
+//! `journal/trust-tests.md` has the map. Of this world's 4 sequencers, 3 are a quorum.
 
 use bitcoin::{Amount, OutPoint, Transaction};
 use crew::Crew;
