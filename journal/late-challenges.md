@@ -129,7 +129,7 @@ These are the prices of stealing lots of 500 coins if Takes need no seal. All ar
 | removes the CPFP child by replacement cycling, just before each block | | the same |
 | fills every block at a higher rate | 390,000 coins, for any number of lots | 6 million |
 | raises the mempool's minimum fee with transactions that a reorg then invalidates | no fee; 180,000 coins held for a moment | 8.6 million held |
-| raises it under Keelchain's [hostile rules](../reference/keelchain.md#rules), which no real node is known to have | 112 coins, for any number | 5,400, so it pays at about 12 lots |
+| raises it under Keelchain's [hostile rules](../docs/reference/keelchain.md#rules), which no real node is known to have | 112 coins, for any number | 5,400, so it pays at about 12 lots |
 
 The right column lasts as long as the operators' coins do. Each claim costs them 292 vbytes at the attacker's rate, less
 the stake, and each cheating operator can claim each lot once. So **only the second lock makes a large vault safe from
