@@ -673,3 +673,7 @@ The cause was [N592](bugs/N592-no-room-with-idle-lanes.md), and the guide is as 
 | The browser's liars: the test fires `visibilitychange` | As strict on each lie. An idle page no longer reads those routes |
 | Tests of a stopped bridge reorg past the founding, or drop a Sweep | The same assertions, by the new rule |
 | `entries_resume_after_any_key`, `far_apart`, `questions_about_snapshots_…`, fuzz `quay_snapshots`, schema 5's index, new arguments and renames | As strict, or deleted with what it tested |
+
+## Cancels in the second checker
+
+`scripts/checker` took a cancelled withdrawal for an early reclaim, and for a late payout. It now excuses the first only after its owner sent a cancel that Quay accepted, and the second only if that was before the deadline. Two tests hold those bounds. No scenario sends a cancel, so no earlier verdict changes.

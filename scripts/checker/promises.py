@@ -182,7 +182,12 @@ def is_excused(run, held, from_ms, deadline, amount):
 def never_lost(run):
     """3: what reached the address and what came back add up to the request, in time."""
     endings(run, "withdrawal", 3)
-    held = wallets(run)
+    held, cancels = wallets(run), run.cancels()
+    cancelled = defaultdict(list)
+    for key, versions in run.seen["withdrawal"].items():
+        part = versions[-1][1]
+        if cancel := cancels.get((part["account"], key)):
+            cancelled[part["script"]].append((part, run.tip(cancel["due_ms"])))
     for sent, fields in run.withdrawals:
         script, asked = fields["script"], run.tip(sent["ended_ms"])
         payments, parts = run.paid.get(script, []), run.parts[script]
@@ -192,7 +197,9 @@ def never_lost(run):
         run.expect(3, sum(it["fee"] for it in parts) <= fields["fee_max"], f"{script} overpaid")
         run.expect(3, all(it["reclaim"] for it in back), f"{script} was sent back unasked")
         deadline = asked + PAYOUT_BLOCKS
-        late = [it["amount"] for it in back] + [value for at, value in payments if at > deadline]
+        # A part that its owner cancelled before the deadline is not late.
+        overdue = [it for it in back if not any(it is part and at < deadline for part, at in cancelled[script])]
+        late = [it["amount"] for it in overdue] + [value for at, value in payments if at > deadline]
         if deadline < len(run.final) and late:
             excused = is_excused(run, held, sent["ended_ms"], deadline, min(late))
             run.counts["late, excused"] += excused

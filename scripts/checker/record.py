@@ -107,6 +107,11 @@ class Run:
                 kind, fields = variant(sent["request"]["action"])
                 yield (sent, *(variant(fields) if kind == "bridge" else (kind, fields)))
 
+    def cancels(self) -> dict:
+        """The request that cancelled each withdrawal, by its account and the withdrawal's id."""
+        return {(sent["request"]["account"], fields["withdrawal"]): sent
+                for sent, kind, fields in self.accepted() if kind == "cancel"}
+
     def tip(self, at_ms):
         """The greatest height reached by then. A reorg always ends higher than it began."""
         count = bisect.bisect_right(self.connected_ms, at_ms)

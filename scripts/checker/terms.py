@@ -266,13 +266,16 @@ def sights(run, table, ending):
 
 
 def final_states(run):
-    """`paid` and `refunded` are shown only once buried, and `reclaimed` only after the timeout."""
+    """`paid` and `refunded` are shown only once buried, and `reclaimed` only after the timeout or its owner's cancel."""
+    cancels = run.cancels()
     for key, at_ms, row, payout in sights(run, "withdrawal", "paid"):
         payment = (run.mined.get(payout["txid"]), row["amount"])
         holds = run.is_buried(payout["txid"], at_ms) and payment in run.paid.get(row["script"], ())
         run.expect("final", holds, f"withdrawal {key} was shown as paid with no buried payout")
     for key, at_ms, row, _ in sights(run, "withdrawal", "reclaimed"):
-        holds = run.tip(at_ms) >= row["requested"] + run.params["reclaim_blocks"]
+        cancel = cancels.get((row["account"], key))
+        is_cancelled = cancel is not None and cancel["due_ms"] <= at_ms
+        holds = is_cancelled or run.tip(at_ms) >= row["requested"] + run.params["reclaim_blocks"]
         run.expect("final", holds, f"withdrawal {key} was reclaimed before its timeout")
     for key, at_ms, _, fields in sights(run, "deposit", "refunded"):
         is_spender = run.spender.get(key, {}).get("txid") == fields["refund"]

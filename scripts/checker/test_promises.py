@@ -44,7 +44,32 @@ def late(amounts, outages=()):
     return bool(run.broken)
 
 
+def broken_by_cancel(account: str, outcome: str, sent_at: int, shown_at: int) -> set:
+    """The checks that fail if a withdrawal of block 1 is shown as reclaimed before its timeout."""
+    run = blank()
+    run.params = {"reclaim_blocks": 18}
+    row = {"account": "owner", "script": 0, "amount": 1, "fee": 0, "requested": 1,
+           "reclaim": "on_quay", "status": {"reclaimed": shown_at}}
+    run.seen["withdrawal"][7], run.parts[0] = [(shown_at * BLOCK_MS, row)], [row]
+    run.withdrawals = [({"ended_ms": BLOCK_MS}, {"script": 0, "amount": 1, "fee_max": 0})]
+    request = {"account": account, "action": {"bridge": {"cancel": {"withdrawal": 7}}}}
+    answer = {"Confirmed": {"outcome": {outcome: {}}}}
+    run.confirmed[0] = {"request": request, "answer": answer, "due_ms": sent_at * BLOCK_MS}
+    terms.final_states(run)
+    promises.never_lost(run)
+    return set(run.broken)
+
+
 class Excuses(unittest.TestCase):
+    def test_only_its_owners_accepted_cancel_returns_a_withdrawal_early(self) -> None:
+        self.assertEqual(broken_by_cancel("owner", "accepted", 2, 3), set())
+        self.assertEqual(broken_by_cancel("owner", "refused", 2, 3), {"final", 3})
+        self.assertEqual(broken_by_cancel("stranger", "accepted", 2, 3), {"final", 3})
+        self.assertEqual(broken_by_cancel("owner", "accepted", 4, 3), {"final"})
+
+    def test_a_cancel_after_the_deadline_excuses_no_lateness(self) -> None:
+        self.assertEqual(broken_by_cancel("owner", "accepted", 13, 14), {3})
+
     def test_a_late_withdrawal_is_judged_by_its_own_amount(self):
         self.assertTrue(late([1, 50]))
         self.assertFalse(late([50, 1]))
