@@ -60,6 +60,14 @@ Reading all 40 consoles in every 2-second block raised the CPU a crossing from 6
 
 With its node down, `ferry operator books` showed an operator as sitting just after it had left. Nodes serve one snapshot to all who ask within 32 Quay blocks. The command now executes the blocks since.
 
+## What is approximate
+
+Three things are counted roughly:
+
+- What the owner's own requests cost on Quay, such as the fee of `ferryd operator withdraw`, counts as taken out.
+- The whole deposit that pays for a migration counts as upkeep. What is left of it counts as paid in on Quay.
+- Stake outputs count at their face value, which includes the fees of splitting them later.
+
 ## What is left
 
 - Nothing holds the expected dates against what happens.

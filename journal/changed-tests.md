@@ -237,7 +237,7 @@ A reviewer who wrote none of them read every change above from [the last cures o
 
 ### Refused reads
 
-**The second checker is now looser where the rule is.** It failed any read that brought no value while Quay had a quorum, and a starved sequencer may now [refuse a heavy reader](../docs/operating/sequencer.md#requests).
+**The second checker is now looser where the rule is.** It failed any read that brought no value while Quay had a quorum, and a starved sequencer may now [refuse a heavy reader](../docs/operating/sequencer.md#overload).
 The record doesn't say why a read failed. So one is excused only if the record shows all of these, which were fixed before any run:
 
 - It ended within 30 s, and before the run did.

@@ -74,6 +74,30 @@ A tree's root must be buried before Quay hears of it, or a reorg could void ever
 the operator knows of the tree, and it may lose its disk. So new trees have 3 × 4^n seeds. The root's value then names its
 size and count, no full branch has that value, and a scan of Keelchain finds it again.
 
+## The policy as it stands
+
+Each Payout earns a receipt, whose value on Quay is the operator's credit. It claims the largest free lot that its receipts pay for, if the lot is worth `lot_per_fee` times the claim's fees and
+uses at least an eighth of its credit. Short of coins and with no such lot, it takes one that is worth 100 times the fees.
+It waits up to two blocks for Payouts that will bring its credit to a full lot, unless it is short of coins.
+A lot that it signed, and whose signers are all present, goes before a larger one that would have to wait for the window.
+A stuck lot goes before all others, and the operator saves its credit for one.
+Neither goes before a lot over four times as large, while the operator is short of coins or its credit is over an eighth of its wallet.
+
+**Transactions with no deadline wait out a spike in fees**: a payment to itself, a Claim with its branches, a Take, and taking back a stake. Each pays a going rate of up to 20 times
+the normal one at once, or a floor of up to 200 times. It pays a higher rate only once that has lasted 6 blocks. A payment to itself is never raised past a thousandth of a full lot (0.5 coin), and taking back a stake costs 0.025 at most.
+
+If three blocks pass over one of those, or a Merge, a Cash or a Redeem, although it pays the going rate, each further one triples its fee, so that a bribe against its txid doesn't hold it.
+The limit is 0.09 coin, or 0.025 for a Merge, a Cash or a branch. Taking back a stake doesn't climb like this.
+
+The wallet keeps four kinds of coin, so that each duty can be paid for:
+
+| kind | is | pays for |
+| --- | --- | --- |
+| float (working coins) | up to `policy.coins` coins, or two for each lane if it holds two full batches for each; split no smaller than half a full batch | Payouts, stake trees and the fee reserve |
+| fee reserve | coins of 0.1 or less, made eight at a time, at 0.05 | Releases, Merges and CPFP fee bumps |
+| bump reserve | up to `reserve_coins` (16) of exactly four thousandths of a full lot and 330 units, about 2 coins; 2% of the wallet at most | Releases and bumps that the fee reserve can't pay for. Both reserves, but for one small coin, go to a late batch that lacks only them. |
+| stake outputs | trees of stake outputs | Claims; a Take returns the stake to the float |
+
 ## What is left
 
 - A higher Release needs Quay's approval, so when Quay is silent a child adds the fee instead. But seals are kept only

@@ -120,6 +120,17 @@ That also keeps cheats' forwarded requests from crowding out an honest peer's, a
 
 A peer that read slowly could have 160 MiB waiting for it (derived). An answer now holds part of 17 MiB until the link has encrypted it. Only a unit test holds that: no test keeps a link half open.
 
+## The bounds on a sequencer's links and queues
+
+Each peer may send only so many bytes a second on each channel, 48 MiB for blocks, and the rest is dropped unread. It is sent at most 16 MiB a second of blocks that it asks for,
+and at most 17 MiB of answers wait on a channel for it to read them. The links encrypt and decrypt on a thread of their own, and keep a short queue for each peer, which are read in turn. The thread that
+votes reads a block's header and hashes its body. It is decoded on another thread, and only if it is the leader's proposal.
+
+Paying requests, strangers' free requests and each operator's or sequencer's duties have separate queues,
+and blocks draw from all in turn, after the first 128 duties and reclaims. The queue that has gone unserved for longest is first. Members share a block's work for duties equally: about 300 small ones or 330 KiB in all, and one for each member in any case. A sequencer answers `busy` when a request's queue is full, when
+another request with the same nonce is waiting, or when the fees of an account's waiting requests would
+exceed its balance.
+
 ## What is left
 
 - One peer's flood can still take the links' thread, and so slow other peers' votes.

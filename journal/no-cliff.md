@@ -38,7 +38,7 @@ having stood in, and no longer waits at all. Every node builds and hashes each o
 ### The door
 
 A sequencer lets as many paying requests wait as its last 8 blocks would take in a fixed time: 1 s for a transfer, and 2 for a withdrawal. While requests take longer than that the bound shrinks, so it finds the pace by itself,
-and transfers are gone before a withdrawal is refused. [docs/operating/sequencer.md](../docs/operating/sequencer.md#requests) has the rule. The hard part was when to apply it, since a stall must refuse nobody.
+and transfers are gone before a withdrawal is refused. [One budget of work](one-budget.md#the-budget) has the rule that replaced it. The hard part was when to apply it, since a stall must refuse nobody.
 
 | sign of overload | why it is there |
 | --- | --- |

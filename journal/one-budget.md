@@ -19,7 +19,21 @@ The timeline of that run at 49b3e7b2 showed it again. Load 3 was not three times
 
 ## The budget
 
-[The manual](../docs/operating/sequencer.md#requests) has the rule. The prices come from a profile of the peak, and only their ratios matter.
+| share | weight | price, ms | past its share |
+| --- | ---: | --- | --- |
+| deposits | 22 | 7, and 800 for a lot, with 40 operators | They wait to be signed, most of them on Keelchain |
+| new deposit addresses | 6 | 2 | `overloaded` |
+| withdrawals and advances | 16 | 3 | `overloaded` |
+| transfers | 1 | 0.8 | `overloaded` |
+| any of those three that a node which is now silent may hold | 14 | its own | Its own kind's share, and then `overloaded` |
+| members' duties | 4 | 1, and 1 for each kB | They wait for a later block |
+
+There is no budget while Quay keeps up. Nor is there one while users offer under 1.5 s of work a second, however long a fault makes them wait, until 30 s of work has queued.
+A sequencer sets one when at least 7.5 s of users' work waits at all doors together, its own queue isn't draining, and for a whole second the oldest has waited over 1 s (1.5 s if blocks aren't coming).
+On slow links, read 6 round trips to a quorum for each second of waiting. It then cuts the budget when a request waits 1.5 s, raises it each second in which none does, and lifts it after 8 s with nobody turned away.
+Each sequencer reports its budget to Quay, which paces deposits by the median.
+
+The prices come from a profile of the peak, and only their ratios matter.
 
 | option | why, or why not |
 | --- | --- |

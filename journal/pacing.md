@@ -46,6 +46,20 @@ They are in `consensus/src/pace/pacer.rs`. Numbers are for 12 sequencers.
   blocks in a row that would have fitted the halved timeout.
 - They also double when 4 leaders' latest blocks each took longer than the timeout, which came [later](short-of-cpu.md#four-loops).
 
+### The timers that these rules start from
+
+| | 30 s turns | 100 ms turns |
+| --- | --- | --- |
+| least time between blocks | 50 ms | 50 ms |
+| an idle leader makes an empty block after | 600 ms | 200 ms |
+| a leader that proposes nothing is passed over after | 1.2 s | 400 ms |
+| or once its echo is overdue by | 400 ms | 400 ms |
+| a proposal that gets no quorum is given up after | 2.4 s | 1.6 s |
+| a leader is skipped at once when its links have closed, or it is unheard for | 2.45 s | 1.65 s |
+
+After a block of 64 requests or more, the next gathers until 300 ms after it (200 ms from 1,024 requests up), or until there is news of
+Keelchain. With short turns, a leader holds on to its turn for the first 100 ms of that. If a quorum is over 50 ms away, it gathers for a quarter as long.
+
 ## A second founding
 
 Among themselves, sequencers with empty disks can't tell their second start from their first. A flag for the

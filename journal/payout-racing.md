@@ -68,6 +68,17 @@ saw all 1,139 withdrawals paid within 7 blocks (one run, on a crowded machine):
 
     ferry bench crates/roles/operator/scenarios/lone-payer.toml
 
+## The ladder as it stands
+
+| blocks waited | 0 or 1 | 2 | 3 | 4 | 5 | 6 on |
+| --- | --- | --- | --- | --- | --- | --- |
+| a good enough fee, in going rates | 1 | 2 | 4 | 8 | 16 | 32 |
+
+A bribe to miners can keep out even the top of that table. So the operator also counts the blocks that passed over a good enough Payout. After 10 of them it bids its whole ceiling,
+and a quarter as much for each one fewer. After two, it skips ahead if it must, to reach the ceiling in a withdrawal's last block, or sooner by the 2 blocks that each round of the queue behind it needs.
+Batches whose users waited behind that one skip ahead at once. Neither of those two reasons takes a bid past a sixteenth of the ceiling. Blocks in which it was down or had no seal don't count.
+For an empty batch they count only while withdrawals wait for a lane.
+
 ## Never being barred
 
 Quay bars an operator that spends a Payout's funding elsewhere, because that is how a Payout is cycled. An honest one

@@ -144,6 +144,16 @@ We also considered refusing a replacement until the last one's batons have moved
 What is left takes four of the old twelve to be missing: the one that left, and three more before the Voids are sealed or an earlier batch is paid. A handover in two steps, which ended only once every lane's
 Void was sealed, would close that too. It would also void batches that are being paid, and keep a dead sequencer in its seat meanwhile, and we did not build it.
 
+## How each output moves to the new seal
+
+| what | moves to the new committee | paid by |
+| --- | --- | --- |
+| batons | by Voids, 16 at a time from the handover on. One lane stays open until another has moved (while withdrawals are queued, the escape lane's doesn't count), and a lane with an unpaid batch follows once that is paid | the baton |
+| escape outputs | with the next payout from them, or the next Sweep | the baton, or the deposits |
+| Quay's stake outputs | operators buy new ones; the unused old ones are written off | operators |
+| lots | by a migration, once Quay has new stake outputs, or by being claimed | an operator's migration fee |
+| deposit addresses | wallets derive new ones. An old one is still swept if all its operators sign, and is always refundable | |
+
 ## A test that passed by luck
 
 `cluster_committee` demanded that a lot from before the replacement be claimed after it, and once failed with a clean audit. Its founding lots hold

@@ -1,4 +1,4 @@
-# A relay, an indexer and a watcher. docs/guides/installing.md says what to put in this folder first.
+# A relay, an indexer and a watcher. docs/operating/deploying.md says what to put in this folder first.
 x-node: &node
   image: ferrybridge:latest
   restart: unless-stopped

@@ -10,7 +10,7 @@ Each time a read or a request had been told `overloaded`. That this is what CI m
 
 ## Cause
 
-Sequencers [shed load](../../docs/operating/sequencer.md#requests) once over 512 requests wait and blocks are slow. A stall leaves that many at 500 transfers a second, and twelve sequencers on one slow disk make slow blocks.
+Sequencers [shed load](../../docs/operating/sequencer.md#overload) once over 512 requests wait and blocks are slow. A stall leaves that many at 500 transfers a second, and twelve sequencers on one slow disk make slow blocks.
 The audit takes any refusal for a failure.
 
 ## Fix

@@ -8,7 +8,7 @@ Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afre
 In seed 103 of [the check of the promises](../runs/promise-check-2027-01.md), on three of five operators, with the veto off. Each came back from a backup after the sequencers had dropped the blocks since.
 The other operators were healthy, but had all started from empty disks after that backup was made. It raised `quay_untrusted` for up to seven minutes, through restarts, and stopped only when a later fault emptied its own disk.
 
-So an old `data_dir` is worse than none, though [the guide](../../docs/guides/running-a-node.md#backups) says that it does no harm. The operator is not repaid until its owner consents. No coin was lost.
+So an old `data_dir` is worse than none, though [the guide](../../docs/operating/deploying.md#backups) says that it does no harm. The operator is not repaid until its owner consents. No coin was lost.
 
 ## Cause
 

@@ -16,7 +16,7 @@ Up to 128 MiB of commits stayed in SQLite's write-ahead log, and a stop didn't c
 ## Fix
 
 The indexer moves the log into the file every second, and closes the database when it stops. A running database can still change under a plain copy, so
-[the guide](../../docs/guides/history.md#backups) now gives `VACUUM INTO`, and says how to restore. A restored index catches up through the fix of [S3](S3-indexer-loses-its-replica.md).
+[the guide](../../docs/operating/indexer.md#backups) now gives `VACUUM INTO`, and says how to restore. A restored index catches up through the fix of [S3](S3-indexer-loses-its-replica.md).
 
 Both reviews' experiments were run again. Every copy had all entries, and the restored indexer listed its payment.
 
