@@ -674,6 +674,13 @@ The cause was [N592](bugs/N592-no-room-with-idle-lanes.md), and the guide is as 
 | Tests of a stopped bridge reorg past the founding, or drop a Sweep | The same assertions, by the new rule |
 | `entries_resume_after_any_key`, `far_apart`, `questions_about_snapshots_…`, fuzz `quay_snapshots`, schema 5's index, new arguments and renames | As strict, or deleted with what it tested |
 
-## Cancels in the second checker
+## The second checker under rules 3
 
 `scripts/checker` took a cancelled withdrawal for an early reclaim, and for a late payout. It now excuses the first only after its owner sent a cancel that Quay accepted, and the second only if that was before the deadline. Two tests hold those bounds. No scenario sends a cancel, so no earlier verdict changes.
+
+Two scenarios then failed it, though they passed the audit. The checker was mended, and the same records were judged again.
+
+| scenario | the checker's mistake | now |
+| --- | --- | --- |
+| `attesters-vanish-with-books-open` | It priced advances by the deposit's depth, and allowed none past 6. The rule now goes by the blocks left until the mint | As exact, by the new rule |
+| `lone-operator` | It took an operator's Refund of its migration fee for a Sweep with no commitment | It is a Refund only if no client made the deposit, the timeout has passed, and all goes to an operator's wallet |

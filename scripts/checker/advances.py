@@ -1,8 +1,9 @@
 """Lenders' advances. `SPOILERS` is as in `terms`."""
 
 from collections import Counter, defaultdict
+from typing import Iterator
 
-from .record import variant
+from .record import Run, variant
 from .terms import swap
 
 MILLIONTHS_A_BLOCK = 20
@@ -32,34 +33,41 @@ def asked_for(run):
             run.expect("advances", holds, f"{outpoint} has an advance that changed, or wasn't asked for")
 
 
-def fee(run, row, home):
-    blocks_saved = run.params["burial_blocks"] - (row["advance"]["at"] - home["height"])
-    return row["value"] * MILLIONTHS_A_BLOCK * blocks_saved // 1_000_000
+def fees(run: Run, outpoint: str, row: dict) -> Iterator[int]:
+    """Each fee that the rules allow for this advance. Away from reorgs there is one, or none if it was untimely."""
+    at, burial = row["advance"]["at"], run.params["burial_blocks"]
+    for mined in (it["height"] for it in run.homes[outpoint.split(":")[0]] if it["height"] <= at):
+        depth = at - mined + 1
+        sweep_depths = {at - it + 1 for it in run.spent_at[outpoint] if mined <= it <= at}
+        if not sweep_depths or not run.orphaned.isdisjoint(range(mined, at + 1)):
+            sweep_depths.add(0)
+        for swept in sweep_depths:
+            if depth <= burial or swept and depth <= run.params["refund_blocks"] // 3:
+                blocks_saved = burial + 1 - min(depth, swept + 1)
+                yield row["value"] * MILLIONTHS_A_BLOCK * blocks_saved // 1_000_000
 
 
 def settled(run):
     """The advances that were priced by the Sweep that minted them: it was mined, and no reorg came near."""
-    orphaned = {it["height"] for it in run.blocks if it["disconnected_ms"]}
     for outpoint, row, advance, homes in advanced(run):
         kind, mint = variant(row["status"])
         if kind == "minted" and len(homes) == 1 and run.mined[mint["sweep"]] <= advance["at"]:
-            if orphaned.isdisjoint(range(homes[0]["height"], advance["at"] + 1)):
-                yield outpoint, row, mint, homes[0]
+            if run.orphaned.isdisjoint(range(homes[0]["height"], advance["at"] + 1)):
+                yield outpoint, row, mint
 
 
 def priced(run):
-    """An advance is on a deposit 1 to 6 deep, and costs 20 millionths for each block that it saves."""
-    for outpoint, row, advance, homes in advanced(run):
-        holds = any(0 <= advance["at"] - it["height"] < run.params["burial_blocks"]
-                    and 0 < advance["paid"] < row["value"] - fee(run, row, it) for it in homes)
+    """An advance is on a deposit 1 to 6 deep or swept late, and costs 20 millionths for each block that it saves."""
+    for outpoint, row, advance, _ in advanced(run):
+        holds = any(0 < advance["paid"] < row["value"] - it for it in fees(run, outpoint, row))
         run.expect("advances", holds, f"{outpoint} was advanced too early, too late or for too much")
         kind, mint = variant(row["status"])
         first = next(it["advance"] for _, it in run.seen["deposit"][outpoint] if it["advance"])
         if kind == "minted" and advance != first:
-            holds = any(advance["paid"] == mint["amount"] - fee(run, row, it) for it in homes)
+            holds = any(advance["paid"] == mint["amount"] - it for it in fees(run, outpoint, row))
             run.expect("advances", holds, f"the advance on {outpoint} rose, but not to its mint less its fee")
-    for outpoint, row, mint, home in settled(run):
-        extra = mint["amount"] - row["advance"]["paid"] - fee(run, row, home)
+    for outpoint, row, mint in settled(run):
+        extra = mint["amount"] - row["advance"]["paid"] - min(fees(run, outpoint, row), default=0)
         run.expect("advance's price", extra == 0, f"the advance on {outpoint} cost {extra} too much")
 
 
@@ -118,7 +126,7 @@ def unasked(run):
 
 
 def a_unit_dearer(run):
-    for _, row, _, _ in settled(run):
+    for _, row, _ in settled(run):
         return swap(row["advance"], "paid", row["advance"]["paid"] - 1)
 
 

@@ -42,11 +42,14 @@ class Run:
         self.blocks = lines["keelchain"]
         self.connected_ms = [block["connected_ms"] for block in self.blocks]
         self.final = [block for block in self.blocks if block["disconnected_ms"] is None]
+        self.orphaned = {block["height"] for block in self.blocks if block["disconnected_ms"]}
         self.homes, self.spender, self.paid = defaultdict(list), {}, defaultdict(list)
-        self.mined = {}
+        self.mined, self.spent_at = {}, defaultdict(set)
         for block in self.blocks:
             for transaction in block["transactions"]:
                 self.homes[transaction["txid"]].append(block)
+                for outpoint in transaction["spends"]:
+                    self.spent_at[outpoint].add(block["height"])
         for height, transaction in self.transactions(self.final):
             self.mined[transaction["txid"]] = height
             self.spender.update(dict.fromkeys(transaction["spends"], transaction))
@@ -68,8 +71,21 @@ class Run:
         self.harbours = {it["harbour"] for it in rosters}
         self.by_wallet = {it["wallet"]: it["id"] for it in operators}
         self.by_receipt = {it["receipt"]: it["id"] for it in operators}
+        self.refunds |= self.operators_refunds()
         self.quay = [block for blocks in lines["quay"] for block in blocks]
         self.landed = Counter(it for block in self.quay for it in block["requests"])
+
+    def operators_refunds(self) -> set:
+        """No client records these: they take operators' own deposits, once timed out, to an operator's wallet."""
+        own = self.seen["deposit"].keys() - self.deposits.keys()
+
+        def is_due(outpoint: str, height: int) -> bool:
+            return outpoint in own and any(height - it["height"] >= self.params["refund_blocks"]
+                                           for it in self.homes[outpoint.split(":")[0]])
+
+        return {it["txid"] for height, it in self.transactions(self.blocks)
+                if it["spends"] and all(is_due(outpoint, height) for outpoint in it["spends"])
+                and all(output["script_pubkey"] in self.by_wallet for output in it["outputs"])}
 
     def seat(self, operator):
         """The last key of an operator that may have rotated."""

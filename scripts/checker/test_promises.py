@@ -136,13 +136,30 @@ class Excuses(unittest.TestCase):
         for off_by in (-1, 0, 1):
             run = blank()
             run.params, run.mined = {"burial_blocks": 6}, {"deposit": 3, "sweep": 5}
-            run.homes, run.blocks = {"deposit": [block(3)]}, []
+            run.homes, run.spent_at, run.orphaned = {"deposit": [block(3)]}, {"deposit:0": {5}}, set()
             first = {"value": 1_000_000, "advance": {"at": 3, "paid": 998_000}, "status": "signing"}
             last = {**first, "advance": {"at": 3, "paid": minted - fee + off_by},
                     "status": {"minted": {"amount": minted, "sweep": "sweep"}}}
             run.seen["deposit"]["deposit:0"] = [(0, first), (1, last)]
             advances.priced(run)
             self.assertEqual(bool(run.broken), off_by != 0)
+
+    def test_an_advance_is_priced_by_the_blocks_left_until_its_mint(self) -> None:
+        for at, swept, fees in [(3, 4, [120]), (5, 4, [80]), (5, 9, [120]), (9, 10, []), (11, 10, [80]), (19, 18, [])]:
+            run = blank()
+            run.params = {"burial_blocks": 6, "refund_blocks": 48}
+            run.homes, run.spent_at, run.orphaned = {"deposit": [block(3)]}, {"deposit:0": {swept}}, set()
+            row = {"value": 1_000_000, "advance": {"at": at}}
+            self.assertEqual(list(advances.fees(run, "deposit:0", row)), fees)
+
+    def test_an_operator_refunds_only_its_own_deposit_after_the_timeout(self) -> None:
+        for height, payee, users, is_refund in [(13, "first", {}, True), (12, "first", {}, False),
+                                                (13, "thief", {}, False), (13, "first", {"deposit:0": {}}, False)]:
+            run = blank()
+            run.params, run.homes, run.deposits = {"refund_blocks": 10}, {"deposit": [block(3)]}, users
+            run.seen["deposit"]["deposit:0"] = []
+            run.final[height] = block(height, [transaction("refund", ["deposit:0"], payee, 7)])
+            self.assertEqual(bool(run.operators_refunds()), is_refund)
 
     def test_a_lender_pays_one_fee_for_each_deposit_that_it_offers_for(self):
         for fees, is_broken in [(2, False), (3, True)]:
