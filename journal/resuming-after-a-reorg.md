@@ -26,12 +26,33 @@ The next facts treat everything above the ancestor as a shallow reorg's blocks. 
 - **Quay reads its own past a second time.** A minted deposit is mined anew above Quay's tip, perhaps after its row has left for the archive. It would be listed again, and end as refunded. So facts leave out a deposit whose spender is in `settled`.
 - **The transactions lie above the buried block** until Quay has read that far. A view must therefore hold that later block too, or a second reorg could take them unnoticed.
 
+## What an operator checks afterwards
+
+Quay's older facts name heights of the lost branch, and an operator checks them again whenever it starts ([N840](bugs/N840-a-restart-in-a-deep-reorg.md)).
+
+| when to allow another height | why not |
+| --- | --- |
+| If its own view lost the fact's block | Built first. A restart forgot that. |
+| The same, saved on disk | One that was down, or lost its disk, never saw that block. |
+| If its Keelchain node has the block as an orphan | That node may have been down too. |
+| If Quay reported a reburial | Nine cheats can report one, and then pass a late Sweep off as on time. |
+| **If the new height would have decided the same** | Chosen. It needs only the present branch. |
+
+So the same transaction must be buried, and the fact's block must be off the best chain. Cheats can make up such a block, so we listed what a height decides.
+
+- **Whether a Sweep is late.** Its deadline is in its own lock time, so the operator fetches it, and both heights must be on one side of that.
+- **When an ejection is proven**, with the veto on. There a false Claim may only have moved down. Its Release is checked against the view, as before.
+- **A receipt's age, and what a wallet shows.** Neither moves a coin.
+
+A missing transaction is a breach only once the view holds the fact's block, or the one under which Quay says that everything lies. Until then its node may still be fetching the new branch, and it fronts nothing.
+
+An operator still stops if the reorg moved a minted Sweep past its deadline, or dropped a false Claim for good. Its alarm is then true: Keelchain doesn't bear out that mint or ejection.
+
 ## Wrong guesses
 
 **Lower the buried height to the ancestor.** It needed no new row. But an operator finds a hidden spend only as that height rises, so a captured Quay could have lowered it after every block. The height stays, and `common_ancestor` says where to read from.
 
-**Operators need no change.** One that had yet to check a fact when the reorg came would find its transaction at another height, and call Quay a liar. It now allows that, but only if its own view lost the fact's block at 6 confirmations.
-Heights decide whether a Sweep is late, so it can't allow it always. One that was down through the reorg still needs its owner.
+**Operators need no change.** One that had yet to check a fact when the reorg came would find its transaction at another height, and call Quay a liar. Our first cure asked it to have seen the reorg.
 
 **The first test of sending again proved nothing.** It restarted the simulated Keelchain to empty the mempool, but a restart replayed the reorg, which filled it again. A smaller test that looked at the mempool showed that, and the simulation now loses it. The test then failed: deposits that Quay had seen but not settled were never sent again. Now they are too.
 

@@ -1,7 +1,7 @@
 # N840: An operator that restarts during a deep reorg accuses Quay, and stops paying
 
-Status: open
-Tests: none; [the tenth check of the promises](../runs/promise-check-2027-01-j.md) showed it in both of two tries
+Status: fixed
+Tests: `one_that_restarts_during_a_deep_reorg_trusts_quay_once_all_is_buried_again` and the two after it, `and_so_do_operators_that_restart_during_it_or_are_down_throughout`, `a_feigned_reorg_doesnt_pass_a_late_sweep_off_as_on_time`
 
 ## How it shows
 
@@ -10,8 +10,8 @@ Withdrawals time out until an owner creates `accept-snapshot`. No coin is lost. 
 
 ## Cause
 
-By reading: a restarted operator checks Quay's recent facts again. `FactChecker::settle` allows a new height only if `View::depth_when_lost` knows the lost block, and that is kept only in memory.
+A restarted operator checks Quay's newest facts again. It allowed a new height only if it had itself lost the fact's block, and it knew that only in memory. One that was down through the reorg, or that checked old blocks on an empty disk, had the same fault. No false Claim could move at all.
 
-## What to try
+## Fix
 
-Save the lost blocks and their depths with the operator's standing. For a test, restart the operators after the reorg in `recovery::resuming`.
+[An operator needs no memory of the lost branch](../resuming-after-a-reorg.md#what-an-operator-checks-afterwards).

@@ -47,6 +47,27 @@ pub fn scan(keelchain: &Ledger, wallet: &Wallet) -> Vec<(OutPoint, TxOut, KeelHe
     found.map(|(at, output, mined)| (at, output.clone(), KeelHeight(mined.height))).collect()
 }
 
+/// Answers all that `checker` has to ask of Keelchain.
+pub fn answer(
+    keelchain: &Ledger,
+    view: &quay_state::bridge::View,
+    checker: &mut operator::FactChecker,
+) {
+    for claim in checker.old_claims(view) {
+        checker.answer_claim(claim, keelchain.chain().transaction(&claim).is_some());
+    }
+    for outpoint in checker.questions(view) {
+        checker.answer(outpoint, mined_spender(keelchain, &outpoint));
+    }
+    for (txid, buried) in checker.moved(view) {
+        let block = keelchain.chain().at(buried.height.0);
+        if let Some(found) = keelchain.chain().transaction(&txid) {
+            let has_block = block.is_some_and(|it| it.hash == buried.hash);
+            checker.answer_moved(&found.transaction.body, has_block);
+        }
+    }
+}
+
 /// The answer to one of [`operator::FactChecker::questions`].
 pub fn mined_spender(keelchain: &Ledger, outpoint: &OutPoint) -> Option<Mined> {
     let by = keelchain.chain().spender(outpoint)?;

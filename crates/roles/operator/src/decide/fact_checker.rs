@@ -4,16 +4,20 @@
 //! facts move money, so only those are checked, and it doesn't matter which tip Quay saw.
 //! Ejections are checked too: after false ones, new and migrated lots would lack their honest
 //! guards.
+//!
+//! After a deep reorg, true facts name the heights of the lost branch. An operator may never have
+//! seen that branch, so it goes by the present one alone. See `journal/resuming-after-a-reorg.md`.
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
+use params::KeelHeight;
 use quay_state::{
     State,
     bridge::{Facts, FalseClaim, KeelBlockId, Lot, LotId, LotStatus, Mined, Spend, Subject, View},
 };
 use serde::{Deserialize, Serialize};
-use tx_graph::{ClaimTag, Claimant, OperatorId};
+use tx_graph::{ClaimTag, Claimant, OperatorId, Sweep};
 
 use super::vetoes::{claim_ids, derive};
 
@@ -22,6 +26,8 @@ use super::vetoes::{claim_ids, derive};
 const UNCHECKED_MAX: usize = 1_024;
 /// Keeps one call to Keelchain short.
 const QUESTIONS_MAX: usize = 2_000;
+/// Each takes two calls, and the operator's other duties wait for them.
+const MOVED_MAX: usize = 32;
 
 /// Why an operator no longer trusts Quay with its coins. Each takes a quorum's seal or certificate,
 /// or an outage of the operator's own, so that no one cheat or stranger can stop it. It is saved,
@@ -62,6 +68,16 @@ pub enum Breach {
     HiddenSpend { lot: LotId, by: Txid },
 }
 
+/// How far a transaction's height may differ from the one in its fact.
+#[derive(Clone, Copy)]
+enum Leeway {
+    /// Not at all, since no reorg took the fact's block.
+    Exact,
+    /// Anywhere on the same side of a Sweep's deadline, which decides between a mint and an Unsweep.
+    SameSideOf(KeelHeight),
+    Any,
+}
+
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
 pub struct FactChecker {
     checked: State,
@@ -70,6 +86,8 @@ pub struct FactChecker {
     answers: HashMap<OutPoint, Option<Mined>>,
     /// What it says of the claims in [`FactChecker::old_claims`].
     claims_mined: HashMap<Txid, bool>,
+    /// What follows from its answers about [`FactChecker::moved`].
+    leeways: HashMap<Txid, Leeway>,
     /// Claims that were due a Veto while Quay had published no graph to make one from.
     unvetoable: HashSet<Txid>,
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
@@ -95,6 +113,7 @@ impl FactChecker {
             unchecked,
             answers,
             claims_mined,
+            leeways: HashMap::new(),
             unvetoable,
             unguarded,
             breach: None,
@@ -170,21 +189,40 @@ impl FactChecker {
         self.settled >= mark
     }
 
-    /// Outputs that Quay says were spent before the view begins. They stay in doubt until
+    /// Outputs whose spends may lie before the view begins. They stay in doubt until
     /// [`FactChecker::answer`] tells what Keelchain has.
     pub fn questions(&self, view: &View) -> Vec<OutPoint> {
-        let spends = self.unchecked.iter().flat_map(|(_, spends, _)| spends);
-        let is_old = |height| self.breach.is_none() && height < view.first();
-        let old = spends.filter(|spend| is_old(spend.by.height));
-        let asked = old.flat_map(|spend| self.said_of(spend)).map(|(outpoint, _)| outpoint);
-        let claims = self.unchecked.iter().flat_map(|(_, _, claims)| claims);
-        let stake_outputs =
-            claims.filter(|it| is_old(it.height)).filter_map(|it| self.stake_output_of(it));
-        asked
-            .chain(stake_outputs)
-            .filter(|it| !self.answers.contains_key(it))
-            .take(QUESTIONS_MAX)
-            .collect()
+        let asked = self.unchecked.iter().flat_map(|(buried, spends, claims)| {
+            let is_old =
+                move |height| self.breach.is_none() && self.may_be_old(view, *buried, height);
+            let old = spends.iter().filter(move |spend| is_old(spend.by.height));
+            let spent = old.flat_map(|spend| self.said_of(spend)).map(|(outpoint, _)| outpoint);
+            let claims = claims.iter().filter(move |it| is_old(it.height));
+            spent.chain(claims.filter_map(|it| self.stake_output_of(it)))
+        });
+        asked.filter(|it| !self.answers.contains_key(it)).take(QUESTIONS_MAX).collect()
+    }
+
+    /// Transactions that are mined at another height than Quay said, each with the block that its
+    /// fact took as buried. They stay in doubt until [`FactChecker::answer_moved`].
+    pub fn moved(&self, view: &View) -> Vec<(Txid, KeelBlockId)> {
+        let doubted = self.unchecked.iter().filter(|it| self.breach.is_none() && !view.holds(it.0));
+        let moved = doubted.flat_map(|(buried, spends, _)| {
+            spends.iter().filter_map(|Spend { by, outpoints, .. }| {
+                let seen = self.spender(view, (*buried, by.height), *outpoints.first()?)??;
+                (seen.txid == by.txid && seen != *by).then_some((by.txid, *buried))
+            })
+        });
+        moved.filter(|(txid, _)| !self.leeways.contains_key(txid)).take(MOVED_MAX).collect()
+    }
+
+    /// Records one of [`FactChecker::moved`], and whether Keelchain's best chain has its fact's block.
+    pub fn answer_moved(&mut self, transaction: &Transaction, has_block: bool) {
+        let leeway = match has_block {
+            true => Leeway::Exact,
+            false => Sweep::due_of(transaction).map_or(Leeway::Any, Leeway::SameSideOf),
+        };
+        self.leeways.insert(transaction.compute_txid(), leeway);
     }
 
     /// False claims that Quay says were mined before the view begins, on lots that the checked state
@@ -237,9 +275,10 @@ impl FactChecker {
     /// the facts that led to it must have been heard.
     pub fn check(&mut self, view: &View, state: &State) {
         self.settle(view, state);
-        let mut spends = self.unchecked.iter().flat_map(|(_, spends, _)| spends);
-        self.is_unsupported = spends.any(|spend| {
-            spend.outpoints.iter().any(|it| self.is_spent_by(view, *it, spend.by) != Some(true))
+        self.is_unsupported = self.unchecked.iter().any(|(buried, spends, _)| {
+            spends.iter().any(|Spend { by, outpoints, .. }| {
+                outpoints.iter().any(|it| self.is_spent_by(view, *buried, *it, *by) != Some(true))
+            })
         });
     }
 
@@ -249,34 +288,30 @@ impl FactChecker {
             && let Some((buried, spends, claims)) = self.unchecked.front()
             && self.can_check(view, state, *buried)
         {
-            // After a deep reorg that it saw for itself, true facts name the heights of the lost branch.
-            let is_reorged =
-                view.depth_when_lost(*buried) >= self.checked.params().burial_blocks.into();
             for spend in spends {
-                let now = spend.outpoints.first().and_then(|it| view.spender(it));
-                let by =
-                    now.filter(|it| is_reorged && it.txid == spend.by.txid).unwrap_or(spend.by);
                 if self.unguarded.contains(&spend.by.txid) {
                     self.breach = Some(Breach::WithheldGraph(spend.by.txid));
                     return;
                 }
                 for (outpoint, is_named) in self.said_of(spend) {
-                    let Some(is_spent) = self.is_spent_by(view, outpoint, by) else { return };
-                    if is_spent != is_named {
-                        let by = spend.by.txid;
-                        self.breach = Some(match is_named {
-                            true => Breach::FalseFact { outpoint, by },
-                            false => Breach::HiddenInput { outpoint, by },
-                        });
+                    let Some(is_spent) = self.is_spent_by(view, *buried, outpoint, spend.by) else {
                         return;
+                    };
+                    let by = spend.by.txid;
+                    if is_spent && !is_named {
+                        self.breach = Some(Breach::HiddenInput { outpoint, by });
+                        return;
+                    } else if is_named && !is_spent {
+                        let breach = Breach::FalseFact { outpoint, by };
+                        return self.accuse(view, [*buried, state.settled_block()], breach);
                     }
                 }
             }
             for claim in claims {
-                let Some(is_mined) = self.is_mined(view, claim) else { return };
+                let Some(is_mined) = self.is_mined(view, *buried, claim) else { return };
                 if !is_mined {
-                    self.breach = Some(Breach::FalseEjection(claim.operator));
-                    return;
+                    let breach = Breach::FalseEjection(claim.operator);
+                    return self.accuse(view, [*buried, state.settled_block()], breach);
                 }
             }
             if let Some(sweep) = self.false_graph(state, spends) {
@@ -293,9 +328,25 @@ impl FactChecker {
         if self.breach.is_none() && self.unchecked.is_empty() {
             self.checked = state.clone();
             self.gap.take_if(|_| self.is_vouched);
-            self.answers.clear();
-            self.claims_mined.clear();
+            self.forget_answers();
         }
+    }
+
+    /// Holds `breach` against Quay if the view has one of the blocks that Quay says lie above the
+    /// transaction. Otherwise its node may have yet to reach where a deep reorg put that. The fact
+    /// then stays in doubt, and nobody fronts on such a view.
+    fn accuse(&mut self, view: &View, above: [KeelBlockId; 2], breach: Breach) {
+        if above.into_iter().any(|block| view.holds(block)) {
+            self.breach = Some(breach);
+        } else {
+            self.forget_answers();
+        }
+    }
+
+    fn forget_answers(&mut self) {
+        self.answers.clear();
+        self.claims_mined.clear();
+        self.leeways.clear();
     }
 
     /// Finds a lot whose spend Quay has left out of its facts. One side of a fork could migrate the
@@ -350,28 +401,71 @@ impl FactChecker {
     /// Whether the view is on Quay's branch, with `block`'s height buried. Quay's newest buried block
     /// counts too: an operator fronts by that one, so a made-up `block` must not put the check off.
     fn can_check(&self, view: &View, state: &State, block: KeelBlockId) -> bool {
-        let depth = view.tip().map_or(0, |tip| block.height.depth_at(tip.height));
         (view.holds(block) || view.holds(state.keelchain().buried) || block.height < view.first())
-            && depth >= self.checked.params().burial_blocks.into()
+            && self.has_buried(view, block.height)
     }
 
     /// Whether the Claim was mined where Quay says, or `None` until Keelchain has answered.
     /// Executing the block has already checked that the txid is that of a Claim which Quay never
     /// approved.
-    fn is_mined(&self, view: &View, claim: &FalseClaim) -> Option<bool> {
-        let by = Mined { txid: claim.txid, height: claim.height };
-        match self.stake_output_of(claim) {
-            Some(stake_output) => self.is_spent_by(view, stake_output, by),
-            None if by.height < view.first() => self.claims_mined.get(&claim.txid).copied(),
-            None => Some(view.claims().any(|(_, mined)| mined == by)),
+    fn is_mined(&self, view: &View, buried: KeelBlockId, claim: &FalseClaim) -> Option<bool> {
+        let seen = match self.stake_output_of(claim) {
+            Some(stake_output) => self.spender(view, (buried, claim.height), stake_output)?,
+            None if claim.height < view.first() => {
+                return self.claims_mined.get(&claim.txid).copied();
+            }
+            None => view.claims().map(|(_, mined)| mined).find(|it| it.txid == claim.txid),
+        };
+        let Some(seen) = seen.filter(|it| it.txid == claim.txid) else { return Some(false) };
+        if seen.height == claim.height || view.holds(buried) {
+            return Some(seen.height == claim.height);
+        }
+        // With the veto on, too low a height would have the ejection proven early.
+        let is_harmless = seen.height < claim.height || !self.checked.params().veto_is_on();
+        self.has_buried(view, seen.height).then_some(is_harmless)
+    }
+
+    /// Whether `by` spends `outpoint` as a fact under `buried` says, or `None` while that is open.
+    fn is_spent_by(
+        &self,
+        view: &View,
+        buried: KeelBlockId,
+        outpoint: OutPoint,
+        by: Mined,
+    ) -> Option<bool> {
+        let seen = self.spender(view, (buried, by.height), outpoint)?;
+        let Some(seen) = seen.filter(|it| it.txid == by.txid) else { return Some(false) };
+        if seen == by || view.holds(buried) {
+            return Some(seen == by);
+        }
+        self.has_buried(view, seen.height).then_some(match *self.leeways.get(&by.txid)? {
+            Leeway::Exact => false,
+            Leeway::SameSideOf(due) => (seen.height <= due) == (by.height <= due),
+            Leeway::Any => true,
+        })
+    }
+
+    /// What spends an output that a fact says was spent at `height`, once Keelchain has answered.
+    fn spender(
+        &self,
+        view: &View,
+        (buried, height): (KeelBlockId, KeelHeight),
+        outpoint: OutPoint,
+    ) -> Option<Option<Mined>> {
+        match view.spender(&outpoint) {
+            None if self.may_be_old(view, buried, height) => self.answers.get(&outpoint).copied(),
+            seen => Some(seen),
         }
     }
 
-    fn is_spent_by(&self, view: &View, outpoint: OutPoint, by: Mined) -> Option<bool> {
-        match view.spender(&outpoint) {
-            None if by.height < view.first() => Some(*self.answers.get(&outpoint)? == Some(by)),
-            seen => Some(seen == Some(by)),
-        }
+    /// Whether what a fact puts at `height` may lie before the view. A deep reorg can put it lower.
+    fn may_be_old(&self, view: &View, buried: KeelBlockId, height: KeelHeight) -> bool {
+        height < view.first() || !view.holds(buried) && self.has_buried(view, buried.height)
+    }
+
+    fn has_buried(&self, view: &View, height: KeelHeight) -> bool {
+        let depth = view.tip().map_or(0, |tip| height.depth_at(tip.height));
+        depth >= self.checked.params().burial_blocks.into()
     }
 
     /// The newest state that rests on no fact in doubt.

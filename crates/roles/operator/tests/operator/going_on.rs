@@ -121,6 +121,7 @@ fn true_facts_that_a_deep_reorg_overtook_are_no_breach_once_they_are_buried_agai
     for seat in 0..3 {
         world.ask(By::Sequencer(seat), BridgeAction::ReportReburial(report.into())).unwrap();
     }
+    crew::probe::answer(&world.keelchain, &world.view, &mut checker);
     checker.check(&world.view, &world.state);
     assert_eq!((checker.breach(), checker.is_level()), (None, true));
 }

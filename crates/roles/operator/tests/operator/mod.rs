@@ -5,6 +5,7 @@ mod claims;
 mod coin_maintenance;
 mod credit;
 mod decoys;
+mod deep_reorgs;
 mod going_on;
 mod guarding;
 mod large_vaults;

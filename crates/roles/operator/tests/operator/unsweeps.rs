@@ -6,7 +6,7 @@ use operator::{Breach, FactChecker, Trust};
 use params::KeelHeight;
 use quay_state::{
     Body, Forge,
-    bridge::{Approval, BridgeAction, BridgeRefusal, DepositStatus, Facts},
+    bridge::{Approval, BridgeAction, BridgeRefusal, DepositStatus, Facts, KeelBlockId},
     codec,
 };
 use testkit::Cast;
@@ -250,11 +250,35 @@ fn a_false_height_for_a_spend_that_is_older_than_the_view_is_a_breach() {
     }
     world.mine(100);
     world.view.prune(world.state.first_needed_block());
-    for outpoint in checker.questions(&world.view) {
-        checker.answer(outpoint, probe::mined_spender(&world.keelchain, &outpoint));
-    }
+    probe::answer(&world.keelchain, &world.view, &mut checker);
     checker.check(&world.view, &world.state);
     assert!(matches!(checker.breach(), Some(Breach::FalseFact { .. })));
+}
+
+/// A made-up buried block looks like one that a deep reorg took.
+#[test]
+fn a_feigned_reorg_doesnt_pass_a_late_sweep_off_as_on_time() {
+    for later_blocks in [2, 100] {
+        let Withheld { mut crew, sweep, due, .. } = withheld([coins(1)]);
+        let world = &mut crew.world;
+        assert_eq!(Sweep::due_of(&sweep), Some(due));
+        mine_to(world, due);
+        let (mut checker, before) =
+            (FactChecker::new(world.state.clone()), world.balance(By::User));
+        world.send(&sweep);
+        world.mine(5);
+        let lie = mine_forged(world, |facts| {
+            facts.spends.iter_mut().for_each(|it| it.by.height = due);
+        });
+        let buried = KeelBlockId { hash: lie.tip.hash, ..lie.buried };
+        checker.hear(Facts { buried, ..lie });
+        world.mine(later_blocks);
+        world.view.prune(world.state.first_needed_block());
+        assert!(world.balance(By::User) > before);
+        probe::answer(&world.keelchain, &world.view, &mut checker);
+        checker.check(&world.view, &world.state);
+        assert!(matches!(checker.breach(), Some(Breach::FalseFact { .. })));
+    }
 }
 
 /// The payment is held back after a reorg, and mined again when its first Sweep is nearly due.

@@ -47,22 +47,14 @@ pub struct View {
     first: KeelHeight,
     blocks: VecDeque<Summary>,
     spends: HashMap<OutPoint, Place>,
-    /// Blocks that reorgs took from it, each with the confirmations that it had.
-    orphans: Vec<(KeelBlockId, u32)>,
-    /// How many blocks it has lost since it last gained one.
-    reorg_blocks: u32,
+    /// Blocks that reorgs took from it.
+    orphans: Vec<KeelBlockId>,
 }
 
 impl View {
     /// An empty view, whose first block will be at `first`.
     pub fn starting_at(first: KeelHeight) -> Self {
-        Self {
-            first,
-            blocks: VecDeque::new(),
-            spends: HashMap::new(),
-            orphans: Vec::new(),
-            reorg_blocks: 0,
-        }
+        Self { first, blocks: VecDeque::new(), spends: HashMap::new(), orphans: Vec::new() }
     }
 
     /// The height of its first block.
@@ -129,13 +121,8 @@ impl View {
     /// Where it saw this block, even if a reorg has taken it since.
     pub fn height_of(&self, hash: BlockHash) -> Option<KeelHeight> {
         let position = self.blocks.iter().rposition(|block| block.hash == hash);
-        let orphan = || self.orphans.iter().find(|it| it.0.hash == hash).map(|it| it.0.height);
+        let orphan = || self.orphans.iter().find(|it| it.hash == hash).map(|it| it.height);
         position.map(|position| self.first + position as u32).or_else(orphan)
-    }
-
-    /// How many confirmations this block had when it saw a reorg take it, or 0.
-    pub fn depth_when_lost(&self, block: KeelBlockId) -> u32 {
-        self.orphans.iter().rfind(|it| it.0 == block).map_or(0, |it| it.1)
     }
 
     /// Adds the block after the tip.
@@ -164,13 +151,11 @@ impl View {
         }
         summary.outputs.sort_by_key(|output| output.key);
         self.blocks.push_back(summary);
-        self.reorg_blocks = 0;
     }
 
     /// Removes the tip. An empty view then starts one block earlier.
     pub fn disconnect(&mut self) {
-        self.reorg_blocks += 1;
-        self.orphans.extend(self.tip().map(|tip| (tip, self.reorg_blocks)));
+        self.orphans.extend(self.tip());
         match self.blocks.pop_back() {
             Some(summary) => self.unindex(&summary),
             None => self.first = KeelHeight(self.first.0.saturating_sub(1)),
@@ -179,7 +164,7 @@ impl View {
 
     /// Forgets the blocks before `first`, but never the tip.
     pub fn prune(&mut self, first: KeelHeight) {
-        self.orphans.retain(|(orphan, _)| orphan.height >= first);
+        self.orphans.retain(|orphan| orphan.height >= first);
         while self.first < first && self.blocks.len() > 1 {
             let summary = self.blocks.pop_front().expect("there are at least two");
             self.unindex(&summary);
