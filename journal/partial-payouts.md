@@ -27,11 +27,25 @@ Two things had to be refused.
 
 ### What a cheat gains
 
-It can take a late lane's block with a Payout of one withdrawal, which is a seventeenth of a full one's size. So after two parts, each must pay half of those who wait. An operator that could pay
-the whole batch replaces a part that pays under twice the rate that is needed. We didn't make that multiple larger: a part that is replaced costs its sender nothing, so a cheat could set the honest
-operator's fee. A block that is lost to a part counts as missed, so the honest bid climbs as it does against a bribe.
+It can take a late lane's block with a Payout of one withdrawal. An operator that could pay more replaces a part that pays under twice the rate that is needed. We didn't make that multiple larger: a part that is
+replaced costs its sender nothing, so a cheat could set the honest operator's fee. A block that is lost to such a part counts as missed, so the honest bid climbs as it does against a bribe.
 
-One tiny part can still be held back for the last block, when the honest bid is at its ceiling of a coin. That lowers the price of making a full batch late from about 1.3 coins to about 0.4, and with two to about 0.2 (derived).
+### A part is as large as the whole
+
+At first a part of one withdrawal was a seventeenth of a full Payout's size, and a rival must beat its fee rate. So 0.06 coin kept out a bid of a coin, and making a full batch late fell from about 1.3 coins to 0.2
+([N611](bugs/N611-tiny-parts-in-the-last-blocks.md)). To bound that, each part after the second had to pay half of those who waited. A cheat could then use up the two, and shut a poor operator out ([N612](bugs/N612-two-tiny-parts-first.md)).
+
+| option | why not |
+| --- | --- |
+| Two small parts for each operator | Four cheats could take every late block cheaply. |
+| Approve small parts only early | A cheat holds one back for the last block. |
+| Cap a part's fee rate | A poor operator could no longer outbid a small bribe, and a child or a bribe lifts a part past any cap. |
+| Charge the difference on Quay | A child or a bribe avoids that too. |
+| **Pad a part with an `OP_RETURN` to the size of the whole** | Chosen. Keeping a Payout out then costs its own fee, as it did before there were parts, and the limit of two is deleted. |
+
+Only the last was built. An honest part of a full batch now costs about 0.001 coin at normal fees, where the smallest cost 0.00006 (derived), and takes as much of a block. Parts are made only for a late batch that somebody offered for and didn't pay.
+
+The limit had also bounded how long parts could put off a Void, at ten blocks. Now no part of a reclaimed batch is approved.
 
 ### Deleted
 

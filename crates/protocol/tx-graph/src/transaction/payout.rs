@@ -1,4 +1,4 @@
-use bitcoin::{Amount, FeeRate, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, Transaction, TxOut, VarInt, opcodes::all::OP_RETURN};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::Stamp;
@@ -24,7 +24,8 @@ pub struct Payout {
     pub receipt_value: Amount,
     /// Confirmed coins of the operator's wallet.
     pub funding: Vec<Coin>,
-    /// The batch. A Payout that earns no credit has only new lanes' batons here, if anything.
+    /// The batch, and any [padding](Self::padding).
+    /// A Payout that earns no credit has only new lanes' batons here, if anything.
     pub users: Vec<TxOut>,
     /// What the receipt is worth on Quay: the batch's amounts and fees. It is written in nLockTime
     /// and the baton's nSequence. Otherwise two sides of a fork could approve one Payout at two
@@ -45,6 +46,14 @@ impl Payout {
     /// The credit that a Payout states.
     pub fn credit_stated_by(payout: &Transaction) -> Option<Amount> {
         Stamp::Credit.read(payout.lock_time, payout.input.first()?.sequence).map(Amount::from_sat)
+    }
+
+    /// An `OP_RETURN` that takes the room of outputs of `size_bytes`, or two bytes less at most.
+    pub fn padding(size_bytes: usize) -> TxOut {
+        let room = size_bytes.saturating_sub(Amount::SIZE);
+        let mut script = vec![OP_RETURN.to_u8()];
+        script.resize(room.saturating_sub(VarInt::from(room).size()).max(1), 0);
+        TxOut { value: Amount::ZERO, script_pubkey: script.into() }
     }
 
     /// The seal and the operator sign it.

@@ -76,7 +76,7 @@ pub(super) enum Role {
     /// burial before they were even queued again. Or one that the queue waits behind: a bribe just
     /// before each block could hold it back after it has displaced the Payout.
     UnwantedVoid,
-    /// Another's partial Payout, of a batch that this operator could pay whole.
+    /// Another's partial Payout, which pays fewer than this operator could.
     NeedlessPart,
     /// Another's Payout, or a Void that every user has asked for and nobody waits behind.
     Other,

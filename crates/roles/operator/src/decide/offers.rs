@@ -12,6 +12,7 @@ use tx_graph::{Coin, OperatorId};
 use super::{
     Duty, Observation, OpenBatch,
     bidding::LATE_BLOCKS,
+    fees::minus,
     funds::COIN_VBYTES,
     selection::Need,
     stake_outputs,
@@ -78,9 +79,9 @@ pub(super) fn make_offer(
     }
     if let Some(offer) = funded(turn, open, vbytes, fee_rate)? {
         turn.request(Pay { batch: open.id, offer });
-    } else if let Some((count, part)) = affordable_part(turn, open) {
+    } else if let Some((count, part)) = affordable_part(turn, open, fee_rate) {
         let part = OpenBatch { batch: &part, ..open };
-        if let Some(offer) = funded(turn, part, least_vbytes(turn, part)?, fee_rate)? {
+        if let Some(offer) = funded(turn, part, vbytes, fee_rate)? {
             turn.request(PayPart { batch: open.id, offer, count });
         }
     } else {
@@ -105,7 +106,11 @@ fn funded(
 
 /// As many of a late batch's smallest withdrawals as this operator can afford, and their count.
 /// A batch that nobody has offered for is better [`split`], which also lets the queue past it.
-fn affordable_part(turn: &DecisionTurn, open: OpenBatch) -> Option<(u16, Batch)> {
+fn affordable_part(
+    turn: &DecisionTurn,
+    open: OpenBatch,
+    fee_rate: FeeRate,
+) -> Option<(u16, Batch)> {
     let state = turn.observation.state;
     if state.tip().since(open.batch.made) < LATE_BLOCKS
         || state.is_unoffered(open.id, open.batch)
@@ -113,7 +118,9 @@ fn affordable_part(turn: &DecisionTurn, open: OpenBatch) -> Option<(u16, Batch)>
     {
         return None;
     }
-    let mut left = affordable(turn, open);
+    let beyond_ladder = fee_at(minus(fee_rate, top_rate(turn)), PAYOUT_VBYTES_MAX);
+    let mut left =
+        affordable(turn, open).checked_sub(beyond_ladder.min(turn.policy.payout_fee_max))?;
     let fitting = state.smallest_first(open.batch).into_iter().map_while(|id| {
         left = left.checked_sub(state.withdrawals.get(&id)?.amount)?;
         Some(id)
@@ -122,8 +129,17 @@ fn affordable_part(turn: &DecisionTurn, open: OpenBatch) -> Option<(u16, Batch)>
     Some((count, state.divide(open.id, open.baton, count).ok()?.0))
 }
 
+/// Whether `txid` is a partial Payout, and this operator could afford one more withdrawal than it pays.
+pub(super) fn could_pay_more(turn: &DecisionTurn, open: OpenBatch, txid: Txid) -> bool {
+    let state = turn.observation.state;
+    let Some(rest) = state.remainders.get(&(open.id, txid)) else { return false };
+    let rows = rest.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+    let next = rows.map(|it| it.amount).min().unwrap_or_default();
+    affordable(turn, open) + rest.amount >= open.batch.amount + next
+}
+
 /// Whether an approved attempt settles all that is left of its batch.
-pub(super) fn is_whole(state: &State, batch: BatchId, txid: Txid) -> bool {
+fn is_whole(state: &State, batch: BatchId, txid: Txid) -> bool {
     !state.remainders.contains(&(batch, txid))
 }
 
@@ -178,8 +194,11 @@ pub(super) fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
 
 /// What a Payout may come to need beyond its batch's amount.
 pub(super) fn overhead(turn: &DecisionTurn, batch: &Batch) -> Amount {
-    let fee = fee_at(scale(turn.patient_rate(0), TOP_BID_PERCENT), PAYOUT_VBYTES_MAX);
-    fee + turn.observation.state.refill_max(batch)
+    fee_at(top_rate(turn), PAYOUT_VBYTES_MAX) + turn.observation.state.refill_max(batch)
+}
+
+fn top_rate(turn: &DecisionTurn) -> FeeRate {
+    scale(turn.patient_rate(0), TOP_BID_PERCENT)
 }
 
 /// A request to pass on a batch that only this operator may pay so far, so that the batch doesn't

@@ -56,7 +56,7 @@ fn the_small_ones_are_paid_in_time_through_a_reorg_and_the_large_one_is_reclaime
 }
 
 #[test]
-fn a_cheat_may_pay_a_part_only_of_a_late_batch_and_a_tiny_part_only_twice() {
+fn a_cheat_may_pay_a_part_only_of_a_late_batch() {
     let (mut crew, batch, ids) = offered(1_000, &[coins(1); 12]);
     assert!(matches!(pay_part(&mut crew, batch, 1), Err(BridgeRefusal::TooEarly { .. })));
     crew.run(3);
@@ -68,7 +68,7 @@ fn a_cheat_may_pay_a_part_only_of_a_late_batch_and_a_tiny_part_only_twice() {
     };
     assert_eq!(counts(&crew), Vec::from_iter(1..12));
     (0..2).for_each(|_| pay_part(&mut crew, batch, 1).unwrap());
-    assert_eq!(counts(&crew), Vec::from_iter(5..10));
+    assert_eq!(counts(&crew), Vec::from_iter(1..10));
 
     // The rest don't wait for those parts to be buried.
     crew.restart(0);
@@ -143,7 +143,6 @@ fn a_cheat_that_is_always_first_with_a_cheap_part_makes_nobody_late() {
 
 /// Miners are paid what each Payout offers for ten blocks, and two tiny parts take the dearest two.
 #[test]
-#[should_panic(expected = "the 2 hours cost")] // Known issue N611.
 fn bribes_and_two_tiny_parts_dont_make_a_full_batch_late_for_under_half_a_coin() {
     let (mut crew, batch, funding) = contested(209);
     let (baton, mut price) = (crew.world.state.baton_for(batch).unwrap(), Amount::ZERO);
@@ -171,7 +170,6 @@ fn bribes_and_two_tiny_parts_dont_make_a_full_batch_late_for_under_half_a_coin()
 }
 
 #[test]
-#[should_panic(expected = "the third is unpaid")] // Known issue N612.
 fn two_tiny_parts_dont_keep_a_poor_operator_from_paying_a_third() {
     let (mut crew, batch, _) = offered(20, &[1, 1, 2, 90, 90].map(coins));
     crew.run(3);
@@ -179,4 +177,46 @@ fn two_tiny_parts_dont_keep_a_poor_operator_from_paying_a_third() {
     crew.restart(0);
     crew.run(4);
     assert_eq!(crew.paid(), coins(4), "the third is unpaid");
+}
+
+#[test]
+fn a_part_is_as_large_as_the_whole_so_its_fee_rate_costs_as_much() {
+    let (mut crew, batch, _) = offered(1_000, &[coins(1); 12]);
+    let funding = crew.world.operator_coin(CHEAT);
+    crew.run(3);
+    let whole = crew.world.payout(CHEAT, batch, funding).unwrap().vsize();
+    for count in 1..12 {
+        let part = crew.world.payout_to(CHEAT, batch, funding, Some(count)).unwrap().vsize();
+        assert!((whole - 2..=whole).contains(&part), "{count} take {part} vbytes of {whole}");
+    }
+}
+
+/// The cheat's own withdrawals are the smallest, and it is first in every block with one of them.
+#[test]
+fn a_poor_operator_outbids_a_cheat_that_pays_fewer_in_every_block() {
+    let amounts = [[coins(2), coins(90)].as_slice(), &[Amount::from_sat(10_000); 20]].concat();
+    let mut crew = Crew::new(5, 0, vec![coins(500); 12], coins(20));
+    crew.keep_only(|id| id == 2);
+    let [first, funding @ ..] = [(); 12].map(|()| crew.world.operator_coin(CHEAT));
+    let due = crew.world.state.tip() + 12u32;
+    let ids = crew.world.withdraw_together(&amounts);
+    let batch = crew.world.batch_of(ids[0]);
+    crew.run(1);
+    crew.world.payout(CHEAT, batch, first).unwrap();
+    for coin in funding.into_iter().take(due.since(crew.world.state.tip()) as usize) {
+        send_part(&mut crew.world, (batch, 1), coin, 700);
+        crew.run(1);
+    }
+    assert!(crew.world.credit(CHEAT) > Amount::ZERO);
+    assert!(crew.paid() > coins(2), "only {} is paid in time", crew.paid());
+}
+
+#[test]
+fn no_part_puts_off_the_void_of_a_reclaimed_batch() {
+    let (mut crew, batch, ids) = offered(20, &[coins(1); 12]);
+    crew.run(18);
+    pay_part(&mut crew, batch, 1).unwrap();
+    let reclaim = BridgeAction::Reclaim { withdrawal: ids[11], form: ReclaimForm::OnQuay };
+    crew.world.ask(By::User, reclaim).unwrap();
+    assert_eq!(pay_part(&mut crew, batch, 1), Err(BridgeRefusal::AlreadyDone));
 }

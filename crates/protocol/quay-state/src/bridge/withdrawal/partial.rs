@@ -3,21 +3,20 @@
 //! A partial Payout spends the same baton as its rivals, so it needs nothing of an offer that was
 //! never sent. The rest of the batch is payable from the baton that it makes. A txid fixes its
 //! ancestors, so no branch of Keelchain pays anyone twice. See `journal/partial-payouts.md`.
+//!
+//! It is padded to the size of the whole Payout. Rivals compete by fee rate, so a smaller one could
+//! keep a dearer one out.
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
-use tx_graph::Coin;
+use bitcoin::{OutPoint, TxOut, Txid};
+use tx_graph::{Coin, Payout};
 
 use super::splits::LATE_BLOCKS;
 use crate::State;
 use crate::bridge::{
     Batch, BatchId, BridgeRefusal, Mined, MinedPart, Step, WithdrawalId, WithdrawalStatus,
 };
-
-/// After this many partial Payouts of a batch, each must pay half of those who still wait. A tiny
-/// Payout is cheap to get mined, so a cheat could otherwise take the lane's every block with one.
-const SMALL_PARTS_MAX: usize = 2;
 
 impl State {
     /// What a spend of `baton` has to settle: the batch, or the rest of it if a partial Payout made
@@ -63,15 +62,30 @@ impl State {
     ) -> Result<(Batch, Batch), BridgeRefusal> {
         let open = self.payable_from(id, baton).ok_or(BridgeRefusal::Unknown)?;
         self.wait_for(open.made + LATE_BLOCKS)?;
-        let (count, waiting) = (usize::from(count), open.withdrawals.len());
-        let least = if self.parts_of(id).len() < SMALL_PARTS_MAX { 1 } else { waiting.div_ceil(2) };
-        if !(least..waiting).contains(&count) {
+        if self.batches.get(&id).is_some_and(|it| it.is_reclaimed) {
+            // Each part would put the Void off by a block.
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        let count = usize::from(count);
+        if !(1..open.withdrawals.len()).contains(&count) {
             return Err(BridgeRefusal::Unbuildable);
         }
         let paid = &self.smallest_first(open)[..count];
         let rest = self.subset(open, |it| !paid.contains(it));
         let rest = Batch { baton_roster: open.roster, mined: None, ..rest };
         Ok((self.subset(open, |it| paid.contains(it)), rest))
+    }
+
+    /// What a Payout of `part` from `baton` has in place of the withdrawals that it leaves.
+    pub(super) fn padding(&self, part: &Batch, baton: Coin) -> Option<TxOut> {
+        let first = self.withdrawals.get(part.withdrawals.first()?)?;
+        let WithdrawalStatus::Batched(id) = first.status else { return None };
+        let open = self.payable_from(id, baton)?;
+        (part.withdrawals.len() < open.withdrawals.len()).then(|| {
+            let left = open.withdrawals.iter().filter(|it| !part.withdrawals.contains(it));
+            let rows = left.filter_map(|it| self.withdrawals.get(it));
+            Payout::padding(rows.map(|it| it.output().size()).sum())
+        })
     }
 
     /// The baton that is left once the batch's mined partial Payouts have followed `baton`.

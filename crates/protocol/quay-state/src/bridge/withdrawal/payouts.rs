@@ -26,7 +26,7 @@ impl State {
     pub fn attempt_draft(&self, batch: &Batch, payer: &Payer) -> Result<Draft, tx_graph::Error> {
         let (old, context) = (self.context(batch.baton_roster)?, self.context(batch.roster)?);
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
-        let users: Vec<_> = rows.map(|withdrawal| withdrawal.output()).collect();
+        let mut users: Vec<_> = rows.map(|withdrawal| withdrawal.output()).collect();
         match payer.clone() {
             Payer::Nobody(void) if batch.awaits_announcement() => {
                 void.announcing((&users, batch.fees), old, context)
@@ -54,6 +54,7 @@ impl State {
                     let baton = context.baton().holding(self.settings().baton_value);
                     (vec![baton; self.lanes_opened_by(batch)], Amount::ZERO)
                 } else {
+                    users.extend(self.padding(batch, baton));
                     (users, batch.escrow())
                 };
                 let next_baton_value =
