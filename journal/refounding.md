@@ -28,6 +28,7 @@ All gains are entered first: every open withdrawal goes back to its account, and
 - **An operator gets only what its users could be charged.** The first design gave it the Payout's stated credit, and put a double spend in the shortfall. Then 8 sequencers and an operator could fork four ways, front their own balance on each, and be paid by everyone else.
   The rest is now owed last, after bonds. An honest operator that fronts a double spend bears it, as it did before.
 - **A forfeit may be another side's Release.** The kept side sees receipts spent by a transaction that it never approved. Charging the lot as well took it from the operator twice.
+  [An independent review](runs/review-of-recovery.md) led to three more corrections: [N817](bugs/N817-another-sides-own-lot.md), [N818](bugs/N818-a-claim-on-the-other-side.md) and [N875](bugs/N875-a-double-spend-before-the-lot.md).
 - **A Take is known by its connector.** Its outputs are its claimant's choice, so they could name another operator's wallet, or an old roster's lot script, to pass for a migration.
   A Redeem is known by its receipt, since its operator chooses its fee ([N810](bugs/N810-a-dear-redeem-after-the-halt.md)).
 - **Unmined Payouts must die.** Quay stores their operators' signatures, so anyone with the seal could send one after the cut-off. Without the seal no baton can be spent, so each operator spends a funding coin.
@@ -38,7 +39,6 @@ All gains are entered first: every open withdrawal goes back to its account, and
 - **The veto on.** Its lots have only a key path, which takes MuSig2 among all signers. The same rounds would serve bb0feab3's lots without the seal, and spare most recoveries their four weeks.
 - **Lost operators and a lost seal together.** See [N601](bugs/N601-fork-and-27-operators.md).
 - **Crossings that have left the state**: [N750](bugs/N750-refounding-forgets-the-archive.md).
-- **Two losses after a fork**: [N817](bugs/N817-another-sides-own-lot.md) and [N818](bugs/N818-a-claim-on-the-other-side.md), from [an independent review](runs/review-of-recovery.md).
 - **An old Sweep that is mined after the cut-off** takes its deposits into lots that no bridge counts, so `move` waits for a Refund of each, unless told to abandon it. The first design only warned, and one cheating coordinator could have frozen 500 deposits. A rival Sweep that Quay had discarded can still do that, if a deep reorg lets it in.
 - **A side whose state nobody gives** keeps the lots that it migrated to rosters of its own. They are in the shortfall.
 - **Size.** It has run only with a few lots. `move` follows every lot at every block, with about five calls each, and 4,000 escape outputs need 500 Sweeps.

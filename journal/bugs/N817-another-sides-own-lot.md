@@ -1,7 +1,7 @@
 # N817: A lot that the abandoned side both made and gave away is not charged for
 
-Status: open
-Tests: `so_is_its_take_of_a_lot_that_it_made_itself` (expected to fail)
+Status: fixed
+Tests: `so_is_its_take_of_a_lot_that_it_made_itself`, `a_lot_that_another_side_made_is_charged_for_whether_or_not_it_still_lists_it`
 
 ## How it shows
 
@@ -11,6 +11,7 @@ An independent review found it. That side of a fork mints a deposit of 8 coins. 
 
 No state lists or mourns that lot, so it is never traced. If the side still lists it, `charge_takes` takes its spend for one that the kept state has settled.
 
-## What to try
+## Fix
 
-Trace the lots of every Sweep that is minted for, and count a Take as settled only if the kept state's `settled` has it. That list goes back only 72 blocks, so older ones need the archive, as [N750](N750-refounding-forgets-the-archive.md) does.
+The lots of each Sweep that the kept state missed are traced. We had thought that it would take the archive to tell which Takes that state had settled. It doesn't: a state that never minted for a Sweep has settled no spend of its lots.
+If some operator didn't sign such a lot, no state may know its script, so it is known as that Sweep's output.

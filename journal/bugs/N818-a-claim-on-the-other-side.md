@@ -1,7 +1,7 @@
 # N818: An honest Claim on the abandoned side costs its operator's bond and credit
 
-Status: open
-Tests: `a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spent_twice` (expected to fail)
+Status: fixed
+Tests: `a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spent_twice`
 
 ## How it shows
 
@@ -11,6 +11,9 @@ An independent review found it. An operator with a bond of 10 coins, and credit 
 
 The kept side sees a false claim and takes the bond. It sees the Release as a forfeit, and the refounding owes both in the same rank as credit that nothing backs.
 
-## What to try
+## Fix
 
-Where another side's state shows that it approved the Release, give back the bond, and owe the credit as a balance. The receipts of a Cash must stay out of that, since its balance may have been spent.
+A bond or credit that some side didn't see lost is owed in its own rank. That also covers a Merge, a Cash or a Redeem there.
+
+We had meant to leave out a Cash, whose balance may have been spent on that side. But its operator could as well have cashed before the fork, so it gains no new way to spend twice.
+A bounty that the kept side paid is not taken back, and falls on all bonds. An operator that really claimed falsely, after another side had halted, gets its bond back too: that side can't be told from one that approved the Claim.

@@ -1,36 +1,39 @@
 //! The kept state's debts, corrected wherever Keelchain has gone further than that state, or back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use quay_state::bridge::{DepositStatus, LotStatus, Tallied};
+use bitcoin::{Amount, OutPoint, Transaction};
+use quay_state::bridge::{LotStatus, Tallied};
 use quay_state::{AccountId, State};
 use tx_graph::{ClaimTag, Claimant};
 
-use super::books::{Books, add, take};
+use super::books::{Books, Column, add, take};
 use super::chain::Chain;
+use super::mints::Mints;
 use super::old_bridge::{Guard, OldBridge, account_of};
 use super::payouts::Payouts;
 use super::vault::{OldCoin, Vault};
-
-type Charges = Vec<(AccountId, Amount)>;
 
 /// Closes the books. Every gain is entered before any charge, so their order doesn't matter.
 pub(super) async fn close(
     old: &OldBridge,
     undone: &[&Transaction],
-    vault: &Vault,
+    (vault, mints): (&Vault, &Mints),
     chain: &impl Chain,
 ) -> anyhow::Result<Books> {
-    let (mut books, mut charges) = (as_stated(old.kept())?, Charges::new());
-    correct_mints(old, &mut books, &mut charges, chain).await?;
+    let (mut books, mut charges) = (as_stated(old.kept())?, mints.undone.clone());
+    mints.missed.iter().for_each(|(payee, amount)| add(&mut books.balances, *payee, *amount));
     restore_undone_takes(old, undone, &mut books, chain).await?;
     let payouts = Payouts::find(old, undone, chain).await?;
     payouts.return_escrow(&mut books, &mut charges);
-    payouts.settle(&mut books);
-    charges.into_iter().for_each(|(account, amount)| books.charge(account, amount));
-    charge_takes(old, vault, &mut books, chain).await?;
+    let mut taken = taken_lots(old, (vault, mints), chain).await?;
+    return_forfeits(old, &mut books, &mut taken)?;
+    payouts.settle(&mut books, &taken);
+    for (account, units) in taken {
+        charges.push((account, Amount::from_sat(units.try_into()?)));
+    }
     return_disputed_bonds(old, &mut books);
+    charges.into_iter().for_each(|(account, amount)| books.charge(account, amount));
     Ok(books)
 }
 
@@ -50,62 +53,6 @@ fn as_stated(state: &State) -> anyhow::Result<Books> {
         }
     }
     Ok(books)
-}
-
-/// Who is minted how much, for each deposit and each Sweep of it that any side knows.
-fn mints(old: &OldBridge) -> BTreeMap<(OutPoint, Txid), (AccountId, Amount)> {
-    let mut mints = BTreeMap::new();
-    for state in old.sides.iter().rev() {
-        for (_, plan) in state.plans.iter().filter(|(_, it)| state.is_stored(it)) {
-            for it in &plan.sweep.deposits {
-                let amount = it.coin.value.checked_sub(plan.fee_each).unwrap_or_default();
-                mints.insert((it.coin.outpoint, plan.txid), (AccountId(it.terms.account), amount));
-            }
-        }
-        for (outpoint, row) in state.deposits.iter() {
-            if let DepositStatus::Minted { amount, sweep, .. } = row.status {
-                mints.insert((*outpoint, sweep), (row.account(), amount));
-            }
-        }
-    }
-    mints
-}
-
-/// Mints for each mined Sweep that the kept state has not, and takes back its mints for any other.
-async fn correct_mints(
-    old: &OldBridge,
-    books: &mut Books,
-    charges: &mut Charges,
-    chain: &impl Chain,
-) -> anyhow::Result<()> {
-    let (kept, mut heights) = (old.kept(), BTreeMap::new());
-    for ((outpoint, sweep), (owner, amount)) in mints(old) {
-        let height = match heights.get(&sweep) {
-            Some(height) => *height,
-            None => chain.mined(sweep).await?.map(|(height, _)| height),
-        };
-        heights.insert(sweep, height);
-        let row = kept.deposits.get(&outpoint);
-        let payee = row.and_then(|it| it.advance).map_or(owner, |it| it.lender);
-        // With no row, the kept state either never saw the deposit, or has archived its mint.
-        let is_minted = row.map_or(
-            height.is_some_and(|it| may_be_archived(kept, it)),
-            |it| matches!(it.status, DepositStatus::Minted { sweep: by, .. } if by == sweep),
-        );
-        match (is_minted, height) {
-            (false, Some(_)) => add(&mut books.balances, payee, amount),
-            (true, None) => charges.push((payee, amount)),
-            _ => {}
-        }
-    }
-    Ok(())
-}
-
-/// Whether the rows of a Sweep that was mined at `height` may have left `state`. They leave in order.
-fn may_be_archived(state: &State, height: u32) -> bool {
-    let minted = height + u32::from(state.params().burial_blocks) - 1;
-    let oldest_kept = state.finished.iter().next().map_or(state.tip(), |(_, page)| page.until);
-    minted + state.settings().finished_blocks <= oldest_kept.min(state.tip()).0
 }
 
 /// Gives an operator its credit back if a reorg undid its Take or its Redeem. The lot is then either
@@ -133,51 +80,60 @@ async fn restore_undone_takes(
     Ok(())
 }
 
-/// Charges operators for the lots that they took and the kept state has not charged for.
-///
-/// That state takes a Release which another side approved for a forfeit of its receipts. So forfeited
-/// credit pays for such lots first, and what is left of it is owed, after all else.
-async fn charge_takes(
+/// The lots that each operator took, and that the kept state has not charged for.
+async fn taken_lots(
     old: &OldBridge,
-    vault: &Vault,
-    books: &mut Books,
+    (vault, mints): (&Vault, &Mints),
     chain: &impl Chain,
-) -> anyhow::Result<()> {
-    let (kept, mut forfeited) = (old.kept(), BTreeMap::new());
-    for (&id, row) in kept.operators.iter() {
-        add(
-            &mut forfeited,
-            account_of(kept, id)?,
-            kept.tally(row.account, Tallied::CreditForfeited),
-        );
-    }
+) -> anyhow::Result<Column> {
+    let (kept, mut taken) = (old.kept(), Column::new());
     for (lot, height, spender) in
         vault.spent.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_)))
     {
         // A side that is behind still lists a lot whose Take the kept state has settled.
         let is_settled = lot.row.is_some()
             && lot.side != 0
+            && !mints.missed_sweeps.contains_key(&lot.coin.outpoint.txid)
             && *height <= kept.keelchain().buried.height.0
             && !kept.alarms.contains(&lot.coin.outpoint);
         let signer = signer_beside(old, spender, chain).await?;
         if let Some(taker) = signer.or_else(|| taker(old, lot, spender)).filter(|_| !is_settled) {
-            books.charge(taker, take(&mut forfeited, taker, lot.coin.value));
+            add(&mut taken, taker, lot.coin.value);
         }
     }
-    for (account, units) in forfeited {
-        *books.unbacked_credit.entry(account).or_default() += units;
+    for (value, spender) in &vault.spent_unlisted {
+        if let Some(taker) = signer_beside(old, spender, chain).await? {
+            add(&mut taken, taker, *value);
+        }
+    }
+    Ok(taken)
+}
+
+/// The kept state takes a spend of receipts that another side approved for a forfeit. The vault still
+/// backs that credit, so it is owed as any other is. What every side saw forfeited pays for `taken`
+/// lots, and the rest of it is owed after all else.
+fn return_forfeits(old: &OldBridge, books: &mut Books, taken: &mut Column) -> anyhow::Result<()> {
+    for (&id, row) in old.kept().operators.iter() {
+        let all = old.kept().tally(row.account, Tallied::CreditForfeited);
+        let undisputed = on_every_side(old, row.account, Tallied::CreditForfeited);
+        let account = account_of(old.kept(), id)?;
+        add(&mut books.balances, account, all - undisputed);
+        add(&mut books.unbacked_credit, account, take(taken, account, undisputed));
     }
     Ok(())
 }
 
 /// The kept state takes a Claim that another side answered for a false one. So a bond that only it
-/// has taken is owed again, after all else, since a bounty may have been paid out of it.
+/// has taken is owed again, with the other bonds, which share the cost of any bounty.
 fn return_disputed_bonds(old: &OldBridge, books: &mut Books) {
     for account in BTreeSet::from_iter(old.kept().operators.iter().map(|(_, it)| it.account)) {
-        let lost = |state: &State| state.tally(account, Tallied::BondLost);
-        let undisputed = old.sides.iter().map(lost).min().unwrap_or_default();
-        add(&mut books.unbacked_credit, account, lost(old.kept()) - undisputed);
+        let lost = old.kept().tally(account, Tallied::BondLost);
+        add(&mut books.bonds, account, lost - on_every_side(old, account, Tallied::BondLost));
     }
+}
+
+fn on_every_side(old: &OldBridge, account: AccountId, what: Tallied) -> Amount {
+    old.sides.iter().map(|state| state.tally(account, what)).min().unwrap_or_default()
 }
 
 /// The operator whose coin a transaction spends second: a Redeem's receipt, or a Take's connector.

@@ -8,6 +8,7 @@
 mod books;
 mod chain;
 mod debts;
+mod mints;
 mod moves;
 mod old_bridge;
 mod payouts;

@@ -8,7 +8,7 @@ use quay_state::bridge::{Withdrawal, WithdrawalStatus};
 use quay_state::{AccountId, State};
 use tx_graph::Payout;
 
-use super::books::{Books, add, take};
+use super::books::{Books, Column, add, take};
 use super::chain::Chain;
 use super::old_bridge::OldBridge;
 
@@ -95,7 +95,9 @@ impl<'a> Payouts<'a> {
 
     /// Charges each payment to the account that asked for it, and gives its operator what that yields.
     /// The kept side's own go first, since it had set their escrow aside.
-    pub fn settle(&self, books: &mut Books) {
+    /// The others get nothing of what their accounts owe the vault for `taken` lots.
+    pub fn settle(&self, books: &mut Books, taken: &Column) {
+        let mut arrears = Vec::new();
         let known = Vec::from_iter(self.old.sides.iter().map(paid_by));
         let mut open = BTreeMap::<TxOut, Vec<&Withdrawal>>::new();
         // A reorg may have undone a Void, and let in the Payout that it had beaten.
@@ -121,14 +123,50 @@ impl<'a> Payouts<'a> {
                 }
                 None => payout.output.iter().skip(1).filter_map(|it| close(it, None)).collect(),
             };
-            let charge = |it: &Withdrawal| {
-                it.amount + it.fee - take(&mut books.balances, it.account, it.amount + it.fee)
-            };
-            let recovered: Amount = paid.into_iter().map(charge).sum();
-            if let Some((operator, credit)) = fronted(self.old, payout) {
-                add(&mut books.balances, operator, credit.min(recovered));
-                add(&mut books.unbacked_credit, operator, credit - credit.min(recovered));
+            let (operator, mut credit) = fronted(self.old, payout).unzip();
+            operator.zip(credit).inspect(|it| add(&mut books.unbacked_credit, it.0, it.1));
+            for row in paid {
+                let debt = row.amount + row.fee;
+                let earned = credit.unwrap_or_default().min(debt);
+                credit = credit.map(|it| it - earned);
+                let kept_units = taken.get(&row.account).filter(|_| !known[0].contains_key(txid));
+                let mut due = Due {
+                    account: row.account,
+                    kept_units: kept_units.copied().unwrap_or_default(),
+                    debt,
+                    earned: operator.map(|it| (it, earned)),
+                };
+                due.collect(books);
+                arrears.push(due);
             }
+        }
+        // An operator may have earned its lots only after a withdrawal of its own.
+        arrears.iter_mut().for_each(|due| due.collect(books));
+    }
+}
+
+/// What an account has yet to pay for one withdrawal.
+struct Due {
+    account: AccountId,
+    /// This much of its balance is not to be touched.
+    kept_units: u128,
+    debt: Amount,
+    /// The operator that fronted it, and its credit for that which nothing backs yet.
+    earned: Option<(AccountId, Amount)>,
+}
+
+impl Due {
+    fn collect(&mut self, books: &mut Books) {
+        let held = books.balances.get(&self.account).copied().unwrap_or_default();
+        let spare = u64::try_from(held.saturating_sub(self.kept_units)).unwrap_or(u64::MAX);
+        let recovered = self.debt.min(Amount::from_sat(spare));
+        take(&mut books.balances, self.account, recovered);
+        self.debt -= recovered;
+        if let Some((operator, unbacked)) = &mut self.earned {
+            let backed = recovered.min(*unbacked);
+            *unbacked -= backed;
+            take(&mut books.unbacked_credit, *operator, backed);
+            add(&mut books.balances, *operator, backed);
         }
     }
 }

@@ -8,6 +8,7 @@ use tx_graph::Coin;
 
 use super::chain::Chain;
 use super::debts;
+use super::mints::Mints;
 use super::moves::Move;
 use super::old_bridge::{Guard, OldBridge};
 use super::predecessor::Predecessor;
@@ -52,8 +53,9 @@ impl Settlement {
                 )
             })?);
         }
-        let vault = Vault::trace(old, &undone, script, chain).await?;
-        let books = debts::close(old, &undone, &vault, chain).await?;
+        let mints = Mints::find(old, chain).await?;
+        let vault = Vault::trace(old, (&undone, &mints), script, chain).await?;
+        let books = debts::close(old, &undone, (&vault, &mints), chain).await?;
         let (mut moved, mut moves, mut stranded) = (vault.moved, Vec::new(), Vec::new());
         if let Some(funding) = funding {
             let gifts = (0..).zip(&funding.output).filter(|(_, it)| it.script_pubkey == *script);

@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use keelchain::Reorg;
-use quay_state::bridge::{Approval, BridgeAction, LotId, View};
+use quay_state::bridge::{Approval, BridgeAction, LotId, Member, View};
 use quay_state::{Action, NetworkId, State};
 use testkit::world::{BOND, By, OPENING_BALANCE, RATE, World, coins};
 use tx_graph::{OperatorId, Redeem};
@@ -308,7 +308,6 @@ async fn another_sides_take_is_charged_for_wherever_it_paid_the_lot() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "and not 10 BTC")] // Known issue N817.
 async fn so_is_its_take_of_a_lot_that_it_made_itself() {
     let mut world = world();
     let other = on_another_side(&mut world, |world| {
@@ -355,7 +354,6 @@ fn with_an_overdue_sweep() -> (World, OutPoint, Transaction) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "and not 20 BTC")] // Known issue N818.
 async fn a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spent_twice() {
     let mut world = world();
     let earned_before = world.earn(2, coins(10));
@@ -369,4 +367,76 @@ async fn a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spen
     world.request(By::User, fee, Action::transfer(stranger, world.balance(By::User) - fee));
     let settled = refound(&mut world, &[other], Vec::new()).await;
     assert_has(&settled, By::Operator(2), BOND + coins(10));
+}
+
+#[tokio::test]
+async fn a_lot_that_another_side_made_is_charged_for_whether_or_not_it_still_lists_it() {
+    for (is_listed, has_absentee) in [(true, false), (false, true)] {
+        let mut world = world();
+        let other = on_another_side(&mut world, |world| {
+            if has_absentee {
+                let accuse =
+                    BridgeAction::Accuse { members: vec![Member::Operator(OperatorId(3))] };
+                (0..4).for_each(|seat| _ = world.ask(By::Sequencer(seat), accuse.clone()));
+            }
+            let [deposit] = world.deposit([coins(8)]);
+            world.sweep(deposit);
+            let (lot, row) = world.state.lots.iter().next_back().unwrap();
+            assert_eq!(row.signers.operators.len(), 4 - usize::from(has_absentee));
+            let (lot, receipt) = (*lot, world.earn(1, coins(8)));
+            let before = world.state.clone();
+            world.claim_and_take(1, lot, receipt);
+            if is_listed {
+                world.state = before;
+            }
+        });
+        let settled = refound(&mut world, &[other], Vec::new()).await;
+        (0..4).for_each(|id| assert_has(&settled, By::Operator(id), BOND));
+    }
+}
+
+/// Operator 1 has a balance of 50, and withdraws it on another side, where operator 2 fronts it. It
+/// also earns and takes a lot of 90 there, before or after.
+async fn with_a_takers_own_withdrawal(is_first: bool, spends_twice: bool) -> Settlement {
+    let mut world = world();
+    let (fee, taker) = (world.state.rules().fee, By::Operator(1));
+    world.request(By::User, fee, Action::transfer(taker.key().id(), coins(50)));
+    let other = on_another_side(&mut world, |world| {
+        for withdraws in [is_first, !is_first] {
+            if withdraws {
+                let (script, fee_max) = (world.user_script(), coins(1) / 25);
+                let withdraw =
+                    BridgeAction::Withdraw { script, amount: coins(50) - FEES_MAX / 2, fee_max };
+                world.ask(taker, withdraw).unwrap();
+                let funding = world.operator_coin(2);
+                world.mine(2);
+                let batch = *world.state.batches.iter().next_back().unwrap().0;
+                let payout = world.payout(2, batch, funding).unwrap();
+                world.send(&payout);
+                world.mine(6);
+            } else {
+                let receipt = world.earn(1, coins(90));
+                world.claim_and_take(1, LotId(1), receipt);
+            }
+        }
+    });
+    if spends_twice {
+        world.request(taker, fee, Action::transfer(By::Stranger.key().id(), coins(50) - fee));
+    }
+    refound(&mut world, &[other], Vec::new()).await
+}
+
+#[tokio::test]
+async fn the_credit_that_bought_a_lot_doesnt_also_pay_for_its_takers_double_spend() {
+    let settled = with_a_takers_own_withdrawal(false, true).await;
+    assert_has(&settled, By::User, OPENING_BALANCE - coins(140));
+    assert_has(&settled, By::Operator(0), BOND);
+}
+
+#[tokio::test]
+async fn an_honest_takers_withdrawal_is_repaid_to_whoever_fronted_it() {
+    for is_first in [false, true] {
+        let settled = with_a_takers_own_withdrawal(is_first, false).await;
+        assert_has(&settled, By::Operator(2), BOND + coins(50));
+    }
 }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Script, Transaction};
+use bitcoin::{Amount, OutPoint, Script, Transaction};
 use quay_state::bridge::Lot;
 use tx_graph::Coin;
 
 use super::chain::Chain;
+use super::mints::Mints;
 use super::old_bridge::{Guard, OldBridge};
 
 /// A coin under the old bridge's keys.
@@ -28,19 +29,26 @@ pub(super) struct Vault {
     pub unmoved: Vec<OldCoin>,
     /// Spent by this transaction at this height, out of the vault or within it.
     pub spent: Vec<(OldCoin, u32, Transaction)>,
+    /// The value and spender of each lot whose signers no side remembers, and so nor its script.
+    pub spent_unlisted: Vec<(Amount, Transaction)>,
 }
 
 impl Vault {
-    /// Starts from every coin that a side lists or mourns, and from the inputs of the `undone`
-    /// transactions. It knows a coin by its script, so no state can make one up.
+    /// Starts from every coin that a side lists or mourns, the lots of the Sweeps that the kept state
+    /// missed, and the inputs of the `undone` transactions. It knows a coin by its script, so no
+    /// state can make one up.
     pub async fn trace(
         old: &OldBridge,
-        undone: &[&Transaction],
+        (undone, mints): (&[&Transaction], &Mints),
         new_script: &Script,
         chain: &impl Chain,
     ) -> anyhow::Result<Self> {
         let inputs = undone.iter().flat_map(|it| &it.input);
         let mut pending = BTreeSet::from_iter(inputs.map(|it| it.previous_output));
+        for (&txid, sweep) in &mints.missed_sweeps {
+            let lots = (0..).zip(&sweep.output).filter(|(_, it)| it.script_pubkey.is_p2tr());
+            pending.extend(lots.map(|(vout, _)| OutPoint::new(txid, vout)));
+        }
         let mut rows = BTreeMap::new();
         for (side, state) in old.sides.iter().enumerate() {
             for (_, lot) in state.lots.iter().filter(|(id, _)| state.graphs.contains(id)) {
@@ -63,6 +71,10 @@ impl Vault {
                 vault.moved.push(coin);
             }
             let Some((side, guard)) = old.vault_scripts.get(&output.script_pubkey).cloned() else {
+                if mints.missed_sweeps.contains_key(&outpoint.txid) {
+                    let spender = chain.spender(outpoint).await?;
+                    vault.spent_unlisted.extend(spender.map(|(_, it)| (coin.value, it)));
+                }
                 continue;
             };
             let found = match rows.get(&outpoint) {
