@@ -684,3 +684,13 @@ Two scenarios then failed it, though they passed the audit. The checker was mend
 | --- | --- | --- |
 | `attesters-vanish-with-books-open` | It priced advances by the deposit's depth, and allowed none past 6. The rule now goes by the blocks left until the mint | As exact, by the new rule |
 | `lone-operator` | It took an operator's Refund of its migration fee for a Sweep with no commitment | It is a Refund only if no client made the deposit, the timeout has passed, and all goes to an operator's wallet |
+
+## Padded parts, and facts after a deep reorg
+
+Nobody else has checked these yet.
+
+| what changed | why |
+| --- | --- |
+| `a_cheat_may_pay_a_part_only_of_a_late_batch` no longer wants half of the rest after two parts | That rule was N612. Three new tests hold what it was for: a part's size, outbidding a stream of parts, and no part after a reclaim |
+| `a_false_height_for_a_spend_that_is_older_than_the_view_is_a_breach` and `true_facts_that_a_deep_reorg_overtook_…` answer all of the checker's questions | It has one more. The facts and the assertions are the same |
+| The tests of N611, N612, N817 and N818 must pass | Their bodies are the same |

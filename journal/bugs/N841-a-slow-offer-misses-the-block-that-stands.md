@@ -1,18 +1,22 @@
-# N841: An offer that was slow as the leader died missed the one block that reorgs left standing
+# N841: A short batch misses its first block, which may be the only one that reorgs leave standing
 
 Status: open
-Tests: none; [the tenth check of the promises](../runs/promise-check-2027-01-j.md) met it once, in seed 1602
+Tests: `a_short_batch_is_paid_in_time_though_only_its_first_block_stands` (expected to fail)
 
 ## How it shows
 
+[The tenth check of the promises](../runs/promise-check-2027-01-j.md) met it once, in seed 1602.
 Keelchain had 2-second blocks, and the machine was busy. Four withdrawals were confirmed at block 190, just as the leader was killed. Quay lost 0.2 s, but it accepted their operator's offer only after 1.5 s, which was 0.2 s after block 191.
 They were mined in 192, 196 and 200, and reorgs of 3, 3 and 5 took each of those. Block 203 paid them, one block late. Unlike in [K17](K17-no-block-survives.md), one block stood.
 
 ## Cause
 
-Not traced. The operator had idle confirmed coins, and the bridge had all its lanes. It logs an offer only once Quay accepts it, so the offer may have been made late, or held up by the dead leader.
-With 10-minute blocks such a delay would seldom miss one (reasoned).
+We blamed the dead leader. But the offer came 0.2 s after a block, which is how long an offer takes once a block has cut its batch. Quay cuts a batch between blocks only if it has a sixth of a usual block's withdrawals, and every unmined batch has an offer.
+[The rest wait](../next-block.md), so that their fees pay for their Payout. The test shows the same lateness with no fault but the reorgs, and an operator that answers at once.
+
+That run was not traced, so this is inferred from its times. By reading, a request that a dead leader held goes to every sequencer again within 0.75 s.
 
 ## What to try
 
-Time each batch from its cutting to its offer's sending and acceptance, while leaders are killed.
+Cutting every batch at once would cost each withdrawal up to a whole Payout's overhead. Nor would it end this, since one that is confirmed an instant before a block misses it anyway.
+So this is [K17](K17-no-block-survives.md) from the second block on: the 2 hours need a block that stands after the first.
