@@ -17,7 +17,7 @@ impl Site {
         self.bridge.cluster.health(node).await.map(|it| it.alarms).unwrap_or_default()
     }
 
-    async fn until_raised(&self, node: NodeId, alarm: &str) -> String {
+    pub async fn until_raised(&self, node: NodeId, alarm: &str) -> String {
         let look = async || (node, self.alarms(node).await);
         until(look, |(_, alarms)| alarms.contains_key(alarm)).await.1.remove(alarm).unwrap()
     }

@@ -4,12 +4,12 @@
 mod alarms;
 mod books;
 mod changes;
-mod doctor;
+pub mod doctor;
 mod ejected;
 mod lending;
 mod monitoring;
 pub mod site;
-mod status;
+pub mod status;
 mod stopping;
 mod units;
 mod versions;

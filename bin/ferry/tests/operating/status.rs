@@ -7,7 +7,7 @@ use tx_graph::{Claimant, OperatorId};
 
 use crate::operating::site::{PATIENCE, Site, first, run, run_json, until};
 
-async fn until_concern(site: &Site, line: &str, words: &str) -> Value {
+pub async fn until_concern(site: &Site, line: &str, words: &str) -> Value {
     let look = async || run_json(&mut site.ferry(line)).await;
     let (is_well, report) = until(look, |(_, it)| it["concerns"].to_string().contains(words)).await;
     assert!(!is_well);

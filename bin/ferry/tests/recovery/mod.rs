@@ -2,4 +2,5 @@
 
 mod refounding;
 mod resuming;
+mod stopped;
 mod users;

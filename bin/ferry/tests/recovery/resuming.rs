@@ -2,6 +2,7 @@
 
 use bitcoin::Amount;
 use harness::bridge::{Blueprint, OPERATOR, SEQUENCER, Wallets};
+use harness::cluster::Disk;
 use keel_client::Reorg;
 use quay_state::keys;
 use tx_graph::{Coin, Draft, output::KeyOutput};
@@ -21,13 +22,30 @@ pub async fn has_stopped(users: &Users) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
+    goes_on(Operators::StayUp).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_so_do_operators_that_restart_during_it_or_are_down_throughout() {
+    goes_on(Operators::Restart).await;
+}
+
+#[derive(PartialEq)]
+enum Operators {
+    StayUp,
+    /// Both stop before the reorg. One is back while Quay waits, and one after it has gone on.
+    Restart,
+}
+
+async fn goes_on(conduct: Operators) {
     let site = site(4).await;
     let (bridge, users) = (&site.bridge, Users::of(&site.bridge));
     bridge.start_nodes().await.unwrap();
     let everyone = Vec::from_iter(0..COUNT);
     users.mine(8).await;
     let (_, minted) = tokio::join!(users.trade(), users.deposit(&everyone));
-    users.mine(6).await;
+    // An operator that starts checks Quay's newest facts again, so those must bury the Sweep.
+    users.mine(if conduct == Operators::Restart { 5 } else { 6 }).await;
     let (_, unminted) = tokio::join!(users.trade(), users.deposit(&everyone));
     let tip = bridge.keelchain.tip().await.unwrap().height;
     for node in bridge.cluster.nodes_of(OPERATOR) {
@@ -35,12 +53,18 @@ async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
         until(look, |it| it.as_ref().is_some_and(|it| it["keelchain_height"] == tip)).await;
     }
 
+    let mut stopped = bridge.cluster.nodes_of(OPERATOR);
+    stopped.retain(|_| conduct == Operators::Restart);
+    bridge.cluster.kill(&stopped);
+    let mut start_one = || bridge.cluster.start(stopped.pop().as_slice(), Disk::Kept).unwrap();
+
     // With the mempool gone too, only the sequencers can bring the lost transactions back.
     bridge.controls.reorg(&Reorg { depth: 8, ..Reorg::default() }).await.unwrap();
     until(async || has_stopped(&users).await, |has_stopped| *has_stopped).await;
     site.lose_the_mempool().await;
     let sweep = bridge.keelchain.transaction(minted[0].2).await.unwrap();
     assert!(sweep.is_none_or(|it| it.block.is_none()));
+    start_one();
     let step = async || {
         bridge.controls.mine(1).await.unwrap();
         let tip = bridge.keelchain.tip().await.unwrap().height;
@@ -51,6 +75,7 @@ async fn after_a_reorg_of_8_that_removes_nothing_the_bridge_goes_on_unaided() {
         has_stopped(&users).await
     };
     until(step, |has_stopped| !has_stopped).await;
+    start_one();
 
     for (_, deposit, _) in unminted {
         let watch = keys::watches(&deposit.outpoint);
