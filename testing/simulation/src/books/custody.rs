@@ -64,14 +64,11 @@ pub(super) fn check_lots(stage: &SimulationStage, sweep: Txid) -> Result<(), Vio
 /// the price of a tree for Quay.
 pub(super) fn check_spending(stage: &SimulationStage, chain: &Reading) -> Result<(), Violation> {
     for operator in stage.operators().filter(|id| stage.is_honest(*id)) {
-        if stage
-            .keel
-            .chain()
-            .tip()
-            .transactions
-            .iter()
-            .any(|it| is_wasted(stage, chain, operator, it))
-        {
+        let mut mined = stage.keel.chain().tip().transactions.iter();
+        if let Some(it) = mined.find(|it| is_wasted(stage, chain, operator, it)) {
+            let (fee, allowed) = (it.fee, forced_fee(stage, operator, it));
+            let quoted = Vec::from_iter(stage.keel.quoted.iter().rev().take(12));
+            tracing::info!(%fee, ?allowed, ?quoted, "wasted: {:?}", it.body);
             return Err(Violation::Wronged { operator, reason: "gave its coins away" });
         }
     }
