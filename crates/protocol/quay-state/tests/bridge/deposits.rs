@@ -139,6 +139,57 @@ fn a_withheld_sweep_is_still_minted_once_after_quay_has_planned_again() {
     );
 }
 
+fn report_fees(world: &mut World, percent: u64) {
+    for index in 0..4 {
+        let report = BridgeAction::ReportFeeRate(params::scale(RATE, percent));
+        world.ask(By::Sequencer(index), report).unwrap();
+    }
+}
+
+/// Signs the deposit's newest plan and tells Quay that its Sweep is sent, without sending it.
+fn sign_and_report(world: &mut World, deposit: Coin) -> bitcoin::Transaction {
+    let plan = world.plan_of(deposit);
+    let sweep = world.sign_plan(plan);
+    let coordinator = world.holder(world.state.plans.get(&plan).unwrap().coordinator);
+    world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+    sweep
+}
+
+#[test]
+fn a_sweep_that_a_jump_in_fees_outbids_is_replaced_before_the_next_block_and_either_mints_once() {
+    for (jumps_while_signing, is_first_mined) in [(false, false), (true, false), (false, true)] {
+        let mut world = opened();
+        let [deposit] = world.deposit([coins(2)]);
+        report_fees(&mut world, if jumps_while_signing { 400 } else { 150 });
+        let first = sign_and_report(&mut world, deposit);
+        if !jumps_while_signing {
+            assert_eq!(world.row(deposit).plans.len(), 1, "a small rise is waited out");
+            report_fees(&mut world, 400);
+        }
+        let second = sign_and_report(&mut world, deposit);
+        assert_eq!(world.row(deposit).plans.len(), 2);
+        let paid = world.state.plans.get(&world.plan_of(deposit)).unwrap().fee_rate;
+        assert_eq!(paid, params::scale(RATE, 500));
+        world.send(if is_first_mined { &first } else { &second });
+        world.mine(12);
+        assert_eq!(world.balance(By::User), OPENING_BALANCE + minted(&world, deposit));
+        assert_eq!(world.state.plans.len(), 0);
+    }
+}
+
+#[test]
+fn neither_a_cheats_report_nor_a_jump_after_it_is_mined_has_a_sweep_replaced() {
+    let mut world = opened();
+    let [deposit] = world.deposit([coins(2)]);
+    let (plan, sweep) = (world.plan_of(deposit), sign_and_report(&mut world, deposit));
+    world.ask(By::Sequencer(0), BridgeAction::ReportFeeRate(params::scale(RATE, 900))).unwrap();
+    world.send(&sweep);
+    world.mine(1);
+    report_fees(&mut world, 900);
+    assert_eq!(world.row(deposit).plans, [plan]);
+    assert!(world.state.open_plans.contains(&plan));
+}
+
 #[test]
 fn a_deposit_that_vanishes_in_a_reorg_is_not_minted_and_does_not_strand_its_neighbour() {
     let mut world = World::with(|settings| settings.deposits_per_sweep = 100);

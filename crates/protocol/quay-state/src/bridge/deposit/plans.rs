@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use params::scale;
 use tx_graph::{Draft, GraphSignatures, RosterId};
 
 use crate::bridge::{
@@ -21,6 +22,9 @@ const LOTS_PER_DEADLINE: u64 = 8;
 /// How long a sent Sweep has to be mined. One sent just as a block was being made misses that
 /// block, but not the next.
 const MINING_BLOCKS: u32 = 2;
+/// Quay waits no longer for a sent Sweep once the going rate is over this share of what it pays. A
+/// Sweep starts above the going rate, so only a jump in fees does that.
+const OUTBID_PERCENT: u64 = 150;
 /// How long a coordinator that missed a plan's deadline gets no new plan, if others are available.
 const COOLDOWN_BLOCKS: u32 = 12;
 /// The cooldown of a coordinator that held a plan for over a turn before it lost a signer or a
@@ -132,6 +136,15 @@ impl State {
             && self.needs_an_honest_signer(plan, plan.signers.roster)
     }
 
+    fn is_outbid(&self, plan: &SweepPlan) -> bool {
+        self.keelchain().fee_rate > scale(plan.fee_rate, OUTBID_PERCENT) && !self.is_mined(plan)
+    }
+
+    fn has_an_outbid_sweep(&self) -> bool {
+        let sent = self.open_plans.iter().filter(|(_, it)| matches!(it, PlanStage::Sent { .. }));
+        sent.filter_map(|(id, _)| self.plans.get(id)).any(|plan| self.is_outbid(plan))
+    }
+
     fn is_mined(&self, plan: &SweepPlan) -> bool {
         self.mined_sweep(plan).is_some()
     }
@@ -212,8 +225,12 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Stops waiting for the plans that are late, or that have lost a signer or a deposit.
+    /// Stops waiting for the plans that are late or outbid, or that have lost a signer or a deposit.
     pub(crate) fn review_plans(&mut self) {
+        // Sequencers report a jump in fees just after the Keelchain block whose plans it outbids.
+        if self.has_an_outbid_sweep() {
+            self.schedule(Task::ReviewPlans);
+        }
         self.walk(Task::ReviewPlans, |it| &it.open_plans, |step, id| step.review_plan(id, true));
         for id in self.signing_plans().collect::<Vec<_>>() {
             self.review_plan(id, false);
@@ -229,7 +246,7 @@ impl Step<'_> {
         let tip = self.tip();
         let is_late = match stage {
             PlanStage::Signing { until_ms } => self.slot.time_ms >= until_ms,
-            PlanStage::Sent { until } => tip >= until,
+            PlanStage::Sent { until } => tip >= until || self.is_outbid(&plan),
         };
         if self.is_mined(&plan) {
             // A reorg that takes the Sweep out leaves it one more block to get back in.
