@@ -17,7 +17,7 @@ The ceremony and `config/` had operators and relays flush lazily, and lenders ra
 The commits are grouped already. A follower takes every run that has arrived, up to 64, and writes them in one transaction, so a slow disk makes groups larger and doesn't make the node fall behind.
 
 A configuration that says `"lazily"` now gets `every_block`, since the ceremony wrote that word for every operator. Only a sequencer's replica is still lazy: its engine has flushed each block before the replica sees it.
-`"rarely"` stays, for benchmarks that are short of CPU.
+`"rarely"` stayed at first, for benchmarks that were short of CPU, and was [deleted later](one-mechanism.md#one-way-to-check-a-root).
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # Operators with no trie
 
+*This setting has since been [deleted](one-mechanism.md#one-way-to-check-a-root).*
+
 **A follower with `flush = "rarely"` keeps no Merkle trie until somebody asks it for a proof.** Operators and lenders act on their own tables, and never on the root.
 
 ## The problem

@@ -1,7 +1,7 @@
 # K49: The example operator's configuration leaves state roots unchecked
 
 Status: fixed
-Tests: `the_example_configuration_checks_every_state_root`, `a_false_root_proves_nothing_stops_it_and_never_keeps_it_from_starting`
+Tests: `every_configuration_flushes_every_block`, `a_certified_invalid_block_stops_a_follower`
 
 ## How it showed
 
@@ -27,3 +27,7 @@ An operator that copies the example hashes every block's changes. An owner who c
 
 An independent review read the fix, and found no fault. The changed test asserts the opposite on opening, which is the fix, and still demands that the false root proves nothing and stops the replica.
 The harness went on running operators with `rarely`, until it was [built from the shipped files](../test-rig.md#shipped-settings).
+
+## The second fix
+
+The setting [is deleted](../one-mechanism.md#one-way-to-check-a-root), so every replica checks every root before it saves the block.

@@ -31,3 +31,4 @@ An independent tester reran the case once on real processes: both operators kept
 ## The second fix
 
 What was left was the default, and a safe option is no fix. Operators, relays and lenders now [flush each block before they tell of it](../flush-every-block.md).
+That left nothing for the flush at a stop to write, so it was deleted.

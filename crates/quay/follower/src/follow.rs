@@ -1,6 +1,6 @@
 //! Keeping a replica up to date from nodes that may be down, behind or lying.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use indexer::Index;
@@ -24,10 +24,8 @@ use crate::upkeep::{expect_blocks, heed_rules};
 const MAX_RUNS_AT_ONCE: usize = 64;
 /// The pause after trouble that no single node caused.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// The time between calls of [`Replica::settle`].
-const SETTLING_GAP_MS: Range<u64> = 5_000..10_000;
-/// Bounds on the least time between calls of [`Replica::check_root`].
-const ROOT_CHECK_GAP_MS: Range<u64> = 10_000..1_200_000;
+/// The time between calls of [`Replica::flush`].
+const FLUSH_GAP: Duration = Duration::from_secs(5);
 
 /// Spares a follower the check of requests' signatures, where it has been made already.
 pub trait SignatureChecks: Send + Sync {
@@ -144,7 +142,6 @@ fn start(
         height: metrics.gauge("quay_height", "The newest block that this node has executed"),
         lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
         falling_behind: Mutex::default(),
-        root_check_due: Mutex::new(next_root_check(&replica)),
         monitor: monitor.clone(),
         replica,
         index,
@@ -176,9 +173,6 @@ struct Follower {
     height: Gauge,
     lag: Gauge,
     falling_behind: Mutex<Lag>,
-    /// When the state's root is next checked. It survives a restart of following, so that no
-    /// trouble can put the check off.
-    root_check_due: Mutex<Instant>,
 }
 
 impl Follower {
@@ -191,7 +185,7 @@ impl Follower {
                     let ends = search_ends.get_or_insert_with(|| Instant::now() + SEARCH_MAX);
                     self.search_or_jump(*ends).await
                 }
-                false => self.follow_and_settle(&freshness).await,
+                false => self.follow_and_flush(&freshness).await,
             };
             needs_snapshot = matches!(spell, Err(Trouble::Pruned));
             match spell {
@@ -219,12 +213,11 @@ impl Follower {
         stopped
     }
 
-    async fn follow_and_settle(&self, freshness: &Freshness) -> Result<(), Trouble> {
+    async fn follow_and_flush(&self, freshness: &Freshness) -> Result<(), Trouble> {
         let polling = freshness.poll(&self.client, || self.report(freshness)).map(Ok);
         let following = self.follow_blocks(freshness);
-        let (settling, checking) = (self.keep_settling(), self.keep_checking_roots());
         let recovering = self.keep_reporting_while_behind(freshness);
-        tokio::try_join!(following, polling, recovering, settling, checking).map(drop)
+        tokio::try_join!(following, polling, recovering, self.keep_flushing()).map(drop)
     }
 
     /// A poll can show that it is level, though no further block comes.
@@ -237,25 +230,16 @@ impl Follower {
         }
     }
 
-    /// Has the replica flush now and then. The moments are random, so that nodes don't all pause
-    /// together.
-    async fn keep_settling(&self) -> Result<(), Trouble> {
+    /// A joining sequencer's replica flushes lazily. This also notices a replica that another task
+    /// has stopped, though no block comes.
+    async fn keep_flushing(&self) -> Result<(), Trouble> {
         loop {
-            tokio::time::sleep(Duration::from_millis(fastrand::u64(SETTLING_GAP_MS))).await;
+            tokio::time::sleep(FLUSH_GAP).await;
             let replica = self.replica.clone();
-            blocking(move || replica.settle()).await??;
-        }
-    }
-
-    /// Checks the state's root at random moments, so that a cheat can't know which blocks' roots a
-    /// replica that flushes rarely will check.
-    async fn keep_checking_roots(&self) -> Result<(), Trouble> {
-        loop {
-            let due = *self.root_check_due.lock();
-            tokio::time::sleep_until(due).await;
-            *self.root_check_due.lock() = next_root_check(&self.replica);
-            let replica = self.replica.clone();
-            blocking(move || replica.check_root()).await??;
+            // A needless flush would wait for the writer on one more thread, with a heap of its own.
+            if replica.durable_height() < replica.head().height() || replica.stopped().is_some() {
+                blocking(move || replica.flush()).await??;
+            }
         }
     }
 
@@ -263,7 +247,7 @@ impl Follower {
         freshness.hear(self.client.refresh().await?);
         let mut blocks = self.client.blocks(self.replica.head().height());
         loop {
-            let is_fresh = self.report(freshness);
+            self.report(freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
             // Retired keys may have signed these, so a snapshot takes their place, and an index gets them
             // when it mends that gap. Only an operator executes them: it checks blocks against Keelchain,
@@ -278,12 +262,6 @@ impl Follower {
             };
             let feeder = self.index.clone().map(|index| Feeder::new(index, &runs).keeping(&runs));
             confirm(&self.replica, feeder, Arc::unwrap_or_clone(runs), signed).await?;
-            // A node that loses power again and again would otherwise lose these each time, and fall
-            // ever further behind.
-            if !is_fresh && self.others.is_some() {
-                let replica = self.replica.clone();
-                blocking(move || replica.flush()).await??;
-            }
         }
     }
 
@@ -291,8 +269,7 @@ impl Follower {
         if let Some(others) = &self.others
             && holders::fetch(&self.replica, (&self.client, others), deadline).await?
         {
-            let replica = self.replica.clone();
-            return Ok(blocking(move || replica.flush()).await??);
+            return Ok(());
         }
         self.jump().await
     }
@@ -343,18 +320,6 @@ impl Follower {
         }
         is_fresh
     }
-}
-
-fn next_root_check(replica: &Replica) -> Instant {
-    let gap_ms = root_check_gap_ms(replica.head().state().accounts.len() as u64);
-    Instant::now() + Duration::from_millis(fastrand::u64(gap_ms))
-}
-
-/// The time between checks of the state's root: 1 to 3 ms for each account, but from 10 seconds to an
-/// hour. A check may hash the whole state, so this keeps its share of the CPU the same at any size.
-fn root_check_gap_ms(accounts: u64) -> Range<u64> {
-    let least_ms = accounts.clamp(ROOT_CHECK_GAP_MS.start, ROOT_CHECK_GAP_MS.end);
-    least_ms..3 * least_ms
 }
 
 /// Waits for the next blocks, and takes as many as have come.
@@ -409,14 +374,4 @@ async fn blocking<T: Send + 'static>(
         Ok(panic) => std::panic::resume_unwind(panic),
         Err(cancelled) => Trouble::Passing(cancelled.to_string()),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn the_largest_states_root_is_checked_every_20_to_60_minutes() {
-        for accounts in [1_200_000, u64::MAX] {
-            assert_eq!(super::root_check_gap_ms(accounts), 1_200_000..3_600_000);
-        }
-    }
 }

@@ -22,5 +22,5 @@ pub use follow::{
 pub use forward::Forwarder;
 pub use holders::OtherNodes;
 pub use mending::{Sources, keep_whole};
-pub use opening::{flush_last_blocks, open_replica, read_genesis};
+pub use opening::{open_replica, read_genesis};
 pub use upkeep::{expect_blocks, heed_rules, keelchain_known};

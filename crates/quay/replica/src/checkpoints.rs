@@ -13,9 +13,7 @@ use store::Store;
 pub(crate) use crate::saved_state::{copy_rows, discard, handovers, whole_header};
 use crate::{
     Executed, Head, Options, StoreError,
-    lazy_tree::LazyTree,
     saved_state::{self, Written},
-    tree::Tree,
 };
 
 /// The log grows by this fraction of the state between checkpoints at least, since each writes about that much.
@@ -49,8 +47,7 @@ impl Checkpoints {
         options: &Options,
     ) -> Result<(Self, Option<Head>), StoreError> {
         let head = saved_state::load(&store, succession)?.map(|(head, state)| {
-            let tree = LazyTree::from(Tree::default()).unbuilt(&state);
-            let executed = Arc::new(Executed::loaded(head.header, state, tree));
+            let executed = Arc::new(Executed::loaded(head.header, state, None));
             Head { executed, certificate: Some(head.certificate) }
         });
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));

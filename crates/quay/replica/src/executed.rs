@@ -10,7 +10,6 @@ use quay_state::{
 
 use crate::{
     InvalidBlock, hash_pool,
-    lazy_tree::LazyTree,
     signatures::if_all_signed,
     tree::{Row, Tree},
 };
@@ -61,7 +60,8 @@ pub struct Executed {
     header: Header,
     digest: Digest,
     state: Arc<State>,
-    pub(crate) tree: LazyTree,
+    /// A loaded state's trie is built at its first use, since a start replays past most such states.
+    tree: OnceLock<Tree>,
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
     has_spent_a_budget: bool,
@@ -79,8 +79,8 @@ pub struct Built {
 }
 
 impl Executed {
-    pub(crate) fn loaded(header: Header, state: State, tree: impl Into<LazyTree>) -> Self {
-        let (digest, tree) = (header.digest(), tree.into());
+    pub(crate) fn loaded(header: Header, state: State, tree: Option<Tree>) -> Self {
+        let (digest, tree) = (header.digest(), tree.map_or_else(OnceLock::new, OnceLock::from));
         Self {
             digest,
             header,
@@ -138,16 +138,8 @@ impl Executed {
         self.has_spent_a_budget
     }
 
-    /// The state's trie, if it is the one that the header names. It may have to be hashed first.
-    pub(crate) fn tree(&self) -> Result<Tree, InvalidBlock> {
-        let (tree, header) = (self.tree.hashed(), &self.header);
-        let is_named = (tree.root(), tree.size_bytes()) == (header.state_root, header.state_bytes);
-        is_named.then_some(tree).ok_or(InvalidBlock::WrongResult)
-    }
-
-    /// Whether a proof can be made without first hashing the writes of earlier blocks.
-    pub fn is_hashed(&self) -> bool {
-        self.tree.is_hashed()
+    pub(crate) fn tree(&self) -> &Tree {
+        self.tree.get_or_init(|| Tree::of(&self.state))
     }
 
     pub(crate) fn build(
@@ -172,17 +164,16 @@ impl Executed {
         }
         let body = Body { facts, requests };
         let effects = execution.finish();
-        let executed = self.child(slot, None, body.clone(), true, effects);
+        let executed = self.child(slot, body.clone(), None, effects);
         let block = Block { header: executed.header.clone(), body };
         Ok(Built { block, executed: Arc::new(executed), rejected })
     }
 
-    /// Checks all but the state's root and size, which are left to [`Executed::tree`].
+    /// Executes a child block, and checks every field of its header.
     pub(crate) fn execute(
         &self,
         network: NetworkId,
         block: Block,
-        keeps_trie: bool,
         already_checked: impl Fn(&Request) -> bool,
     ) -> Result<Self, InvalidBlock> {
         if (block.header.parent, block.header.height) != (self.digest, self.height().next()) {
@@ -196,54 +187,33 @@ impl Executed {
         }
         let Block { header, body } = block;
         let unchecked = body.requests.iter().filter(|request| !already_checked(request));
-        let run = if keeps_trie { Execution::run } else { Execution::run_without_writes };
-        let effects = if_all_signed(network, unchecked, || run(&self.state, header.slot(), &body));
+        let run = || Execution::run(&self.state, header.slot(), &body);
+        let effects = if_all_signed(network, unchecked, run);
         let effects = effects.ok_or(InvalidBlock::BadSignature)??;
-        let executed = self.child(header.slot(), Some(&header), body, keeps_trie, effects);
+        let executed = self.child(header.slot(), body, Some(header.body), effects);
         if executed.header == header { Ok(executed) } else { Err(InvalidBlock::WrongResult) }
     }
 
-    /// The result of a child block. If a `claimed` header is given, its body digest, state root and
-    /// state size are copied and not computed, since they are slow to hash.
-    fn child(
-        &self,
-        slot: Slot,
-        claimed: Option<&Header>,
-        body: Body,
-        keeps_trie: bool,
-        effects: Effects,
-    ) -> Self {
+    /// The result of a child block. Its body is slow to hash, so a caller that has the digest gives it.
+    fn child(&self, slot: Slot, body: Body, body_digest: Option<Digest>, effects: Effects) -> Self {
         let Effects { state, writes, outcomes, events, successor, has_spent_a_budget } = effects;
         let rows = writes.iter().len() + outcomes.len();
-        let state_tree = || {
-            if !keeps_trie {
-                return self.tree.unbuilt(&state);
-            }
-            let tree = self.tree.with(Row::each(&mut Vec::from_iter(writes.iter())).into(), &state);
-            // A large block's is hashed now, while other threads hash its outcomes.
-            if rows >= hash_pool::WAKING_ROWS_MIN {
-                tree.hashed();
-            }
-            tree
+        let parent_tree = self.tree();
+        let state_tree = || match &Row::each(&mut Vec::from_iter(writes.iter()))[..] {
+            [] => parent_tree.clone(),
+            changes => parent_tree.with(changes, state.wallet_rows()),
         };
         let (tree, (outcome_tree, body_digest)) = hash_pool::beside(rows, state_tree, || {
-            (outcome_tree(&outcomes), claimed.map_or_else(|| body.digest(), |header| header.body))
+            (outcome_tree(&outcomes), body_digest.unwrap_or_else(|| body.digest()))
         });
-        let (state_root, state_bytes) = match claimed {
-            Some(header) => (header.state_root, header.state_bytes),
-            None => {
-                let hashed = tree.hashed();
-                (hashed.root(), hashed.size_bytes())
-            }
-        };
         let header = Header {
             height: slot.height,
             parent: self.digest,
             time_ms: slot.time_ms,
             proposer: slot.proposer,
             body: body_digest,
-            state_root,
-            state_bytes,
+            state_root: tree.root(),
+            state_bytes: tree.size_bytes(),
             outcomes_root: outcome_tree.root(),
             successor,
         };
@@ -254,7 +224,7 @@ impl Executed {
             digest: header.digest(),
             header,
             state: state.into(),
-            tree,
+            tree: tree.into(),
             applied,
             has_spent_a_budget,
             is_converted: false,

@@ -9,11 +9,7 @@ use quay_proof::{CertifiedHeader, Succession};
 use quay_state::{Digest, Entry, codec, version_1};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Executed, Head, SnapshotError, StoreError,
-    lazy_tree::LazyTree,
-    tree::{Tree, TreeBuilder},
-};
+use crate::{Executed, Head, SnapshotError, StoreError, tree::TreeBuilder};
 
 /// Its name in a replica's folder.
 pub const FINAL_STATE_FILE: &str = "final-state";
@@ -72,8 +68,7 @@ impl FinalState {
         let CertifiedHeader { header, certificate } = self.head.clone();
         let rows = self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
         let state = version_1::state(rows, header.time_ms)?;
-        let tree = LazyTree::from(Tree::default()).unbuilt(&state);
-        let executed = Executed::loaded(header, state, tree).converted(true);
+        let executed = Executed::loaded(header, state, None).converted(true);
         Ok(Head { executed: Arc::new(executed), certificate: Some(certificate) })
     }
 }
@@ -81,6 +76,6 @@ impl FinalState {
 impl Head {
     /// The Merkle root of the state that it holds. After a conversion that is not its header's.
     pub fn own_root(&self) -> Digest {
-        self.executed.tree.hashed().root()
+        self.executed.tree().root()
     }
 }

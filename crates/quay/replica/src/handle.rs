@@ -157,8 +157,7 @@ impl Replica {
         {
             return Ok(executed);
         }
-        let executed = Arc::new(parent.execute(self.0.network.id, block, true, already_checked)?);
-        executed.tree()?;
+        let executed = Arc::new(parent.execute(self.0.network.id, block, already_checked)?);
         self.0.forks.lock().insert(&executed);
         Ok(executed)
     }

@@ -7,7 +7,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// Fewer rows than this are hashed sooner than another thread wakes.
 const SHARED_ROWS_MIN: usize = 1024;
 /// The threads spin for a while after each job, so a block must be this large to wake them at all.
-pub(crate) const WAKING_ROWS_MIN: usize = 4096;
+const WAKING_ROWS_MIN: usize = 4096;
 /// A fixed number, since many nodes may share a machine.
 const THREADS: usize = 4;
 

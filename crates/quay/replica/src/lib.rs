@@ -18,7 +18,6 @@ mod forks;
 mod handle;
 mod hash_pool;
 mod history;
-mod lazy_tree;
 mod log;
 mod old_blocks;
 mod open;
@@ -39,7 +38,6 @@ pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreEr
 pub use executed::{Applied, Built, Executed, Head, prove_outcome};
 pub use final_state::{FINAL_STATE_FILE, FinalState};
 pub use handle::Replica;
-pub use lazy_tree::TRIE_KEPT_BLOCKS;
 pub use options::{Flush, Options};
 pub use signatures::{all_signed, check_signatures};
 pub use snapshot::{Restore, Snapshot};

@@ -15,8 +15,6 @@ const BLOCKS: Table = Table(1);
 const HANDOVERS: Table = Table(2);
 /// One row: the newest version of the rules that the log or the checkpoint may need.
 const RULES: Table = Table(3);
-/// Holds one row if the log or the checkpoint was ever written with roots unchecked.
-const UNCHECKED: Table = Table(4);
 
 /// A confirmed block as the log keeps it.
 #[derive(Clone)]
@@ -103,14 +101,6 @@ impl Log {
 
     pub(crate) fn rules(&self) -> Result<u32, StoreError> {
         Ok(self.0.get(RULES, &[])?.map_or(Ok(1), |row| codec::decode(&row))?)
-    }
-
-    pub(crate) fn mark_unchecked(&self) -> Result<(), StoreError> {
-        Ok(self.0.write(|batch| batch.insert(UNCHECKED, &[], &[]))?)
-    }
-
-    pub(crate) fn is_unchecked(&self) -> Result<bool, StoreError> {
-        Ok(self.0.get(UNCHECKED, &[])?.is_some())
     }
 
     pub(crate) fn succession(&self, network: Network) -> Result<Succession, StoreError> {

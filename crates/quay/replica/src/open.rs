@@ -11,17 +11,14 @@ use store::Store;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
-    Executed, FINAL_STATE_FILE, FinalState, Flush, Head, Options, Replica, SnapshotError,
-    StoreError,
+    Executed, FINAL_STATE_FILE, FinalState, Head, Options, Replica, SnapshotError, StoreError,
     checkpoints::{self, Checkpoints},
     handle::Shared,
     hash_pool,
     history::History,
-    lazy_tree::LazyTree,
     log::{Log, Record},
     old_blocks::OldBlocks,
     saved_state,
-    tree::Tree,
     writer::Writer,
 };
 
@@ -150,9 +147,6 @@ impl Replica {
         for handover in checkpoints::handovers(&checkpoint)? {
             succession.learn(&handover).map_err(StoreError::damaged)?;
         }
-        if options.flush == Flush::Rarely && !log.is_unchecked()? {
-            log.mark_unchecked()?;
-        }
         let rows =
             checkpoints::whole_header(&checkpoint)?.map_or(0, |it| saved_state::rows_max(&it));
         let reach_head = || -> Result<_, StoreError> {
@@ -206,21 +200,13 @@ impl Replica {
 
     /// Builds the trie of the state that was loaded, and checks its root.
     fn checked(self) -> Result<Self, StoreError> {
-        let (Shared { log, checkpoint, options, .. }, head) = (&*self.0, self.head());
-        // A replica that flushes rarely saves roots unchecked. If its files are whole, a false one is
-        // Quay's lie, and a captured Quay must not be able to keep an operator from starting.
-        let may_be_false = log.is_unchecked()? && log.0.is_whole()? && checkpoint.is_whole()?;
-        if head.is_provable() && head.executed.tree().is_err() {
-            if !may_be_false {
-                return Err(StoreError::damaged("replaying the log gives another state root"));
-            }
-            // So that it is checked again when the replica next settles.
-            head.executed.tree.want();
+        let head = self.head();
+        let (tree, header) = (head.executed.tree(), head.header());
+        let is_named = (tree.root(), tree.size_bytes()) == (header.state_root, header.state_bytes);
+        if head.is_provable() && !is_named {
+            return Err(StoreError::damaged("replaying the log gives another state root"));
         }
-        if options.flush != Flush::Rarely {
-            head.executed.tree.hashed();
-        }
-        log.write(&[], self.oldest())?;
+        self.0.log.write(&[], self.oldest())?;
         Ok(self)
     }
 }
@@ -239,8 +225,7 @@ pub(crate) fn first_head(
         return last.convert(succession).map_err(unusable);
     }
     let state = genesis.state()?;
-    let tree = LazyTree::from(Tree::default()).unbuilt(&state);
-    let executed = Executed::loaded(succession.network().genesis_block().header, state, tree)
+    let executed = Executed::loaded(succession.network().genesis_block().header, state, None)
         .converted(genesis.is_converted());
     Ok(Head { executed: Arc::new(executed), certificate: None })
 }
@@ -306,9 +291,8 @@ impl Replay {
         if self.replayed_bytes > 0 && self.certificate.is_none() {
             return Err(StoreError::damaged("the log's last block has no certificate"));
         }
-        let tree = LazyTree::from(Tree::default()).unbuilt(&self.state);
         let executed =
-            Arc::new(Executed::loaded(self.header, self.state, tree).converted(self.is_converted));
+            Arc::new(Executed::loaded(self.header, self.state, None).converted(self.is_converted));
         Ok(Head { executed, certificate: self.certificate })
     }
 }

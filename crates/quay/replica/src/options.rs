@@ -10,22 +10,14 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Flush {
     /// Before anyone is told of them. Blocks that arrive together are flushed together.
-    #[serde(alias = "lazily")]
+    // The aliases are in the configuration files that bb0feab3 shipped and wrote.
+    #[serde(alias = "lazily", alias = "rarely")]
     EveryBlock,
     /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is only for
     /// a replica whose blocks are on the same disk already, as a sequencer's are. No configuration
     /// can choose it: a follower's blocks may be the last copy.
     #[serde(skip_deserializing)]
     Lazily,
-    /// In groups of some seconds, for a follower that is seldom asked for proofs. Every block is
-    /// executed and its signatures and outcomes are checked, but it keeps the state's trie only for
-    /// [`crate::TRIE_KEPT_BLOCKS`] after a proof. It checks the root before a proof, at a restart and in
-    /// [`crate::Replica::check_root`]. So a false root that a later block corrects can pass unseen.
-    ///
-    /// The trie fell from 15% of an operator's CPU at 2.5 times the peak to 0.2% at five times. It
-    /// is not the default because a false root can go unseen for an hour, and a crash loses blocks.
-    /// Choose it only for benchmarks that are short of CPU. See `journal/no-trie.md`.
-    Rarely,
 }
 
 /// A replica's trade between disk space, disk traffic and time to start.

@@ -27,7 +27,7 @@ impl Pieces {
         asked: Subtrie,
         bytes_max: usize,
     ) -> Result<SnapshotPiece, SnapshotError> {
-        let siblings = self.head.executed.tree.hashed().siblings(asked.paths().start());
+        let siblings = self.head.executed.tree().siblings(asked.paths().start());
         let mut below = siblings.get(asked.depth()..).ok_or(SnapshotError::NoSuchSubtrie)?.iter();
         let (mut subtrie, mut siblings) = (asked, Vec::new());
         loop {
@@ -45,7 +45,7 @@ impl Pieces {
     /// All the entries of `subtrie`, unless they take over `bytes_max`.
     fn entries_within(&self, subtrie: Subtrie, bytes_max: usize) -> Option<Vec<Entry>> {
         // Paths are hashes, so a subtrie's share of the state is known without reading it.
-        let state_bytes = self.head.executed.tree.hashed().size_bytes();
+        let state_bytes = self.head.executed.tree().size_bytes();
         if state_bytes.unbounded_shr(subtrie.depth() as u32) > bytes_max as u64 {
             return None;
         }

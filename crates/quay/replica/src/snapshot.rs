@@ -109,7 +109,7 @@ impl Restore {
         if tree.root() != header.state_root {
             return Err(SnapshotError::WrongRoot);
         }
-        let executed = Arc::new(Executed::loaded(header, self.state, tree));
+        let executed = Arc::new(Executed::loaded(header, self.state, Some(tree)));
         Ok(Snapshot(Head { executed, certificate: Some(certificate) }))
     }
 }

@@ -4,8 +4,6 @@ use crate::{Flush, checkpoints::Checkpoints, log::Record};
 
 /// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
 const MAX_UNFLUSHED_BYTES: u64 = 64 << 10;
-/// One that flushes rarely does so at this size, unless [`crate::Replica::settle`] is called sooner.
-const MAX_UNSETTLED_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Writer {
     pub(crate) checkpoints: Checkpoints,
@@ -23,7 +21,6 @@ impl Writer {
         match flush {
             Flush::EveryBlock => true,
             Flush::Lazily => self.unflushed_bytes >= MAX_UNFLUSHED_BYTES,
-            Flush::Rarely => self.unflushed_bytes >= MAX_UNSETTLED_BYTES,
         }
     }
 }

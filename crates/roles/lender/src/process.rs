@@ -56,14 +56,13 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         });
     }
 
-    let (signer, gauges, flushed) = (quay.signer(key), Gauges::new(&monitor), replica.clone());
+    let (signer, gauges) = (quay.signer(key), Gauges::new(&monitor));
     let driver =
         Driver { lender, signer, replica, quay, keelchain, monitor: monitor.clone(), gauges };
     monitor.spawn("lending", shutdown.clone().run_until_cancelled_owned(driver.lend()));
     let listener = node_runtime::listen(config.listen)?;
     tracing::info!(%account, listen = %config.listen, "lender started");
     node_runtime::serve(listener, monitor.router(), shutdown).await;
-    follower::flush_last_blocks(flushed).await;
     Ok(())
 }
 

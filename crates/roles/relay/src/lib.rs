@@ -66,8 +66,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         (documented, site) = (overview, web::site(public));
     }
     let mut routes =
-        quay_api::router_with(replica.clone(), sink, &monitor, index.clone(), documented)
-            .merge(site);
+        quay_api::router_with(replica, sink, &monitor, index.clone(), documented).merge(site);
     if let Some(coins) = coins {
         routes = routes.layer(Extension(coins));
     }
@@ -79,7 +78,6 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         shutdown,
     )
     .await;
-    follower::flush_last_blocks(replica).await;
     if let Some(index) = index {
         index.close().await?;
     }

@@ -268,7 +268,7 @@ fn with_every_disk_lost_copies_of_a_replica_bring_the_chain_back() {
         quay.launch().await;
         quay.partition(&[0, 1], &[2, 3]);
         quay.halts().await;
-        quay.running.values().for_each(|it| it.setup.replica.settle().unwrap());
+        quay.running.values().for_each(|it| it.setup.replica.flush().unwrap());
         let disks = quay.kill(0..4).await;
         quay.heal();
         quay.restart(disks.into_iter().map(|(it, disk)| (it, disk.without_its_engine()))).await;

@@ -320,7 +320,7 @@ fn goes_on_after_two_faults_at_a_handover(is_machine_0_behind: bool) -> bool {
         quay.elect(3, NEWCOMER);
         quay.handed_over(0).await;
         quay.pass_ms(1_000).await;
-        quay.running[&2].setup.replica.settle().unwrap();
+        quay.running[&2].setup.replica.flush().unwrap();
         let (_, disk) = quay.kill([2, 1]).await.remove(0);
         quay.start(2, Some(disk.without_its_engine())).await;
         assert_eq!(quay.running[&2].setup.replica.head().height().0, quay.record.height());

@@ -147,7 +147,7 @@ async fn an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is
             stopped = follower::follow_into(replica.clone(), Some(index), upstream, &monitor) => panic!("{stopped}"),
             _ = head.changed() => {}
         }
-        replica.settle().unwrap();
+        replica.flush().unwrap();
     }
     let index = open(&served, &database).await;
     assert_eq!(contents(&served, &index).await.len(), 10);

@@ -93,38 +93,6 @@ async fn a_certified_invalid_block_stops_the_follower_with_an_alarm() {
 }
 
 #[tokio::test]
-async fn a_follower_that_gives_proofs_alarms_at_a_false_root_though_no_block_follows() {
-    let options = replica::Options { flush: replica::Flush::Rarely, ..Default::default() };
-    let (leader, follower) = (Chain::started(), Chain::with_options(options));
-    follower.grow(Vec::new());
-    follower.replica.read(&[quay_state::keys::rules(&()).bytes().clone()]).unwrap();
-    let mut block = leader.propose(Vec::new());
-    block.header.state_root = Digest([1; 32]);
-    follower.replica.confirm(vec![leader.certify(block)]).unwrap();
-
-    let monitor = Monitor::new("test");
-    follower::follow(follower.replica.clone(), leader.client(&[leader.serve()]), &monitor).await;
-    assert!(monitor.health().alarms.contains_key("quay_invalid_block") && !monitor.is_ready());
-}
-
-/// No node gives blocks, so the follower starts again and again, and that must not put the check off.
-#[tokio::test(start_paused = true)]
-async fn a_follower_that_gives_no_proofs_alarms_at_a_small_states_false_root_within_30_seconds() {
-    let options = replica::Options { flush: replica::Flush::Rarely, ..Default::default() };
-    let (follower, monitor) = (Chain::with_options(options), Monitor::new("test"));
-    let leader = Chain::at_genesis();
-    let mut block = leader.propose(Vec::new());
-    block.header.state_root = Digest([1; 32]);
-    follower.replica.confirm(vec![leader.certify(block)]).unwrap();
-
-    let (client, began) = (leader.client(&[serve(Router::new())]), tokio::time::Instant::now());
-    let following = follower::follow(follower.replica.clone(), client, &monitor);
-    tokio::time::timeout(Duration::from_secs(30), following).await.unwrap();
-    assert!(began.elapsed() >= Duration::from_secs(10), "something else hashed the state");
-    assert!(monitor.health().alarms.contains_key("quay_invalid_block") && !monitor.is_ready());
-}
-
-#[tokio::test]
 async fn a_fork_between_two_nodes_stops_the_follower_with_an_alarm() {
     let (one, other, follower) = (Chain::started(), Chain::started(), Chain::started());
     one.grow(vec![one.pay(1, 50)]);

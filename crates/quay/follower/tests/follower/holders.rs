@@ -6,7 +6,6 @@ use axum::{Router, routing::post};
 use node_runtime::Monitor;
 use quay_client::wire::{self, Call, Follow};
 use quay_state::QuayHeight;
-use replica::{Flush, Options};
 
 use crate::follower::chain::{Chain, serve};
 use crate::follower::following::reaches;
@@ -70,7 +69,7 @@ async fn or_from_the_one_sequencer_that_has_them() {
 #[tokio::test]
 async fn what_it_catches_up_on_is_flushed_at_once() {
     let leader = Chain::started();
-    let follower = Chain::with_options(Options { flush: Flush::Rarely, ..Options::default() });
+    let follower = Chain::at_genesis();
     follow(&follower, &[leader.serve()], Vec::new());
     reaches(&follower.replica, &leader.replica).await;
     leader.grow(Vec::new());

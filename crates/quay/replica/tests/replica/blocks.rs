@@ -2,7 +2,7 @@
 
 use quay_proof::{Certificate, ProofError};
 use quay_state::*;
-use replica::{ConfirmError, InvalidBlock, Options};
+use replica::{ConfirmError, InvalidBlock, Options, Replica};
 
 use crate::chain::*;
 
@@ -70,15 +70,15 @@ fn each_kind_of_invalid_block_is_refused() {
     assert_eq!(check(|block| block.header.state_bytes += 1), wrong);
     assert_eq!(check(|block| block.header.outcomes_root.0[9] ^= 1), wrong);
     assert_eq!(check(|block| block.header.proposer.0 = 1), wrong);
-    let forged = check(|block| {
-        let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature
-        else {
-            unreachable!()
-        };
-        signature.0[0] ^= 1;
-        block.header.body = block.body.digest();
-    });
-    assert_eq!(forged, Some(InvalidBlock::BadSignature));
+    assert_eq!(check(forge_a_signature), Some(InvalidBlock::BadSignature));
+}
+
+fn forge_a_signature(block: &mut Block) {
+    let quay_state::Authorization::Key(signature) = &mut block.body.requests[0].signature else {
+        unreachable!()
+    };
+    signature.0[0] ^= 1;
+    block.header.body = block.body.digest();
 }
 
 #[test]
@@ -110,14 +110,24 @@ fn a_lying_peer_cannot_move_or_stop_a_follower() {
 
 #[test]
 fn a_certified_invalid_block_stops_a_follower() {
-    let chain = Chain::new(10);
-    let follower = chain.follower(Options::default());
-    let mut blocks = chain.propose([vec![chain.pay(0, 1)]]);
-    blocks[0].header.state_root = Digest([1; 32]);
-    let error = follower.confirm(vec![chain.certify(blocks)]).unwrap_err();
-    assert!(matches!(error, ConfirmError::Invalid { height: QuayHeight(1), .. }));
-    assert!(follower.confirm(vec![chain.grow(1, 1)]).unwrap_err().is_fatal());
-    assert_eq!(follower.head().height(), QuayHeight::GENESIS);
+    let spoilers: [fn(&mut Block); 4] = [
+        |block| block.header.state_root = Digest([1; 32]),
+        |block| block.header.state_bytes = 1,
+        |block| block.header.outcomes_root.0[9] ^= 1,
+        forge_a_signature,
+    ];
+    for spoil in spoilers {
+        let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+        let open = || Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+        let (follower, mut blocks) = (open(), chain.propose([vec![chain.pay(0, 1)]]));
+        spoil(&mut blocks[0]);
+        let error = follower.confirm(vec![chain.certify(blocks)]).unwrap_err();
+        assert!(matches!(error, ConfirmError::Invalid { height: QuayHeight(1), .. }));
+        assert!(follower.confirm(vec![chain.grow(1, 1)]).unwrap_err().is_fatal());
+        assert_eq!(follower.head().height(), QuayHeight::GENESIS);
+        drop(follower);
+        assert_eq!(open().head().height(), QuayHeight::GENESIS, "the block reached the disk");
+    }
 }
 
 #[test]

@@ -58,7 +58,6 @@ fn a_converted_replica_serves_nothing_that_its_header_misnames_and_goes_on_from_
     assert!(replica.read(&rules).is_none() && replica.snapshot().is_none());
     assert!(replica.runs_after(QuayHeight(1), 1).is_err());
     assert_eq!(replica.facts_after(QuayHeight(1), 1), runs[1].blocks);
-    replica.check_root().unwrap();
 
     let parent = replica.head().executed;
     let built = replica.build(&parent, 9, SequencerIndex(0), None, [chain.pay(0, 5)]).unwrap();

@@ -140,11 +140,6 @@ fn a_lazy_replica_keeps_all_that_it_called_durable() {
     cut_the_power_at_every_step(Options { flush: Flush::Lazily, ..forgetful() });
 }
 
-#[test]
-fn so_does_one_that_flushes_rarely() {
-    cut_the_power_at_every_step(Options { flush: Flush::Rarely, ..forgetful() });
-}
-
 /// Here the log holds only what the checkpoint lacks, so dropping any of it too early loses blocks.
 #[test]
 fn blocks_after_the_checkpoint_outlive_pruning_and_a_half_installed_snapshot() {

@@ -10,7 +10,6 @@ mod crashes;
 mod damage;
 mod proofs;
 mod pruning;
-mod rarely;
 mod rules;
 mod snapshots;
 mod sync;

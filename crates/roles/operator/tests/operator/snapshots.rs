@@ -297,8 +297,12 @@ fn a_claim_whose_graph_panics_shields_no_other() {
 }
 
 #[test]
-fn the_example_configuration_checks_every_state_root() {
+fn every_configuration_flushes_every_block() {
     let example = include_str!("../../../../../config/operator.toml");
     let config: operator::Config = toml::from_str(example).unwrap();
-    assert_ne!(config.replica.flush, replica::Flush::Rarely);
+    assert_eq!(config.replica.flush, replica::Flush::EveryBlock);
+    for written in ["every_block", "lazily", "rarely"] {
+        let options: replica::Options = toml::from_str(&format!("flush = '{written}'")).unwrap();
+        assert_eq!(options.flush, replica::Flush::EveryBlock);
+    }
 }
