@@ -1,20 +1,22 @@
 //! Pages of the history. Each takes a few lookups by key, however much there is.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 use utoipa::ToSchema;
 
-use super::damage::{Named, named_by, named_in};
-use super::entry::put_in_order;
-use super::packs::{PACK_TERM_TABLES, Pack, pack_key};
-use super::store::{EVERY_ENTRY, coverage};
-use super::{Cause, Coverage, Entry, Position, Record, Term};
-use crate::counters::Counter;
-use crate::database::numbers;
-use crate::{Error, Index};
+use super::{
+    Coverage, Entry, Item, Position, Term,
+    damage::{Named, named_by, named_in},
+    entry::put_in_order,
+    packs::{PACK_TERM_TABLES, Pack, pack_key},
+    store::{EVERY_ENTRY, coverage},
+};
+use crate::{Error, Index, counters::Counter, database::numbers};
 
 /// How many packs a page may read in vain, because another term has the same key, before it ends short.
 const SPARE_PACKS: usize = 32;
@@ -38,59 +40,6 @@ pub struct Paging {
     pub limit: usize,
     /// Which way it goes.
     pub order: Order,
-}
-
-/// A thing as it stands now, and how it got there.
-#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
-pub struct Item {
-    /// Its newest entry.
-    #[serde(flatten)]
-    pub record: Record,
-    /// Its place in this list. A list that is given this goes on from the next item.
-    #[serde(serialize_with = "as_text")]
-    #[schema(value_type = String, example = "81230-4")]
-    pub cursor: Position,
-    /// The block of Quay in which it began, or in which it made its `change`.
-    pub height: u64,
-    /// That block's time, in milliseconds of Unix time.
-    pub time_ms: u64,
-    /// Each `state` that it has had, oldest first.
-    pub timeline: Vec<Step>,
-    /// In a list of an account's changes: the units that this one added to the balance, fees included.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub change: Option<i64>,
-    /// In such a list: what made the change.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub cause: Option<Cause>,
-    /// A transfer's nonce as text, if JavaScript would round the number. Its proof needs every digit.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub exact_nonce: Option<String>,
-    /// Set on a deposit or a withdrawal that has waited too long. No entry marks that moment, so the
-    /// API takes it from Quay's state.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub timeout: Option<Timeout>,
-}
-
-/// `passed` means that its owner can refund or reclaim it, and `near` that a deposit can't be swept any more.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the type's comment describes each")]
-pub enum Timeout {
-    Near,
-    Passed,
-}
-
-/// A state, and the block of Quay in which it was reached.
-#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
-#[allow(missing_docs, reason = "they are as an item's")]
-pub struct Step {
-    pub state: &'static str,
-    pub height: u64,
-    pub time_ms: u64,
 }
 
 /// Part of a list.
@@ -336,40 +285,6 @@ impl Paging {
     }
 }
 
-impl Item {
-    /// Folds one thing's entries, of which there is at least one.
-    pub fn of(cursor: Position, entries: &[Entry]) -> Self {
-        let (first, mut record) = (&entries[0], entries[entries.len() - 1].record.clone());
-        entries.iter().for_each(|earlier| record.inherit(&earlier.record));
-        let step = |it: &Entry| {
-            Some(Step {
-                state: it.record.state()?,
-                height: it.position.height(),
-                time_ms: it.time_ms,
-            })
-        };
-        let timeline = entries.iter().filter_map(step).collect();
-        let (height, time_ms) = (first.position.height(), first.time_ms);
-        let exact_nonce = match &record {
-            Record::Transfer(it) if it.nonce >> f64::MANTISSA_DIGITS > 0 => {
-                Some(it.nonce.to_string())
-            }
-            _ => None,
-        };
-        Self {
-            record,
-            cursor,
-            height,
-            time_ms,
-            timeline,
-            change: None,
-            cause: None,
-            timeout: None,
-            exact_nonce,
-        }
-    }
-}
-
 /// All entries up to `height` of the things that `entries` are about, by their subjects' keys.
 async fn lives_of(
     (index, read): (&Index, &mut AnyConnection),
@@ -421,8 +336,4 @@ async fn named_pack(
 fn union(selects: impl Iterator<Item = String>) -> String {
     let selects = selects.enumerate().map(|(nth, it)| format!("SELECT * FROM ({it}) t{nth}"));
     Vec::from_iter(selects).join(" UNION ")
-}
-
-fn as_text<S: Serializer>(position: &Position, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_str(position)
 }

@@ -1,7 +1,7 @@
 //! The stake outputs that Claims spend: one from each claimant for each lot.
 //!
-//! Operators register whole trees of them, and anyone can pay for Quay's (`stake_outputs`). With
-//! the veto on, a plan waits for an operator that has too few (`shortages`).
+//! Operators register whole trees of them (`stake_outputs`), and anyone can pay for Quay's
+//! (`donations`). With the veto on, a plan waits for an operator that has too few (`shortages`).
 //!
 //! ```text
 //! in stock --- a plan takes it ---> assigned --- its Sweep is buried ---> in a lot
@@ -22,6 +22,7 @@
 //! - With the veto off, every planned lot has one of Quay's, and so an Escape.
 //! - With the veto on, a new lot leaves out a seated operator only if that had time to buy more.
 
+mod donations;
 mod rows;
 mod shortages;
 mod stake_outputs;

@@ -1,0 +1,73 @@
+//! Quay's own stake trees, which anyone can donate by paying the right amount to its stake script.
+
+use bitcoin::Amount;
+use tx_graph::{Claimant, Coin, Context, EscapeKind, StakeTree};
+
+use crate::{OutputKey, State, bridge::TreeId};
+
+impl State {
+    /// The scripts of Quay's new trees: those of the sitting committee's first roster. If they
+    /// followed the operators too, a cheat could void every donation by rotating its key.
+    pub fn donation_context(&self) -> &Context {
+        self.context(self.resealed_roster()).unwrap_or_else(|_| self.latest_context())
+    }
+
+    /// The stake trees that anyone may donate to Quay, each with the amount to pay to Quay's stake
+    /// script for it.
+    pub fn donated_trees(&self) -> Vec<(StakeTree, Amount)> {
+        self.donated_trees_of(self.params().quay_stake_size())
+    }
+
+    pub(crate) fn donated_trees_of(&self, size: Amount) -> Vec<(StakeTree, Amount)> {
+        StakeTree::priced(self.donation_context(), Claimant::Quay, size)
+    }
+
+    /// The output key of Quay's stake script, which donations pay.
+    pub fn stake_donation_key(&self) -> Option<OutputKey> {
+        self.donation_key_for(self.params().quay_stake_size())
+    }
+
+    /// The output key that pays for Quay's stake outputs of this size.
+    pub(crate) fn donation_key_for(&self, size: Amount) -> Option<OutputKey> {
+        let paths = self.donation_context().escape_paths(EscapeKind::of(self.params(), size));
+        OutputKey::of(paths.stake_output.script_pubkey())
+    }
+
+    /// The sizes of stake output that Quay may be given. A donation can be on its way during an
+    /// upgrade, so the earlier size counts until Quay has a tree of the new one.
+    pub(crate) fn donation_sizes(&self) -> impl Iterator<Item = Amount> + use<> {
+        let first = self.stake_terms.get(&()).map(|it| it.first_tree).unwrap_or_default();
+        let is_changing = first > TreeId(0)
+            && !self.params().veto_is_on()
+            && self.stake_trees.range(first..).all(|(_, tree)| tree.owner != Claimant::Quay);
+        let earlier = is_changing.then(|| self.params().escape_stake());
+        earlier.into_iter().chain([self.params().quay_stake_size()])
+    }
+
+    /// The new tree whose root is this payment to Quay's stake script, if it is one.
+    pub fn stake_donation_at(&self, root: Coin) -> Option<StakeTree> {
+        self.donation_among(&self.donated_trees(), root)
+    }
+
+    /// The same, for a payment to the script of these `priced` trees.
+    pub(crate) fn donation_among(
+        &self,
+        priced: &[(StakeTree, Amount)],
+        root: Coin,
+    ) -> Option<StakeTree> {
+        let &(tree, _) = priced.iter().find(|(_, value)| *value == root.value)?;
+        let is_new = !self.is_in_a_tree(Claimant::Quay, root.outpoint);
+        is_new.then_some(StakeTree { root: root.outpoint, ..tree })
+    }
+
+    /// Registers a donated stake tree for Quay. Its root must be buried: unlike an operator's tree,
+    /// a fake one would cost its maker nothing.
+    pub(crate) fn accept_stake_donation(&mut self, root: Coin) {
+        let priced = Vec::from_iter(self.donation_sizes().flat_map(|it| self.donated_trees_of(it)));
+        let Some(tree) = self.donation_among(&priced, root) else { return };
+        if self.add_tree(tree).is_ok() && self.is_outdated(&tree) {
+            let next = TreeId(self.next_numbers().trees);
+            self.stake_terms.update(&(), |terms| terms.first_tree = next);
+        }
+    }
+}
