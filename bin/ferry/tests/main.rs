@@ -1,7 +1,6 @@
 //! Tests on real processes. Each module starts clusters of its own.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
-mod admitted;
 mod audit;
 mod bench;
 mod business;

@@ -122,22 +122,30 @@ async fn a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place() {
     quay.works().await;
 }
 
-/// The steps are the runbook's, under `history_lost`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies() {
+/// Four sequencers and two operators, running in a folder.
+pub async fn small_bridge() -> (tempfile::TempDir, Bridge) {
     crate::quay::failures::repeat_reasons_last();
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
     let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
     bridge.start_nodes().await.unwrap();
+    (folder, bridge)
+}
+
+/// The digest of block 1, as the sequencers give it.
+pub async fn block_1(bridge: &Bridge) -> quay_state::Digest {
+    let urls = bridge.cluster.nodes_of(SEQUENCER).into_iter().map(|id| bridge.cluster.url(id));
+    let client = Client::new(bridge.public.network.clone(), urls).unwrap();
+    client.blocks(QuayHeight::GENESIS).next().await.unwrap().value.blocks[0].digest()
+}
+
+/// The steps are the runbook's, under `history_lost`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies() {
+    let (_folder, bridge) = small_bridge().await;
     let cluster = &bridge.cluster;
     let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
-    let block_1 = async || {
-        let urls = sequencers.iter().map(|&id| cluster.url(id));
-        let client = Client::new(bridge.public.network.clone(), urls).unwrap();
-        client.blocks(QuayHeight::GENESIS).next().await.unwrap().value.blocks[0].digest()
-    };
-    let first = block_1().await;
+    let first = block_1(&bridge).await;
     cluster.kill(&sequencers);
     cluster.kill(&operators);
 
@@ -155,17 +163,13 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     hold_back(cluster, &sequencers, ASKS_FOR_CONSENT).await;
     consent(cluster, &sequencers[..2]);
     cluster.wait_ready(&all, PATIENCE).await.unwrap();
-    assert_eq!(timeout(PATIENCE, block_1()).await.unwrap(), first);
+    assert_eq!(timeout(PATIENCE, block_1(&bridge)).await.unwrap(), first);
 }
 
 /// The operators stay up. That the sequencers have wrong addresses for them stands for their having moved.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack() {
-    crate::quay::failures::repeat_reasons_last();
-    let folder = tempfile::tempdir().unwrap();
-    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
-    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
-    bridge.start_nodes().await.unwrap();
+    let (_folder, bridge) = small_bridge().await;
     let cluster = &bridge.cluster;
     let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
     sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
-use harness::cluster::{Cluster, Disk, NodeId};
+use harness::bridge::{OPERATOR, SEQUENCER};
+use harness::cluster::{Disk, NodeId};
 use harness::quay::{Load, RELAY, TestbedPlan, add_relay};
-use quay_client::Client;
-use quay_state::{Amount, QuayHeight};
+use quay_state::Amount;
 use sequencer::Tuning;
 use tokio::time::{sleep, timeout};
 
+use crate::quay::backups::{block_1, small_bridge};
 use crate::quay::setup::{LOAD, Quay, plan};
 
 fn small(history_blocks: u64) -> TestbedPlan {
@@ -134,19 +134,10 @@ async fn nor_while_quay_runs_and_the_others_are_half_a_second_away() {
 // Every sequencer loses its disk, and the operators keep theirs.
 
 async fn begins_a_second_chain(restarts_operators: bool) -> bool {
-    crate::quay::failures::repeat_reasons_last();
-    let folder = tempfile::tempdir().unwrap();
-    let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
-    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 0, 2_000), &[]).await.unwrap();
-    bridge.start_nodes().await.unwrap();
+    let (_folder, bridge) = small_bridge().await;
     let cluster = &bridge.cluster;
     let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
-    let block_1 = async || {
-        let urls = sequencers.iter().map(|&id| cluster.url(id));
-        let client = Client::new(bridge.public.network.clone(), urls).unwrap();
-        client.blocks(QuayHeight::GENESIS).next().await.unwrap().value.blocks[0].digest()
-    };
-    let first = block_1().await;
+    let first = block_1(&bridge).await;
     // Long enough for the operators to have flushed some blocks.
     sleep(Duration::from_secs(12)).await;
     cluster.kill(&sequencers);
@@ -159,7 +150,7 @@ async fn begins_a_second_chain(restarts_operators: bool) -> bool {
         }
     }
     cluster.start(&sequencers, Disk::Empty).unwrap();
-    let second = timeout(Duration::from_secs(20), block_1()).await.ok();
+    let second = timeout(Duration::from_secs(20), block_1(&bridge)).await.ok();
     println!("block 1 was {first}, and is now {second:?}");
     if second.is_some() {
         sleep(Duration::from_secs(25)).await;

@@ -12,48 +12,20 @@ use harness::{
 };
 use node_runtime::Shutdown;
 use operator::{Conduct, Duty, Observation, Operator};
-use quay_proof::{Certificate, Run};
 use quay_state::{
-    Forge, Genesis, SequencerIndex, State,
+    Forge, State,
     bridge::{LotId, LotStatus, Receipt},
 };
-use replica::{Replica, Restore};
 use tokio::runtime::Builder;
 use tx_graph::{ClaimGraph, Claimant, Coin, Draft, OperatorId, Release};
 
 use crate::trust::{
     captors::{Captors, GUARD, LOT, PATIENCE, secret, until},
+    forging::push_forged,
     guarded,
 };
 
 const ACCOMPLICE: OperatorId = OperatorId(1);
-
-/// Hands the operator the present state as `forge` leaves it.
-pub fn push_forged(captors: &mut Captors, forge: impl FnOnce(&mut State)) {
-    captors.go_silent();
-    let (head, folder) = (captors.replica.head(), tempfile::tempdir().unwrap());
-    let mut state = head.state().clone();
-    forge(&mut state);
-    let genesis = Genesis::new(state.rules().clone(), &state);
-    let forger = Replica::open(folder.path(), &genesis, Default::default()).unwrap();
-    let height = head.height().0 + 10;
-    for view in 1..=height {
-        let built = forger.build(&forger.head().executed, 0, SequencerIndex(0), None, Vec::new());
-        let block = built.unwrap().block;
-        let certificate =
-            Certificate::sign(forger.network(), &block.digest(), view, &captors.seeds);
-        forger.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
-    }
-    let (mut forged, network) = (forger.snapshot().unwrap(), captors.replica.network());
-    forged.certificate =
-        Certificate::sign(network, &forged.header.digest(), height, &captors.seeds);
-    let (height, mut restore) = (forged.header.height, Restore::new(network, forged).unwrap());
-    while !restore.is_complete() {
-        restore.add(forger.snapshot_piece(height, restore.cursor()).unwrap()).unwrap();
-    }
-    captors.replica.install(restore.finish().unwrap()).unwrap();
-    captors.serve();
-}
 
 fn overflow_its_credit(state: &mut State) {
     let (value, credit) = (Amount::ONE_SAT, Amount::MAX);

@@ -5,8 +5,9 @@ use quay_state::Forge;
 use quay_state::{Digest, Header};
 
 use crate::trust::{
-    absurd_rows::{crashed, push_forged},
+    absurd_rows::crashed,
     captors::{Captors, GUARD, PATIENCE, open_replica},
+    forging::push_forged,
     guarded,
 };
 

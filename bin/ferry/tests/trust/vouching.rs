@@ -14,33 +14,18 @@ use harness::{
     cluster::{CONFIG_FILE, Disk, NodeId},
 };
 use quay_state::{
-    Account, AccountKey, Action, Forge, Nonce, Request,
+    Nonce,
     bridge::{BridgeAction, Facts, Mined, Spend},
 };
 
 use crate::trust::{
-    absurd_rows::push_forged,
     captors::{Captors, GUARD, PATIENCE, secret, until},
+    forging::{forge_a_balance, is_offer, play, user},
 };
 
 const OTHER: NodeId = NodeId { role: OPERATOR, index: 1 };
 const STRANGER: [u8; 4] = [127, 0, 1, 1];
 const UNTRUSTED: &str = "quay_untrusted";
-
-fn user() -> AccountKey {
-    AccountKey::from_seed([7; 32])
-}
-
-/// Gives the user other accounts' coins, so that Quay stays solvent.
-fn forge_a_balance(captors: &mut Captors) {
-    push_forged(captors, |state| {
-        let mut balance = Amount::ZERO;
-        for id in Vec::from_iter(state.accounts.iter().map(|(id, _)| *id).take(20)) {
-            state.accounts.update(&id, |it| balance += std::mem::take(&mut it.balance));
-        }
-        state.accounts.insert(user().id(), Account { balance, ..Account::default() });
-    });
-}
 
 /// Captors that take operators' requests, so that no chore of theirs holds their coins.
 async fn captors() -> Captors {
@@ -48,22 +33,6 @@ async fn captors() -> Captors {
     captors.keep_no_old_blocks();
     captors.door.is_open.store(true, Relaxed);
     captors
-}
-
-fn is_offer(request: &Request) -> bool {
-    matches!(request.action, Action::Bridge(BridgeAction::Pay { .. }))
-}
-
-/// Plays true blocks, with every request but offers to pay.
-async fn play(captors: &mut Captors, blocks: u32) {
-    for _ in 0..blocks {
-        let facts = captors.mine_and_look().await;
-        let mut requests = captors.door.requests.lock().unwrap().clone();
-        requests.retain(|request| !is_offer(request));
-        captors.certify_with(Some(&facts), 0, requests);
-        captors.until_heard().await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
 }
 
 async fn start(captors: &Captors, node: NodeId) {

@@ -1,18 +1,22 @@
 //! `ferry wallet` and `ferry devnet`, run as a user would, against real processes.
 
 mod advances;
+mod crowded_out;
 mod custody;
 mod custody_under_load;
 mod devnet;
 mod dropped;
 mod expiry;
+mod false_announcements;
+mod fees;
+mod files;
 mod lagging_indexer;
-mod loose_ends;
 mod mistakes;
 mod no_deadline;
+mod outages;
 mod overlaps;
+mod paying_once;
 mod roster_announcements;
-mod truths;
 pub(crate) mod user;
 
 use std::time::Duration;

@@ -5,72 +5,12 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bitcoin::{Amount, ScriptBuf, WPubkeyHash, hashes::Hash};
 use harness::{bridge::KEELCHAIN_NODE, cluster::Disk};
-use quay_proof::{Certificate, Run};
-use quay_state::{
-    Account, AccountKey, Action, Forge, Genesis, Nonce, Request, SequencerIndex, State,
-    bridge::BridgeAction,
+use quay_state::{Nonce, bridge::BridgeAction};
+
+use crate::trust::{
+    captors::{Captors, GUARD, PATIENCE},
+    forging::{forge_a_balance, is_offer, play, user},
 };
-use replica::{Replica, Restore};
-
-use crate::trust::captors::{Captors, GUARD, PATIENCE};
-
-/// As in `trust::`: certifies the present state as `forge` leaves it.
-pub fn push_forged(captors: &mut Captors, forge: impl FnOnce(&mut State)) {
-    captors.go_silent();
-    let (head, folder) = (captors.replica.head(), tempfile::tempdir().unwrap());
-    let mut state = head.state().clone();
-    forge(&mut state);
-    let genesis = Genesis::new(state.rules().clone(), &state);
-    let forger = Replica::open(folder.path(), &genesis, Default::default()).unwrap();
-    let height = head.height().0 + 10;
-    for view in 1..=height {
-        let built = forger.build(&forger.head().executed, 0, SequencerIndex(0), None, Vec::new());
-        let block = built.unwrap().block;
-        let certificate =
-            Certificate::sign(forger.network(), &block.digest(), view, &captors.seeds);
-        forger.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
-    }
-    let (mut forged, network) = (forger.snapshot().unwrap(), captors.replica.network());
-    forged.certificate =
-        Certificate::sign(network, &forged.header.digest(), height, &captors.seeds);
-    let (height, mut restore) = (forged.header.height, Restore::new(network, forged).unwrap());
-    while !restore.is_complete() {
-        restore.add(forger.snapshot_piece(height, restore.cursor()).unwrap()).unwrap();
-    }
-    captors.replica.install(restore.finish().unwrap()).unwrap();
-    captors.serve();
-}
-
-fn user() -> AccountKey {
-    AccountKey::from_seed([7; 32])
-}
-
-/// Gives the user other accounts' coins, so that Quay stays solvent.
-fn give_the_user_a_balance(captors: &mut Captors) {
-    push_forged(captors, |state| {
-        let mut balance = Amount::ZERO;
-        for id in Vec::from_iter(state.accounts.iter().map(|(id, _)| *id).take(20)) {
-            state.accounts.update(&id, |it| balance += std::mem::take(&mut it.balance));
-        }
-        state.accounts.insert(user().id(), Account { balance, ..Account::default() });
-    });
-}
-
-fn is_offer(request: &Request) -> bool {
-    matches!(request.action, Action::Bridge(BridgeAction::Pay { .. }))
-}
-
-/// Plays true blocks, with every request but offers to pay.
-async fn play(captors: &mut Captors, blocks: u32) {
-    for _ in 0..blocks {
-        let facts = captors.mine_and_look().await;
-        let mut requests = captors.door.requests.lock().unwrap().clone();
-        requests.retain(|request| !is_offer(request));
-        captors.certify_with(Some(&facts), 0, requests);
-        captors.until_heard().await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-}
 
 async fn start(captors: &Captors) {
     captors.bridge.cluster.start(&[GUARD], Disk::Kept).unwrap();
@@ -94,12 +34,7 @@ async fn offers_to_pay(captors: &mut Captors) -> (bool, String) {
 /// The only honest operator is paused while Quay makes `blocks` honest blocks. The user had its
 /// balance before the operator first started.
 async fn cut_off_for(blocks: u32) -> (bool, String) {
-    let mut captors = Captors::start(0).await;
-    captors.door.is_open.store(true, Relaxed);
-    give_the_user_a_balance(&mut captors);
-    captors.consent(GUARD);
-    start(&captors).await;
-    play(&mut captors, 4).await;
+    let mut captors = settled_in().await;
     let heard = captors.replica.head().height();
     captors.bridge.cluster.pause(&[GUARD]).unwrap();
     captors.serve();
@@ -128,7 +63,7 @@ async fn a_restart_makes_no_operator_trust_a_forged_balance() {
     captors.door.is_open.store(true, Relaxed);
     start(&captors).await;
     play(&mut captors, 4).await;
-    give_the_user_a_balance(&mut captors);
+    forge_a_balance(&mut captors);
     captors.until_alarm("quay_untrusted", "").await;
     captors.bridge.cluster.kill(&[GUARD]);
     captors.bridge.cluster.start(&[GUARD], Disk::Kept).unwrap();
@@ -140,7 +75,7 @@ async fn a_restart_makes_no_operator_trust_a_forged_balance() {
 async fn settled_in() -> Captors {
     let mut captors = Captors::start(0).await;
     captors.door.is_open.store(true, Relaxed);
-    give_the_user_a_balance(&mut captors);
+    forge_a_balance(&mut captors);
     captors.consent(GUARD);
     start(&captors).await;
     play(&mut captors, 4).await;

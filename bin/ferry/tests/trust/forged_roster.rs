@@ -1,27 +1,22 @@
 //! With the veto at 1, "one honest, running operator guards the lots it signed even from all the
 //! sequencers". Here its mirror has copied one more roster, as it would under unknown rules.
 
-use std::{num::NonZero, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bitcoin::{Amount, FeeRate};
-use harness::{
-    bridge::OPERATOR,
-    cluster::{CONFIG_FILE, Disk, NodeId},
-};
-use node_runtime::Monitor;
+use harness::{bridge::OPERATOR, cluster::NodeId};
 use quay_state::{Forge, bridge::RosterVersion};
 use tx_graph::{Claimant, Coin, Draft, OperatorId, Release, RosterId};
-use watcher::{Mirror, Source, Watcher};
 
-use crate::admitted::snapshots::push_forged;
-use crate::trust::captors::{Captors, GUARD, LOT, PATIENCE, secret};
+use crate::trust::{
+    captors::{Captors, GUARD, LOT, PATIENCE, secret},
+    forging::{push_forged, restart_with_a_mirror_of},
+};
 
 const ACCOMPLICE: OperatorId = OperatorId(1);
 
-/// As `trust::`'s `unchecked_rows`: a replica can't serve a forged roster, so the test runs the
-/// copying itself, on the operator's disk.
 async fn copy_a_roster(captors: &Captors, forges_a_key: bool) {
-    let (cluster, mut forged) = (&captors.bridge.cluster, captors.genesis.clone());
+    let mut forged = captors.genesis.clone();
     let mut roster = forged.latest_roster_version().roster().clone();
     if forges_a_key {
         let other = signing::Keypair::from_seckey_slice(&signing::SECP, &[9; 32]).unwrap();
@@ -30,20 +25,8 @@ async fn copy_a_roster(captors: &Captors, forges_a_key: bool) {
     let id = RosterId(forged.roster_id().0 + 1);
     forged.rosters.insert(id, Arc::new(RosterVersion::new(roster, forged.params().clone())));
     forged.roster_id.insert((), id);
-    cluster.kill(&[GUARD]);
-    let config = operator::Config::load(&cluster.folder_of(GUARD).join(CONFIG_FILE)).unwrap();
-    let network = captors.replica.network().clone();
-    let watcher = Watcher {
-        keelchain: captors.bridge.keelchain.clone(),
-        source: Source::Own(Arc::new(move || Arc::new(forged.clone()))),
-        mirror: Mirror::open(&config.data_dir.join("watcher"), NonZero::<u32>::MIN).unwrap(),
-        quay: quay_client::Client::new(network, &config.sequencers).unwrap(),
-        reporter: None,
-    };
-    let watching = watcher.start(&Monitor::new("watcher")).0;
-    let _it_runs_for_ever = tokio::time::timeout(Duration::from_secs(8), watching).await;
-    cluster.start(&[GUARD], Disk::Kept).unwrap();
-    cluster.wait_ready(&[GUARD], PATIENCE).await.unwrap();
+    restart_with_a_mirror_of(captors, forged).await;
+    captors.bridge.cluster.wait_ready(&[GUARD], PATIENCE).await.unwrap();
 }
 
 /// The accomplice claims a lot with a sealed Release that Quay never approved. Returns whether

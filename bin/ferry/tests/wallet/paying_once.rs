@@ -1,0 +1,217 @@
+//! A command that is interrupted, repeated or given an `--id` pays once.
+
+use bitcoin::{Amount, TxOut};
+use harness::bridge::SEQUENCER;
+use serde_json::{Value, json};
+
+use crate::wallet::{states, units, user::Town};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_with_again_that_is_run_again_as_its_error_says_pays_once() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 2").await;
+    let (cluster, send) = (&town.bridge.cluster, format!("send 0.1 {} --again", bob.account()));
+    let half = &cluster.nodes_of(SEQUENCER)[..2];
+    cluster.pause(half).unwrap();
+    let error = alice.fail(&send).await;
+    assert!(error.contains("run the same command again, which won't pay twice"), "{error}");
+    cluster.resume(half).unwrap();
+    alice.run(&send).await;
+    assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_knows_its_own_payment_whether_it_has_again_or_all() {
+    let town = Town::with_no_blocks().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    alice.interrupt("deposit 2 --again", "unreported").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    assert!(alice.fail("deposit 2 --no-wait --again").await.contains("over a day ago"));
+    controls.mine(1).await.unwrap();
+    assert!(alice.run("deposit 2 --no-wait --again --again").await["resumed"].is_null());
+
+    controls.mine(1).await.unwrap();
+    alice.interrupt("deposit all", "unreported").await;
+    town.bridge.start_mining().await.unwrap();
+    assert_eq!(alice.run("deposit all").await["resumed"], true);
+    alice.interrupt("withdraw all", "unreported").await;
+    assert_eq!(alice.run("withdraw all --no-wait").await["resumed"], true);
+}
+
+/// Only the file remembers such a payment, as after a kill between saving it and sending it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_keelchain_lacks_is_resumed_for_a_day_and_then_holds_up_a_second() {
+    let town = Town::with_no_blocks().await;
+    let (alice, keelchain) = (town.funded_user("alice").await, &town.bridge.keelchain);
+    let interrupt_unsent = async |command| {
+        alice.interrupt(command, "unreported").await;
+        super::dropped::lose_the_mempool(&town).await;
+        let payments = alice.run("status").await["payments"].take();
+        assert_eq!(payments[0]["state"], "dropped");
+        serde_json::from_value::<bitcoin::Txid>(payments[0]["txid"].clone()).unwrap()
+    };
+    let txid = interrupt_unsent("deposit 2 --again").await;
+    let rerun = alice.run("deposit 2 --no-wait --again").await;
+    assert_eq!((&rerun["resumed"], &rerun["deposit"]), (&true.into(), &format!("{txid}:0").into()));
+    assert!(keelchain.transaction(txid).await.unwrap().is_some());
+    town.bridge.controls.mine(1).await.unwrap();
+
+    let txid = interrupt_unsent("deposit 3").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    assert!(alice.fail("deposit 3 --no-wait").await.contains("over a day ago"));
+    assert!(alice.fail("deposit 3 --no-wait --again").await.contains(&format!("bump {txid}")));
+    assert_eq!(alice.run("bump").await["txid"], txid.to_string());
+    town.bridge.controls.mine(1).await.unwrap();
+    assert!(alice.run("deposit 3 --no-wait --again").await["resumed"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_for_all_with_again_does_not_pass_over_its_own_rejected_payment() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run("deposit 2").await;
+    // As if `all` had come to 3 coins, nodes had falsely said no, and more had arrived since.
+    alice.fail(&format!("send 3 {} --again", bob.account())).await;
+    alice.edit_memory(|memory| memory["asked"][0][1]["is_all"] = true.into());
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let (network, slot) = (quay.network(), (alice.rejected_nonce(), super::user::soon()));
+    let action = quay_state::Action::transfer(bob.key().id(), Amount::ONE_SAT);
+    quay.submit(alice.key().sign_until(network.id, slot, network.fee, action)).await.unwrap();
+
+    let send = format!("send all {} --again", bob.account());
+    for _ in 0..2 {
+        let ran = alice.attempt(&send, "").await;
+        assert!(ran.is_err(), "it paid again: {ran:?}");
+    }
+    alice.run(&format!("{send} --again")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_is_given_up_only_once_a_rival_spend_of_its_coins_is_buried() {
+    const DEPOSIT: &str = "deposit 2 --no-wait";
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
+    let gift = TxOut { value: Amount::ONE_BTC, script_pubkey: bob.script() };
+    let rival = wallet::payment(keelchain, &alice.keys(), vec![gift]).await.unwrap();
+    alice.interrupt("deposit 2", "unreported").await;
+    let mut first = Value::Null;
+    alice.edit_memory(|memory| first = memory["unreported"][0]["made"]["on_keelchain"][0].clone());
+    let first: bitcoin::Transaction = serde_json::from_value(first).unwrap();
+    let mine_instead = async |depth, transaction: &bitcoin::Transaction| {
+        let conflicts = vec![transaction.clone()];
+        controls.reorg(&keel_client::Reorg { depth, conflicts, ..<_>::default() }).await.unwrap();
+    };
+
+    controls.mine(1).await.unwrap();
+    mine_instead(1, &rival).await;
+    alice.fail(DEPOSIT).await;
+    mine_instead(2, &first).await;
+    let outpoint = bitcoin::OutPoint::new(first.compute_txid(), 0).to_string();
+    assert_eq!(alice.run(DEPOSIT).await["deposit"], outpoint, "it was paid twice");
+
+    let gift = TxOut { value: Amount::ONE_BTC, script_pubkey: bob.script() };
+    let rival = wallet::payment(keelchain, &alice.keys(), vec![gift]).await.unwrap();
+    alice.interrupt("deposit 2", "unreported").await;
+    controls.mine(1).await.unwrap();
+    mine_instead(1, &rival).await;
+    controls.mine(4).await.unwrap();
+    assert!(alice.fail(DEPOSIT).await.contains("nothing was paid"));
+    assert!(alice.run(DEPOSIT).await["resumed"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_again_has_passed_over_is_still_finished_by_its_own_command() {
+    let town = Town::with_no_blocks().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    alice.interrupt("deposit 2", "unreported").await;
+    let mut first = Value::Null;
+    alice.edit_memory(|memory| first = memory["unreported"].clone());
+    let gift = TxOut { value: Amount::from_int_btc(20), script_pubkey: alice.script() };
+    controls.fund(&[gift.clone(), gift]).await.unwrap();
+    let second = alice.run("deposit 2 --no-wait --again").await;
+    assert!(second["resumed"].is_null());
+    let rerun = alice.run("deposit 2 --no-wait").await;
+    assert_eq!(rerun["resumed"], true);
+    assert_ne!(rerun["deposit"], second["deposit"]);
+
+    // Both commands are unfinished, and each finds its own payment.
+    alice.edit_memory(|memory| memory["unreported"] = Value::Array(Vec::new()));
+    alice.interrupt("deposit 2 --again", "unreported").await;
+    alice.edit_memory(|memory| {
+        memory["unreported"].as_array_mut().unwrap().push(first[0].clone());
+    });
+    assert_eq!(alice.run("deposit 2 --no-wait").await["deposit"], rerun["deposit"]);
+    assert_eq!(alice.run("deposit 2 --no-wait --again").await["resumed"], true);
+
+    // One that can't be finished is kept until its command has said so.
+    first[0]["made"] = Value::Null;
+    alice.edit_memory(|memory| memory["unreported"] = first);
+    controls.mine(1).await.unwrap();
+    alice.run("deposit 2 --no-wait --again").await;
+    assert!(alice.fail("deposit 2 --no-wait").await.contains("nothing was sent"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_pays_once_however_many_programs_repeat_its_command() {
+    let town = Town::start().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
+    town.bridge.controls.fund(&vec![gift; 6]).await.unwrap();
+    let (to, account) = (bob.keelchain_address(), bob.account());
+    for (nth, (command, field)) in [
+        ("deposit 2 --no-wait".into(), "deposit"),
+        (format!("pay 1 {to}"), "txid"),
+        (format!("send 0.5 {account}"), "request"),
+        (format!("withdraw 0.25 {to} --no-wait"), "withdrawals"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let command = format!("{command} --id order-{nth}");
+        // One that finds another still running fails, and a script would try it again.
+        let ran = futures::future::join_all([0; 3].map(|_| alice.attempt(&command, ""))).await;
+        let last = alice.run(&command).await;
+        assert_eq!(last["resumed"], true);
+        assert!(ran.iter().flatten().all(|it| it[field] == last[field]), "{ran:?}");
+        alice.until("balance", |it| units(&it["quay"]) > 0).await;
+    }
+    assert!(alice.fail(&format!("pay 2 {to} --id order-1")).await.contains("another payment"));
+    alice.run(&format!("pay 1 {to} --id order-4")).await;
+    bob.until("balance", |it| units(&it["keelchain"]) >= 225_000_000).await;
+    let (balance, status) = (bob.run("balance").await, alice.run("status").await);
+    assert_eq!([units(&balance["keelchain"]), units(&balance["quay"])], [225_000_000, 50_000_000]);
+    assert_eq!([&status["deposits"], &status["withdrawals"]].map(|it| states(it).len()), [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
+    town.bridge.controls.fund(&[gift]).await.unwrap();
+    alice.interrupt("deposit 2 --id first", "unreported").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    let second = alice.run("deposit 2 --no-wait --id second").await;
+    let first = alice.run("deposit 2 --no-wait --id first").await;
+    assert_eq!([&first["resumed"], &second["resumed"]], [&json!(true), &json!(null)]);
+    assert_ne!(first["deposit"], second["deposit"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn again_makes_no_id_pay_twice() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
+    town.bridge.controls.fund(&vec![gift; 4]).await.unwrap();
+    alice.interrupt("deposit 2 --id first", "unreported").await;
+    assert_eq!(alice.run("deposit 2 --no-wait --id first --again").await["resumed"], true);
+
+    alice.interrupt("deposit 2 --id second", "unreported").await;
+    alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
+    assert!(alice.fail("deposit 2 --no-wait").await.contains("over a day ago"));
+    assert!(alice.run("deposit 2 --no-wait --again").await["resumed"].is_null());
+    assert_eq!(alice.run("deposit 2 --no-wait --id second").await["resumed"], true);
+    assert_eq!(states(&alice.run("status").await["deposits"]).len(), 3);
+}
