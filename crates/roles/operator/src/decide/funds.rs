@@ -45,6 +45,12 @@ pub(super) fn climb_spend_max(params: &Params) -> Amount {
     fee_reserve_value(params) * 9 / 5
 }
 
+/// What is paid at most to take a lot by a Take or a Redeem. Neither has a deadline, so it waits
+/// out a higher floor.
+pub(super) fn lot_spend_max(params: &Params, lot_value: Amount) -> Amount {
+    (lot_value / 100).max(fee_reserve_spend_max(params))
+}
+
 /// The value of each coin of the bump reserve. The odd units make it a value that change is
 /// unlikely to have.
 pub(super) fn emergency_reserve_value(params: &Params) -> Amount {

@@ -10,13 +10,10 @@ use tx_graph::{Claimant, Draft};
 
 use super::{
     fees::{Climb, LEISURELY, rate_of},
-    funds::{climb_spend_max, fee_reserve_spend_max},
+    funds::{climb_spend_max, lot_spend_max},
     turn::{DecisionTurn, Outcome, report},
 };
 
-/// A Take has no deadline, so its fee is capped at the lot's value divided by this, and it waits
-/// out a higher floor.
-const LOT_PER_FEE: u64 = 100;
 /// The size of a Take, with a seal of 12 sequencers.
 const TAKE_VBYTES: u64 = 456;
 
@@ -80,7 +77,7 @@ fn take(
     let (id, graph) = (LotId(lot.output.number), state.claim_graph(lot, me)?);
     let signatures = state.graphs.get(&id).and_then(|it| it.claims.get(&me));
     let wallet = turn.context().wallet(state.rotated_to(me))?.script_pubkey();
-    let ceiling = (lot.output.value / LOT_PER_FEE).max(fee_reserve_spend_max(state.params()));
+    let ceiling = lot_spend_max(state.params(), lot.output.value);
     let mut bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
     if lot.take_seal().is_some() || !state.params().sealed_takes {
         let most = climb_spend_max(state.params()).min(lot.output.value / 2);
