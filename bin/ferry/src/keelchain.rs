@@ -18,6 +18,8 @@ pub struct Arguments {
     #[arg(long)]
     config: Option<PathBuf>,
     /// Also run the node of this settings file, checking each signature once for both. Repeat it for more
+    // A follower then takes a third of the CPU, so use it for many nodes on one machine. It is
+    // off because nodes in one process crash together. See `journal/keelchain-network.md`.
     #[arg(long, value_name = "FILE")]
     beside: Vec<PathBuf>,
     /// The chain's folder [default: .ferry/keelchain]

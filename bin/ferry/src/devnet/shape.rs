@@ -23,6 +23,8 @@ pub(super) struct Shape {
     #[arg(long, default_value_t = 2_000)]
     block_ms: u64,
     /// Give each member a Keelchain node of its own, which `ferry devnet node` can spoil.
+    // Turn it on to see how a member copes with a node that lags or sticks. It is off because each
+    // node holds a chain and a mempool of its own. See `journal/keelchain-network.md`.
     #[arg(long)]
     #[serde(default)]
     own_nodes: bool,

@@ -21,6 +21,10 @@ pub struct Config {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub follow: Vec<String>,
     /// Each `user:password` whose holder has turns of its own, whoever else calls from its address.
+    ///
+    /// A member's calls then don't wait behind a flood from that address. There are none by default,
+    /// since each is a secret to hand out. Set them on a node that members share with strangers. See
+    /// `journal/bugs/K40-shared-keelchain-node.md`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub logins: Vec<String>,
     /// The pace.
