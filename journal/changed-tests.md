@@ -694,3 +694,18 @@ Nobody else has checked these yet.
 | `a_cheat_may_pay_a_part_only_of_a_late_batch` no longer wants half of the rest after two parts | That rule was N612. Three new tests hold what it was for: a part's size, outbidding a stream of parts, and no part after a reclaim |
 | `a_false_height_for_a_spend_that_is_older_than_the_view_is_a_breach` and `true_facts_that_a_deep_reorg_overtook_…` answer all of the checker's questions | It has one more. The facts and the assertions are the same |
 | The tests of N611, N612, N817 and N818 must pass | Their bodies are the same |
+
+## The replica that kept no trie
+
+`flush = "rarely"` [is deleted](one-mechanism.md#one-way-to-check-a-root), so a false root can no longer be confirmed.
+
+| test | change |
+| --- | --- |
+| The replica's five `rarely::` tests and `so_does_one_that_flushes_rarely`; the follower's two `a_follower_that_gives_…` and `the_largest_states_root_is_checked_…` | Deleted with the setting. `a_certified_invalid_block_stops_the_follower_with_an_alarm` is unchanged |
+| `a_certified_invalid_block_stops_a_follower` | Stricter. It takes over their false size, false outcomes and forged signature, and demands that none reaches the disk |
+| `what_it_catches_up_on_is_flushed_at_once` | The same assertion, under the default setting |
+| `the_example_configuration_checks_every_state_root` | Stricter, as `every_configuration_flushes_every_block` |
+| `a_converted_replica_serves_nothing_…` | It no longer calls `check_root`, which is gone |
+| Three that called `Replica::settle` | They call `flush` |
+
+Tests that were filed under a review's name (`admitted`, `known`, the operator's `audit`, `truths`, `loose_ends`) moved to files named for their subjects. No assertion changed.
