@@ -7,6 +7,7 @@
 
 mod arena;
 mod hashing;
+mod reuse;
 mod rows;
 mod shard;
 mod update;

@@ -1,8 +1,9 @@
-//! The nodes of many versions of a subtrie, in two lists that only grow.
+//! The nodes of many versions of a subtrie, in two lists.
 //!
-//! A version appends the nodes that it changes, and names the rest by their places. So it counts no
-//! references and frees nothing, each of which would cost a cache miss for every node.
-//! Wallets' small rows are kept only from a write to the next compaction: their tables have them too.
+//! A version adds the nodes that it changes, and names the rest by their places. So it counts no
+//! references, which would cost a cache miss for every node. New nodes take the places of those that
+//! only dropped versions had, or else are appended.
+//! A large shard keeps wallets' small rows only from a write to the next compaction: their tables have them too.
 
 use std::ops::Range;
 
@@ -13,7 +14,7 @@ use nomt_core::{
 use quay_proof::Hasher;
 use quay_state::{Digest, Subtrie, WalletRows};
 
-use super::rows::{DROPPABLE_BYTES_MAX, Hash, Row, side, sort, split};
+use super::{reuse::Reuse, rows::{DROPPABLE_BYTES_MAX, Hash, Row, side, sort, split}};
 
 /// The subtries at this depth each have their own memory, so that threads can share a large block,
 /// and no block has to compact more than a small part of the trie.
@@ -25,9 +26,12 @@ pub(super) const MAX_BUCKET_ROWS: usize = 8;
 pub(super) struct Arena {
     pub(super) branches: Vec<Branch>,
     pub(super) rows: Vec<Row>,
+    pub(super) reuse: Reuse,
+    /// Whether it drops no row, so that no write has to fetch one.
+    pub(super) keeps_wallets: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Branch {
     pub(super) children: [Node; 2],
     pub(super) hashes: [Hash; 2],
@@ -101,15 +105,34 @@ impl Lacking {
 }
 
 impl Arena {
-    pub(super) fn push_branch(&mut self, branch: Branch) -> u32 {
+    fn push_branch(&mut self, branch: Branch) -> u32 {
         self.branches.push(branch);
         place(self.branches.len() - 1)
+    }
+
+    /// A place for a branch, which the caller must fill.
+    pub(super) fn new_branch(&mut self) -> u32 {
+        self.reuse.branches.take().unwrap_or_else(|| self.push_branch(Branch::default()))
+    }
+
+    /// Adds a bucket that keeps its one row.
+    pub(super) fn new_leaf(&mut self, row: &Row) -> Node {
+        let start = self.reuse.rows.take().unwrap_or_else(|| place(self.rows.len()));
+        match self.rows.get_mut(start as usize) {
+            Some(free) => *free = *row,
+            None => self.rows.push(*row),
+        }
+        Node::Bucket { start, kept: 1, count: 1 }
     }
 
     /// Appends a bucket of `count` rows. Any that are not among the sorted `rows` were dropped.
     pub(super) fn push_bucket(&mut self, rows: &[Row], count: usize, keeps_all: bool) -> Node {
         let start = self.rows.len();
-        self.rows.extend(rows.iter().filter(|row| keeps_all || !row.is_droppable));
+        if keeps_all || self.keeps_wallets {
+            self.rows.extend_from_slice(rows);
+        } else {
+            self.rows.extend(rows.iter().filter(|row| !row.is_droppable));
+        }
         self.bucket_from(start, count)
     }
 
@@ -210,6 +233,10 @@ impl Arena {
         let children = [self.copy(old, *left), self.copy(old, *right)];
         match (children[0].count(), children[1].count()) {
             (Some(left), Some(right)) if left + right <= MAX_BUCKET_ROWS => {
+                // A shard that has shrunk may have dropped one half's rows while it was large.
+                if self.keeps_wallets && self.rows.len() - start < left + right {
+                    self.rows.extract_if(start.., |row| row.is_droppable).for_each(drop);
+                }
                 self.bucket_from(start, left + right)
             }
             _ => Node::Branch(self.push_branch(Branch { children, hashes: *hashes })),

@@ -62,7 +62,7 @@ impl Hashing {
     pub(super) fn of_rows(&mut self, rows: &[Row], depth: usize) -> Slot {
         match rows {
             [] => Slot::EMPTY,
-            [row] => Slot::Pending(self.add(0, [row.path, row.value_hash])),
+            [row] => self.of_leaf(row),
             _ => {
                 let [left, right] = split(rows, depth);
                 let (left, right) = (self.of_rows(left, depth + 1), self.of_rows(right, depth + 1));
@@ -71,6 +71,11 @@ impl Hashing {
         }
     }
 
+    pub(super) fn of_leaf(&mut self, row: &Row) -> Slot {
+        Slot::Pending(self.add(0, [row.path, row.value_hash]))
+    }
+
+    #[inline(always)]
     pub(super) fn of_children(&mut self, left: Slot, right: Slot) -> Job {
         let start = |slot: &Slot| match slot {
             Slot::Known(hash) => (1, *hash),
@@ -80,6 +85,14 @@ impl Hashing {
         let job = self.add(left_round.max(right_round), [left_hash, right_hash]);
         self.direct(left, Output { round: job.round, place: 2 * job.number });
         self.direct(right, Output { round: job.round, place: 2 * job.number + 1 });
+        job
+    }
+
+    /// As [`Hashing::of_children`], where `child` replaces one of `hashes`.
+    #[inline(always)]
+    pub(super) fn above(&mut self, child: Job, side: usize, hashes: [Hash; 2]) -> Job {
+        let job = self.add(child.round + 1, hashes);
+        self.direct(Slot::Pending(child), Output { round: job.round, place: 2 * job.number + side as u32 });
         job
     }
 
@@ -96,6 +109,7 @@ impl Hashing {
         }
     }
 
+    #[inline(always)]
     fn add(&mut self, round: u32, inputs: [Hash; 2]) -> Job {
         if self.rounds.len() <= round as usize {
             self.rounds.resize_with(round as usize + 1, Round::default);

@@ -9,12 +9,15 @@ use quay_state::{Digest, Subtrie, WalletRows};
 use super::{
     arena::{Arena, Lacking, MAX_BUCKET_ROWS, Node, SHARD_DEPTH},
     hashing::Slot,
+    reuse::Version,
     rows::{self, Hash, ROWS_AT_ONCE, Row, split},
     update::{Size, Update, Workspace, fill},
 };
 
-/// More than nearly any change appends. If one does append more, the arena's list just grows.
-const BRANCHES_A_CHANGE: usize = 24;
+/// A shard of up to so many rows keeps its wallets' too, since fetching them is a quarter of a trie's
+/// time. That is a state of a million rows, whose copies take 72 MiB. Tests' small states have shards
+/// on both sides of it. See `journal/reusing-trie-nodes.md`.
+const WHOLE_ROWS_MAX: usize = if cfg!(test) { 4 } else { 16_384 };
 
 thread_local! {
     static WORKSPACE: Cell<Workspace> = Cell::default();
@@ -22,9 +25,10 @@ thread_local! {
 
 #[derive(Clone, Default)]
 pub(super) struct Shard {
-    /// Shared with other versions. The lock is for the lists' growth: no node in them ever changes
-    /// once the version that added it is made.
+    /// Shared with other versions. The lock is for the lists' growth: no node changes while a version
+    /// that has it is alive.
     arena: Arc<RwLock<Arena>>,
+    version: Version,
     top: Node,
     pub(super) hash: Hash,
     size: Size,
@@ -38,7 +42,7 @@ impl Shard {
         let (workspace, fetched) = (&mut Workspace::default(), &mut &[][..]);
         let update = &mut Update { arena: &mut arena, size: &mut size, workspace, fetched };
         let (top, hash) = build(update, subtrie, others, wallets, count);
-        Self { arena: Arc::new(arena.into()), top, hash, size }
+        Self { version: arena.reuse.finish(), arena: Arc::new(arena.into()), top, hash, size }
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
@@ -65,11 +69,13 @@ impl Shard {
         }
         let fetched = lacking.fetch(wallets);
         let (fetched, mut workspace, mut ends) = (&mut &fetched[..], WORKSPACE.take(), vec![0]);
-        for (Self { arena, top, size, .. }, changes) in shards.iter_mut() {
+        for (Self { arena, version, top, size, .. }, changes) in shards.iter_mut() {
             let (arena, workspace) = (&mut *arena.write(), &mut workspace);
+            arena.reuse.begin(version);
             let slot;
             (*top, slot) =
                 Update { arena, size, workspace, fetched }.change(*top, SHARD_DEPTH, changes);
+            *version = arena.reuse.finish();
             workspace.hashing.want(slot);
             ends.push(workspace.unhashed.len());
         }
@@ -84,13 +90,15 @@ impl Shard {
 
     fn make_room(&mut self, changes: usize) {
         let old = self.arena.read();
-        if old.rows.len() + rows_for(self.size, changes) > old.rows.capacity()
-            || old.branches.len() + branches_for(self.size, changes) > old.branches.capacity()
+        let (rows, branches) = (old.rows.len() - old.reuse.rows.free(), old.branches.len() - old.reuse.branches.free());
+        if rows + rows_for(self.size, changes) > old.rows.capacity()
+            || branches + branches_for(self.size, changes) > old.branches.capacity()
         {
             // The full arena stays as it is, until the last version in it is dropped.
             let mut new = arena_for(self.size, changes);
             self.top = new.copy(&old, self.top);
             drop(old);
+            self.version = new.reuse.finish();
             self.arena = Arc::new(new.into());
         }
     }
@@ -132,28 +140,34 @@ fn build(
     update.settle(built)
 }
 
-/// About the most branches that `changes` append to a shard.
+/// About the most branches that `changes` add to a shard. They share its upper levels. If they do add
+/// more, the arena's list just grows.
 fn branches_for(size: Size, changes: usize) -> usize {
-    (changes * BRANCHES_A_CHANGE).min(2 * size.rows) + changes / 4
+    let levels = (size.rows / changes.max(1)).max(1).ilog2() as usize + 5;
+    (changes * levels).min(2 * size.rows) + changes / 4
 }
 
-/// The most rows that they append.
+/// The same of rows. Opening a bucket that has dropped some adds the others again.
 fn rows_for(size: Size, changes: usize) -> usize {
-    changes + (changes * MAX_BUCKET_ROWS).min(size.other_rows)
+    changes + (changes * MAX_BUCKET_ROWS).min(size.rows) * size.other_rows / size.rows.max(1)
 }
 
-/// The room that a new arena has for later changes. More would mean less compaction and more memory,
-/// so a large shard has less for each row. It varies, by the last digit of `rows`, so that the shards
-/// don't all fill in one block.
+/// The room that a new arena has for opened buckets, and for the nodes of earlier versions. More would
+/// mean less compaction and more memory, so a large shard has less for each row. It varies, by the last
+/// digit of `rows`, so that the shards don't all fill in one block.
 fn spare_branches(rows: usize) -> usize {
-    rows.min(8_192 + rows / 8) * (6 + rows % 10) / 25
+    let counted = if rows <= WHOLE_ROWS_MAX { 2 * rows } else { rows };
+    counted.min(28_672) * (6 + rows % 10) / 25
 }
 
 /// An arena for a shard, its next `changes`, and some later ones.
 fn arena_for(size: Size, changes: usize) -> Arena {
-    let spare_branches = spare_branches(size.rows);
+    let (spare_branches, keeps_wallets) = (spare_branches(size.rows), size.rows <= WHOLE_ROWS_MAX);
+    let kept_rows = if keeps_wallets { size.rows } else { size.other_rows };
     Arena {
         branches: Vec::with_capacity(size.rows / 5 + spare_branches + branches_for(size, changes)),
-        rows: Vec::with_capacity(size.other_rows + spare_branches / 5 + rows_for(size, changes)),
+        rows: Vec::with_capacity(kept_rows + spare_branches / 5 + rows_for(size, changes)),
+        keeps_wallets,
+        ..Arena::default()
     }
 }
