@@ -8,7 +8,7 @@ use nomt_core::{
     trie::TERMINATOR,
 };
 
-use super::rows::{Hash, Row, hash_each, split};
+use super::rows::{Hash, Row, hash_nodes, split};
 
 /// A subtrie's hash. One that is pending can be used only once, since it is written straight there.
 pub(super) enum Slot {
@@ -127,8 +127,7 @@ impl Hashing {
             if jobs.inputs.is_empty() {
                 continue;
             }
-            let hashes = hash_each(jobs.inputs.as_flattened().as_flattened().as_chunks::<64>().0);
-            for (output, mut hash) in jobs.outputs.iter().zip(hashes) {
+            for (output, mut hash) in jobs.outputs.iter().zip(hash_nodes(&jobs.inputs)) {
                 if round == 0 {
                     set_msb(&mut hash)
                 } else {

@@ -98,6 +98,30 @@ pub(super) fn hash_each<M: AsRef<[u8]> + Sync>(
     Sha256::hash_many(messages, &Sequential).into_iter().map(|digest| digest.0)
 }
 
+/// [`hash_each`] for a trie's nodes. A processor without sixteen lanes can still interleave two of these.
+pub(super) fn hash_nodes(nodes: &[[Hash; 2]]) -> Vec<Hash> {
+    if has_lanes() && nodes.len() >= LANES_FILLED_MIN {
+        return hash_each(nodes.as_flattened().as_flattened().as_chunks::<64>().0).collect();
+    }
+    let (mut hashes, (pairs, odd)) = (Vec::with_capacity(nodes.len()), nodes.as_chunks());
+    for [[a, b], [c, d]] in pairs {
+        let (one, other) = Sha256::hash_pair(&[a, b], &[c, d], &Sequential);
+        hashes.extend([one.0, other.0]);
+    }
+    hashes.extend(odd.iter().map(|[left, right]| Sha256::hash(&[left, right]).0));
+    hashes
+}
+
+/// With fewer messages than this, the library leaves its lanes unused.
+const LANES_FILLED_MIN: usize = 7;
+
+fn has_lanes() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return std::arch::is_x86_feature_detected!("avx512bw");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
 /// The changes that are hashed together: enough to fill a level, and few enough to stay in a cache.
 pub(super) const ROWS_AT_ONCE: usize = 512;
 
