@@ -14,7 +14,10 @@ use nomt_core::{
 use quay_proof::Hasher;
 use quay_state::{Digest, Subtrie, WalletRows};
 
-use super::{reuse::Reuse, rows::{DROPPABLE_BYTES_MAX, Hash, Row, side, sort, split}};
+use super::{
+    reuse::Reuse,
+    rows::{DROPPABLE_BYTES_MAX, Hash, Row, side, sort, split},
+};
 
 /// The subtries at this depth each have their own memory, so that threads can share a large block,
 /// and no block has to compact more than a small part of the trie.

@@ -92,7 +92,10 @@ impl Hashing {
     #[inline(always)]
     pub(super) fn above(&mut self, child: Job, side: usize, hashes: [Hash; 2]) -> Job {
         let job = self.add(child.round + 1, hashes);
-        self.direct(Slot::Pending(child), Output { round: job.round, place: 2 * job.number + side as u32 });
+        self.direct(
+            Slot::Pending(child),
+            Output { round: job.round, place: 2 * job.number + side as u32 },
+        );
         job
     }
 

@@ -90,7 +90,10 @@ impl Shard {
 
     fn make_room(&mut self, changes: usize) {
         let old = self.arena.read();
-        let (rows, branches) = (old.rows.len() - old.reuse.rows.free(), old.branches.len() - old.reuse.branches.free());
+        let (rows, branches) = (
+            old.rows.len() - old.reuse.rows.free(),
+            old.branches.len() - old.reuse.branches.free(),
+        );
         if rows + rows_for(self.size, changes) > old.rows.capacity()
             || branches + branches_for(self.size, changes) > old.branches.capacity()
         {
@@ -101,6 +104,11 @@ impl Shard {
             self.version = new.reuse.finish();
             self.arena = Arc::new(new.into());
         }
+    }
+
+    #[cfg(test)]
+    pub(super) fn shares_arena_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.arena, &other.arena)
     }
 
     /// The memory that its arena has taken.

@@ -178,6 +178,40 @@ fn neither_the_newest_version_nor_a_held_one_grows_with_the_blocks() {
     }
 }
 
+/// Each of these blocks is small beside the trie, so arenas last, and their places are reused.
+#[test]
+fn no_version_changes_while_its_ancestors_and_rivals_places_are_reused() {
+    const KEYS: u64 = 2_000;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut versions = vec![(Tree::default(), Model::new())];
+    (0..20).for_each(|_| versions[0] = child_of(&versions[0], &mut random, KEYS));
+    for _ in 0..300 {
+        let newest = versions.len() - 1;
+        let parent = if random.random_bool(0.2) { random.random_range(0..=newest) } else { newest };
+        versions.push(child_of(&versions[parent], &mut random, KEYS / 20));
+        while versions.len() > random.random_range(2..6) {
+            versions.remove(usize::from(random.random_bool(0.2)));
+        }
+        versions.iter().for_each(|version| check(version, 0..KEYS / 20));
+    }
+    versions.iter().for_each(|version| check(version, 0..KEYS));
+}
+
+#[test]
+fn rewriting_the_same_rows_needs_no_compaction_while_old_versions_are_dropped() {
+    let rows = |count: u64, block: u64| {
+        let row = |number| Row::new(&key_of(2 * number + 1), Some(&block.to_le_bytes()));
+        Vec::from_iter((0..count).map(row))
+    };
+    let mut versions = [(); 3].map(|()| Tree::default().changed(&rows(50_000, 0)));
+    for block in 1..300 {
+        versions.rotate_left(1);
+        versions[2] = versions[1].changed(&rows(100, block));
+        let mut shards = versions[1].0.shards.iter().zip(&versions[2].0.shards);
+        assert!(block < 20 || shards.all(|(old, new)| old.shares_arena_with(new)), "block {block}");
+    }
+}
+
 fn wallet(number: u64) -> AccountId {
     AccountId(Digest::of("wallet", &number).0)
 }

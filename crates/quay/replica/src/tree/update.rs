@@ -121,7 +121,12 @@ impl Update<'_, '_> {
 
     /// Changes a bucket. It gets branches along the changed paths, and keeps the changed rows, so
     /// the next write to those hashes less and fetches nothing.
-    fn open(&mut self, Bucket { rows, start }: Bucket, depth: usize, changes: &[Row]) -> (Node, Slot) {
+    fn open(
+        &mut self,
+        Bucket { rows, start }: Bucket,
+        depth: usize,
+        changes: &[Row],
+    ) -> (Node, Slot) {
         match (rows, changes) {
             ([], []) => (Node::Empty, Slot::EMPTY),
             (_, []) => {
