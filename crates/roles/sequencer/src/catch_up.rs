@@ -27,6 +27,10 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every peer sends one at once, and all must pass a thin link within the timeout.
 const PIECE_BYTES: usize = 256 << 10;
+/// Peers keep only their last few states, so one that is further behind than this would have to supply
+/// all of its own. Its offer is taken only once [`PICKY_TRIES`] others have come to nothing.
+const FRESH_BLOCKS: u64 = 8;
+const PICKY_TRIES: u32 = 3;
 /// The pause before each question. Links drop what exceeds their rate limit.
 const QUESTION_GAP: Duration = Duration::from_millis(10);
 
@@ -110,6 +114,7 @@ impl<E: Runtime> CatchUp<E> {
         let seats: Vec<_> = self.member.committee.seats().collect();
         let peers = seats.iter().copied().cycle().skip(me.0.into());
         let (mut height, mut gained_at) = (0, self.context.current());
+        let mut failures = 0;
         for peer in peers.filter(|&peer| peer != me || seats.len() == 1) {
             loop {
                 self.context.sleep(CHECK_EVERY).await;
@@ -123,7 +128,10 @@ impl<E: Runtime> CatchUp<E> {
                     break;
                 }
             }
-            match self.copy_from(peer).await {
+            let lag_blocks_max = if failures < PICKY_TRIES { FRESH_BLOCKS } else { u64::MAX };
+            let copied = self.copy_from(peer, lag_blocks_max.min(self.gap_blocks)).await;
+            failures = if copied.is_ok() { 0 } else { PICKY_TRIES.min(failures + 1) };
+            match copied {
                 Ok(height) => tracing::info!(%peer, %height, "installed a snapshot"),
                 Err(error) => tracing::info!(%peer, "no snapshot: {error:#}"),
             }
@@ -149,13 +157,13 @@ impl<E: Runtime> CatchUp<E> {
         }
     }
 
-    async fn copy_from(&self, peer: Seat) -> anyhow::Result<QuayHeight> {
+    async fn copy_from(&self, peer: Seat, lag_blocks_max: u64) -> anyhow::Result<QuayHeight> {
         let Answer::Offer(offer) = self.ask(peer, Question::Offer, OFFER_TIMEOUT).await? else {
             bail!("it has none");
         };
         let height = offer.header.height;
         let tip_height = self.chain.status().borrow().tip_height;
-        let is_recent = height.0.saturating_add(self.gap_blocks) >= tip_height;
+        let is_recent = height.0.saturating_add(lag_blocks_max) >= tip_height;
         ensure!(is_recent && height > self.replica.head().height(), "its offer is stale");
         let restore = Restore::new(&*self.replica.succession(), (*offer).clone())?;
         let restore = restore.sharing(self.replica.head().state());
