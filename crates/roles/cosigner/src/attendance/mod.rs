@@ -36,6 +36,18 @@ pub fn is_in_touch(answered: &BTreeSet<Member>, quorum: usize) -> bool {
     answered.iter().filter(|member| matches!(member, Member::Sequencer(_))).count() >= quorum
 }
 
+/// Whether a roll call can be judged, with the calls to `pending` unsuspended members still open.
+///
+/// A suspended sequencer is waited for only to make up a quorum. One that is cut off or catching up
+/// would otherwise delay each accusation of a dead signer by a whole timeout.
+pub fn is_roll_call_over(
+    pending: usize,
+    answered: &BTreeMap<Member, Duration>,
+    quorum: usize,
+) -> bool {
+    pending == 0 && is_in_touch(&answered.keys().copied().collect(), quorum)
+}
+
 /// The members of `needed`, whom Sweep plans are waiting for, to accuse after only one missed
 /// heartbeat. `answered` has how long each answer took.
 ///

@@ -62,3 +62,14 @@ fn sequencers_spread_their_roll_calls_evenly_whenever_each_asks() {
     let expected = BTreeSet::from_iter((1..=12).map(|nth| 1_200_000 + nth * 100));
     assert_eq!(BTreeSet::from_iter((0..12).map(at_ms)), expected);
 }
+
+#[test]
+fn a_roll_call_waits_for_a_suspended_sequencer_only_to_make_up_a_quorum() {
+    let heard = |count: u8| {
+        let answer = |index| (Member::Sequencer(SequencerIndex(index)), Duration::ZERO);
+        BTreeMap::from_iter((0..count).map(answer))
+    };
+    assert!(is_roll_call_over(0, &heard(3), QUORUM));
+    assert!(!is_roll_call_over(0, &heard(2), QUORUM));
+    assert!(!is_roll_call_over(1, &heard(4), QUORUM));
+}

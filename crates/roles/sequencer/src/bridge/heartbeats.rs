@@ -10,14 +10,13 @@ use std::time::Duration;
 
 use cosigner::{Answer, Call, CallError};
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use quay_state::QuayHeight;
 use quay_state::bridge::Member;
 use replica::Head;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::attendance::{Attendance, holding_up, is_in_touch, until_roll_call};
+use super::attendance::{Attendance, holding_up, is_in_touch, is_roll_call_over, until_roll_call};
 use super::{Bridge, duties};
 
 /// How far behind this node a member may be. It is counted in Quay's blocks because those slow down
@@ -118,7 +117,7 @@ impl Bridge {
         let is_asked = |member: &Member| {
             matches!(member, Member::Sequencer(_)) || !state.is_suspended_by(*member, self.index)
         };
-        let mut asked: Vec<_> = state.members().filter(is_asked).collect();
+        let asked: Vec<_> = state.members().filter(is_asked).collect();
         let alert = Once::new();
         let call = async |member: Member| {
             let mut heartbeat = pin!(self.heartbeat(&head, member));
@@ -126,15 +125,25 @@ impl Bridge {
             if !matches!(early, Ok(Some(_))) && !state.is_suspended_by(member, self.index) {
                 alert.call_once(|| self.alert_the_others(&head));
             }
-            if let Ok(answer) = early { answer } else { heartbeat.await }
+            (member, if let Ok(answer) = early { answer } else { heartbeat.await })
         };
-        let answers = join_all(asked.iter().map(|member| call(*member))).await;
+        let calls = asked.iter().map(|member| call(*member));
+        let (mut calls, mut answered) = (FuturesUnordered::from_iter(calls), BTreeMap::new());
         // A member that was suspended at the start was right to be silent, even if it is back now.
-        asked.retain(|member| !state.is_suspended_by(*member, self.index));
-        RollCall { began, asked, answered: answers.into_iter().flatten().collect() }
+        let is_expected = |member: &Member| !state.is_suspended_by(*member, self.index);
+        let expected = Vec::from_iter(asked.iter().copied().filter(is_expected));
+        let mut pending = expected.len();
+        while !is_roll_call_over(pending, &answered, state.quorum())
+            && let Some((member, answer)) = calls.next().await
+        {
+            pending -= usize::from(is_expected(&member));
+            answered.extend(answer);
+        }
+        RollCall { began, asked: expected, answered }
     }
 
-    fn alert_the_others(&self, head: &Head) {
+    /// Has the other sequencers call the roll now.
+    pub(super) fn alert_the_others(&self, head: &Head) {
         for other in head.state().sequencers().filter(|seat| *seat != self.index) {
             let (peers, height) = (self.peers.clone(), least_height(head));
             let other = Member::Sequencer(other);

@@ -10,7 +10,7 @@
 //! A large Sweep's nonces are the most work of all, so signers draw them while Quay stores the graphs.
 //! A FROST seal is among the Sweep's nonces and shares, so it adds no round.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use bitcoin::{Transaction, XOnlyPublicKey};
@@ -45,6 +45,8 @@ pub(super) struct Signing {
     /// A confirmed block in which the plan is being signed.
     head: Head,
     sweep: Arc<Draft>,
+    /// Done once the other sequencers have been told that a signer can't be reached.
+    pub(super) alert: Once,
 }
 
 /// A part whose first round is over.
@@ -73,7 +75,8 @@ pub(super) async fn sign(
         .workers
         .run(Some(id), move || state.state().sweep_draft(&drafted))
         .await?;
-    Signing { bridge, lag_grace, id, plan, head, sweep: Arc::new(sweep) }.run().await
+    let (sweep, alert) = (Arc::new(sweep), Once::new());
+    Signing { bridge, lag_grace, id, plan, head, sweep, alert }.run().await
 }
 
 impl Signing {

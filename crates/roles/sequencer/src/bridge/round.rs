@@ -58,6 +58,10 @@ impl Signing {
                         calls.push(ask(member, 1));
                     }
                     Err(error) => {
+                        // Otherwise each of the next coordinators loses a plan in finding this out.
+                        if matches!(error, CallError::Unreachable(_)) {
+                            self.alert.call_once(|| bridge.alert_the_others(&bridge.signer_service.replica.head()));
+                        }
                         if !matches!(error, CallError::Refused(_)) && failures + 1 >= BROKEN_CALLS_MAX {
                             broken.insert(member);
                         }
