@@ -244,6 +244,28 @@ The trie is the disappointment: [arenas](state-in-arenas.md) gained a quarter by
 
 Fewer signers, or operators that check less, would lower the floor itself. Both lean on [K46](bugs/K46-nine-and-an-operator.md), and neither was built.
 
+### After the trie's nodes were reused
+
+[That change](reusing-trie-nodes.md) left a crossing at 15.0 ms. We have no healthy profile of all 64 nodes with it, so this table is for one node, and can't be set beside the one above.
+It is from 20 steady seconds of the peak with 4 sequencers and 4 operators (`perf record -e cpu-clock -F 499 -g`), on a crowded Xeon with AVX-512. The floors are those above, worked out for so few members.
+
+| µs a crossing, in one node | operator | its floor (derived) | sequencer | its floor (derived) |
+| --- | ---: | ---: | ---: | ---: |
+| Signing, graphs and addresses' keys | 72 | 34 | 65 | not worked out |
+| Checking that withdrawals' keys are on the curve | 5 | not counted | 6 | not counted |
+| ed25519 | 8 | 9 | 28 | 36 |
+| The trie | 26 | 11 | 35 | 11 |
+| Execution, and copying and freeing tables | 29 | 7 | 32 | 7 |
+| Consensus, certificates, disk and being woken | 6 | about 0 | 29 | 9 at most |
+| HTTP and reads | 6 | about 0 | 30 | 17 |
+| Following Keelchain | 5 | 1 | 7 | 1 |
+| Decisions | 8 | about 0 | 0 | 0 |
+| Pools, history, and samples whose callers were lost | 24 | about 0 | 49 | about 0 |
+| **All** | **190** | **62** | **282** | |
+
+On that machine a signer's nonce and session took 147 µs, where the floors assume 84. Scaled by that, an operator's signing is 1.2 times its floor, its trie 1.4 and its execution 2.4.
+Execution has no large part left: in a replay, looking up the B-trees is 4% of a replica, copying their shared nodes 4%, and freeing them 2%.
+
 ### The C compiler's flags
 
 Signing is nearly all libsecp256k1, so we timed its three main steps in a small C program, built six ways with GCC 12. Each figure is the mean CPU time of 15 rounds taken in turn, on a busy EPYC.

@@ -86,6 +86,8 @@ A cluster of 4 sequencers and 12 operators played 14 blocks of the peak on 12 co
 
 ## What is left
 
+Dead nodes' places are [now reused](reusing-trie-nodes.md), so compaction is rarer.
+
 [Ten million wallets](ten-million-wallets.md) has since taken up the first two of these.
 
 **Memory rose, and the aim of 1.5 GiB with 10 million wallets is missed.** A row takes 82 bytes in the trie, about 35 more of room to append, and 58 in its table (derived).

@@ -69,6 +69,7 @@ For the trie's CPU, 4 sequencers and 12 operators played 24 s of the peak with 4
 | `ff8393ea` | 1,849 | 757 | 1,027 | 1,691 | 29,927 |
 
 Those four together rose by 9%. **No gain is shown, and the trie may be somewhat dearer.** An earlier pair, with the new trie in the dev profile, had equal totals.
+A later profile put the fetching of rows at a quarter of the trie, so [a small state keeps them again](reusing-trie-nodes.md).
 
 ## What is left
 
