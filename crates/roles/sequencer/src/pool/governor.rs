@@ -21,6 +21,8 @@ const LATE: f64 = 1.5;
 const STEADY_BLOCKS: usize = 3;
 /// A queue is draining if it would be gone in this many periods.
 const DRAINING_PERIODS: usize = 10;
+/// The load that Quay is never too slow for, in microseconds of work a millisecond.
+const LIGHT_LOAD: u64 = WorkBudget::MIN.0 as u64;
 /// A backlog counts as having built up over its oldest request's wait, within these bounds. The lower
 /// allows for requests that waited at another door first. The upper stops a light load from queueing
 /// without end on machines that can't carry even that.
@@ -63,18 +65,8 @@ struct Period {
     most: f64,
 }
 
-/// The load that Quay is never too slow for, in microseconds of work a millisecond.
-pub(super) struct LightLoad(pub u64);
-
-impl Default for LightLoad {
-    fn default() -> Self {
-        Self(WorkBudget::MIN.0.into())
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Governor {
-    pub light: LightLoad,
     budget: Option<WorkBudget>,
     period: Option<Period>,
     /// The blocks of the last [`PACE_SPAN`], oldest first.
@@ -169,7 +161,7 @@ impl Governor {
         let drained = period.first_waiting.saturating_sub(last.waiting);
         let is_new = |(at, work): &&(_, Work)| *at > period.began && *work != Work::default();
         let build_up_ms = last.oldest_wait.clamp(BUILD_UP.0, BUILD_UP.1).as_millis() as u64;
-        last.backlog_us > self.light.0 * build_up_ms
+        last.backlog_us > LIGHT_LOAD * build_up_ms
             && last.waiting > drained * DRAINING_PERIODS
             && (period.least > LATE || self.blocks.iter().filter(is_new).count() >= STEADY_BLOCKS)
     }

@@ -13,7 +13,7 @@ use testkit::world::{By, World, coins};
 
 use super::governor::WAIT;
 use super::tests::{FEE, NOW, pool_of, rich, transfer};
-use super::{Budget, Pool};
+use super::{Budget, Pool, nonce_key};
 
 const BLOCK_GAP: Duration = Duration::from_millis(250);
 
@@ -25,17 +25,17 @@ struct Door {
     now: SystemTime,
     round_trip: Duration,
     capacity: usize,
+    /// The doors that get a load like this one's, itself included. They pass their requests on to it.
+    doors: u16,
     offered: u64,
     taken: BTreeMap<Share, usize>,
     turned_away: BTreeMap<Share, usize>,
 }
 
 impl Door {
-    /// One of twelve like doors. It doesn't hold the others' requests, so it has a twelfth of any load.
+    /// One of twelve like doors. Capacities and counts are those of each.
     fn new(capacity: usize) -> Self {
-        let mut door = Self::for_everyone(capacity);
-        door.pool.governor.light.0 /= 12;
-        door
+        Self { doors: 12, ..Self::for_everyone(capacity) }
     }
 
     /// One that all of the load comes to, as it does in a stall, when clients try every door.
@@ -56,7 +56,8 @@ impl Door {
         ]);
         let (round_trip, taken, turned_away) = Default::default();
         let (pool, state, offered) = (pool_of(1 << 20), world.state, 1 << 40);
-        Self { pool, state, samples, now: NOW, round_trip, capacity, offered, taken, turned_away }
+        let (now, doors) = (NOW, 1);
+        Self { pool, state, samples, now, round_trip, capacity, doors, offered, taken, turned_away }
     }
 
     fn has_room(&mut self, share: Share) -> bool {
@@ -69,24 +70,46 @@ impl Door {
                 *self.turned_away.entry(share).or_default() += 1;
                 continue;
             }
-            self.offered += 1;
             *self.taken.entry(share).or_default() += 1;
-            // A pool leaves signatures to its caller.
-            let request = Request { nonce: Nonce(self.offered), ..self.samples[&share].clone() };
-            self.pool.insert_under(Some(share), (Seat(0), self.now), request, &self.state).unwrap();
+            for seat in 0..self.doors {
+                self.offered += 1;
+                // A pool leaves signatures to its caller.
+                let request =
+                    Request { nonce: Nonce(self.offered), ..self.samples[&share].clone() };
+                let (held, from) = ((seat == 0).then_some(share), (Seat(seat), self.now));
+                self.pool.insert_under(held, from, request, &self.state).unwrap();
+            }
         }
     }
 
     fn select(&self) -> Vec<Request> {
-        self.pool.select(&self.state, Budget { requests: self.capacity, bytes: usize::MAX / 100 })
+        let requests = self.capacity.saturating_mul(self.doors.into());
+        self.pool.select(&self.state, Budget { requests, bytes: usize::MAX / 100 })
+    }
+
+    /// The governor is shown this door's part of the block, so its budget is for one door too.
+    fn retire(&mut self, block: &[Request]) {
+        let is_own =
+            |it: &&Request| self.pool.own.contains_key(&self.pool.places[&nonce_key(it)].1);
+        let (own, others): (Vec<_>, Vec<_>) = block.iter().partition(is_own);
+        others.into_iter().for_each(|request| self.pool.retire(request));
+        self.pool.retire_block((self.now, self.round_trip), own.into_iter(), &self.state);
+    }
+
+    fn a_door(&self, requests: usize) -> usize {
+        requests.div_ceil(self.doors.into())
+    }
+
+    fn waiting(&self) -> usize {
+        self.a_door(self.pool.len())
     }
 
     /// Confirms a block that took `gap`, and says how many requests it held.
     fn confirm(&mut self, gap: Duration) -> usize {
         self.now += gap;
         let block = self.select();
-        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
-        block.len()
+        self.retire(&block);
+        block.len() / usize::from(self.doors)
     }
 
     /// Ends a view with no block.
@@ -104,7 +127,7 @@ impl Door {
             let body = Body { facts: None, requests: vec![request.clone()] };
             Execution::run(&self.state, slot, &body).map(|it| self.state = it.state).is_ok()
         });
-        self.pool.retire_block((self.now, self.round_trip), block.iter(), &self.state);
+        self.retire(&block);
     }
 
     /// Starts the counts afresh, and offers `load` before each of so many blocks.
@@ -117,7 +140,7 @@ impl Door {
     }
 
     fn wait(&self) -> Duration {
-        BLOCK_GAP * (self.pool.len() / self.capacity) as u32
+        BLOCK_GAP * (self.waiting() / self.capacity) as u32
     }
 }
 
@@ -189,7 +212,7 @@ fn a_sequencer_that_has_just_started_goes_by_the_others_budget() {
         door.state.work_budgets.insert(seat, WorkBudget::MIN);
     }
     door.offer(Withdrawals, 4_000);
-    assert!((1..200).contains(&door.pool.len()), "it took {}", door.pool.len());
+    assert!((1..200).contains(&door.waiting()), "it took {}", door.waiting());
 }
 
 /// Each block takes all that waits, so transfers come to an empty queue.
@@ -227,12 +250,12 @@ fn blocks_that_slow_down_with_their_size_are_an_overload_too() {
     let (mut door, mut last_gap) = (Door::new(usize::MAX), BLOCK_GAP);
     for nth in 0..100 {
         let block = door.select();
-        let gap = BLOCK_GAP + Duration::from_millis(block.len() as u64);
+        let gap = BLOCK_GAP + Duration::from_millis(door.a_door(block.len()) as u64);
         for _ in 0..gap.as_millis() / 10 {
             door.now += Duration::from_millis(10);
             door.offer(Transfers, 15);
         }
-        door.pool.retire_block((door.now, Duration::ZERO), block.iter(), &door.state);
+        door.retire(&block);
         let wait = std::mem::replace(&mut last_gap, gap) + gap;
         assert!(nth < 30 || wait < WAIT * 5 / 2, "blocks {nth} and the one before took {wait:?}");
     }
@@ -316,7 +339,7 @@ fn distance_turns_nobody_away() {
         let block = door.select();
         door.offer(Transfers, 600);
         door.now += 3 * door.round_trip;
-        door.pool.retire_block((door.now, door.round_trip), block.iter(), &door.state);
+        door.retire(&block);
     }
     assert!(door.turned_away.is_empty());
 }
@@ -328,7 +351,20 @@ fn a_flood_that_lets_no_block_be_confirmed_in_time_is_stopped_without_one() {
         door.offer(Withdrawals, 100);
         door.skip();
     }
-    assert_eq!(door.pool.len(), 1_200);
+    assert_eq!(door.waiting(), 1_200);
+}
+
+#[test]
+fn all_of_that_flood_at_one_door_is_stopped_as_soon_and_a_light_load_after_26_seconds() {
+    // The light one passes the longest backlog at 25 s, and the next review is a second later.
+    for (offered, views) in [(1_200, 12), (100, 104)] {
+        let mut door = Door::for_everyone(400);
+        for _ in 0..200 {
+            door.offer(Withdrawals, offered);
+            door.skip();
+        }
+        assert!(door.waiting() <= offered * views, "{} of {offered} a view", door.waiting());
+    }
 }
 
 #[test]
