@@ -39,6 +39,7 @@ export class Keys {
   readonly #publicKey: Hex;
   readonly #accountSeed: Uint8Array;
   readonly #keelchainSecret: Uint8Array | null;
+  #tweakedSecret?: Uint8Array;
 
   private constructor(master: HDKey, signer?: string, accountKey?: Hex) {
     const account = master.derive(`m/${KEELCHAIN_ACCOUNT}`);
@@ -81,7 +82,8 @@ export class Keys {
 
   /** Spends a coin at `address`. */
   signPayment(sighash: Uint8Array): Uint8Array {
-    return schnorr.sign(sighash, taprootTweakPrivKey(this.#secret()));
+    this.#tweakedSecret ??= taprootTweakPrivKey(this.#secret());
+    return schnorr.sign(sighash, this.#tweakedSecret);
   }
 
   /** Spends a deposit by its refund leaf. */

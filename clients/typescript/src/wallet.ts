@@ -284,7 +284,7 @@ export class Wallet {
 
   /** Sends the transaction that was exported as `txid`, now that its PSBT is signed. */
   async broadcast(txid: Hex, psbt: string | Uint8Array): Promise<Hex> {
-    const transaction = signedAs(txid, psbt);
+    const transaction = await signedAs(txid, psbt);
     const isRefund = transaction.getInput(0).sequence === this.bridge.params.refund_blocks;
     if (!isRefund) return this.#payer.inTurn((payer) => payer.sendSigned(transaction));
     await this.bridge.keelchain.send(hex.encode(transaction.extract()));
@@ -437,8 +437,8 @@ export class Wallet {
   }
 
   /** Throws unless `psbt` is that trial, with a good signature. */
-  checkTrialRefund(psbt: string | Uint8Array): void {
-    signedAs(this.trialRefundPsbt().txid, psbt);
+  async checkTrialRefund(psbt: string | Uint8Array): Promise<void> {
+    await signedAs(this.trialRefundPsbt().txid, psbt);
   }
 
   /** What each Refund would pay at the going rate. Give {@link refund} that rate to pay just that. */
@@ -609,8 +609,8 @@ export class Wallet {
   }
 }
 
-function signedAs(txid: Hex, psbt: string | Uint8Array) {
-  const transaction = finalized(psbt);
+async function signedAs(txid: Hex, psbt: string | Uint8Array) {
+  const transaction = await finalized(psbt);
   if (transaction.id === txid) return transaction;
   throw new FerryError("that PSBT is of another transaction");
 }

@@ -13,6 +13,7 @@ const { outputFiles, metafile } = await build({
   absWorkingDir: home,
   entryPoints: [
     { in: "src/main.tsx", out: "app" },
+    { in: "src/wallet/encryption-worker.ts", out: "encryption" },
     { in: "src/styles/index.css", out: "app" },
   ],
   outdir: folder,

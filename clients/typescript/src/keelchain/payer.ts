@@ -66,8 +66,8 @@ export class Payer {
     return inTurn(this.owner.keys.address, () => work(this));
   }
 
-  signAndSend(draft: Draft): Promise<Hex> {
-    return this.#send(signed(this.owner.keys, draft));
+  async signAndSend(draft: Draft): Promise<Hex> {
+    return this.#send(await signed(this.owner.keys, draft));
   }
 
   /** Sends what an outside wallet signed, if it is as safe now as when it was exported. */

@@ -4,9 +4,13 @@ import { schnorr } from "@noble/curves/secp256k1.js";
 import { base64, hex } from "@scure/base";
 import { SigHash, Transaction } from "@scure/btc-signer";
 import { FerryError } from "../errors.ts";
+import { mapPaced } from "../pacing.ts";
+import { sighashOf } from "./sighash.ts";
 
 const MAGIC = "70736274ff";
 const UNITS_A_VBYTE_MAX = 25_000;
+const NOT_SIGNED =
+  "that is not a PSBT in which every input is signed, with a good signature of it all";
 /** Some finalizers leave a part of an input's taproot fields behind, which no longer fit its script. */
 const OPTIONS = { allowUnknownInputs: true, allowUnknownOutputs: true, disableScriptCheck: true };
 
@@ -14,7 +18,7 @@ const OPTIONS = { allowUnknownInputs: true, allowUnknownOutputs: true, disableSc
  * The transaction in a signed PSBT, finalized or not: a file's bytes, or text in base64 or
  * hexadecimal. Each signature is checked, and must cover the whole transaction.
  */
-export function finalized(psbt: string | Uint8Array): Transaction {
+export async function finalized(psbt: string | Uint8Array): Promise<Transaction> {
   const transaction = orRefused("that is not in the format of a PSBT", () =>
     Transaction.fromPSBT(bytesOf(psbt), OPTIONS),
   );
@@ -24,19 +28,16 @@ export function finalized(psbt: string | Uint8Array): Transaction {
   const spent = inputs.flatMap((input) => input.witnessUtxo ?? []);
   if (spent.length < inputs.length || transaction.fee < 0n)
     throw new FerryError("that PSBT's fee is unknown: it lacks the coins that pay for its outputs");
-  const [scripts, amounts] = [spent.map((it) => it.script), spent.map((it) => it.amount)];
-  orRefused(
-    "that is not a PSBT in which every input is signed, with a good signature of it all",
-    () =>
-      inputs.forEach((input, at) => {
-        if (!input.finalScriptWitness) transaction.finalizeIdx(at);
-        const [signature, leaf] = transaction.getInput(at).finalScriptWitness!;
-        const type = signature!.length === 64 ? SigHash.DEFAULT : SigHash.ALL;
-        const sighash = transaction.preimageWitnessV1(at, scripts, type, amounts, undefined, leaf);
-        // A refund leaf begins by pushing its key, and an output ends with its own.
-        const key = leaf ? leaf.slice(1, 33) : scripts[at]!.slice(2);
-        if (!schnorr.verify(signature!.slice(0, 64), sighash, key)) throw new Error("it is false");
-      }),
+  const sighash = sighashOf(transaction, spent);
+  await mapPaced(inputs, (input, at) =>
+    orRefused(NOT_SIGNED, () => {
+      if (!input.finalScriptWitness) transaction.finalizeIdx(at);
+      const [signature, leaf] = transaction.getInput(at).finalScriptWitness!;
+      const message = sighash(at, signature!.length === 64 ? SigHash.DEFAULT : SigHash.ALL, leaf);
+      // A refund leaf begins by pushing its key, and an output ends with its own.
+      const key = leaf ? leaf.slice(1, 33) : spent[at]!.script.slice(2);
+      if (!schnorr.verify(signature!.slice(0, 64), message, key)) throw new Error("it is false");
+    }),
   );
   if (transaction.fee > UNITS_A_VBYTE_MAX * transaction.vsize)
     throw new FerryError(`that PSBT's fee is over ${UNITS_A_VBYTE_MAX} units a vbyte`);

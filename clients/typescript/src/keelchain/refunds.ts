@@ -96,7 +96,7 @@ export class Deposits {
   /** Sends a Refund for each deposit that has timed out. */
   refund(keys: Keys, refunding: Refunding): Promise<Refund[]> {
     return this.#eachDue(keys, refunding, async (draft, coin) => {
-      const transaction = signed(keys, draft);
+      const transaction = await signed(keys, draft);
       const isWaiting = coin.spender === transaction.id;
       if (!isWaiting) await this.keelchain.send(hex.encode(transaction.extract()));
       return { txid: transaction.id };

@@ -8,13 +8,17 @@ import type { TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
 import { equalBytes } from "@scure/btc-signer/utils.js";
 import { FerryError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
+import { mapPaced } from "../pacing.ts";
 import type { Hex } from "../types.ts";
 import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
+import { sighashOf } from "./sighash.ts";
 
 /** Rounded up, as a transaction's size is. */
 const KEY_INPUT_VBYTES = 58;
 /** As many as fit in the 100,000 vbytes that nodes relay. */
 const INPUTS_MAX = 1_700;
+/** The library checks each input's script on the curve. All have one script, which `feeAt` has it check. */
+const CHECKED_INPUTS_MAX = 10;
 const REPLACEABLE = 0xfffffffd;
 const BLANK_SIGNATURE = new Uint8Array(64);
 const BLANK_COIN = { txid: "11".repeat(32), value: 21e14 };
@@ -57,45 +61,49 @@ export interface Unsigned {
   txid: Hex;
 }
 
-function unsigned({
-  from: { coins, script, sequence },
-  outputs,
-  lockTime = 0,
-}: Draft): Transaction {
-  const transaction = new Transaction({ allowUnknownInputs: true, lockTime });
-  for (const { txid, vout, value } of coins) {
-    const witnessUtxo = { script, amount: BigInt(value) };
-    transaction.addInput({ txid: hex.decode(txid), index: vout, sequence, witnessUtxo });
-  }
-  outputs.forEach(({ script, value }) => transaction.addOutput({ script, amount: BigInt(value) }));
-  return transaction;
+function spentBy({ coins, script }: Spending) {
+  return coins.map(({ value }) => ({ script, amount: BigInt(value) }));
 }
 
-function build(draft: Draft, sign: (sighash: Uint8Array) => Uint8Array): Transaction {
-  const [transaction, { coins, script, deposit }] = [unsigned(draft), draft.from];
-  const [scripts, values] = [coins.map(() => script), coins.map((coin) => BigInt(coin.value))];
-  const leaf = deposit?.refundLeaf;
-  const sighashes = coins.map((_, index) =>
-    transaction.preimageWitnessV1(index, scripts, SigHash.DEFAULT, values, undefined, leaf),
-  );
-  const path = deposit ? [deposit.refundLeaf, deposit.controlBlock] : [];
-  sighashes.forEach((sighash, index) => {
-    transaction.updateInput(index, { finalScriptWitness: [sign(sighash), ...path] }, true);
+/** A draft's transaction, with whatever `fieldsOf` adds to each input. */
+function build(
+  { from, outputs, lockTime = 0 }: Draft,
+  fieldsOf: (input: number) => TransactionInputUpdate = () => ({}),
+): Transaction {
+  const disableScriptCheck = from.coins.length > CHECKED_INPUTS_MAX;
+  const options = { allowUnknownInputs: true, disableScriptCheck, lockTime };
+  const [transaction, spent] = [new Transaction(options), spentBy(from)];
+  outputs.forEach(({ script, value }) => transaction.addOutput({ script, amount: BigInt(value) }));
+  from.coins.forEach(({ txid, vout }, at) => {
+    const input = { txid, index: vout, sequence: from.sequence, witnessUtxo: spent[at] };
+    transaction.addInput({ ...input, ...fieldsOf(at) }, true);
   });
   return transaction;
 }
 
-export function txidOf(draft: Draft): Hex {
-  return unsigned(draft).id;
+function withSignatures(draft: Draft, signatureOf: (input: number) => Uint8Array): Transaction {
+  const { deposit } = draft.from;
+  const path = deposit ? [deposit.refundLeaf, deposit.controlBlock] : [];
+  return build(draft, (at) => ({ finalScriptWitness: [signatureOf(at), ...path] }));
 }
 
-export function signed(keys: Keys, draft: Draft): Transaction {
-  return build(draft, (it) => (draft.from.deposit ? keys.signRefund(it) : keys.signPayment(it)));
+export function txidOf(draft: Draft): Hex {
+  return build(draft).id;
+}
+
+export async function signed(keys: Keys, draft: Draft): Promise<Transaction> {
+  const { coins, deposit } = draft.from;
+  const sighash = sighashOf(build(draft), spentBy(draft.from));
+  const signatures = await mapPaced(coins, (_, at) => {
+    const message = sighash(at, SigHash.DEFAULT, deposit?.refundLeaf);
+    return deposit ? keys.signRefund(message) : keys.signPayment(message);
+  });
+  return withSignatures(draft, (at) => signatures[at]!);
 }
 
 /** The signer finds its key and its change by their BIP 32 path. */
 export function exported(keys: Keys, draft: Draft): Unsigned {
-  const [transaction, { deposit }] = [unsigned(draft), draft.from];
+  const { deposit } = draft.from;
   const [key, ownScript] = [hex.decode(keys.refundKey), scriptOf(keys.address)];
   type Derivation = [Uint8Array, { hashes: Uint8Array[]; der: Keys["origin"] }];
   const derivation = (...hashes: Uint8Array[]): Derivation[] => [
@@ -115,7 +123,7 @@ export function exported(keys: Keys, draft: Draft): Unsigned {
       tapBip32Derivation: derivation(tapLeafHash(refundLeaf)),
     };
   };
-  draft.from.coins.forEach((_, at) => transaction.updateInput(at, deposit ? byLeaf(deposit) : own));
+  const transaction = build(draft, () => (deposit ? byLeaf(deposit) : own));
   draft.outputs.forEach(({ script }, at) => {
     if (equalBytes(script, ownScript)) transaction.updateOutput(at, own);
   });
@@ -127,7 +135,7 @@ export function feeAt(feeRate: number, { from, outputs }: Draft): number {
   // Inputs are all of one size, so a wallet with thousands needn't build each larger draft.
   const blank = (count: number) => {
     const coins = Array.from({ length: count }, (_, vout) => ({ ...BLANK_COIN, vout }));
-    return build({ from: { ...from, coins }, outputs }, () => BLANK_SIGNATURE).weight;
+    return withSignatures({ from: { ...from, coins }, outputs }, () => BLANK_SIGNATURE).weight;
   };
   const [one, { length }] = [blank(1), from.coins];
   const longCount = length < 0xfd ? 0 : 8;

@@ -54,7 +54,7 @@ test("a payment whose coin another program spends is dropped, unless that pays i
     const { psbt } = await wallet().paymentPsbt(payee, 5e7);
     await wallet().pay(shop, 1e8);
     chain.mempool = [];
-    await bridge().keelchain.send(hex.encode(finalized(signedElsewhere(psbt)).extract()));
+    await bridge().keelchain.send(hex.encode((await finalized(signedElsewhere(psbt))).extract()));
     for (const blocks of [0, 1, params.burial_blocks, 1]) {
       chain.mine(blocks);
       assert.equal((await wallet().dropped()).length, payee === shop ? 0 : 1);

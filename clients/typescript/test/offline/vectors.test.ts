@@ -33,12 +33,12 @@ test("a key has the same place in the trie, whatever its first byte", () => {
     assert.equal(hex.encode(pathOf(hex.decode(key))), path, key);
 });
 
-test("each kind of roster gives the same deposit address and the same Refund", () => {
+test("each kind of roster gives the same deposit address and the same Refund", async () => {
   for (const { roster, params, address, coin, refund_txid } of vectors.addresses) {
     const output = depositOutput(announcementOf(roster, params), params, keys);
     assert.equal(output.address, address);
     assert.equal(
-      signed(keys, refund(keys, { coin, output, blocks: params.refund_blocks }, 10_000)).id,
+      (await signed(keys, refund(keys, { coin, output, blocks: params.refund_blocks }, 10_000))).id,
       refund_txid,
     );
   }

@@ -19,9 +19,9 @@ const READERS: Record<string, (text: string) => object> = {
     const { address } = Keys.fromMnemonic(newMnemonic(), text);
     return { key: hex.encode(key), address, fingerprint, path: origin.path };
   },
-  psbts: (text) => {
-    const { id, fee } = finalized(text);
-    assert.equal(finalized(new TextEncoder().encode(text)).id, id);
+  psbts: async (text) => {
+    const { id, fee } = await finalized(text);
+    assert.equal((await finalized(new TextEncoder().encode(text))).id, id);
     return { txid: id, fee: Number(fee) };
   },
 };
@@ -34,11 +34,11 @@ const CAUSES: Record<string, RegExp> = {
 
 for (const [kind, read] of Object.entries(READERS)) {
   for (const { name, text, refused, position, ...expected } of vectors[kind]) {
-    test(`${kind}: ${name}`, () => {
-      if (!refused) return assert.deepEqual(read(text), expected);
-      assert.throws(() => read(text), FerryError);
+    test(`${kind}: ${name}`, async () => {
+      if (!refused) return assert.deepEqual(await read(text), expected);
+      await assert.rejects(async () => read(text), FerryError);
       const cause = CAUSES[refused] ?? RegExp(position ? `word ${position} ` : refused);
-      assert.throws(() => read(text), cause);
+      await assert.rejects(async () => read(text), cause);
     });
   }
 }

@@ -1,12 +1,10 @@
-import { decryptWords, encryptWords, PASSPHRASE_CHARACTERS_MIN } from "@ferrybridge/client";
+import { PASSPHRASE_CHARACTERS_MIN } from "@ferrybridge/client";
 import { useState } from "preact/hooks";
 import { Field, Form, useInput } from "../ui/Form.tsx";
-import { sleep, useTask } from "../ui/hooks.ts";
+import { useTask } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Button, Notice } from "../ui/parts.tsx";
-
-/** Deriving the key holds the page still, so the button first gets time to show that it is busy. */
-const PAINT_MS = 50;
+import { decryptWords, encryptWords } from "./encryption.ts";
 
 /** Two fields for a new passphrase. `seal` gives what to store, or null if a field has a problem. */
 export function useNewPassphrase(label: string, isOptional: boolean) {
@@ -21,7 +19,6 @@ export function useNewPassphrase(label: string, isOptional: boolean) {
   const seal = async (secret: string): Promise<string | null> => {
     const passphrase = first.take() === null ? null : second.take();
     if (!passphrase) return passphrase === null ? null : secret;
-    await sleep(PAINT_MS);
     const sealed = await encryptWords(secret, passphrase);
     [first, second].forEach((input) => input.setText(""));
     return sealed;
@@ -46,7 +43,6 @@ export function Unlock(props: {
   const [task, input] = [useTask(), useInput((text) => text)];
   const [hasForgotten, setForgotten] = useState(false);
   const unlock = async () => {
-    await sleep(PAINT_MS);
     await decryptWords(props.saved, input.text.trim()).then(props.onOpen, input.complain);
   };
   return (

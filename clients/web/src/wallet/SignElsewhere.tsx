@@ -13,7 +13,7 @@ interface Props {
   onSent?: () => void;
   onCancel?: () => void;
   /** If given, the signed PSBT goes here and is not sent. */
-  check?: (psbt: string) => void;
+  check?: (psbt: string) => Promise<void>;
   children?: ComponentChildren;
 }
 

@@ -10,15 +10,15 @@ export interface Trial {
   isDue: boolean;
   /** Throws while it is due. Call it before a deposit address is used or shown. */
   demand: () => void;
-  pass: (psbt: string) => void;
+  pass: (psbt: string) => Promise<void>;
 }
 
 export function useTrial(wallet: Wallet): Trial {
   const { storage, network } = useSite().bridge;
   const key = `ferrybridge/${network.id}/trial/${wallet.keys.refundKey}`;
   const [isDue, setDue] = useState(() => !wallet.keys.canSign && storage.getItem(key) === null);
-  const pass = (psbt: string) => {
-    wallet.checkTrialRefund(psbt);
+  const pass = async (psbt: string) => {
+    await wallet.checkTrialRefund(psbt);
     storage.setItem(key, "passed");
     setDue(false);
   };

@@ -76,7 +76,7 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
       others: unspents,
       feeRate: 30_000,
     };
-    const bumped = signed(keys, payment(funds, [output])!);
+    const bumped = await signed(keys, payment(funds, [output])!);
     await keelchain.send(bumped.hex);
     const second = `${bumped.id}:0`;
     await deposit.getByText(first).waitFor({ state: "detached" });

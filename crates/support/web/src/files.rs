@@ -26,9 +26,10 @@ macro_rules! file {
     };
 }
 
-const FILES: [File; 6] = [
+const FILES: [File; 7] = [
     file!("/", "index.html", "text/html; charset=utf-8"),
     file!("/app.js", "app.js", "text/javascript; charset=utf-8"),
+    file!("/encryption.js", "encryption.js", "text/javascript; charset=utf-8"),
     file!("/app.css", "app.css", "text/css; charset=utf-8"),
     file!("/icon.svg", "icon.svg", "image/svg+xml"),
     file!("/font.woff2", "font.woff2", "font/woff2"),
