@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -59,6 +60,19 @@ test("a console shows its books to whoever has its token, and to nobody else", a
   await shoot(page, "operator-phone");
   await page.setViewportSize(DESKTOP.viewport);
   await shoot(page, "operator");
+
+  await page
+    .locator(".entries")
+    .getByText(/\d{4}(,| at) \d\d:\d\d:\d\d \w+/)
+    .first()
+    .waitFor();
+  const saving = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download the whole books as CSV" }).click();
+  const saved = readFileSync(await (await saving).path(), "utf8");
+  const [, day, block] = /^(\S+),(\d+),\w+,Payout,fronted,1$/m.exec(saved) ?? assert.fail(saved);
+  const hash = await devnet.keelchain().call("getblockhash", [Number(block)]);
+  const { time } = await devnet.keelchain().call<{ time: number }>("getblockheader", [hash]);
+  assert.equal(day, new Date(1000 * time).toISOString().slice(0, 10));
 
   await page.getByRole("button", { name: "Lock" }).click();
   await page.reload();

@@ -22,6 +22,9 @@ function coins(units, decimals = 8) {
   return (units < 0 ? "−" : "") + (Math.abs(units) / COIN_UNITS).toLocaleString("en", digits);
 }
 
+/** In the reader's own time zone, which it names. */
+const date = (ms) =>
+  new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 const sum = (lines) => lines.reduce((total, line) => total + line.units, 0);
 const percent = (it) => (it == null ? "none" : `${it.toFixed(2).replace("-", "−")}%`);
 const amount = (units) => make("td.amount", coins(units));
@@ -65,9 +68,10 @@ function periodRow({ label, blocks, profit_units, yearly_percent }) {
 
 function entries(list) {
   const heads = make("tr", make("th", "Transaction"), make("th.amount", "To the wallet"));
-  const row = ({ block, what, txid, wallet_units, profit_units }) =>
+  const row = ({ block, time_s, what, txid, wallet_units, profit_units }) =>
     noted(`${what}, block ${block}`, amount(wallet_units), [
       make("small.amount", `profit ${coins(profit_units)}`),
+      make("small", date(time_s * 1000)),
       make("small.txid", txid),
     ]);
   return make("table.entries", make("thead", heads), make("tbody", list.map(row)));
@@ -101,7 +105,7 @@ function draw(it) {
 let shownAt = null;
 
 function warn(trouble) {
-  const time = shownAt?.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+  const time = shownAt && date(shownAt);
   byId("problem").textContent = trouble + (time ? ` These figures are from ${time}.` : "");
 }
 
@@ -112,9 +116,9 @@ function show(statement) {
     : "";
   byId("books").replaceChildren(...(statement ? draw(statement) : []));
   byId("unlock").hidden = !!statement;
-  byId("lock").hidden = !statement;
+  byId("lock").hidden = byId("export").hidden = !statement;
   byId("problem").textContent = statement?.warnings.join(" ") ?? "";
-  shownAt = statement && new Date();
+  shownAt = statement && Date.now();
 }
 
 function lock() {
@@ -122,13 +126,25 @@ function lock() {
   show(null);
 }
 
+function ask(path) {
+  const headers = { authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  return fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+}
+
+async function download() {
+  const answer = await ask("books?csv");
+  if (!answer.ok) return warn(`The books can't be exported: ${await answer.text()}.`);
+  const href = URL.createObjectURL(await answer.blob());
+  Object.assign(make("a"), { href, download: "books.csv" }).click();
+  URL.revokeObjectURL(href);
+}
+
 async function refresh() {
   const token = sessionStorage.getItem("token");
   if (!token) return;
   const silence = setTimeout(() => warn("The node doesn't answer."), SILENT_MS);
   try {
-    const headers = { authorization: `Bearer ${token}` };
-    const answer = await fetch("books", { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const answer = await ask("books");
     const text = await answer.text();
     if (token !== sessionStorage.getItem("token")) return;
     if (answer.ok) return show(JSON.parse(text));
@@ -154,6 +170,7 @@ function openLink() {
 }
 
 byId("lock").onclick = lock;
+byId("export").onclick = () => download().catch(() => warn("The node doesn't answer."));
 byId("unlock").onsubmit = (event) => {
   event.preventDefault();
   open(byId("token").value);

@@ -18,6 +18,8 @@ use crate::Statement;
 const TOKEN_FILE: &str = "console-token";
 /// The query that asks for every entry.
 const WHOLE: &str = "whole";
+/// The same, as CSV.
+const CSV: &str = "csv";
 const TOKEN_CHARACTERS: usize = 64;
 /// Few, so that callers can't use up the files that the node's duties need.
 const CONNECTIONS_MAX: usize = 32;
@@ -149,9 +151,9 @@ where
         if given != Some(expected) {
             return refusal();
         }
-        match statement().await {
-            Ok(all) if uri.query() == Some(WHOLE) => (HEADERS, Json(all)).into_response(),
-            Ok(statement) => (HEADERS, Json(statement.abridged())).into_response(),
+        let answer = statement().await.and_then(|all| in_form(all, uri.query()));
+        match answer {
+            Ok(answer) => (HEADERS, answer).into_response(),
             Err(error) => {
                 (StatusCode::SERVICE_UNAVAILABLE, HEADERS, format!("{error:#}")).into_response()
             }
@@ -161,6 +163,18 @@ where
         router.route(path, get(async move || (HEADERS, [(header::CONTENT_TYPE, kind)], text)))
     };
     FILES.into_iter().fold(Router::new().route("/books", get(books)), with_file)
+}
+
+fn in_form(statement: Statement, query: Option<&str>) -> anyhow::Result<Response> {
+    Ok(match query {
+        Some(WHOLE) => Json(statement).into_response(),
+        Some(CSV) => {
+            let mut text = Vec::new();
+            statement.write_csv(&mut text)?;
+            ([(header::CONTENT_TYPE, "text/csv")], text).into_response()
+        }
+        _ => Json(statement.abridged()).into_response(),
+    })
 }
 
 fn refusal() -> Response {

@@ -154,6 +154,8 @@ pub struct Due {
 pub struct Entry {
     /// Where it is mined.
     pub block: u32,
+    /// The time in that block's header, in seconds of Unix time.
+    pub time_s: u32,
     /// Its id.
     pub txid: Txid,
     /// Such as "Payout".
@@ -164,6 +166,14 @@ pub struct Entry {
     pub profit_units: i64,
     /// What it added to each item.
     pub changes: BTreeMap<Item, i64>,
+}
+
+impl Entry {
+    /// The day of its block in UTC, such as 2027-01-31.
+    pub fn date(&self) -> String {
+        let since_1970 = time::Duration::seconds(self.time_s.into());
+        (time::OffsetDateTime::UNIX_EPOCH + since_1970).date().to_string()
+    }
 }
 
 impl Statement {

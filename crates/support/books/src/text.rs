@@ -47,11 +47,15 @@ impl Display for Statement {
         }
         heading(out, "Leaving", &self.exit)?;
         self.exit.iter().try_for_each(|tie| writeln!(out, "  {tie}"))?;
-        heading(out, "Latest transactions, with the change to wallet and profit", &self.entries)?;
+        heading(
+            out,
+            "Latest transactions, with the day in UTC and the change to wallet and profit",
+            &self.entries,
+        )?;
         for entry in self.entries.iter().take(ENTRIES_SHOWN) {
             let (wallet, profit) = (coins(entry.wallet_units), coins(entry.profit_units));
-            let (block, what, txid) = (entry.block, &entry.what, entry.txid);
-            writeln!(out, "  {block:<8}{what:<20}{wallet:>16}{profit:>14}  {txid}")?;
+            let (date, block, what, txid) = (entry.date(), entry.block, &entry.what, entry.txid);
+            writeln!(out, "  {date}  {block:<8}{what:<20}{wallet:>16}{profit:>14}  {txid}")?;
         }
         writeln!(out)?;
         self.notes.iter().try_for_each(|note| writeln!(out, "{note}"))

@@ -29,6 +29,8 @@ pub(super) struct Journal {
     cursor: Option<RpcBlockId>,
     /// In order of block height.
     postings: Vec<Posting>,
+    /// The time in the header of each block that has a posting, by height.
+    times_s: BTreeMap<u32, u32>,
     take_connectors: BTreeMap<OutPoint, TakeConnector>,
     /// Outputs that the key has had since the start. One that isn't here is older.
     made: BTreeSet<OutPoint>,
@@ -37,8 +39,8 @@ pub(super) struct Journal {
 impl Journal {
     /// An empty journal, which will read the blocks after height `start`.
     pub fn new(keelchain: Client, start: u32) -> Self {
-        let (cursor, postings, take_connectors, made) = Default::default();
-        Self { keelchain, start, cursor, postings, take_connectors, made }
+        let (cursor, postings, times_s, take_connectors, made) = Default::default();
+        Self { keelchain, start, cursor, postings, times_s, take_connectors, made }
     }
 
     pub fn start(&self) -> u32 {
@@ -47,6 +49,10 @@ impl Journal {
 
     pub fn postings(&self) -> &[Posting] {
         &self.postings
+    }
+
+    pub fn time_s(&self, posting: &Posting) -> u32 {
+        self.times_s[&posting.block]
     }
 
     pub fn after(&self, block: u32) -> impl Iterator<Item = &Posting> {
@@ -125,6 +131,9 @@ impl Journal {
             }
             postings.push(posting);
         }
+        if !postings.is_empty() {
+            self.times_s.insert(height, block.header.time);
+        }
         self.postings.extend(postings);
         Ok(())
     }
@@ -184,13 +193,13 @@ impl Journal {
             let Some(block) = spender.block else { continue };
             let block = self.keelchain.header_info(block).await?.context("a block is gone")?;
             if block.id.height <= tip.height {
-                endings
-                    .insert(spender.txid, (block.id.height, self.transaction(spender.txid).await?));
+                endings.insert(spender.txid, (block.id, self.transaction(spender.txid).await?));
             }
         }
         let is_still_best = self.keelchain.block_at(tip.height).await? == Some(tip);
         ensure!(is_still_best, "Keelchain had a reorg meanwhile");
-        for (height, spend) in endings.into_values() {
+        for (RpcBlockId { height, hash }, spend) in endings.into_values() {
+            self.times_s.insert(height, self.keelchain.header(hash).await?.time);
             let inputs = self.spend_take_connectors(height, &spend).await?;
             let place = self.postings.partition_point(|it| it.block <= height);
             self.postings.insert(place, rules.post(height, &spend, &inputs));

@@ -77,7 +77,7 @@ impl Bookkeeper {
             exit: outlook.exit(),
             periods: self.periods(tip.height, profit, capital),
             turnover: self.lines(&[Item::Fronted, Item::Repaid]),
-            entries: journal.postings().iter().rev().map(entry).collect(),
+            entries: journal.postings().iter().rev().map(|it| entry(it, journal)).collect(),
             notes: self.notes(state),
             warnings: Vec::new(),
             holdings,
@@ -148,9 +148,10 @@ impl Bookkeeper {
     }
 }
 
-fn entry(posting: &Posting) -> Entry {
+fn entry(posting: &Posting, journal: &Journal) -> Entry {
     Entry {
         block: posting.block,
+        time_s: journal.time_s(posting),
         txid: posting.txid,
         what: posting.what.to_owned(),
         wallet_units: posting.get(Item::Wallet),
