@@ -15,6 +15,10 @@ use sqlx::{
 /// As `schema.sql` sets it.
 const VERSION: i64 = 1;
 const READERS: u32 = 4;
+/// For each connection. Indexes by id are touched at random, and SQLite's own 2 MiB holds little of one.
+const CACHE_KIB: u32 = 64 << 10;
+/// How far SQLite's thread may run ahead of a reader before it sleeps.
+const ROWS_READ_AHEAD: usize = 4_096;
 /// How long a write waits for that of another process.
 const LOCK_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -37,6 +41,8 @@ impl Database {
                 .filename(path)
                 .journal_mode(SqliteJournalMode::Wal)
                 .synchronous(SqliteSynchronous::Full)
+                .pragma("cache_size", format!("-{CACHE_KIB}"))
+                .row_buffer_size(ROWS_READ_AHEAD)
                 .busy_timeout(LOCK_PATIENCE)
                 .disable_statement_logging();
             let pool =

@@ -1,6 +1,11 @@
 //! Asking indexers about the past. Lists are on their word, and all else here is proven.
 
-use std::{collections::HashMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
 use backon::{ExponentialBuilder, Retryable};
@@ -16,7 +21,10 @@ use quay_state::{
 };
 use reqwest::StatusCode;
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 
 /// A node gives one caller this many jobs at once.
 pub(crate) const CALLS_AT_ONCE: usize = 8;
@@ -75,6 +83,39 @@ struct Gap {
     last_height: u64,
 }
 
+/// The positions of a list that one series of calls has yet to read.
+#[derive(Clone, Copy)]
+struct Stretch {
+    after: Position,
+    last: Position,
+}
+
+impl Stretch {
+    /// What its first page has of it, and what is left.
+    fn read(self, page: Page) -> anyhow::Result<(Vec<Change>, Option<Self>)> {
+        let position = |text: &str| text.parse::<Position>().map_err(anyhow::Error::msg);
+        let (mut cursor, mut changes) = (self.after, Vec::new());
+        for change in page.items {
+            let at = position(&change.cursor)?;
+            ensure!(at > cursor && at.height() == change.height, "its list is out of order");
+            cursor = at;
+            changes.extend((at <= self.last).then_some(change));
+        }
+        let next = page.next_cursor.as_deref().map(position).transpose()?;
+        let after = next.map(|it| it.max(cursor)).filter(|it| *it < self.last);
+        ensure!(after != Some(self.after), "its list doesn't go on");
+        Ok((changes, after.map(|after| Self { after, ..self })))
+    }
+
+    /// It, cut between two blocks, unless it is within one.
+    fn halves(self) -> Option<[Self; 2]> {
+        let height = self.after.height().midpoint(self.last.height());
+        let cut = *Position::of_blocks(height..=height).end();
+        (self.after < cut && cut < self.last)
+            .then_some([Self { last: cut, ..self }, Self { after: cut, ..self }])
+    }
+}
+
 #[derive(Deserialize)]
 struct TransferProof {
     proof: ProvenOutcomes,
@@ -110,11 +151,45 @@ impl History {
         account: AccountId,
         heights: RangeInclusive<u64>,
     ) -> anyhow::Result<Vec<Change>> {
-        let position = |text: &str| text.parse::<Position>().map_err(anyhow::Error::msg);
-        let (mut cursor, last) = Position::of_blocks(heights.clone()).into_inner();
-        let (mut changes, account, began) = (Vec::new(), self.address_of(account), Instant::now());
+        let (after, last) = Position::of_blocks(heights.clone()).into_inner();
+        let (mut unread, mut calls) = (vec![Stretch { after, last }], JoinSet::new());
+        let (mut pages, mut count) = (BTreeMap::new(), 0);
         loop {
-            let list = format!("account/{account}?order=oldest&limit=100&cursor={cursor}");
+            for stretch in unread.drain(..) {
+                let (own, url, heights) = (self.clone(), url.to_owned(), heights.clone());
+                calls.spawn(async move {
+                    let page = own.page(&url, account, stretch.after, heights).await?;
+                    anyhow::Ok((stretch.after, stretch.read(page)?))
+                });
+            }
+            let Some(answer) = calls.join_next().await else {
+                return Ok(pages.into_values().flatten().collect());
+            };
+            let (after, (changes, rest)) = answer??;
+            count += changes.len();
+            ensure!(count <= CHANGES_MAX, "it lists over {CHANGES_MAX} changes");
+            pages.extend((!changes.is_empty()).then_some((after, changes)));
+            // Nothing says which blocks hold the changes, so a stretch is halved when a call is free.
+            match rest.and_then(Stretch::halves) {
+                Some(halves) if calls.len() + halves.len() <= CALLS_AT_ONCE => {
+                    unread.extend(halves)
+                }
+                _ => unread.extend(rest),
+            }
+        }
+    }
+
+    /// The changes after `cursor`, from an indexer that has all of these blocks.
+    async fn page(
+        &self,
+        url: &str,
+        account: AccountId,
+        cursor: Position,
+        heights: RangeInclusive<u64>,
+    ) -> anyhow::Result<Page> {
+        let (account, began) = (self.address_of(account), Instant::now());
+        let list = format!("account/{account}?order=oldest&limit=100&cursor={cursor}");
+        loop {
             let page: Page = self.get(url, &list).await?.context("it is not an indexer")?;
             if page.height < *heights.end() {
                 ensure!(began.elapsed() < PATIENCE, "it is behind, at block {}", page.height);
@@ -124,19 +199,7 @@ impl History {
             if let Some(gap) = page.gaps.iter().find(|it| it.last_height >= *heights.start()) {
                 bail!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
             }
-            let asked_after = cursor;
-            for change in page.items {
-                let at = position(&change.cursor)?;
-                ensure!(at > cursor && at.height() == change.height, "its list is out of order");
-                cursor = at;
-                changes.extend((at <= last).then_some(change));
-            }
-            ensure!(changes.len() <= CHANGES_MAX, "it lists over {CHANGES_MAX} changes");
-            match page.next_cursor.as_deref().map(position).transpose()? {
-                Some(next) if next <= last => cursor = cursor.max(next),
-                _ => return Ok(changes),
-            }
-            ensure!(cursor > asked_after, "its list doesn't go on");
+            return Ok(page);
         }
     }
 
@@ -220,5 +283,44 @@ impl History {
         };
         let is_busy = |it: &reqwest::Error| it.status() == Some(StatusCode::TOO_MANY_REQUESTS);
         Ok(call.retry(ExponentialBuilder::default()).when(is_busy).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn page_after(list: &[Position], cursor: Position, limit: usize) -> Page {
+        let rest = &list[list.partition_point(|it| *it <= cursor)..];
+        let items = rest.iter().take(limit).map(|at| {
+            json!({ "cursor": at.to_string(), "height": at.height(), "time_ms": 0, "change": 1,
+                    "cause": "adjustment", "kind": "adjustment" })
+        });
+        let next_cursor = (rest.len() > limit).then(|| rest[limit - 1].to_string());
+        let items = serde_json::from_value(items.collect()).unwrap();
+        Page { items, next_cursor, height: 0, gaps: Vec::new() }
+    }
+
+    fn read_by_halves(list: &[Position], stretch: Stretch, limit: usize) -> Vec<Position> {
+        let (changes, rest) = stretch.read(page_after(list, stretch.after, limit)).unwrap();
+        let parts = rest.and_then(Stretch::halves).map_or(Vec::from_iter(rest), Vec::from);
+        let later = parts.into_iter().flat_map(|it| read_by_halves(list, it, limit));
+        changes.iter().map(|it| it.cursor.parse().unwrap()).chain(later).collect()
+    }
+
+    #[test]
+    fn halves_give_each_change_of_their_blocks_once() {
+        let block = |height: u64| (1..=height as u32 % 5).map(move |it| Position::new(height, it));
+        let list = Vec::from_iter((1..20).flat_map(block));
+        for (limit, first) in [(1, 1), (2, 4), (3, 1), (7, 5)] {
+            for end in first..22 {
+                let wanted = Position::of_blocks(first..=end);
+                let stretch = Stretch { after: *wanted.start(), last: *wanted.end() };
+                let expected = list.iter().copied().filter(|it| wanted.contains(it));
+                assert_eq!(read_by_halves(&list, stretch, limit), Vec::from_iter(expected));
+            }
+        }
     }
 }

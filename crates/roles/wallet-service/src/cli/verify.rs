@@ -1,12 +1,13 @@
 //! `ferry wallet verify`.
 
-use std::path::PathBuf;
+use std::{collections::HashMap, path::PathBuf};
 
 use anyhow::{Context as _, ensure};
 use bitcoin::Amount;
 use indexer::history::date_of;
 use params::coins;
-use serde_json::{Value, from_value, json};
+use serde::de::IgnoredAny;
+use serde_json::{from_str, json, value::RawValue};
 
 use super::context::{Context, read_json};
 use crate::{reserves::Reserves, statement::Statement};
@@ -21,10 +22,11 @@ pub struct Arguments {
 impl Arguments {
     pub(super) async fn run(self, context: &Context) -> anyhow::Result<()> {
         const NEITHER: &str = "that is neither a statement nor a proof of reserves";
-        let document: Value = read_json(&self.file)?;
-        let checked = match document.get("challenge") {
-            Some(_) => reserves(from_value(document).context(NEITHER)?, context).await,
-            None => statement(from_value(document).context(NEITHER)?, context).await,
+        let text: Box<RawValue> = read_json(&self.file)?;
+        let fields: HashMap<String, IgnoredAny> = from_str(text.get()).context(NEITHER)?;
+        let checked = match fields.contains_key("challenge") {
+            true => reserves(from_str(text.get()).context(NEITHER)?, context).await,
+            false => statement(from_str(text.get()).context(NEITHER)?, context).await,
         };
         checked.with_context(|| format!("{} is not verified", self.file.display()))
     }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 use indexer::history::Cause;
 use quay_proof::CertifiedHeader;
 use quay_state::{AccountId, QuayHeight};
-use sqlx::{SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
+use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
 use wallet::Bridge;
 
 use super::{checkpoint::Checkpoint, entry::Entry, proving::Span};
@@ -18,6 +18,7 @@ use crate::{
 /// The first and the last checkpoint of each quarter of an hour are kept. Every time zone's midnight
 /// then lies between two that are about a second apart, if the service was running.
 const KEPT_EVERY_MS: u64 = 15 * 60 * 1_000;
+const ENTRIES_AN_INSERT: usize = 500;
 
 #[derive(Clone)]
 pub(crate) struct Feed {
@@ -201,10 +202,15 @@ async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow
             entry.reference = references.get(&terms.to_string()).cloned();
         }
     }
-    let insert = "INSERT INTO entries SELECT value ->> 'number', value ->> 'time_ms', value ->> 'cause', \
-        value ->> 'id', value ->> 'request', value ->> 'reference', value FROM json_each(?)";
-    for entries in entries.chunks(10_000) {
-        query(insert).bind(json(entries)).execute(&mut *write).await?;
+    for entries in entries.chunks(ENTRIES_AN_INSERT) {
+        let mut insert = QueryBuilder::new("INSERT INTO entries ");
+        insert.push_values(entries, |mut row, it| {
+            row.push_bind(clamped(it.number)).push_bind(clamped(it.time_ms));
+            row.push_bind(json(&it.cause).trim_matches('"').to_owned()).push_bind(&it.id);
+            row.push_bind(it.request.map(|id| id.to_string())).push_bind(&it.reference);
+            row.push_bind(json(it));
+        });
+        insert.build().execute(&mut *write).await?;
     }
     Ok(())
 }

@@ -207,10 +207,10 @@ impl Journal {
         &self,
         ids: &[RequestId],
     ) -> anyhow::Result<HashMap<RequestId, Payout>> {
-        let select = "SELECT body -> 'payout' FROM payouts \
+        let select = "SELECT body FROM payouts \
             WHERE request IN (SELECT value FROM json_each(?))";
         let bodies = query_scalar(select).bind(json(ids)).fetch_all(&self.database.readers).await?;
-        let payouts = parse_all::<Payout>(bodies)?.into_iter();
+        let payouts = payouts_in(bodies)?.into_iter();
         Ok(payouts.filter_map(|it| Some((it.request?, it))).collect())
     }
 
@@ -221,12 +221,12 @@ impl Journal {
         after: Option<&str>,
         limit: u32,
     ) -> anyhow::Result<Vec<Payout>> {
-        let select = "SELECT body -> 'payout' FROM payouts WHERE state = ? ->> '$' \
+        let select = "SELECT body FROM payouts WHERE state = ? ->> '$' \
             AND number > COALESCE((SELECT number FROM payouts WHERE key = ?), 0) \
             ORDER BY number LIMIT ?";
         let after = after.map(canonical_key);
         let select = query_scalar(select).bind(json(&state)).bind(after).bind(limit);
-        parse_all(select.fetch_all(&self.database.readers).await?)
+        payouts_in(select.fetch_all(&self.database.readers).await?)
     }
 
     pub async fn pending_keys(&self) -> anyhow::Result<Vec<String>> {
@@ -236,9 +236,9 @@ impl Journal {
 
     /// The newest `count` payouts, but for those that failed.
     pub async fn newest(&self, count: u32) -> anyhow::Result<Vec<Payout>> {
-        let select = "SELECT body -> 'payout' FROM payouts WHERE state != 'failed' \
+        let select = "SELECT body FROM payouts WHERE state != 'failed' \
             ORDER BY number DESC LIMIT ?";
-        parse_all(query_scalar(select).bind(count).fetch_all(&self.database.readers).await?)
+        payouts_in(query_scalar(select).bind(count).fetch_all(&self.database.readers).await?)
     }
 
     /// How many payouts are in each state that is not final.
@@ -249,6 +249,10 @@ impl Journal {
         let counts = query_as(select).bind(open).fetch_all(&self.database.readers).await?;
         Ok(BTreeMap::from_iter(counts))
     }
+}
+
+fn payouts_in(bodies: Vec<String>) -> anyhow::Result<Vec<Payout>> {
+    Ok(parse_all::<Record>(bodies)?.into_iter().map(|it| it.payout).collect())
 }
 
 async fn read(from: impl SqliteExecutor<'_>, keys: &[String]) -> anyhow::Result<Vec<Record>> {
