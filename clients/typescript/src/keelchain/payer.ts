@@ -17,6 +17,7 @@ import {
   feeAt,
   feeOf,
   type Funds,
+  INPUTS_MAX,
   outpointOf,
   payment,
   paymentMax,
@@ -275,6 +276,12 @@ export class Payer {
   async #shortfall({ required, others }: Funds, amount: number): Promise<FerryError> {
     const coins = new Map([...required, ...others].map((it) => [outpointOf(it), it]));
     const held = total([...coins.values()]);
+    if (coins.size > INPUTS_MAX && held > amount) {
+      return new FerryError(
+        `at most ${INPUTS_MAX} of the wallet's ${coins.size} outputs fit in one transaction, ` +
+          `and they are too little for ${formatCoins(amount)} and the fee`,
+      );
+    }
     const waiting = await this.bridge.keelchain.unconfirmed([this.#script]).catch(() => []);
     const arriving = total(waiting.filter((it) => !it.spender && !coins.has(outpointOf(it))));
     return new FerryError(

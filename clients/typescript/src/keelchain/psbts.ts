@@ -1,18 +1,44 @@
-// Reading what an outside wallet has signed (BIP 174, 370 and 371).
+// Writing what an outside wallet is to sign, and reading what it has signed (BIP 174, 370 and 371).
 
 import { schnorr } from "@noble/curves/secp256k1.js";
+import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { SigHash, Transaction } from "@scure/btc-signer";
+import {
+  PSBTInputCoder,
+  PSBTOutputCoder,
+  type TransactionInput,
+  type TransactionOutput,
+} from "@scure/btc-signer/psbt.js";
+import { VarBytes } from "@scure/btc-signer/script.js";
 import { FerryError } from "../errors.ts";
 import { mapPaced } from "../pacing.ts";
 import { sighashOf } from "./sighash.ts";
 
 const MAGIC = "70736274ff";
+const [UNSIGNED_TRANSACTION_KEY, END_OF_MAP] = ["0100", "00"];
 const UNITS_A_VBYTE_MAX = 25_000;
 const NOT_SIGNED =
   "that is not a PSBT in which every input is signed, with a good signature of it all";
 /** Some finalizers leave a part of an input's taproot fields behind, which no longer fit its script. */
 const OPTIONS = { allowUnknownInputs: true, allowUnknownOutputs: true, disableScriptCheck: true };
+
+/** A PSBT of version 0. The library's encoder of a whole one is slow once it has many inputs. */
+export function psbtOf(
+  unsigned: Uint8Array,
+  inputs: TransactionInput[],
+  outputs: TransactionOutput[],
+): Uint8Array {
+  return concatBytes(
+    hex.decode(MAGIC + UNSIGNED_TRANSACTION_KEY),
+    VarBytes.encode(unsigned),
+    hex.decode(END_OF_MAP),
+    ...inputs.map((it) => PSBTInputCoder.encode(it as Parameters<typeof PSBTInputCoder.encode>[0])),
+    ...outputs.map((it) =>
+      PSBTOutputCoder.encode(it as Parameters<typeof PSBTOutputCoder.encode>[0]),
+    ),
+  );
+}
 
 /**
  * The transaction in a signed PSBT, finalized or not: a file's bytes, or text in base64 or

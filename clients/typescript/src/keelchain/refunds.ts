@@ -98,7 +98,7 @@ export class Deposits {
     return this.#eachDue(keys, refunding, async (draft, coin) => {
       const transaction = await signed(keys, draft);
       const isWaiting = coin.spender === transaction.id;
-      if (!isWaiting) await this.keelchain.send(hex.encode(transaction.extract()));
+      if (!isWaiting) await this.keelchain.send(transaction.hex);
       return { txid: transaction.id };
     });
   }

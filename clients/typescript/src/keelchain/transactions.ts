@@ -2,23 +2,22 @@
 // by an outside wallet as a PSBT (BIP 174 and 371).
 
 import { base64, hex } from "@scure/base";
-import { SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
+import { RawTx, SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
-import type { TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
+import { RawPSBTV0, type TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
 import { equalBytes } from "@scure/btc-signer/utils.js";
 import { FerryError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import { mapPaced } from "../pacing.ts";
 import type { Hex } from "../types.ts";
+import { psbtOf } from "./psbts.ts";
 import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
 import { sighashOf } from "./sighash.ts";
 
 /** Rounded up, as a transaction's size is. */
 const KEY_INPUT_VBYTES = 58;
 /** As many as fit in the 100,000 vbytes that nodes relay. */
-const INPUTS_MAX = 1_700;
-/** The library checks each input's script on the curve. All have one script, which `feeAt` has it check. */
-const CHECKED_INPUTS_MAX = 10;
+export const INPUTS_MAX = 1_700;
 const REPLACEABLE = 0xfffffffd;
 const BLANK_SIGNATURE = new Uint8Array(64);
 const BLANK_COIN = { txid: "11".repeat(32), value: 21e14 };
@@ -65,26 +64,26 @@ function spentBy({ coins, script }: Spending) {
   return coins.map(({ value }) => ({ script, amount: BigInt(value) }));
 }
 
-/** A draft's transaction, with whatever `fieldsOf` adds to each input. */
-function build(
-  { from, outputs, lockTime = 0 }: Draft,
-  fieldsOf: (input: number) => TransactionInputUpdate = () => ({}),
-): Transaction {
-  const disableScriptCheck = from.coins.length > CHECKED_INPUTS_MAX;
-  const options = { allowUnknownInputs: true, disableScriptCheck, lockTime };
-  const [transaction, spent] = [new Transaction(options), spentBy(from)];
-  outputs.forEach(({ script, value }) => transaction.addOutput({ script, amount: BigInt(value) }));
-  from.coins.forEach(({ txid, vout }, at) => {
-    const input = { txid, index: vout, sequence: from.sequence, witnessUtxo: spent[at] };
-    transaction.addInput({ ...input, ...fieldsOf(at) }, true);
-  });
-  return transaction;
+/** It goes by way of bytes, since the library's `addInput` looks at every earlier input. */
+function build({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[][]): Transaction {
+  const inputs = from.coins.map(({ txid, vout }) => ({
+    txid: hex.decode(txid),
+    index: vout,
+    sequence: from.sequence,
+    finalScriptSig: new Uint8Array(),
+  }));
+  const paid = outputs.map(({ script, value }) => ({ script, amount: BigInt(value) }));
+  const whole = { version: 2, lockTime, inputs, outputs: paid, witnesses, segwitFlag: !!witnesses };
+  return Transaction.fromRaw(RawTx.encode(whole), { allowUnknownInputs: true });
 }
 
 function withSignatures(draft: Draft, signatureOf: (input: number) => Uint8Array): Transaction {
   const { deposit } = draft.from;
   const path = deposit ? [deposit.refundLeaf, deposit.controlBlock] : [];
-  return build(draft, (at) => ({ finalScriptWitness: [signatureOf(at), ...path] }));
+  return build(
+    draft,
+    draft.from.coins.map((_, at) => [signatureOf(at), ...path]),
+  );
 }
 
 export function txidOf(draft: Draft): Hex {
@@ -123,24 +122,36 @@ export function exported(keys: Keys, draft: Draft): Unsigned {
       tapBip32Derivation: derivation(tapLeafHash(refundLeaf)),
     };
   };
-  const transaction = build(draft, () => (deposit ? byLeaf(deposit) : own));
+  // Inputs differ only in their amounts, and the library takes milliseconds to add one with keys.
+  const first = { ...draft.from, coins: draft.from.coins.slice(0, 1) };
+  const sample = build({ ...draft, from: first });
+  sample.updateInput(0, { witnessUtxo: spentBy(first)[0], ...(deposit ? byLeaf(deposit) : own) });
   draft.outputs.forEach(({ script }, at) => {
-    if (equalBytes(script, ownScript)) transaction.updateOutput(at, own);
+    if (equalBytes(script, ownScript)) sample.updateOutput(at, own);
   });
-  return { psbt: base64.encode(transaction.toPSBT()), txid: transaction.id };
+  const [{ inputs, outputs }, whole] = [RawPSBTV0.decode(sample.toPSBT()), build(draft)];
+  const each = spentBy(draft.from).map((witnessUtxo) => ({ ...inputs[0], witnessUtxo }));
+  const psbt = psbtOf(whole.unsignedTx, each, outputs);
+  return { psbt: base64.encode(psbt), txid: whole.id };
 }
 
 /** `feeRate` is in units for 1,000 vbytes. */
-export function feeAt(feeRate: number, { from, outputs }: Draft): number {
-  // Inputs are all of one size, so a wallet with thousands needn't build each larger draft.
+export function feeAt(feeRate: number, draft: Draft): number {
+  return feeByCoins(feeRate, draft)(draft.from.coins.length);
+}
+
+/** A draft's fee with any number of coins. Inputs are all of one size, so two samples give it. */
+function feeByCoins(feeRate: number, { from, outputs }: Draft): (count: number) => number {
   const blank = (count: number) => {
     const coins = Array.from({ length: count }, (_, vout) => ({ ...BLANK_COIN, vout }));
     return withSignatures({ from: { ...from, coins }, outputs }, () => BLANK_SIGNATURE).weight;
   };
-  const [one, { length }] = [blank(1), from.coins];
-  const longCount = length < 0xfd ? 0 : 8;
-  const weight = one + (length - 1) * (blank(2) - one) + longCount;
-  return Math.ceil((Math.ceil(weight / 4) * feeRate) / 1000);
+  const [one, two] = [blank(1), blank(2)];
+  return (count) => {
+    const longCount = count < 0xfd ? 0 : 8;
+    const weight = one + (count - 1) * (two - one) + longCount;
+    return Math.ceil((Math.ceil(weight / 4) * feeRate) / 1000);
+  };
 }
 
 export function total(items: { value: number }[]): number {
@@ -185,15 +196,22 @@ function worthSpending({ required, others, feeRate }: Funds): Coin[] {
 export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Draft | null {
   const { script, required, feeRate } = funds;
   const from: Spending = { coins: [], script, sequence: REPLACEABLE };
-  const fee = (outputs: Output[]) => Math.min(feeAt(feeRate, { from, outputs }), feeMax);
+  const feeWith = (outputs: Output[]) => {
+    const fee = feeByCoins(feeRate, { from, outputs });
+    return () => Math.min(fee(from.coins.length), feeMax);
+  };
+  const [feeWithChange, feeWithout] = [
+    feeWith([...outputs, { script, value: 0 }]),
+    feeWith(outputs),
+  ];
   let spare = -total(outputs);
   for (const coin of worthSpending(funds)) {
     from.coins.push(coin);
     spare += coin.value;
     if (spare <= 0 || from.coins.length < required.length) continue;
-    const value = spare - fee([...outputs, { script, value: 0 }]);
+    const value = spare - feeWithChange();
     if (value >= dustOf(script)) return { from, outputs: [...outputs, { script, value }] };
-    if (outputs.length > 0 && spare >= fee(outputs)) return { from, outputs };
+    if (outputs.length > 0 && spare >= feeWithout()) return { from, outputs };
   }
   return null;
 }

@@ -30,7 +30,7 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
     const { txid, index } = signed.getInput(at);
     return `${hex.encode(txid!)}:${index}`;
   });
-  const [payee, transaction] = [hex.encode(script!), hex.encode(signed.extract())];
+  const [payee, transaction] = [hex.encode(script!), signed.hex];
   return { txid: signed.id, amount: Number(amount), payee, coins, transaction };
 }
 

@@ -118,3 +118,8 @@ test("a Refund takes back only the deposit that is named, for the fee that was s
   );
   await assert.rejects(wallet().refund(NaN), /no fee rate/);
 });
+
+test("a wallet with more coins than a transaction holds is told so", async (context) => {
+  const { wallet } = await node(context, Array(1_750).fill(1e6));
+  await assert.rejects(wallet().pay(shop, 1_720e6), /at most 1700 of the wallet's 1750 outputs/);
+});

@@ -20,6 +20,8 @@ const FEE_RATE_MAX: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
 const COINS_A_CALL: usize = 1_000;
 /// What one of the wallet's coins adds to a transaction, rounded up.
 const COIN_VBYTES: u64 = 58;
+/// As many as fit in the 100,000 vbytes that nodes relay.
+pub(crate) const COINS_A_PAYMENT_MAX: usize = 1_700;
 /// Only a wallet that another program pays from without a pause needs more than three.
 const BALANCE_READINGS_MAX: usize = 10;
 
@@ -122,7 +124,7 @@ pub(crate) enum Outputs<'a> {
     Exactly(&'a [TxOut]),
     /// What its coins hold, less the fee.
     Rest(&'a Script),
-    /// The same, from every spare coin.
+    /// The same, from as many spare coins as fit.
     All(&'a Script),
 }
 
@@ -150,7 +152,7 @@ impl<'a> Order<'a> {
         let spare = self.spare.iter().filter(|coin| coin.value > fee_each);
         let coins = Vec::from_iter(self.required.iter().chain(spare).copied());
         let fewest = match self.outputs {
-            Outputs::All(_) => coins.len(),
+            Outputs::All(_) => coins.len().min(COINS_A_PAYMENT_MAX).max(self.required.len()),
             _ => self.required.len(),
         };
         for count in fewest.max(1)..=coins.len() {
@@ -216,4 +218,24 @@ impl<'a> Order<'a> {
 pub(crate) fn rate_above(fee: Amount, vbytes: u64) -> FeeRate {
     FeeRate::from_sat_per_vb(fee.to_sat().div_ceil(vbytes).saturating_add(1))
         .unwrap_or(FeeRate::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    #[test]
+    fn all_spends_the_largest_coins_that_fit_in_one_transaction() {
+        let keys = Keys::from_mnemonic(&Keys::new_mnemonic());
+        let coin = |vout| Coin {
+            outpoint: OutPoint::new(Txid::hash(b"gifts"), vout),
+            value: Amount::from_sat(1_000_000 - u64::from(vout)),
+        };
+        let (coins, script) = (Vec::from_iter((0..2_000).map(coin)), keys.script());
+        let order = Order::new(coins.clone(), Outputs::All(&script), FeeRate::BROADCAST_MIN);
+        let draft = order.draft(&keys).unwrap();
+        assert_eq!(draft.unsigned().output[0].value + draft.fee(), worth(&coins[..1_700]));
+    }
 }

@@ -68,6 +68,7 @@ impl Session {
             self.free_coins().await?,
             paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
         );
+        let count = coins.len();
         let draft = |outputs: Outputs| match Order::new(coins, outputs, fee_rate).draft(&self.keys)
         {
             Err(error) if self.open_payments().next().is_some() => Err(error).context(IS_RESERVED),
@@ -80,6 +81,13 @@ impl Session {
             }
             Size::All => {
                 let draft = draft(Outputs::All(to))?;
+                let spent = draft.unsigned().input.len();
+                if (paying::COINS_A_PAYMENT_MAX..count).contains(&spent) {
+                    eprintln!(
+                        "Only the largest {spent} of the wallet's {count} outputs fit in one \
+                         transaction. Move the rest with another."
+                    );
+                }
                 (draft.unsigned().output[0].clone(), Ok(draft))
             }
         })
