@@ -1,13 +1,14 @@
 //! What a wallet's file keeps between commands, apart from its keys.
 
-use std::collections::BTreeMap;
-
-use bitcoin::{Txid, hashes::sha256};
+use bitcoin::Txid;
 use quay_proof::CertifiedHeader;
 use quay_state::{QuayHeight, Request, RequestId, bridge::Change};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Asked, Named, Record};
+use super::{
+    named::NamedPayments,
+    record::{Asked, Record},
+};
 use crate::versions::Versions;
 
 /// What a wallet remembers of one network.
@@ -37,9 +38,9 @@ pub(super) struct Memory {
     /// The replacements and cancellations that were exported as PSBTs, and are not yet sent.
     #[serde(default)]
     pub(super) exported: Vec<Txid>,
-    /// The payments that were given an `--id`, by its hash.
+    /// The payments that were given an `--id`.
     #[serde(default)]
-    pub(super) named: BTreeMap<sha256::Hash, Named>,
+    pub(super) named: NamedPayments,
     /// Whether the outside signer has shown that it signs this network's Refunds.
     #[serde(default)]
     pub(super) signs_refunds: bool,

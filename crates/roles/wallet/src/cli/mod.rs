@@ -9,6 +9,7 @@ mod customers;
 mod estimates;
 mod file;
 mod memory;
+mod named;
 mod old_requests;
 mod on_keelchain;
 mod outside;

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{
-    Amount, Txid,
+    Amount,
     hashes::{Hash, sha256},
 };
 use quay_state::{AccountAddress, Action, Fate, Rejection, Request, RequestId, transfer_fee};
@@ -18,7 +18,8 @@ use serde_json::json;
 
 use super::{
     Report, Session, Size, coins,
-    record::{Made, Named, Payment, Record},
+    named::Named,
+    record::{Made, Payment, Record},
     running::Running,
 };
 use crate::Error;
@@ -153,8 +154,10 @@ impl Session {
             _ => None,
         };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
-            let named = self.memory().named.entry(id);
-            named.and_modify(|it| (it.result, it.txid) = (Some(result.clone()), txid));
+            let all = &mut self.memory().named;
+            if let Some(named) = all.get(id)? {
+                all.set(id, &Named { result: Some(result.clone()), txid, ..named });
+            }
         }
         self.keep_until_buried(record);
         self.save()
@@ -171,25 +174,26 @@ impl Session {
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
         ensure!(
-            self.memory().named.contains_key(&hash)
-                || self.memories().all(|it| !it.named.contains_key(&hash)),
+            self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),
             "nothing was sent: this wallet has used that --id on another network, such as one that \
              this one replaces. If the payment doesn't count here, give it another --id"
         );
-        let named = self.memory().named.entry(hash);
-        let first =
-            &named.or_insert_with(|| Named { order: order.clone(), ..<_>::default() }).order;
-        ensure!(
-            *first == order,
-            "nothing was sent: that --id belongs to another payment, `{first}`"
-        );
+        let all = &mut self.memory().named;
+        match all.get(hash)? {
+            Some(Named { order: first, .. }) => ensure!(
+                first == order,
+                "nothing was sent: that --id belongs to another payment, `{first}`"
+            ),
+            None => all.set(hash, &Named { order, ..<_>::default() }),
+        }
         self.save()
     }
 
     /// What an earlier run with this command's `--id` printed. It fails if Keelchain has since lost
     /// that payment.
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
-        let named = self.asked.id.and_then(|id| self.memory().named.get(&id).cloned());
+        let Some(id) = self.asked.id else { return Ok(None) };
+        let named = self.memory().named.get(id)?;
         let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
             return Ok(None);
         };
@@ -202,13 +206,6 @@ impl Session {
         eprintln!("{IS_NAMED}");
         self.is_resumed = true;
         Ok(Some(result))
-    }
-
-    /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
-    pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
-        for named in self.memory().named.values_mut().filter(|it| it.txid == Some(txid)) {
-            named.failure = Some(format!("{failure} To pay anew, use another --id."));
-        }
     }
 
     /// Removes this command's payment from those that a command can finish.

@@ -1,10 +1,9 @@
 //! What a wallet file remembers of a payment, so that it is made once.
 
-use bitcoin::{Amount, ScriptBuf, Txid, hashes::sha256};
+use bitcoin::{Amount, ScriptBuf, hashes::sha256};
 use quay_state::{AccountId, Action, RequestId, bridge::BridgeAction};
 use serde::{Deserialize, Serialize};
 
-use super::Report;
 use crate::versions::Versions;
 
 /// A payment whose result nobody has been told.
@@ -45,19 +44,6 @@ pub(super) struct Asked {
     /// The hash of its `--id`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) id: Option<sha256::Hash>,
-}
-
-/// A payment that was given an `--id`. It is kept for good.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Named {
-    /// The command, less whatever may differ between its runs.
-    pub(super) order: String,
-    /// What it printed once the payment was made.
-    pub(super) result: Option<Report>,
-    /// Its [`Versions::id`], if it is on Keelchain, where it can fail after that was printed.
-    pub(super) txid: Option<Txid>,
-    /// What the user was told, once it had failed for good.
-    pub(super) failure: Option<String>,
 }
 
 impl Asked {

@@ -221,7 +221,7 @@ impl Session {
             self.name_of(versions)
         ))?;
         let text = "It is forgotten, and not cancelled. It can be mined if its coins return.";
-        self.note_failure(versions.id(), text);
+        self.memory().named.note_failure(versions.id(), text);
         let memory = self.memory();
         memory.unburied.retain(|it| it != versions);
         memory

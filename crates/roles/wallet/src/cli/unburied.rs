@@ -154,7 +154,7 @@ impl Session {
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
             if let Standing::Spent { txid, pays: false, .. } = standings[&versions.id()] {
                 let line = self.line_of(&versions, News::NeverMade(txid));
-                self.note_failure(versions.id(), &line.text);
+                self.memory().named.note_failure(versions.id(), &line.text);
             }
         }
         self.save()?;

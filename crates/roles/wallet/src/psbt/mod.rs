@@ -4,8 +4,10 @@ mod v2;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::{
-    Amount, EcdsaSighashType, Psbt, TapSighashType, Transaction, TxOut, hex::FromHex,
-    key::Secp256k1, sighash::Prevouts,
+    Amount, EcdsaSighashType, Psbt, TapSighashType, Transaction, TxOut, Witness,
+    hex::FromHex,
+    key::Secp256k1,
+    sighash::{Prevouts, SighashCache},
 };
 use miniscript::{
     interpreter::{Interpreter, KeySigPair},
@@ -44,21 +46,28 @@ impl Signed {
         let fee = psbt.fee().map_err(|_| PsbtError::Fee)?;
         let secp = Secp256k1::verification_only();
         for index in 0..psbt.inputs.len() {
-            let input = &psbt.inputs[index];
-            if input.final_script_witness.is_none() && input.final_script_sig.is_none() {
+            let input = &mut psbt.inputs[index];
+            if input.final_script_witness.is_some() || input.final_script_sig.is_some() {
+                continue;
+            }
+            // Miniscript hashes every input again for each that it finalizes or checks.
+            if let Some(signature) = &input.tap_key_sig {
+                input.final_script_witness = Some(Witness::p2tr_key_spend(signature));
+            } else {
                 psbt.finalize_inp_mut(&secp, index).map_err(|_| PsbtError::Signature(index))?;
             }
         }
         let transaction = psbt.extract_tx().map_err(|_| PsbtError::Fee)?;
         let signed = Self { transaction, spent, fee };
-        match (0..signed.spent.len()).find(|index| !signed.is_satisfied(*index)) {
+        let hashes = &mut SighashCache::new(&signed.transaction);
+        match (0..signed.spent.len()).find(|index| !signed.is_satisfied(*index, hashes)) {
             Some(index) => Err(PsbtError::Signature(index)),
             None => Ok(signed),
         }
     }
 
     /// A signature of any other type would let someone change the payment after it was reviewed.
-    fn is_satisfied(&self, index: usize) -> bool {
+    fn is_satisfied(&self, index: usize, hashes: &mut SighashCache<&Transaction>) -> bool {
         let (transaction, input) = (&self.transaction, &self.transaction.input[index]);
         let Ok(interpreter) = Interpreter::from_txdata(
             &self.spent[index].script_pubkey,
@@ -77,7 +86,13 @@ impl Signed {
                     matches!(it.sighash_type, TapSighashType::Default | TapSighashType::All)
                 }
             };
-            covers_all && interpreter.verify_sig(&secp, transaction, index, &spent, pair)
+            let is_true = match pair {
+                KeySigPair::Schnorr(key, it) if interpreter.is_taproot_v1_key_spend() => hashes
+                    .taproot_key_spend_signature_hash(index, &spent, it.sighash_type)
+                    .is_ok_and(|hash| key.verify(&secp, &hash.into(), &it.signature).is_ok()),
+                _ => interpreter.verify_sig(&secp, transaction, index, &spent, pair),
+            };
+            covers_all && is_true
         };
         interpreter.iter_custom(Box::new(is_good)).all(|it| it.is_ok())
     }
