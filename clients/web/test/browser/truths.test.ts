@@ -3,22 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseCoins, scriptOf } from "@ferrybridge/client";
-import type { Page } from "playwright-core";
-import { checkAccessible } from "../support/browser.ts";
+import { checkAccessible, estimate } from "../support/browser.ts";
 import { User } from "../support/user.ts";
 import { BLOCK_MS, inWorld } from "../support/world.ts";
 
 const NARROW = { viewport: { width: 320, height: 640 } };
-
-/** The page's node gives this answer to `estimatesmartfee`. */
-async function estimate(page: Page, result: object): Promise<void> {
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.route(/\/keelchain$/, (route) =>
-    route.request().postData()?.includes("estimatesmartfee")
-      ? route.fulfill({ json: { result } })
-      : route.continue(),
-  );
-}
 
 test("a deposit pays the fee that was shown, and gives no wait that nobody knows", (t) =>
   inWorld(t, async ({ devnet, arrive }) => {

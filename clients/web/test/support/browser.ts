@@ -62,3 +62,13 @@ export async function checkAccessible(page: Page): Promise<void> {
   const excess = await page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
   assert(excess <= 0, `the page is ${excess} pixels too wide`);
 }
+
+/** The page's node gives this answer to `estimatesmartfee`. */
+export async function estimate(page: Page, result: object): Promise<void> {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.route(/\/keelchain$/, (route) =>
+    route.request().postData()?.includes("estimatesmartfee")
+      ? route.fulfill({ json: { result } })
+      : route.continue(),
+  );
+}

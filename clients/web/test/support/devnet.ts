@@ -11,7 +11,7 @@ import { text } from "node:stream/consumers";
 import { promisify } from "node:util";
 import { Keelchain } from "@ferrybridge/client";
 
-const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
+export const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
 /** It waits on its standard input, so the devnet ends with the test, however that ends. */
 const SCRIPT = 'echo "$FERRY_WEB_URL $FERRY_DEVNET_RELAY_URL"; cat';
 
@@ -63,7 +63,10 @@ export class Devnet {
       FERRY_NETWORK: this.networkFile,
     };
     const flags = ["new", "restore"].includes(command[0]!) ? ["--no-passphrase"] : ["--yes"];
-    const running = promisify(execFile)(FERRY, ["wallet", "--json", ...command, ...flags], { env });
+    const running = promisify(execFile)(FERRY, ["wallet", "--json", ...command, ...flags], {
+      env,
+      maxBuffer: Infinity,
+    });
     // A command that reads nothing may have ended already, and even an empty write would then fail.
     running.child.stdin?.end(input || undefined);
     return JSON.parse((await running).stdout);
