@@ -23,7 +23,7 @@ export interface Spender {
   isMined: boolean;
 }
 
-/** Strangers choose how many announcements and outputs there are, and a relay takes 256 KiB a call. */
+/** Strangers choose how many announcements and outputs there are, and a relay takes 384 KiB a call. */
 const ITEMS_A_CALL = 1_000;
 
 /** Room for 400,000 outputs in one scan, so that a flood of them doesn't easily stop a refund. */

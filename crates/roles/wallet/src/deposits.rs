@@ -14,7 +14,7 @@ use tx_graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOut
 
 use crate::{Bridge, Error, paying};
 
-/// A relay takes 256 KiB a call.
+/// A relay takes 384 KiB a call.
 pub(crate) const SCRIPTS_A_SCAN: usize = 1_000;
 /// How often a shed opening is sent again. The longest pauses all fit in a request's lifetime.
 const OPENING_RETRIES: usize = 10;

@@ -13,7 +13,8 @@ use serde_json::Value;
 
 use super::indexed::Scan;
 
-const BODY_BYTES_MAX: usize = 256 << 10;
+/// A wallet's largest payment has 100,000 vbytes, which take 364 KiB in hexadecimal.
+const BODY_BYTES_MAX: usize = 384 << 10;
 const BATCH_CALLS_MAX: usize = 256;
 const SCAN: &str = "scantxoutset";
 /// The calls whose replies can be far larger than they are. A batch may hold only one.
@@ -178,5 +179,33 @@ impl TryFrom<String> for Descriptor {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let is_one_script = text.starts_with("raw(") || text.starts_with("addr(");
         is_one_script.then_some(Self(text)).ok_or("a descriptor is raw() or addr()")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Transaction, TxIn, Witness, absolute::LockTime, transaction::Version};
+
+    use super::*;
+
+    /// The size in vbytes of a payment from this many taproot coins, and whether it is passed on.
+    fn sending(coins: usize) -> (usize, bool) {
+        let input =
+            vec![TxIn { witness: Witness::from_slice(&[[1; 64]]), ..TxIn::default() }; coins];
+        let payment = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input,
+            output: Vec::new(),
+        };
+        let text = bitcoin::consensus::encode::serialize_hex(&payment);
+        let call = serde_json::json!({ "id": 0, "method": "sendrawtransaction", "params": [text] });
+        (payment.vsize(), read(call.to_string().as_bytes()).is_ok())
+    }
+
+    #[test]
+    fn a_wallets_largest_payment_is_passed_on() {
+        assert!(matches!(sending(1_739), (100_000.., true)));
+        assert!(matches!(sending(2_000), (_, false)));
     }
 }
