@@ -79,7 +79,7 @@ Making up the reserve has no deadline. One version did it at once, at the hostil
 
 ## What was measured
 
-In memory, with production's timeouts, the second lock off and **one** operator with 1,000 coins (`crates/roles/operator/tests/audit/late.rs`). The window is 108 blocks.
+In memory, with production's timeouts, the second lock off and **one** operator with 1,000 coins (`crates/roles/operator/tests/attacks/late.rs`). The window is 108 blocks.
 
 | attack | blocks to spare | the operator paid, in coins |
 | --- | ---: | ---: |

@@ -3,7 +3,7 @@
 ## The problem
 
 Two transactions were version 2 and had an anchor that anyone could spend: a seed's branch, and the Sweep. Version 2 allows 100,000 vbytes and
-63 transactions to be hung on such an output. Independent reviews did that in tests (`crates/roles/operator/tests/audit`):
+63 transactions to be hung on such an output. Independent reviews did that in tests (`crates/roles/operator/tests/attacks`):
 
 | what | for | result |
 | --- | --- | --- |

@@ -147,7 +147,7 @@ By reading: a body in another encoding gets no vote, a leader can't ratchet hone
 
 ## Users' transactions in the mempool
 
-The aim was to freeze a user's money, with a mempool that stays full: as a stranger, as 39 operators or as 3 sequencers. The tests are in `crates/roles/operator/tests/audit`.
+The aim was to freeze a user's money, with a mempool that stays full: as a stranger, as 39 operators or as 3 sequencers. The tests are in `crates/roles/operator/tests/attacks`.
 
 **A Payout on a cheap parent was never outbid (high, fixed).** Funding must be confirmed when a Payout is sealed, but a reorg can undo that. Operators took the better of a rival's rate with its ancestors and its rate with
 its descendants, and with no child the second is its own. So a Payout at 17 times the going rate, on a parent of 9,900 vbytes that tenfold fees had left behind, looked sure to be mined. It was still waiting after 46 blocks.
@@ -172,7 +172,7 @@ A stranger's fares stop no roll. Small pools hold an honest deposit for a block,
 
 ## An operator's own coins
 
-The aim was to freeze or drain the only honest operator, at a modest price. The tests are in `crates/roles/operator/tests/audit/freezes.rs`.
+The aim was to freeze or drain the only honest operator, at a modest price. The tests are in `crates/roles/operator/tests/attacks/freezes.rs`.
 
 **Claims on lots with false graphs tied up the whole float (high, fixed).** A cheating coordinator stores junk for a plan, a reorg of one block takes its deposit back so that the plan stays, and a cheat claims its lots.
 Their Challenges and Vetoes are invalid, so they are late for ever, and each held coins for a child. With the lock off or the veto on, 40 such claims stopped Payouts, for one bond. Now a planned lot's signatures are
@@ -210,7 +210,7 @@ A fork between an announcement and its payout. Batons, harbours and the FROST ke
 
 ## Rolls, seeds and bonds
 
-The aim was to steal or freeze lots, credit or a bond while members change, as 39 operators and 3 sequencers. Nothing was stolen. The tests are in `crates/roles/operator/tests/audit/turnover.rs`, and run with the second lock on and off.
+The aim was to steal or freeze lots, credit or a bond while members change, as 39 operators and 3 sequencers. Nothing was stolen. The tests are in `crates/roles/operator/tests/attacks/turnover.rs`, and run with the second lock on and off.
 
 **A roll took lots from an operator that had just rotated (high, fixed).** An heir can have no seeds for about 8 blocks, and a roll waited only for its own signers' seeds. So one sequencer accused the heir and led a roll, which the old key would sign.
 One fare left 3,500 coins in lots that only cheats could claim, and a notice of 48 lots allows 24,000 (derived). Now a roll needs the seeds of every operator that no honest sequencer has found silent, and always those of its old signers' heirs:

@@ -1,10 +1,9 @@
 //! The operator's tests.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
-mod admitted;
-mod audit;
+mod attacks;
 mod changes_of_members;
-mod known;
+mod limits;
 mod lone_burst;
 mod members_walk;
 mod operator;

@@ -4,6 +4,7 @@
 mod advances;
 mod archive;
 mod attacks;
+mod awkward_deposits;
 mod batons;
 mod budgets;
 mod bursts;
@@ -19,8 +20,9 @@ mod ejections;
 mod escape_outputs;
 mod facts;
 mod forks;
+mod held_up_changes;
 mod invariants;
-mod known;
+mod lost_funding;
 mod migrations;
 mod old_addresses;
 mod overload;

@@ -6,7 +6,7 @@ use quay_state::bridge::BridgeAction;
 use testkit::world::{By, Size, World};
 use tx_graph::{Claimant, Coin, DepositTerms, OperatorId, StakeTree, output::DepositOutput};
 
-use crate::audit::stage;
+use crate::attacks::stage;
 
 pub const HONEST: Claimant = Claimant::Operator(OperatorId(0));
 

@@ -2,7 +2,7 @@
 //!
 //! The attacker has any coins, and builds floods, chains of descendants, pins and replacements
 //! between the victim's sends. Each block that the victim misses must have cost it a block at the
-//! victim's rate. It may not bribe or reorg, and the victim sends last: `operator/tests/audit`
+//! victim's rate. It may not bribe or reorg, and the victim sends last: `operator/tests/attacks`
 //! prices those three.
 
 mod attacker;

@@ -7,8 +7,8 @@ use quay_state::bridge::{BridgeAction, ReclaimForm, WithdrawalId, WithdrawalStat
 use testkit::world::{By, World, coins};
 use tx_graph::{Bump, Claimant, output::KeyOutput};
 
-use crate::admitted::left_out::{imagine_stake_outputs, run, stranger_deposits};
-use crate::audit::{stage::cast, stranger::*};
+use crate::attacks::{stage::cast, stranger::*};
+use crate::limits::left_out::{imagine_stake_outputs, run, stranger_deposits};
 
 fn ask_for_the_vault(world: &mut World, amounts: &[Amount]) -> Vec<WithdrawalId> {
     let ids = Vec::from_iter(amounts.iter().map(|amount| world.withdraw(*amount)));

@@ -3,7 +3,7 @@
 //! Here Takes need a seal. `unsealed.rs` plays the same attacks on a bridge where they don't, so
 //! build worlds from [`stage::cast`], and list a new module in both files.
 //!
-//!     cargo test -p operator --test operator --test audit_unsealed
+//!     cargo test -p operator --test operator --test attacks_unsealed
 #![allow(dead_code, reason = "some helpers serve only `late.rs`, which needs the lock off")]
 
 mod branches;

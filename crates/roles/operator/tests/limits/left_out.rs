@@ -15,7 +15,7 @@ use tx_graph::{
     output::{DepositOutput, KeyOutput},
 };
 
-use crate::audit::stage::*;
+use crate::attacks::stage::*;
 
 pub fn imagine_stake_outputs(world: &mut World, cheats: impl Iterator<Item = u16>) {
     for id in cheats {

@@ -8,7 +8,7 @@ use testkit::{
 };
 use tx_graph::{Claimant, DepositTerms, output::DepositOutput};
 
-use crate::audit::{stage::*, stranger::*};
+use crate::attacks::{stage::*, stranger::*};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Payment {

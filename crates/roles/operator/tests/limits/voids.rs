@@ -8,7 +8,7 @@ use quay_state::bridge::{
 use testkit::world::{By, Size, World, coins};
 use tx_graph::{Draft, OperatorId};
 
-use crate::audit::{stage::*, stranger::*};
+use crate::attacks::{stage::*, stranger::*};
 
 fn reclaim(world: &mut World, withdrawal: WithdrawalId) {
     world.ask(By::User, BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay }).unwrap();
@@ -18,7 +18,7 @@ fn has_ended(world: &World, id: WithdrawalId) -> bool {
     matches!(world.status(id), WithdrawalStatus::Reclaimed(_) | WithdrawalStatus::Paid(_))
 }
 
-/// As `audit::parked`: a cheat parks its Payout of a full batch, with the largest child. Returns the
+/// As `attacks::parked`: a cheat parks its Payout of a full batch, with the largest child. Returns the
 /// world a day after the reclaim.
 fn parked_at(fee_times: u32) -> (World, WithdrawalId) {
     parked_and_bumped_at(fee_times, false)

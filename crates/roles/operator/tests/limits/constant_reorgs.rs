@@ -1,0 +1,46 @@
+//! Withdrawals are paid in time though reorgs leave few blocks standing.
+
+use crew::Crew;
+use keelchain::Reorg;
+use testkit::world::coins;
+
+/// Each new block is at once replaced by empty ones, until the chain has grown by 2 hours.
+#[test]
+#[should_panic(expected = "it is unpaid after 12 blocks")] // Known issue K17. Known issue K66.
+fn a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing() {
+    let mut crew = Crew::small();
+    crew.batch(coins(1));
+    let due = crew.world.state.tip() + 12u32;
+    while crew.world.state.tip() < due {
+        crew.run(1);
+        assert_eq!(crew.paid(), coins(1), "every block that takes transactions takes the Payout");
+        crew.world.reorg(Reorg { depth: 1, ..Reorg::default() });
+    }
+    let is_in_time = crew.paid() == coins(1);
+    crew.run(1);
+    assert_eq!(crew.paid(), coins(1), "the first block that stands pays it");
+    assert!(is_in_time, "it is unpaid after 12 blocks");
+}
+
+/// Four withdrawals are too few for a batch of their own, so theirs is cut only with the next block.
+#[test]
+#[should_panic(expected = "they are unpaid after 12 blocks")] // Known issue N841.
+fn a_short_batch_is_paid_in_time_though_only_its_first_block_stands() {
+    let mut crew = Crew::small();
+    for _ in 0..10 {
+        crew.world.withdraw_together(&[coins(1) / 100; 60]);
+        crew.run(1);
+    }
+    crew.run(2);
+    let (before, due) = (crew.paid(), crew.world.state.tip() + 12u32);
+    assert_eq!(before, coins(6));
+    crew.world.withdraw_together(&[coins(1); 4]);
+    crew.run(1);
+    for depth in [3, 3, 2] {
+        crew.run(depth);
+        assert_eq!(crew.paid(), before + coins(4));
+        crew.world.reorg(Reorg { depth, ..Reorg::default() });
+    }
+    assert_eq!(crew.world.state.tip(), due);
+    assert_eq!(crew.paid(), before + coins(4), "they are unpaid after 12 blocks");
+}
