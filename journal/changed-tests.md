@@ -709,3 +709,5 @@ Nobody else has checked these yet.
 | Three that called `Replica::settle` | They call `flush` |
 
 Tests that were filed under a review's name (`admitted`, `known`, the operator's `audit`, `truths`, `loose_ends`) moved to files named for their subjects. No assertion changed.
+
+`one_coordinator_that_has_suspended_an_old_signer_hides_no_migration` now runs with the veto on too, which is stricter. With it off, a rescue [hid its planted bug](runs/planted-bugs-2027-01.md).

@@ -143,12 +143,12 @@ fn with_the_veto_on_no_lot_is_migrated_until_the_newcomer_has_stake_outputs() {
 }
 
 /// The cause of simulated seed 4942. An exiting operator signs no new lot, so its accuser has as
-/// many signers as any other coordinator, but can't spend the old lots.
+/// many signers as any other coordinator, but with the veto on it can't spend the old lots.
 #[test]
 fn one_coordinator_that_has_suspended_an_old_signer_hides_no_migration() {
-    for is_exiting in [false, true] {
+    for (is_exiting, veto_operators) in [(false, 0), (true, 0), (false, 1), (true, 1)] {
         for accuser in 0..4 {
-            let mut world = World::new();
+            let mut world = World::of(Cast::new(4, 4, veto_operators).unwrap(), |_| {});
             world.join();
             if is_exiting {
                 world.leave(3).unwrap();
