@@ -711,3 +711,8 @@ Nobody else has checked these yet.
 Tests that were filed under a review's name (`admitted`, `known`, the operator's `audit`, `truths`, `loose_ends`) moved to files named for their subjects. No assertion changed.
 
 `one_coordinator_that_has_suspended_an_old_signer_hides_no_migration` now runs with the veto on too, which is stricter. With it off, a rescue [hid its planted bug](runs/planted-bugs-2027-01.md).
+
+## Large wallets
+
+`signed` and `finalized` now [return promises](wallet-timings.md). `vectors`, `wallet-vectors`, `dropped` and the browser's `attacks` await them, and `assert.throws` became `assert.rejects`, with the same expectations.
+The browser's `console` also checks a date and the export. Nobody but their author has checked these changes yet.
