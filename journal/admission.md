@@ -1,6 +1,6 @@
 # Too many withdrawals, too few coins
 
-Two runs broke the promise of 2 hours with every operator honest. At [7 times the peak](../docs/reference/performance.md#load), two withdrawals in five were late.
+Two runs broke the promise of 2 hours with every operator honest. At [7 times the peak](runs/performance.md#load), two withdrawals in five were late.
 And with [450 coins an operator](early-repayment.md#the-least-capital) in place of 500, two in five timed out.
 
 Figures are from one run each, on seed 1, with 2-second blocks and 4 sequencers, on an 8-core EPYC virtual machine, unless they say otherwise.
@@ -59,7 +59,7 @@ Honest users still compete for the room that each block frees. Before, the same 
 
 We suspected that Payouts were outbid in full blocks. They aren't. With 7,000 withdrawals and 1,000 deposits a block, in blocks of 450,000 vbytes and with 6 operators, it was the deposits that queued.
 All 210,022 withdrawals were paid within 4 blocks, which takes nearly every lane in every block. So the bidding is unchanged. What is left is that Quay was behind in the large run, so that Payouts missed their
-2-second blocks; once Quay was faster, [the same load](../docs/reference/performance.md#load) had no withdrawal wait over 5 blocks.
+2-second blocks; once Quay was faster, [the same load](runs/performance.md#load) had no withdrawal wait over 5 blocks.
 
 ## The cliff in capital
 
@@ -99,5 +99,5 @@ Operators now have seven eighths of their coins out. What remains is a real shor
 - **What was confirmed while nobody paid** may be more than returning operators can clear in 12 blocks. It can be reclaimed.
 - **If the operators die with the queue full, the door stays shut for 6 or 7 blocks.** Cheats that go on paying half a round an hour can keep it shut behind a queue that they never clear, but any live operator could veto an Escape anyway.
 - **The simulation's seeds hardly overload the lanes.** It now excuses a long queue only if that grew while nobody paid, and 1,500 seeds pass, but 1,000 also pass with the limit taken out.
-- **It bounds the queue, and not the wait for an answer.** At [ten times the peak](../docs/reference/performance.md#load) some requests waited over 30 s. We blamed the client's sending a doubted request again. Without that,
+- **It bounds the queue, and not the wait for an answer.** At [ten times the peak](runs/performance.md#load) some requests waited over 30 s. We blamed the client's sending a doubted request again. Without that,
   23 violations remained of 538, so it was not the whole cause, and the rest is unknown.

@@ -77,7 +77,7 @@ cheats. Each round also looks up every open ticket first, so a backlog made the 
 had been luck: the margin of 23 blocks that we had reported said nothing of how near this cliff was.
 
 The first cure gave a watcher 16 calls in flight. Open claims then peaked under 49,000 in seven runs, against 86,000 to 100,000 when it was robbed;
-[the results](../docs/reference/results.md) have every run. That bought only a larger share. [A swamped node](swamped-node.md) tells what replaced it.
+[the results](runs/fault-scenarios.md) have every run. That bought only a larger share. [A swamped node](swamped-node.md) tells what replaced it.
 
 ## What it still costs
 

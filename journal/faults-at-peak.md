@@ -1,7 +1,7 @@
 # Faults at the peak
 
 The fault scenarios were written at a twentieth of the peak. This is what changed at the whole of it.
-[docs/reference/results.md](../docs/reference/results.md#at-the-full-peak) lists every run.
+[The table of runs](runs/fault-scenarios.md#at-the-full-peak) lists every run.
 
 I expected trouble in the rescue path's bytes, in block space during a storm of claims, and in catching up from an empty disk with 400,000
 wallets. None of those failed. What did was the one scenario in which deposits are *meant* to pile up.

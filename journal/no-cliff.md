@@ -116,7 +116,7 @@ The same reads from thousands of connections would all be served, and cost what 
 
 ## What is left
 
-- **A machine on which the deposits and the users alone take most of the CPU.** Quay's blocks then take longer than Keelchain's however little it admits. [The results](../docs/reference/performance.md#past-capacity) show where. With 10-minute blocks that can't happen.
+- **A machine on which the deposits and the users alone take most of the CPU.** Quay's blocks then take longer than Keelchain's however little it admits. [The results](runs/performance.md#past-capacity) show where. With 10-minute blocks that can't happen.
 - **A restarted sequencer took 10 s to replay its log** on a starved machine, by when the next had been killed. Equivocators' votes are ignored, so Quay then stalls for 7 to 20 s.
 - **Deposits are the last to recover**, and signing their queue keeps Quay's blocks slow after the burst.
 - **On 32 cores at load 9 the window stayed at 48 plans**, and Quay's blocks took up to 2 s. A plan counts as prompt by the time that it has left, which grows with the plans ahead of it. Judging it by the time that it took is the next thing to try.

@@ -87,7 +87,7 @@ Roll calls now overlap, and each sequencer starts them at a different moment. On
 
 | deposits' p99, on seeds 1 to 5 | | | | | |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| Before, as [last checked](../docs/reference/results.md) | 11 | 10 | 11 | 10 | 10 |
+| Before, as [last checked](runs/fault-scenarios.md) | 11 | 10 | 11 | 10 | 10 |
 | Run again before the roll calls changed | 10 | | 10, 10 | | |
 | On three builds along the way | 9 | 8 | 8 | 9 | 7 |
 | At `4c11f30` | 8 | 8 | 8 | 8 | 8 |

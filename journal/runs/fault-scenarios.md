@@ -1,6 +1,6 @@
 # Runs of the fault scenarios
 
-Each figure is of the commit that it names. [The current ones](../../docs/reference/results.md) are in the documents.
+Each figure is of the commit that it names. Operators ran with [a cheaper flush setting than is shipped](performance.md).
 
 ## On five seeds
 
@@ -64,7 +64,7 @@ Each was run once at `75eb31a`, on seed 1, and **all passed**, with no promise b
 | thousand | 6, 48 | 90,070 | 8 | 2, 3 | 1,650 | 104 | 14.6 |
 | five-times-peak | 10, 80 | 449,935 | 8 | 2, 2 | 708 | 102 | 6.8 |
 
-`new-sequencers` is not among them: its replacements need one large machine. `captured-quay-at-peak` is [below](#on-four-machines), at `38e7c09`. At ten times the peak this build [breaks a promise](../../docs/reference/performance.md#load).
+`new-sequencers` is not among them: its replacements need one large machine. `captured-quay-at-peak` is [below](#on-four-machines), at `38e7c09`. At ten times the peak this build [breaks a promise](performance.md#load).
 
 ## At the full peak
 

@@ -1,6 +1,7 @@
 # Runs for speed and scale
 
 Each figure is of the commit that it names. [The current ones](../../docs/reference/performance.md) are in the documents.
+In all but the oldest runs and those marked as having shipped settings, operators and lenders had a flush setting that skipped most of their hashing and writing. So read their CPU as too low, by about a sixth, and their capacity as too high.
 
 ## Capacity and CPU on `peak.toml`
 
@@ -106,7 +107,7 @@ machine hasn't the disk for 948 full mirrors. With 24 watchers or fewer, each ke
 | Five times the peak on one machine | **Not shown**: the most that one has passed is 3.5 times. On [10 machines](several-machines.md#five-times-the-peak) it passes on three seeds. |
 | 1,000 blocks at the peak | [Passed](several-machines.md#a-thousand-blocks-at-the-peak), on four machines, but **memory is not flat**: a sequencer gained 76 MiB in the second half, and its disk was still growing. |
 | Losing the leader and 3 operators adds at most 2 blocks to the deposits' p99, and 1 to the withdrawals' | Met: it [added 1 and 0](fault-scenarios.md#on-four-machines), on four machines and, with an earlier build, on one. |
-| The fault scenarios at the full peak | [All six passed](../../docs/reference/results.md#at-the-full-peak) on four machines, and with an earlier build on one. |
+| The fault scenarios at the full peak | [All six passed](fault-scenarios.md#at-the-full-peak) on four machines, and with an earlier build on one. |
 | Plots against load, operators, wallets and watchers | [Below](#how-it-scales). |
 | FROST seals | Built for rescues, and [compared](../frost-seal.md): with an operator away, 123 vbytes a crossing in place of 195, for 7% more CPU. |
 | Repayment at once when all signers agree | Built, and [compared](../early-repayment.md): operators are owed three fifths less, or seven eighths less with production's window. Any one signer can take that saving away. |
@@ -276,3 +277,16 @@ keep about 24 copies; 948 full mirrors were not tried. All five passed.
 The median is 5% higher, and the ranges overlap. Followers now flush every block and requests carry an expiry; neither was measured alone here. Every other limit held in all six runs.
 
 The whole of `peak.toml` passed at 50b96072 on seed 7201, on another 32-core EPYC: 180,167 crossings at 16.0 ms each, p99 waits of 7 blocks in and 2 out, and a confirmation p99 of 545 ms.
+
+## At 100 times the peak
+
+This supposes real 10-minute blocks, each with 50,000 deposits and 100,000 withdrawals. The first row was [seen](#load), at 2-second blocks. The rest is worked out from measured figures and the code's constants.
+
+| gives way at | what | why, and what would move it |
+| ---: | --- | --- |
+| 5 to 6.5 times | **Keelchain's block** | A million vbytes hold 9,790 crossings, or 7,830 if strangers take a fifth; the runs levelled off at about 9,700. 99 of a crossing's 102.2 vbytes are the users' own inputs and outputs, so no work on the bridge helps. Only crossings that never touch Keelchain would, such as a depositor paying a withdrawer directly. |
+| 20 times | The lanes | [191 lanes](../spare-lanes.md) take up to 19,855 withdrawals a block. 100 times needs five times as many. |
+| 10 or 90 times | Operators' coins | The scenarios give them a million in all. With production's timeouts they are [owed](../early-repayment.md#what-it-saves) 95,000 coins for each multiple of the peak, or 11,000 while all agree to repay at once. |
+| 33 times | One block's facts | They name at most 16,384 new deposits and 32,768 spent outputs, and a deposit's spend is named twice: when mined and when buried. |
+| tens of times | Memory | The state is all in memory, with 288 blocks of finished crossings: 43 million at 100 times. At the peak a long run adds 340 MiB to a node, so that is some 35 GiB, and 40,000,000 wallets are 9 more. They would have to move to disk. |
+| not yet | The CPU | 250 crossings a second is what `peak.toml` plays at a third of its load, which takes all 64 nodes about 10 cores. |
