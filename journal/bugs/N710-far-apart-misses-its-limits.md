@@ -10,3 +10,5 @@ Three of four full-size runs had a deposits' p99 of 11 blocks, against a limit o
 ## Cause, and what to try
 
 Signing a plan takes seconds on these links, and several random blocks can come in that time. With 10-minute blocks it would cost none (derived). [Round trips](../round-trips.md#what-is-left) has the runs, and what is left to cut.
+
+[Asking for attestations ahead](../deposit-waits.md#far-apart-attestations) has since cut a plan's signing by about a third, in shortened runs.
