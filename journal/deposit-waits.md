@@ -60,6 +60,9 @@ Confirmation is still at its limits: the new p99s were 1,582, 1,266 and 1,211 ms
 **The gain of these three was not measured.** All six runs of the comparison were cut off by a time limit that we had set too short.
 Left as it was: a sequencer with an old disk took up to 12 s to start on that machine.
 
+One whole run of the week on slow disks, with these changes, **failed**: Quay stalled for 26 s, promise 3 broke 537 times, and 516 deposits were refunded. It was a dev build, on 8 cores that other work shared,
+at a load average near 100 and briefly short of memory. 387 requests were already open at block 5, when the first sequencer was cut off. It had no control, so it says nothing for or against the changes.
+
 ## Overload, since a light load sets no budget
 
 We compared [the present rule](bugs/N590-a-halt-taken-for-overload.md) with the earlier one, which needed 512 requests at a door. The new build also had the three changes above.
