@@ -693,6 +693,7 @@ Nobody else has checked these yet.
 | --- | --- |
 | `a_cheat_may_pay_a_part_only_of_a_late_batch` no longer wants half of the rest after two parts | That rule was N612. Three new tests hold what it was for: a part's size, outbidding a stream of parts, and no part after a reclaim |
 | `a_false_height_for_a_spend_that_is_older_than_the_view_is_a_breach` and `true_facts_that_a_deep_reorg_overtook_…` answer all of the checker's questions | It has one more. The facts and the assertions are the same |
+| The simulation's bound on a Payout's fee counts its users' wait, the queue, and a rate that has lasted | **Looser, and no further than the manual.** It had kept the rule from before N142: [N551](bugs/N551-a-dear-payout-after-a-reorg.md) |
 | The tests of N611, N612, N817 and N818 must pass | Their bodies are the same |
 
 ## The replica that kept no trie

@@ -22,8 +22,10 @@ const BUMP_MAX: Amount = Amount::from_int_btc(2);
 /// What `docs/operating/operator.md` lets a Payout believe of the going rate: this many times the
 /// normal one,
 const BELIEVED_TIMES: u64 = 20;
-/// and this many times more for each block of its batch's age.
+/// and this many times more for each block that its users have used up,
 const BELIEVED_STEP: u64 = 4;
+/// or all that has lasted this many blocks.
+const LASTING_BLOCKS: usize = 6;
 /// It bids a tenth more.
 const BID_PERCENT: u64 = 110;
 /// It lets a Payout that blocks keep leaving out pay this, the default ceiling,
@@ -138,9 +140,11 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
     let batch = &batch;
     payer.offer_by(id)?;
     let believed = stage.keel.quoted.range(batch.made..).map(|(tip, going)| {
-        let times = BELIEVED_STEP.saturating_pow(tip.since(batch.made));
+        let times = BELIEVED_STEP.saturating_pow(used_blocks(stage, batch, *tip));
         let percent = times.saturating_mul(BELIEVED_TIMES * 100);
-        scale(state.params().normal_fee_rate, percent).min(*going)
+        let recent = stage.keel.quoted.range(..=tip).rev().take(LASTING_BLOCKS);
+        let lasting = recent.map(|(_, rate)| *rate).fold(*going, Ord::min);
+        scale(state.params().normal_fee_rate, percent).clamp(lasting, *going)
     });
     let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
     let believed = believed.max().filter(|_| !batch.withdrawals.is_empty());
@@ -154,6 +158,20 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
     let rung = bids.map(|tip| rung_at(stage, (id, batch), &batons, KeelHeight(tip))).max();
     let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung.unwrap_or(0)));
     asked.max(Some((PAYOUT_FEE_MAX / share * BID_PERCENT / 100).min(PAYOUT_FEE_MAX)))
+}
+
+/// The batch's age at `tip`, or if that is more, the wait of its oldest withdrawal that is still in
+/// time and the blocks that the queue then needed.
+fn used_blocks(stage: &SimulationStage, batch: &Batch, tip: KeelHeight) -> u32 {
+    let state = stage.quay.state();
+    let rows = batch.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
+    let ages = rows.map(|it| tip.since(it.requested));
+    let waited = ages.filter(|age| *age < Params::PAYOUT_BLOCKS.into()).max();
+    // An operator may see a block before Quay does.
+    let then =
+        stage.quay.log.iter().filter(|it| [it.state.tip(), it.state.tip() + 1u32].contains(&tip));
+    let queue = then.map(|it| it.state.queue_blocks()).max();
+    tip.since(batch.made).max(waited.unwrap_or(0) + queue.unwrap_or(0))
 }
 
 /// How far a bid at `tip` may have climbed. Waiting counts only if blocks have really been missed, and

@@ -104,6 +104,12 @@ fn seed_134_a_sweep_takes_deposits_from_before_and_after_a_replacement() {
 }
 
 #[test]
+fn seed_7718_a_spike_is_paid_for_users_who_cant_wait_it_out_but_not_for_an_empty_batch() {
+    let lucks = (7..23).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(7718) });
+    crate::simulation::run_all(lucks);
+}
+
+#[test]
 fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
     run_both_ways(variations(11987));
 }
