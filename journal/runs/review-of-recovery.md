@@ -47,6 +47,6 @@ Operators alone served the last state. A sequencer that came back could make no 
 | `nor_does_a_side_that_has_two_thirds_of_the_operators` | Stricter: the same body must now pass. |
 | `recovery_takes_4_sequencers_and_every_operator_…` | Stricter where a lot moves. Stake outputs still show exactly 27 signatures, none of which can be left out. |
 | `after_a_deep_reorg_every_signer_raises_an_alarm_…` | As strict: the same depth of 6 and the same assertions. It is now the one of the eight that tests the least depth. |
-| The six that reorg past the founding, and the browser's | The same assertions, on a deeper reorg. Alone they would miss an alarm that came only for very deep ones. The test above, and `recovery::resuming`, catch that for sequencers and operators. No longer shown at depth 6 to 12: the refusal to seal, and what relays, watchers, `doctor`, `status` and wallets say. |
+| The six that reorg past the founding, and the browser's | The same assertions, on a deeper reorg. Alone they would miss an alarm that came only for very deep ones. The test above, and `recovery::resuming`, catch that for sequencers and operators. No longer shown at depth 6 to 12: the refusal to seal, and what relays, watchers, `doctor`, `status` and wallets say. `recovery::stopped` has since restored that at depth 6, but for the wallets' words, and `nothing_is_signed_while_behind_or_after_a_deep_reorg` has the seal. |
 
 One new test, `another_sides_deposits_payouts_and_takes_count_once`, passed because two errors cancelled. See N816.
