@@ -43,7 +43,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | **With the veto off, 9 forge a balance in a snapshot, and operators front it with their own coins.** That is the price of promise 3 when the only honest operator has missed blocks | operator: `snapshots::a_forged_snapshot_costs_`; `vouching::running_operators_` |
 | They raise an alarm, and take no lot | operator: `snapshots::veto_off_a_forged_balance_`, `snapshots::in_quarantine_`; `vouching::operators_that_were_all_cut_off_` |
 | One that started with an empty disk takes a lot a day, and no more | operator: `snapshots::on_a_ration_`, `ration::`; `vouching::one_that_starts_`, `vouching::a_ration_` |
-| A restart clears no alarm, and skips no fact | `admitted::`: `snapshots::a_restart_`; `going_on::` |
+| A restart clears no alarm, and skips no fact | `bin/ferry/tests`: `snapshots::a_restart_`; `going_on::` |
 | One that was only cut off takes lots again once another [vouches](vouching.md) | `vouching::` |
 | Nor does a false fact get past them under a made-up block | operator: `guarding::a_false_fact_cant_hide_` |
 | **12 take a lot, by an Escape, when no operator is live** | `twelve_sequencers_take_a_lot_when_no_operator_is_live` |
@@ -53,7 +53,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | Nor by getting it to sign a second graph for a lot, whose Challenges nobody else would hold. It refuses after a crash too, and for a lot in the vault even with an empty disk | operator: `second_graphs::` |
 | Nor if it crashes just after signing a Sweep, nor by reusing a lot's number after such a crash | operator: `second_graphs::` |
 | Nor by claiming thousands of made-up lots first, or one with a huge row many times, nor by undoing a lot's migration in a shallow reorg | operator: `decoys::`; `undone_spends::` |
-| Nor by a forged roster, under rules that the operator doesn't know | `admitted` and `admitted::`: `forged_roster::` |
+| Nor by a forged roster, under rules that the operator doesn't know | `limits::forged_roster::` and `trust::forged_roster::` |
 | Nor by upgrading Quay to rules that it doesn't know, and then giving its mirror a lot with an old number or an absurd count | `new_rules::`; `unchecked_rows::` |
 | Nor by forging the fee or the payee of its Redeem | operator: `redeems::it_signs_no_redeem_`, `redeems::nor_one_that_pays_` |
 | Nor by having it sign the Unsweep of a Sweep that was mined in time, or one that pays others, [with limits](unsweep.md#under-each-row-of-the-trust-table) | operator: `unsweeps::` |
