@@ -687,8 +687,6 @@ Two scenarios then failed it, though they passed the audit. The checker was mend
 
 ## Padded parts, and facts after a deep reorg
 
-Nobody else has checked these yet.
-
 | what changed | why |
 | --- | --- |
 | `a_cheat_may_pay_a_part_only_of_a_late_batch` no longer wants half of the rest after two parts | That rule was N612. Three new tests hold what it was for: a part's size, outbidding a stream of parts, and no part after a reclaim |
@@ -716,4 +714,21 @@ Tests that were filed under a review's name (`admitted`, `known`, the operator's
 ## Large wallets
 
 `signed` and `finalized` now [return promises](wallet-timings.md). `vectors`, `wallet-vectors`, `dropped` and the browser's `attacks` await them, and `assert.throws` became `assert.rejects`, with the same expectations.
-The browser's `console` also checks a date and the export. Nobody but their author has checked these changes yet.
+The browser's `console` also checks a date and the export.
+
+## A review of the last changes
+
+[An independent review](runs/review-of-the-last-changes.md) read every change to a test since d5af2fae. It ran none.
+
+| change | verdict |
+| --- | --- |
+| The simulation's bound on a Payout's fee | **Looser.** Its new terms are those of the manual at d5af2fae, so the old bound was wrong. It takes the longest queue of two blocks, which is a little more than an operator sees. The bound for an empty batch stands, and caught a real fault |
+| The second checker: cancels, late Sweeps' advances, operators' Refunds | Each allows one more case that the rules allow, and new tests hold its edges. An advance's price is still exact away from reorgs |
+| `a_cheat_may_pay_a_part_only_of_a_late_batch` | As exact, by the new rule. The tests of N611 and N612 now pass with the same bodies, as do those of N817 and N818 |
+| The two tests that answer the fact checker | As strict |
+| The tests of `rarely` | Rightly deleted. Each forgery that they tried is in `a_certified_invalid_block_stops_a_follower`, which is stricter |
+| `shedding_tests` hold twelve doors' requests, and [no longer divide the threshold](deposit-waits.md#the-tests-of-that-rule) | Stricter than before: the same bounds for each door, with the shipped threshold. A light load at one door is still bounded at 10,400 requests, where it once was 1,200 |
+| Tests moved to new files | As strict. We compared the lines that left with those that came, and no assertion or expected failure is lost |
+| The tests that await signing | As strict |
+| The migration test with the veto on | Stricter |
+| Four planted bugs | Two are planted in other lines, and two expect another message. Each must still fail its test |

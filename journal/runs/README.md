@@ -30,3 +30,5 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of withdrawals](review-of-withdrawals.md) | January 2027: attacks on spare lanes and partial Payouts |
 | [A review of migration](review-of-migration.md) | January 2027: attacks on migrating by rescue, under each row of the trust table |
 | [A review of distance and size](review-of-distance-and-size.md) | January 2027: Keelchain's network, the members' channel, large states, and the tests that changed |
+| [A review of the manual](review-of-the-manual.md) | January 2027: 30 statements drawn at random, and five guides followed |
+| [A review of the last changes](review-of-the-last-changes.md) | January 2027: the trie's reuse, padded parts, reburied facts and large wallets, by reading |
