@@ -34,13 +34,15 @@ pub(super) struct Journal {
     take_connectors: BTreeMap<OutPoint, TakeConnector>,
     /// Outputs that the key has had since the start. One that isn't here is older.
     made: BTreeSet<OutPoint>,
+    /// Outputs that it paid as upkeep. A migration's fee comes back if it is never swept.
+    upkeep: BTreeMap<OutPoint, Amount>,
 }
 
 impl Journal {
     /// An empty journal, which will read the blocks after height `start`.
     pub fn new(keelchain: Client, start: u32) -> Self {
-        let (cursor, postings, times_s, take_connectors, made) = Default::default();
-        Self { keelchain, start, cursor, postings, times_s, take_connectors, made }
+        let (cursor, postings, times_s, take_connectors, made, upkeep) = Default::default();
+        Self { keelchain, start, cursor, postings, times_s, take_connectors, made, upkeep }
     }
 
     pub fn start(&self) -> u32 {
@@ -115,11 +117,17 @@ impl Journal {
                 let own = spent.get(&outpoint).and_then(|it| Some((rules.holding(it)?, it.value)));
                 inputs.own.extend(own);
                 inputs.older.extend(own.filter(|_| !self.made.contains(&outpoint)));
+                inputs.upkeep += self.upkeep.get(&outpoint).copied().unwrap_or_default();
             }
             if let Some(lot) = inputs.redeemed_by(transaction) {
                 inputs.lot = self.value_of(lot).await?;
             }
             let posting = rules.post(height, transaction, &inputs);
+            if posting.get(Item::Upkeep) < 0 {
+                let paid = (0..).zip(&transaction.output).filter(|(_, it)| rules.is_upkeep(it));
+                self.upkeep
+                    .extend(paid.map(|(vout, it)| (OutPoint::new(posting.txid, vout), it.value)));
+            }
             if rules.claimed_by(transaction, &inputs).is_some() {
                 let take_connector = TakeConnector {
                     stake: transaction.output[0].value,
@@ -214,5 +222,47 @@ impl Journal {
     async fn transaction(&self, txid: bitcoin::Txid) -> anyhow::Result<Transaction> {
         let found = self.keelchain.transaction(txid).await?;
         Ok(found.with_context(|| format!("its Keelchain node lacks {txid}"))?.transaction)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::constants::genesis_block;
+    use books::units;
+    use keel_client::Activity;
+    use testkit::world::{By, RATE, World, coins};
+    use tx_graph::{DepositTerms, Payment, Refund, output::DepositOutput};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refunded_migration_fee_costs_only_its_refunds_fee() {
+        let (mut world, id) = (World::new(), OperatorId(0));
+        let (coin, context) = (world.operator_coin(0), world.state.latest_context());
+        let wallet = context.wallet(id).unwrap();
+        let refund_key = world.cast.operators[0].x_only_public_key().0;
+        let terms = DepositTerms { account: By::Operator(0).key().id().0, refund_key };
+        let outputs = vec![DepositOutput::new(context, &terms).holding(coins(1) / 100)];
+        let fee = Payment { funding: vec![coin], outputs, fee_rate: RATE }.draft(wallet).unwrap();
+        let (deposit, destination) = (fee.coin(0).unwrap(), wallet.script_pubkey().into());
+        let refund = Refund { deposit, terms, destination, fee_rate: RATE }.draft(context).unwrap();
+        let (header, output) =
+            (genesis_block(bitcoin::Network::Regtest).header, wallet.holding(coin.value));
+        let block = Connected {
+            id: RpcBlockId { height: 1, hash: header.block_hash() },
+            header,
+            transactions: vec![fee.unsigned().clone(), refund.unsigned().clone()],
+            activity: vec![Activity {
+                outpoint: coin.outpoint,
+                output,
+                spent_by: Some(fee.txid()),
+            }],
+            is_tip: true,
+        };
+        // These postings need no call.
+        let mut journal = Journal::new(Client::new("http://127.0.0.1:0"), 0);
+        journal.connect(&Rules::new(&world.state, id).unwrap(), &block).await.unwrap();
+        let totals = [Item::Upkeep, Item::PaidIn].map(|it| journal.total(it));
+        assert_eq!(totals, [-units(refund.fee()), units(coin.value)]);
     }
 }

@@ -73,6 +73,8 @@ pub(super) struct Inputs {
     pub older: Vec<(Item, Amount)>,
     /// The value of the lot that it spends, if it is a Take or a Redeem.
     pub lot: Amount,
+    /// What it spends of the outputs that the key paid as upkeep.
+    pub upkeep: Amount,
 }
 
 /// Tells an operator's outputs from others.
@@ -114,6 +116,10 @@ impl<'a> Rules<'a> {
         self.own.iter().map(|(script, _)| script.clone()).collect()
     }
 
+    pub fn is_upkeep(&self, output: &TxOut) -> bool {
+        self.upkeep.contains(&output.script_pubkey)
+    }
+
     /// Which item of the books an output counts under, if it pays this key.
     pub fn holding(&self, output: &TxOut) -> Option<Item> {
         self.own.iter().find(|it| it.0 == output.script_pubkey).map(|it| it.1)
@@ -136,7 +142,12 @@ impl<'a> Rules<'a> {
             it.script_pubkey.is_op_return() || it.script_pubkey == ScriptBuf::new_p2a()
         };
         if inputs.own.is_empty() {
-            posting.add(Item::PaidIn, posting.net());
+            let (received, refunded) = (posting.net(), posting.net().min(units(inputs.upkeep)));
+            if refunded > 0 {
+                posting.what = "Refund";
+                posting.add(Item::Upkeep, refunded);
+            }
+            posting.add(Item::PaidIn, received - refunded);
         } else if let Some(credit) = self.credit_of(transaction, inputs) {
             self.post_payout(&mut posting, transaction, credit);
         } else if self.claimed_by(transaction, inputs).is_some() {
@@ -196,7 +207,7 @@ impl<'a> Rules<'a> {
 
     fn post_spend(&self, posting: &mut Posting, transaction: &Transaction, inputs: &Inputs) {
         let others = transaction.output.iter().filter(|it| self.holding(it).is_none());
-        let upkeep = sum(others.clone().filter(|it| self.upkeep.contains(&it.script_pubkey)));
+        let upkeep = sum(others.clone().filter(|it| self.is_upkeep(it)));
         let (sent, lot) = (sum(others) - upkeep, units(inputs.lot));
         let has_others_input = inputs.own.len() < transaction.input.len();
         let (what, fee) = match () {
