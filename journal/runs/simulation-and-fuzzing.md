@@ -4,7 +4,18 @@ Each figure is of the commit that it names. [Testing](../../docs/internals/testi
 
 ## The simulation
 
-The latest campaign was at `284d526`, on 16 machines of 8 cores. No seed failed: 0..10000 plain and with `--production`, 0..2000 with each of `--replacing`, `--shifting` and `--lending`, and 100,000 games of the search.
+New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too. None is of the final commit.
+
+| run | seeds | failed |
+| --- | --- | --- |
+| plain | 3000000..3004000 | 3000788 ([N877](../bugs/N877-the-same-lazy-coordinator.md)) and 3003082 ([N876](../bugs/N876-a-dear-challenge-with-no-rival.md)) |
+| `--replacing` | 3004000..3005500 | none |
+| `--shifting` | 3005500..3007000 | none |
+| `--lending` | 3007000..3008500 | none |
+
+Neither failure lost a user's coins, and both are open.
+
+The last large campaign was at `284d526`, on 16 machines of 8 cores. No seed failed: 0..10000 plain and with `--production`, 0..2000 with each of `--replacing`, `--shifting` and `--lending`, and 100,000 games of the search.
 
 The one before was at `ce30d94`, on 9 machines of 8 cores, and took 18 minutes:
 

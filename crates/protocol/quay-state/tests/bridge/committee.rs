@@ -233,6 +233,18 @@ fn moving_the_batons_of_many_lanes_leaves_room_for_withdrawals() {
 }
 
 #[test]
+#[should_panic(expected = "there is no room")] // Known issue N879.
+fn so_does_a_reorg_that_takes_five_blocks_of_those_moves() {
+    let size = Size { lots: vec![coins(100)], lanes: 192, stake_outputs: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.replace(0).unwrap();
+    world.mine_with_sequencers(8);
+    world.reorg(keelchain::Reorg { depth: 5, ..Default::default() });
+    let room = world.state.waiting().withdrawal_room(world.state.settings());
+    assert!(room > Amount::ZERO, "there is no room");
+}
+
+#[test]
 fn a_withdrawal_does_not_wait_for_voids_that_are_held_back() {
     let mut world = World::new();
     world.replace(0).unwrap();

@@ -40,6 +40,26 @@ fn a_small_withdrawal_is_paid_in_time_though_it_shares_a_batch_that_nobody_can_a
     crew.assert_in_good_standing();
 }
 
+/// With lanes to spare, each block's withdrawals have a batch of their own.
+#[test]
+#[should_panic(expected = "the late ones took every coin")] // Known issue N878.
+fn late_batches_leave_a_poor_operator_the_coins_for_one_that_is_in_time() {
+    let mut crew = thin();
+    crew.keep_only(|_| false);
+    for _ in 0..2 {
+        crew.world.withdraw_together(&[SMALL / 2; 60]);
+        crew.run(1);
+    }
+    crew.run(12);
+    let id = crew.world.withdraw_together(&[coins(94), SMALL])[1];
+    crew.run(1);
+    crew.restart(0);
+    crew.run(11);
+    let is_paid = crew.world.state.payout_of(id, crew.world.status(id)).is_some();
+    assert!(crew.paid() > coins(15));
+    assert!(is_paid, "the late ones took every coin");
+}
+
 /// The end of that scenario. The late ones would take all of the operators' coins.
 #[test]
 fn a_withdrawal_that_is_still_in_time_is_paid_before_those_that_are_late() {
