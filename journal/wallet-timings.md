@@ -14,8 +14,7 @@ Seconds of CPU, one run each on a busy machine. The later Rust is in the dev pro
 
 | cause | change | before | after |
 | --- | --- | ---: | ---: |
-| The client's library encodes every input again for each sighash, and looks at all of them to add one | Hash the shared part once, build from bytes, and tweak the key once. Paying from 1,700 coins: | 55 | 9.5 |
-| The same, to check a signed PSBT | The same sighash | 44 | 8.4 |
+| The client's library looks at every input to add one | Build from bytes, and tweak the key once. Paying from 1,700 coins, of which only the signing was timed afterwards: | 55 | 40 |
 | Drafting built the whole transaction for its txid, and two samples for each fee | Build from bytes, and sample once | 2.7 | 0.2 |
 | Exporting a PSBT checked the same keys for each input | Copy one checked input. Five drafts gave the same bytes as before. | 20 | 1.0 |
 | Signing held the event loop throughout | A pause every 16 ms. The longest block in Node, in wall time: | 74 | 0.7 |
@@ -28,7 +27,7 @@ Seconds of CPU, one run each on a busy machine. The later Rust is in the dev pro
 
 | action | CPU, s | why, and what would mend it |
 | --- | ---: | --- |
-| Paying from 1,700 coins in Node and in the browser; checking such a PSBT | 9.5, 3.4; 8.4 | In Node a signature takes 5 ms, and checking one 3.2. |
+| Paying from 1,700 coins in Node and in the browser; checking such a PSBT | about 40 in Node | The library encodes every input again for each sighash. Signing takes 0.7 s for 100 coins, and 1.4 for 250. |
 | `history.payments`, for 1,000 | 6.4 | A call for each proof. One for each block needs the client to decode every kind of refusal. |
 | A first statement, and the payee's | 4.2, 3.3 | It proves and stores 100,000 entries, and half of that is SQLite's. A later one takes 0.9. |
 | `deposit`, `reclaim`, `policy set` and `rotate`, with 100,000 `--id`s | 2.2 to 2.6 | The file is read and written whole, several times. Ids would have to move to a database. |
@@ -37,6 +36,7 @@ Seconds of CPU, one run each on a busy machine. The later Rust is in the dev pro
 
 | option | |
 | --- | --- |
+| Our own BIP 341 sighash, which hashes the shared part once | Built, in the commit "Sign large payments in linear time": 9.5 s in Node, 3.4 in the browser, and 8.4 to check a PSBT. It matched the library in tests, but we don't keep hand-written code that decides what a key signs, and it still missed the aim. The cure belongs in the library. |
 | libsecp256k1 as WebAssembly | 0.52 ms to sign and 0.58 to check, so 1.9 s for 1,700 with the check that the present library makes. It adds 1.2 MB to a page of 0.5, and loosens the page's policy on scripts. |
 | A wider table for the base point | 5.0 ms to 4.0 a signature, which is too little |
 | The library's encoder of a whole PSBT | 6.4 s, against 1.1 an input at a time |

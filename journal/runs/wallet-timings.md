@@ -5,6 +5,7 @@ A cell has wall time / CPU time, in seconds, and for the client and the browser 
 
 "Before" is `d5af2fae` in a release build, at a load average of 130 to 500 on 32 cores. "After" is the dev profile, at about 100.
 So the wall times can't be compared, and the CPU times only roughly. CPU time leaves out the nodes'.
+The client's and the browser's later figures for spending every coin, and for broadcasting that PSBT, are of a sighash that [was not kept](../wallet-timings.md#tried-and-left).
 A dash was not measured. The large wallet's earlier run left out `pay all`, which had failed in the run before, and ended at the browser's.
 
 ## The command line
