@@ -32,3 +32,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of distance and size](review-of-distance-and-size.md) | January 2027: Keelchain's network, the members' channel, large states, and the tests that changed |
 | [A review of the manual](review-of-the-manual.md) | January 2027: 30 statements drawn at random, and five guides followed |
 | [A review of the last changes](review-of-the-last-changes.md) | January 2027: the trie's reuse, padded parts, reburied facts and large wallets, by reading |
+| [Every wallet action, timed](wallet-timings.md) | January 2027: a new wallet, and one with 2,000 coins and 100,000 payments |
