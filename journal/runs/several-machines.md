@@ -136,3 +136,7 @@ Until the run began it kept up with twice the peak, and over all 47 blocks the m
 | third | 1 sequencer, 6 operators | 2.5 | 7.0 | 13.9 |
 
 A sequencer reached 3,026 MiB, an operator 1,553 and a Keelchain node 519.
+
+### The same machines again
+
+The question: does [sizing a block by what the quorum has carried](../bugs/N800-a-backlog-too-large-for-any-turn.md) end the stall on real links? One machine showed that stall only behind an invented limit on bandwidth, and can't hold 52 states of 5 million wallets. So it takes the same nine.
