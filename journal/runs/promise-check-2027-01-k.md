@@ -55,6 +55,7 @@ Each record was then spoilt in up to 24 ways. All were caught but two of seed 17
 | P34 | 1724, with 6 escape transactions, and `check/bank-run` |
 | P43 | 1723, and the `replaced-` scenarios |
 | P47 | 1725 |
+| P77 | 1702 and 1727. On `e57be100` only the alarm and the common chain were seen |
 | P62 | 18 fees in 1724 and 1788 were far from their quotes. Those that were read straddle the step after an outage. The promise is of the quote's own moment |
 | P87 | 1788 and 1830 lost nothing. On `e57be100` only the sequencers' common root was seen. After the upgrade a sequencer served none of 691 earlier outcomes, and indexers no proof of an earlier transfer |
 | P20 | An experiment had 87,282 requests shed, and none of 594 reclaims. The retry times rest on the second checker, over 84,362 refusals |
@@ -64,7 +65,7 @@ Each record was then spoilt in up to 24 ways. All were caught but two of seed 17
 | P66 ✓, P82 ✓, P86 ✓, P84 | 1,020 payments through hundreds of kills, with power cuts and a rotation; altered documents; 50 watch-only addresses |
 | P67, P69 ✓, P70, P80, P81 ✓ | An experiment each. None looked for a node that leaks a key |
 | P88 ✓ | With and without a restart. The experiment passed before the fix of N840 too, so it says nothing of that fix |
-| P89 | A refounding with the seal and three open crossings. On `e57be100` its set-up failed, before any refounding: not all of its first transfers were confirmed at the first try. Forks and lost seals have only the project's own tests |
+| P89 | A refounding with the seal and three open crossings. On `e57be100` its set-up failed, before any refounding: a sequencer rejected transfers from a just-funded account, which named no `min_height`. Forks and lost seals have only the project's own tests |
 
 | held in part | checked | left to the project's own tests |
 | --- | --- | --- |
