@@ -4,7 +4,7 @@ Each figure is of the commit that it names. [Testing](../../docs/internals/testi
 
 ## The simulation
 
-New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too. None is of the final commit.
+New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each, and over 4 at production's timing. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too. None is of the final commit.
 
 | run | seeds | failed |
 | --- | --- | --- |
@@ -12,8 +12,9 @@ New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-
 | `--replacing` | 3004000..3005500 | none |
 | `--shifting` | 3005500..3007000 | none |
 | `--lending` | 3007000..3008500 | none |
+| `--production` | 3008500..3010000, **stopped** after over 100 CPU-minutes, with an unknown number not run | 3009485 ([N881](../bugs/N881-every-escape-vetoed.md)) and 3009952 ([N882](../bugs/N882-a-migration-that-never-ends.md)) |
 
-Neither failure lost a user's coins, and both are open.
+No failure lost a user's coins, and all are open.
 
 The last large campaign was at `284d526`, on 16 machines of 8 cores. No seed failed: 0..10000 plain and with `--production`, 0..2000 with each of `--replacing`, `--shifting` and `--lending`, and 100,000 games of the search.
 
