@@ -12,3 +12,4 @@ Three of four full-size runs had a deposits' p99 of 11 blocks, against a limit o
 Signing a plan takes seconds on these links, and several random blocks can come in that time. With 10-minute blocks it would cost none (derived). [Round trips](../round-trips.md#what-is-left) has the runs, and what is left to cut.
 
 [Asking for attestations ahead](../deposit-waits.md#far-apart-attestations) has since cut a plan's signing by about a third, in shortened runs.
+Even so, `far-apart` [failed both whole runs](../runs/speed-2027-01.md#the-final-figures-at-e57be100) at `e57be100`, with a deposits' p99 of 11. One also had a withdrawals' p99 of 5 against 4, and a median confirmation of 687 ms. `three-continents` was not run again.

@@ -80,3 +80,33 @@ No promise broke in the runs of this table.
 | `fast-peak` | 8607 | Passed. 44,624 of 44,824 fast deposits were advanced, and the mean wait was 2.76 blocks. 13.8 ms a crossing, 643 and 726 MiB, and at most 38.9 coins of stakes an operator. | 3 |
 
 `overload/storm-begins` ran on seed 8606, and failed for unfinished work, as it always does. Its other figures, the count of violations too, were cut from the output that we kept. The build for a repeat ran out of time.
+
+## The final figures, at `e57be100`
+
+These are all the runs, in order, on one machine. `peak` was cut to 30 blocks and `bb0feab3` built as above. `five-times-peak` was cut by `sed 's/= 60$/= 20/'`.
+None broke a promise or left work unfinished. **Bold figures failed a limit**; rows without one passed.
+
+| scenario | seed | crossings a block | ms a crossing | vbytes | p99 in, out, blocks | confirmation: median, p99, ms | longest stall, ms | refused | sequencer, operator, watcher, MiB | cores waited for the host, s |
+| --- | --- | ---: | ---: | ---: | --- | --- | ---: | ---: | --- | ---: |
+| `peak` at `bb0feab3` | 9301 | 1,503 | 18.20 | 105.9 | 8, 2 | 268, 557 | 407 | 0 | 543, 434, 66 | 1 |
+| `peak` | 9301 | 1,495 | 14.44 | 106.0 | 7, 2 | 235, 425 | 372 | 0 | 625, 518, 70 | 2 |
+| `bank-run` | 9311 | 6,993 | 6.32 | 50.5 | 9, 3 | 490, 1,225 | 669 | 0 | 921, 823, 70 | 65 |
+| `deposit-rush` | 9321 | 2,512 | 25.14 | 211.8 | **13**, **5** | 685, **4,657** | 1,952 | **7,343** | 947, 720, 69 | 124 |
+| `far-apart` | 9331 | 3,062 | 12.17 | 110.2 | **11**, **5** | **687**, 1,176 | 941 | 0 | 850, 763, 69 | 36 |
+| `five-times-peak` | 9341 | **5,446** | 12.41 | **112.9** | **18**, **7** | 1,287, **7,242** | 3,721 | **125,602** | 1,479, 1,312, 80 | 73 |
+| `peak` at `bb0feab3` | 9302 | 1,508 | 18.10 | 106.2 | 7, 2 | 268, 519 | 403 | 0 | 546, 432, 68 | 33 |
+| `peak` | 9302 | 1,503 | 13.91 | 106.2 | 7, 2 | 233, 424 | 352 | 0 | 613, 517, 69 | 20 |
+| `thousand` | 9342 | 1,510 | 19.15 | 105.9 | 9, 3 | 257, 2,056 | 2,282 | 0 | 713, 594, **72.8** | 63 |
+| `quay-alone` | 9343 | | | | | 338, 560 | 449 | 0 | 648, 496, 64 | 23 |
+| `bank-run` | 9312 | 6,889 | 5.65 | 50.3 | 8, 3 | 508, 1,077 | 537 | 0 | 941, 845, 79 | 71 |
+| `deposit-rush` | 9322 | 2,298 | 26.21 | 211.5 | **14**, **5** | 928, **4,753** | 1,698 | 0 | 1,006, 767, 67 | 143 |
+| `far-apart` | 9332 | 3,063 | 12.84 | 110.2 | **11**, 4 | 564, 1,122 | 667 | 0 | 803, 759, 73 | 79 |
+| `peak` at `bb0feab3` | 9303 | 1,498 | 19.16 | 105.8 | 8, 2 | 304, 854 | 567 | 0 | 541, 447, 66 | 145 |
+| `peak` | 9303 | 1,480 | 14.38 | 105.5 | 7, 2 | 239, 441 | 371 | 0 | 634, 526, 68 | 35 |
+
+- A crossing at the peak fell by 21%, both by the medians and in the one pair with a quiet host.
+- **`deposit-rush` is worse than in its run at `2f738d6d`**, which had 11 blocks and 2,338 ms. The host was busy in both of these runs, and the builds were not timed in turn, so the cause is unknown.
+- **`thousand` failed its limit of 64 MiB a watcher**, which once took [48](performance.md#the-three-benchmarks). `bb0feab3`'s watchers also pass 64 here, at the peak. The growth was not traced.
+- `bank-run` paid 156,046 and 155,898 withdrawals. Its slowest 1% of deposits waited 6 and 9 blocks to be mined, which has no limit there.
+
+We had decided to stop repeating a scenario after two failures. Time ran out before a third seed of `bank-run`, and before `fast-peak`, `three-continents`, `crowd` and `peak --load 3`.
