@@ -732,3 +732,8 @@ The browser's `console` also checks a date and the export.
 | The tests that await signing | As strict |
 | The migration test with the veto on | Stricter |
 | Four planted bugs | Two are planted in other lines, and two expect another message. Each must still fail its test |
+
+## When a test that only computes counts as hung
+
+Those tests run at idle priority, and none reads the real clock for its verdict. On a slower machine, beside the compilers and the timed tests, eleven were killed as hung after ten minutes. They are now given forty.
+Their seeds, workloads and assertions are unchanged, as is every test with a deadline.

@@ -6,7 +6,7 @@ Tests: none yet
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
-Nothing is recorded in `journal/runs/` for these.
+[The last runs](../runs/scenarios-2027-01.md) say which scenarios were left out, and name three failures that were not traced. [Two planted bugs](../runs/planted-bugs-2027-01.md) are no longer caught, and 18 were not planted.
 
 ## Cause
 

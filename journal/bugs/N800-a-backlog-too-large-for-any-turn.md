@@ -3,7 +3,7 @@
 Status: open
 Tests: none for what is left, which takes 12 cores. `proposer::tests` has the rule for a block's size, but no test in CI plays the stall.
 
-The longest stalls are cured. It stays open because shorter ones and refusals remain, and because the nine machines have not been run again.
+The longest stalls are cured. It stays open because shorter ones and refusals remain: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
 
 ## How it showed
 
@@ -52,4 +52,4 @@ So distance alone didn't show it. The limit of 40 Mbit/s stands in for whatever 
 - The stall of 7.0 s was not traced. Nor was the first lost turn on the nine machines.
 - The rule counts requests, so 2,048 large ones can still fill a block.
 - While requests are overdue, each is forwarded to every sequencer, over the same link. Its share was not measured; see [N711](N711-a-burst-on-a-thin-quorum.md).
-- Run `scenarios/hosts/as-deployed.toml` again.
+- On the nine machines a bare quorum still carries less than 5,000 withdrawals a second. Measure each link's traffic there.

@@ -33,3 +33,6 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of the manual](review-of-the-manual.md) | January 2027: 30 statements drawn at random, and five guides followed |
 | [A review of the last changes](review-of-the-last-changes.md) | January 2027: the trie's reuse, padded parts, reburied facts and large wallets, by reading |
 | [Every wallet action, timed](wallet-timings.md) | January 2027: a new wallet, and one with 2,000 coins and 100,000 payments |
+| [Planted bugs](planted-bugs-2027-01.md) | January 2027: which of the 100 the tests still catch |
+| [An eleventh check of the promises](promise-check-2027-01-k.md) | January 2027: a verdict for each of 90 rows, and the upgrade from `bb0feab3` |
+| [The scenarios in January 2027](scenarios-2027-01.md) | Which passed, which failed and which were not run |

@@ -137,6 +137,32 @@ Until the run began it kept up with twice the peak, and over all 47 blocks the m
 
 A sequencer reached 3,026 MiB, an operator 1,553 and a Keelchain node 519.
 
-### The same machines again
+### Nine machines again
 
 The question: does [sizing a block by what the quorum has carried](../bugs/N800-a-backlog-too-large-for-any-turn.md) end the stall on real links? One machine showed that stall only behind an invented limit on bandwidth, and can't hold 52 states of 5 million wallets. So it takes the same nine.
+
+One run, at `e57be100` on seed 9102, with the power cut at block 32.5. **No promise broke, and the long stall is gone, but it still failed three limits.** Other changes lie between the two commits, and the machines were not the same ones.
+
+| | `ff8393ea` | `e57be100` | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 16.7 | 4.3 | |
+| Requests refused | 95,104 | **38,095** | 0 |
+| Withdrawals paid | 123,935 | **180,333** | at least 210,000 |
+| A deposit's wait, p99, in blocks | 16 | 10 | 10 |
+| A withdrawal's | 10 | **7** | 4 |
+| A sequencer's and an operator's memory, MiB | 3,026 and 1,553 | 1,712 and 1,346 | |
+
+Confirmation took 587 ms at the median, and 13.7 s at p99. Between blocks 35 and 40 Quay made only 9 blocks in 15 s, with 15,000 to 21,000 requests open.
+No machine that stayed up used all of its cores, so our guess is that the links bind: a bare quorum needs the farthest sequencers for every block. That was not measured.
+
+| region | sequencers, operators | busy cores, mean | most | memory, GiB |
+| --- | --- | ---: | ---: | ---: |
+| first | the users and the miner | 1.2 | 2.9 | 2.4 |
+| first | 2, 4 | 2.5 | 7.5 | 11.4 |
+| first | 1, 6 | 2.7 | 7.9 | 12.9 |
+| second | 2, 4 | 1.8 | 5.6 | 11.8 |
+| second | 1, 6 | 1.9 | 5.7 | 12.9 |
+| second | 2, 4 | 2.4 | 6.4 | 12.1 |
+| second | 1, 6 | 1.8 | 5.6 | 13.1 |
+| third | 2, 4 | 2.5 | 6.1 | 12.3 |
+| third | 1, 6 | 2.5 | 7.5 | 13.4 |
