@@ -735,5 +735,9 @@ The browser's `console` also checks a date and the export.
 
 ## When a test that only computes counts as hung
 
-Those tests run at idle priority, and none reads the real clock for its verdict. On a slower machine, beside the compilers and the timed tests, eleven were killed as hung after ten minutes. They are now given forty.
+Those tests run at idle priority. On a slower machine, beside the compilers and the timed tests, eleven were killed as hung after ten minutes. They are now given forty.
 Their seeds, workloads and assertions are unchanged, as is every test with a deadline.
+
+An independent review found no test that uses that limit as one on speed. It noted that two of them, `followers_get_past_…`, also have a real deadline of 60 s, which is unchanged, and belong with the timed tests.
+
+The comparison of our own taproot sighash with the library's was deleted with that code.

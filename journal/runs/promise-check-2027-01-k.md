@@ -7,6 +7,15 @@ An independent review recorded what clients sent and got back while nodes failed
 **The repeat after the last fixes is incomplete.** It began late on `e57be100`, and was stopped after four minutes. Six short experiments finished, and no run under load was judged.
 So every verdict rests on `d5af2fae`, unless it is marked ✓, which means that it held on `e57be100` too. Later commits, among them a change to operators' books, were not checked.
 
+Part of the check was then repeated on `cd3b6aa4`, which has every fix, with P48 made strict again. **Nothing broke**, and all 24 spoilt copies of each loaded run were caught. That clears none of the failures below.
+
+| seed | faults | checks held |
+| --- | --- | ---: |
+| 2001, 2002 | Like those of 1721 and 1722 | 108, 106 |
+| 2003 | Like 1723's | 102 |
+| 2008 | The upgrade from `bb0feab3`, like 1788 | 105 |
+| 2016 | The refounding, with no load | 4 |
+
 ## Evidence
 
 Keelchain had 2-second blocks. The 32 cores were shared, at a load average of 100 to 580, so a missed deadline may be the machine's doing. None was shown to be.

@@ -4,7 +4,7 @@ Each figure is of the commit that it names. [Testing](../../docs/internals/testi
 
 ## The simulation
 
-New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each, and over 4 at production's timing. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too. None is of the final commit.
+New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each, and over 4 at production's timing. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too.
 
 | run | seeds | failed |
 | --- | --- | --- |
@@ -13,6 +13,7 @@ New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-
 | `--shifting` | 3005500..3007000 | none |
 | `--lending` | 3007000..3008500 | none |
 | `--production` | 3008500..3010000, **stopped** after over 100 CPU-minutes, with an unknown number not run | 3009485 ([N881](../bugs/N881-every-escape-vetoed.md)) and 3009952 ([N882](../bugs/N882-a-migration-that-never-ends.md)) |
+| plain, in a release build with the last fixes | 3010000..3011500 | 3010005: a fee of 0.66 coin in a spike, with unsealed Takes. By its shape it paid for a Challenge, as in N876 |
 
 No failure lost a user's coins, and all are open.
 

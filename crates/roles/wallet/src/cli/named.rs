@@ -16,7 +16,7 @@ pub(super) struct Named {
     pub(super) order: String,
     /// What it printed once the payment was made.
     pub(super) result: Option<Report>,
-    /// Its [`Versions::id`], if it is on Keelchain, where it can fail after that was printed.
+    /// Its `Versions::id`, if it is on Keelchain, where it can fail after that was printed.
     pub(super) txid: Option<Txid>,
     /// What the user was told, once it had failed for good.
     pub(super) failure: Option<String>,
