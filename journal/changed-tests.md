@@ -740,4 +740,23 @@ Their seeds, workloads and assertions are unchanged, as is every test with a dea
 
 An independent review found no test that uses that limit as one on speed. It noted that two of them, `followers_get_past_…`, also have a real deadline of 60 s, which is unchanged, and belong with the timed tests.
 
+They now run there, as do six tests of the simulation and the search that keep several threads busy, for up to 377 s of CPU. The rest also end after ten minutes of CPU, and the heaviest uses 83 s.
+
 The comparison of our own taproot sighash with the library's was deleted with that code.
+
+## Five scenarios, and the limit on hung tests
+
+An independent review read their changes since bb0feab3. It ran none.
+
+| change | verdict |
+| --- | --- |
+| `check/overload` and `check/peak-turned-away` set `adds_lanes = false` | As strict. It keeps the three lanes that they had, and traffic, faults and limits are unchanged. Neither tests a bridge that adds lanes, which is the default |
+| `check/unflushed-operators`, `hosts/three-regions`, `lost-sequencer` | As strict. Only a comment changed in each |
+| Untimed tests count as hung after forty minutes, not ten | **A looser limit, raised after tests hit it.** No assertion, seed or workload changed, and a hang still fails. But a test that slows to between ten and forty minutes now passes |
+| `seed_3009485_…`, for N881 | New, and expected to fail with a named message. It weakens nothing |
+
+## A signed migration is now retried
+
+Three setups let a signed migration run out of time, and then claim one of its lots. Since [it is planned again at once](retrying-a-migration.md), the lot was not free.
+Each now lets the retry run out too, unsigned. No assertion changed. They are `Unreleased::migrated` in `quay-state`, and in the operator's tests, the setup of `attacks::migrated` and
+`m7_a_leaver_is_not_gone_while_its_stake_waits_in_a_take_connector`. [An independent review](runs/review-of-wallets-and-restarts.md#changed-tests) found them as strict.

@@ -84,4 +84,4 @@ A new test puts the whole flood at one door. The old *rates* at one door alone a
 ## The rush
 
 We did nothing for `deposit-rush`. By [its CPU seconds](runs/speed-2027-01.md), a rushed block needs about all that 32 cores have, and FROST is about a third of that (both estimated).
-The known ways to cut FROST [were refused](absent-operator.md#options) for their cryptography.
+The known ways to cut FROST [were refused](absent-operator.md#options) for their cryptography. The rush has [since been traced](deposit-rush.md).

@@ -111,3 +111,37 @@ After block 1,400 other work took most of their cores, and a sequencer reached 1
 
 **A third of a node is the allocator's huge pages.** Four relays followed that cluster side by side for 100 s. The default ended at 831 MiB, and `MIMALLOC_ALLOW_THP=0` at 557, for 4% more CPU.
 Keeping huge pages but purging parts of them gave 665, and a tenth of the purge delay added nothing to turning them off.
+
+## Two thousand blocks
+
+`long-peak` ran to its end with the peak's traffic in each block, but only 4 sequencers and 3 operators. It had `--set addresses_max=30000` and 128 MiB of `old_blocks_bytes`, so that both bounds were reached, and [the rule on huge pages](huge-pages.md).
+Other work filled the shared machine four to ten times over from about block 650. Quay refused 2.1 million calls, and made 2.58 of the 3.0 million crossings.
+**The run failed**: 17,394 withdrawals were late, the first of those listed at Keelchain's block 1,992, when Quay made a block in 2 s. No other promise broke.
+An earlier run, of `ce519b2e`, was starved throughout, made 1.2 million crossings, and failed in the same way.
+
+| MiB, over the 200 blocks up to | 400 | 800 | 1,000 | 1,200 | 1,400 | 1,600 | 1,800 | 2,000 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| A sequencer's memory, median | 735 | 752 | 726 | 784 | 788 | 830 | 832 | 809 |
+| An operator's | 623 | 757 | 803 | 854 | 859 | 874 | 776 | 746 |
+| A watcher's | 44 | 43 | 45 | 44 | 44 | 44 | 44 | 44 |
+| A sequencer's disk | 462 | 941 | 974 | 1,023 | 1,067 | 1,084 | 1,147 | 1,145 |
+| An operator's | 394 | 601 | 602 | 621 | 629 | 633 | 650 | 650 |
+
+Each fall in memory is a node giving up huge pages, so those rows flatter. With the backlog at the end, the peaks were 1,239 and 1,115.
+Heap profiles of one sequencer and one operator say what is live. They are samples, good to a few MiB.
+
+| MiB, at about block | 400 | 800 | 1,200 | 1,950 |
+| --- | ---: | ---: | ---: | ---: |
+| All that is live in a sequencer | 342 | 423 | 435 | 497 |
+| in an operator | 352 | 404 | 459 | 506 |
+| The sequencer's trie | 132 | 157 | 158 | 169 |
+| Its accounts' gaps in nonces | under 16 | under 19 | under 19 | 57 |
+
+**Neither memory nor disk is shown flat, but what grew has a cause and a bound.**
+
+- Each refused request leaves a gap in its account's nonces, which is kept for 30 days. That was most of the late growth, and comes of the overload.
+- A wallet's first crossing adds a row. 194,000 of the 400,000 had crossed by the end, for 12 MiB and their part of the trie.
+- The engine keeps 2,048 of Quay's blocks, whatever their size. They grew as Quay slowed, and its folder with them, from 356 to 509 MiB.
+- The log had stopped at 384 MiB and old blocks at 128 by block 800. A checkpoint's file went from 105 to 129.
+
+With the default bounds, old blocks and open addresses would still be growing. A run on an idle machine has yet to be made.

@@ -27,4 +27,4 @@ All reasoned.
 
 - A proof lasts only while its signers sit. After that, and for blocks that an indexer copied or recorded before this release, only a node that still has the block can prove a payment.
 - If the only honest indexer is down or behind, a dishonest one can still move the cursor past a payment. Comparing [the changes](balance-changes.md) with a proven balance would show that.
-- Each payment takes one call, in turn. It was not measured.
+- The first eight payments of a block take a call each, in turn, and [one more proves the rest](wallet-timings.md).

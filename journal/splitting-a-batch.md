@@ -22,7 +22,7 @@ All reasoned.
 
 ## The rule
 
-`Split { batch, most }` makes a batch of the withdrawals that fit in `most`, from the late batch and from the first 1,024 of the queue. It goes into a free lane. If there is none it takes the late batch's lane, whose
+`Split { batch, most }` makes a batch of the withdrawals that fit in `most`, from the late batch, from [other such batches](poor-operators.md) and from the first 1,024 of the queue. It goes into a free lane. If there is none it takes the late batch's lane, whose
 other withdrawals go back to the front of the queue.
 
 No Void is needed, since no attempt was approved and so nothing was sealed. Both halves get new numbers, so an offer that was on its way is refused. Anyone may pay either at once, and neither can be split again before the next block.

@@ -59,7 +59,7 @@ Both runs were cut off at 240 s, before the empty-disk nodes were healthy, so th
 | Healthy after a restart with a full log, s | **5.6, 5.7** | **6.4, 7.1** |
 | Peak in the 20 s after that, at the peak's rates | **1,540**, 1,446 | 1,345, 1,337 |
 
-**So both aims are missed: 5 s narrowly, and 1,536 MiB in a sequencer.**
+**So both aims were missed: 5 s narrowly, and 1,536 MiB in a sequencer.**
 
 For the trie's CPU, 4 sequencers and 12 operators played 24 s of the peak with 400,000 wallets under `perf`, once each, in the release profile on 8 cores of a shared machine. The later build has many other changes too.
 
@@ -71,15 +71,70 @@ For the trie's CPU, 4 sequencers and 12 operators played 24 s of the peak with 4
 Those four together rose by 9%. **No gain is shown, and the trie may be somewhat dearer.** An earlier pair, with the new trie in the dev profile, had equal totals.
 A later profile put the fetching of rows at a quarter of the trie, so [a small state keeps them again](reusing-trie-nodes.md).
 
+## Second copies, and the replay
+
+The report now gives the time of each restart, and the scenario has both aims as limits. All that follows ran on a shared machine with up to 10 times more work than cores, so its times are only good for comparing.
+
+**Memory.** A heap profile of a sequencer under load had 1,115 MiB live: 720 of accounts, 250 to 290 of trie, 20 of directories and up to 50 for finding requests. The rest came of these:
+
+| cause | cost, MiB | cure |
+| --- | ---: | --- |
+| [Huge pages](huge-pages.md) | 160 to 230 | A large node gives them up |
+| A sync's differences were merged into the node's own bottom layers, which copied them all. A checkpoint or a download that held a state did the same to the head | Up to 610, derived. Spikes of 200 were seen with no sync | A large bottom layer is merged only once the last one that was replaced has been freed |
+| A node with an empty disk built a trie of the genesis, and then one of the snapshot | 205, derived | The first waits for block 1 |
+| A state that is pinned for download kept its trie, which soon shares no node with the head's | Up to 260, derived | It keeps an *outline*: the hashes above subtries of about 50 kB |
+
+The last three were not measured apart. Each row below is one run of `ten-million`.
+
+| peak, MiB | sequencers that stayed up | the one with an empty disk | the operator with an empty disk | their restarts, s |
+| --- | ---: | ---: | ---: | ---: |
+| `ce519b2e`, cut off before its audit | 1,695 | Not read to the end | Not read to the end | |
+| No huge pages | 1,560 | 2,119, by snapshot | 1,812, by snapshot | 7.0, 5.9 |
+| All changes, cut off before its audit | 1,327 | 1,312, by blocks | 1,408, by blocks | |
+| The same, with `history_blocks = 512` | 1,518 | 1,342 after a snapshot, and **1,600** in a second | **1,538**, by blocks | **8.9, 6.0** |
+| **All changes, on a calmer machine** | 1,458 | **1,858**, by snapshot | 1,312, by snapshot | **6.5, 5.2** |
+
+The third and fourth had the most crowded machine, which is easier on memory and harder on time. The fourth refused 1.4 million calls and paid 159,472 withdrawals late.
+The last refused nothing and broke no promise, and its empty nodes were ready in 31 and 30 s. **An operator now meets the aim for memory. A sequencer with an empty disk and both restarts [still miss theirs](bugs/N970-ten-million-misses-its-limits.md).**
+
+**A restart.** Under `perf`, an operator's main thread took 3.2 s, of which 0.8 were six passes over the genesis for three rows. Another 6.2 s of CPU ran on four threads.
+A sequencer whose log held crossings replayed it for 4 s. A byte of log costs about 16 times what a byte of state does.
+
+- The genesis is read once, and is hashed while the stores are opened and checked.
+- Loading and hashing a large state use every core, up to 16.
+- A sixteenth of the state's size comes off the gap between checkpoints. With ten million wallets that leaves 7 to 10 MiB to replay, where it was 32 to 48 (derived).
+  It costs four or five times as many checkpoints. Shards are refreshed no more often than before.
+
+On one crashed node's files, with the old gap, the first two took an operator's opening from 13.5 to 7.6 s and a sequencer's from 14.7 to 10.1. At a calmer moment they gave 8.3 to 4.3, and 6.7 to 6.7.
+
+### Old and new in turn
+
+The whole of `ten-million`, without those changes and with them, on seeds 9501 to 9503. These are release builds on 32 EPYC cores that ran nothing else. All six runs failed a limit, but none refused a request or broke a promise.
+
+| | without | with |
+| --- | --- | --- |
+| Largest sequencer, MiB | 2,662, 2,618, 2,585 | **1,873, 1,872, 1,838** |
+| Largest operator, MiB | 2,094, 2,100, 2,097 | 1,353, 1,386, 1,340 |
+| Largest watcher, MiB | 65, 61, 64 | 50, 49, 50 |
+| A sequencer's restart, s | 5.2, 5.5, 5.4 | 4.0, 4.0, **5.1** |
+| An operator's restart, s | 5.7, 6.6, 5.9 | 3.3, 3.3, 3.7 |
+| CPU a crossing, ms | 17.6, 18.5, 17.2 | 18.7, 18.7, 20.1 |
+
+So the memory cost 6% more CPU at the median, and 16% in the worst pair.
+
 ## What is left
 
-- A node also [grows by some hundreds of MiB](memory.md#with-the-bounds-set-low) over its first thousand blocks at this pace. Turning huge pages off once a large state has loaded is the next thing to try.
+- A node that takes a snapshot over a state that it has executed on holds two tries until it installs it, and the accounts that differ twice.
+- An operator that catches up by blocks had spikes of 250 MiB for a second or two, which we didn't trace.
+- A node also [grows by some hundreds of MiB](memory.md#with-the-bounds-set-low) over its first thousand blocks at this pace.
 - A wallet that has crossed has up to two more rows, and an open address.
 - An indexer's own copy of Quay is still written whole, after as many bytes of blocks. `flush = "rarely"` still hashes the whole state at each check.
 
 ## Wrong guesses
 
 - **That compaction would be five times cheaper**, since it copies a fifth of the bytes. Its own share stayed at 1.3%: it waits for branches, not for bytes.
+- **That a sync shares what hasn't changed.** It did until about a tenth of the accounts differed. The earlier heavy runs had been cut off before its snapshots.
+- **That a restart is mostly the trie.** It was mostly the replay.
 - **That every account is small.** A profile showed nonces being encoded for a neighbour's write. With thousands of gaps, each free proof would have hashed tens of kilobytes.
 - **That keeping the last eight states costs nothing.** At first they kept their blocks too, which a test of memory caught. And large blocks replace most arenas, so those states are now bounded by the requests since.
 - **That an empty half of the trie needs no work.** The syncing node's own rows there must be removed.

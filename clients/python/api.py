@@ -23,9 +23,10 @@ def call(url, body=None):
         with HTTP.open(request, timeout=30) as answer:
             return json.load(answer)
     except urllib.error.HTTPError as error:
-        if error.code in (404, 429, 503):
+        problem = error.read()
+        if error.code in (429, 503) or json.loads(problem)["code"] == "not_found":
             return None
-        raise AssertionError(error.read()) from error
+        raise AssertionError(problem) from error
 
 
 def keelchain(method, *params):

@@ -6,7 +6,8 @@ Tests: none yet
 ## How it shows
 
 The first reviews listed it, from the project's own documents and journal.
-[The last runs](../runs/scenarios-2027-01.md) say which scenarios were left out, and name three failures that were not traced. [Two planted bugs](../runs/planted-bugs-2027-01.md) are no longer caught, and 18 were not planted.
+[The last runs](../runs/scenarios-2027-01.md) say which scenarios were left out, and name three failures that were not traced. [The thirteenth check](../runs/promise-check-2027-01-m.md) names two more. [The planted bugs](../runs/planted-bugs-2027-01.md) are all caught, but not in one run on one commit.
+Nine tests with deadlines failed once, at a load average of 180 to 350 on 32 cores: three each of `machines::` and `repayment::`, two of `wallet::mistakes::` and one of `audit::`. They were not traced.
 
 ## Cause
 

@@ -20,3 +20,11 @@ That run was not traced, so this is inferred from its times. By reading, a reque
 
 Cutting every batch at once would cost each withdrawal up to a whole Payout's overhead. Nor would it end this, since one that is confirmed an instant before a block misses it anyway.
 So this is [K17](K17-no-block-survives.md) from the second block on: the 2 hours need a block that stands after the first.
+
+## What was tried
+
+A Keelchain block that found nobody queued gave its short batch to the first withdrawals that came. The test then passed, but failed again when its four came as two pairs.
+The rule also cut a batch between blocks whose 4,289 units of fees didn't pay for its Payout, which `at_any_load_most_withdrawals_are_batched_before_the_block_and_those_batches_pay_their_way` forbids. It was undone.
+
+Cutting any batch whose fees do pay would also pass the test. But that is a withdrawal or two of usual size, so busy blocks would use all 95 spare lanes in place of about 6 (reasoned).
+What would shrink the gap to one round trip at no cost in bytes is a Payout that grows by replacement, and that needs batches that aren't fixed.

@@ -1,7 +1,7 @@
 # N877: A cheat that proposes each new Keelchain block is given every migration
 
-Status: open
-Tests: `seed_3000788_a_coordinator_that_failed_a_migration_is_not_given_it_again` (expected to fail)
+Status: fixed
+Tests: `seed_3000788_a_coordinator_that_failed_a_migration_is_not_given_it_again`, `a_cheat_that_proposes_every_block_is_not_given_every_migration`
 
 ## How it shows
 
@@ -14,6 +14,6 @@ Its plan outlasts the fee's 12 blocks, and by the next fee it is no longer held 
 
 Real blocks come at random times, so three cheats of twelve would get about a quarter of the tries (reasoned).
 
-## What to try
+## Fix
 
-Give a migration to the coordinator that failed longest ago. Nobody waits on it, so it needn't go to the one that is known to be up.
+Once the proposer has ever failed a plan, the hash of Keelchain's tip draws a migration's coordinator. [Retrying a migration](../retrying-a-migration.md#who-coordinates) says why it isn't the one that failed longest ago.

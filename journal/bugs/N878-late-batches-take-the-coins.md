@@ -1,19 +1,21 @@
-# N878: Operators that are short of coins spend them on late batches, and small withdrawals miss their 2 hours
+# N878: When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
 
 Status: open
-Tests: `late_batches_leave_a_poor_operator_the_coins_for_one_that_is_in_time` (expected to fail)
+Tests: `an_operator_that_is_down_to_its_last_coin_pays_a_withdrawal_of_less` (expected to fail), `late_batches_leave_a_poor_operator_the_coins_for_one_that_is_in_time`, `a_poor_operator_splits_a_batch_with_a_coin_that_has_just_lost_a_race`, `poor_operators_each_pay_a_split_of_their_own_and_race_for_none`
 
 ## How it shows
 
-`check/thin-operators` passed at bb0feab3, and failed at d5af2fae: 392 of 867 withdrawals were late or reclaimed though some operator always held more than each. The scenario and the audit's excuse are unchanged. No coin was lost.
+`check/thin-operators` fails. At d5af2fae, 392 of 867 withdrawals were late or reclaimed though some operator always held more than each. In the latest run 45 were, each of under a coin. No coin was lost.
 
 ## Cause
 
-That run was not traced. The test shows one way, and the rest is by reading.
+[The larger causes are cured](../poor-operators.md). Two are left.
 
-[A split](../splitting-a-batch.md#who-goes-first) gives scarce coins to the smallest withdrawals that are still in time, but takes them only from one batch and the queue. With 31 lanes most waited in the queue. With [191](../spare-lanes.md) each is in some small batch, which can't be split for 4 blocks.
-Meanwhile operators pay or split the oldest, whose promise is already broken.
+- **The fee reserve.** An operator keeps 0.4 coin for fees, which the audit counts as coins that it has. It fronts them for a whole late batch, but not for a split. The test shows that.
+- **Coins stand idle after a reorg.** Three blocks in eight stand in this scenario, and an operator that holds 10 or 30 coins may pay next to nothing in the first one or two.
+  By reading, its one coin is locked to the small Payouts that the reorg undid, and it redoes those one a block. That has no test.
 
 ## What to try
 
-Have a poor operator keep its coins from late withdrawals while any that it can afford is still in time. Let one split take from every batch that has no offer.
+Have `last_resort` join the reserve for the smallest withdrawal that is in time. That leaves 0.09 coin that the audit counts and no Payout can use, so it can't end the failures alone.
+Keep a poor wallet in several pieces, so that a small Payout ties up a small one.

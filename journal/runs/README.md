@@ -28,11 +28,15 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of the wallets](review-of-wallets-2027-01.md) | January 2027: expiry, the wallets and history, under kills, halts and reorgs |
 | [A review of the work on speed](review-of-speed-work.md) | January 2027: dropped defences, quarantine and the ration |
 | [A review of withdrawals](review-of-withdrawals.md) | January 2027: attacks on spare lanes and partial Payouts |
+| [A review of splits](review-of-splits-2027-01.md) | January 2027: splits that take from other batches, which found N920 |
 | [A review of migration](review-of-migration.md) | January 2027: attacks on migrating by rescue, under each row of the trust table |
 | [A review of distance and size](review-of-distance-and-size.md) | January 2027: Keelchain's network, the members' channel, large states, and the tests that changed |
 | [A review of the manual](review-of-the-manual.md) | January 2027: 30 statements drawn at random, and five guides followed |
 | [A review of the last changes](review-of-the-last-changes.md) | January 2027: the trie's reuse, padded parts, reburied facts and large wallets, by reading |
+| [A review of wallets and restarts](review-of-wallets-and-restarts.md) | January 2027: the database of ids, proofs of whole blocks, the signing worker, and the tests that changed. It found N961 |
 | [Every wallet action, timed](wallet-timings.md) | January 2027: a new wallet, and one with 2,000 coins and 100,000 payments |
 | [Planted bugs](planted-bugs-2027-01.md) | January 2027: which of the 100 the tests still catch |
 | [An eleventh check of the promises](promise-check-2027-01-k.md) | January 2027: a verdict for each of 90 rows, and the upgrade from `bb0feab3` |
 | [The scenarios in January 2027](scenarios-2027-01.md) | Which passed, which failed and which were not run |
+| [A twelfth check of the promises](promise-check-2027-01-l.md) | January 2027: nine loaded runs and 16 experiments on new seeds, which found N900 |
+| [A thirteenth check of the promises](promise-check-2027-01-m.md) | January 2027: a verdict for each row, the fix of N900, quotes and starved nodes. It found N940 |

@@ -4,7 +4,19 @@ Each figure is of the commit that it names. [Testing](../../docs/internals/testi
 
 ## The simulation
 
-New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each, and over 4 at production's timing. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too.
+The newest seeds were run at `bc360ca7`, on one shared machine. None failed. None found [N920](../bugs/N920-splits-that-merge.md) either, which that commit has.
+
+| run | seeds |
+| --- | --- |
+| plain | 3020000..3024000 and 3029000..3030000 |
+| `--replacing` | 3024000..3025500 |
+| `--shifting` | 3025500..3027000 |
+| `--lending` | 3027000..3028500 |
+| `--production` | 3028500..3029000 and 3030000..3030250. We had planned 1,500, and cut that for time |
+| the search | games 3020000..3025000 |
+| at `7deafeca`, after later changes to splits and the state store | 3031000..3031600 plain, and 3031600..3031800 with `--replacing` |
+
+The seeds before those were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-seconds each, and over 4 at production's timing. The first two rows are of `d5af2fae` with padded parts and a draft of N840's fix. The others had N551's fix too.
 
 | run | seeds | failed |
 | --- | --- | --- |
@@ -15,7 +27,7 @@ New seeds were run on one shared machine, in the dev profile, at 0.6 to 1.2 CPU-
 | `--production` | 3008500..3010000, **stopped** after over 100 CPU-minutes, with an unknown number not run | 3009485 ([N881](../bugs/N881-every-escape-vetoed.md)) and 3009952 ([N882](../bugs/N882-a-migration-that-never-ends.md)) |
 | plain, in a release build with the last fixes | 3010000..3011500 | 3010005: a fee of 0.66 coin in a spike, with unsealed Takes. By its shape it paid for a Challenge, as in N876 |
 
-No failure lost a user's coins, and all are open.
+No failure lost a user's coins, and N877, N881 and N882 are now fixed.
 
 The last large campaign was at `284d526`, on 16 machines of 8 cores. No seed failed: 0..10000 plain and with `--production`, 0..2000 with each of `--replacing`, `--shifting` and `--lending`, and 100,000 games of the search.
 

@@ -3,12 +3,125 @@
 From `npm run timings -w clients/web`, one run each. [The journal](../wallet-timings.md) says what was changed.
 A cell has wall time / CPU time, in seconds, and for the client and the browser the longest that the event loop was blocked.
 
+## With libwally, and ids in a database
+
+Both runs are release builds on a shared machine with 32 cores. The first two columns are `5cf4ad15`, at a load average of 13 to 26.
+The last is from just before the fix of [N961](../bugs/N961-ids-of-another-history.md), at 140 to 420. Bold marks over 2 s of CPU. The 5,000 rows have 10 s of wall time.
+
+| command line | new | large | large, busy |
+| --- | ---: | ---: | ---: |
+| pay-batch, 5,000 mixed rows | 1.31 / 1.53 | – | – |
+| serve, 5,000 mixed rows, with its start and stop | 2.14 / 2.18 | – | – |
+| pay-batch, 10 rows | 0.21 / 0.18 | 0.79 / 0.86 | 0.93 / 0.42 |
+| statement, the first | 0.24 / 0.11 | **7.32 / 5.77** | **13.20 / 4.32** |
+| statement, again | 0.25 / 0.14 | 0.69 / 0.72 | 0.95 / 0.38 |
+| statement, the payee's first | 0.15 / 0.12 | **6.66 / 5.09** | **10.33 / 3.40** |
+| verify a statement | 0.08 / 0.10 | **3.64 / 2.04** | 6.52 / 1.04 |
+| reserves | 0.12 / 0.16 | 0.08 / 0.11 | 0.17 / 0.05 |
+| verify reserves | 0.09 / 0.11 | 0.06 / 0.09 | 0.18 / 0.05 |
+| addresses, 100 | 0.19 / 0.22 | 0.12 / 0.15 | 0.38 / 0.09 |
+| serve, start and stop | 0.21 / 0.20 | 0.21 / 0.23 | 0.33 / 0.12 |
+| new | 0.04 / 0.05 | 0.04 / 0.05 | 0.10 / 0.04 |
+| restore | 0.04 / 0.06 | 0.05 / 0.05 | 0.10 / 0.02 |
+| encrypt | 2.00 / 2.00 | 1.42 / 1.43 | 1.98 / 0.90 |
+| decrypt | 1.18 / 1.19 | 1.87 / 1.87 | 2.43 / 0.95 |
+| key | 0.03 / 0.04 | 0.05 / 0.06 | 0.07 / 0.03 |
+| descriptors | 0.05 / 0.08 | 0.07 / 0.08 | 0.16 / 0.06 |
+| balance | 0.06 / 0.09 | 0.19 / 0.13 | 0.22 / 0.07 |
+| send | 0.10 / 0.06 | 0.09 / 0.09 | 0.21 / 0.06 |
+| withdraw --quote | 0.06 / 0.06 | 0.08 / 0.09 | 0.26 / 0.07 |
+| withdraw | 0.09 / 0.08 | 0.10 / 0.10 | 0.29 / 0.07 |
+| status | 0.06 / 0.08 | 0.09 / 0.09 | 0.14 / 0.05 |
+| deposit, its address | 0.06 / 0.06 | 0.08 / 0.09 | 0.23 / 0.07 |
+| deposit | 0.06 / 0.07 | 0.12 / 0.11 | 0.27 / 0.07 |
+| bump | 0.06 / 0.07 | 0.12 / 0.10 | 0.32 / 0.08 |
+| cancel a deposit | 0.06 / 0.07 | 0.17 / 0.16 | 0.29 / 0.06 |
+| pay | 0.05 / 0.07 | 0.13 / 0.09 | 0.25 / 0.06 |
+| pay all | 0.08 / 0.09 | 0.18 / 0.15 | 0.67 / 0.12 |
+| pay most, as a PSBT | 0.05 / 0.07 | 0.13 / 0.10 | 0.31 / 0.06 |
+| broadcast that | 0.05 / 0.06 | 0.11 / 0.09 | 0.16 / 0.05 |
+| refund | 0.05 / 0.06 | 0.10 / 0.14 | 0.29 / 0.13 |
+| cancel a withdrawal | 0.09 / 0.10 | 0.11 / 0.10 | 0.18 / 0.06 |
+| reclaim | 0.08 / 0.09 | 0.12 / 0.12 | 0.36 / 0.13 |
+| send --id, a new one | 0.08 / 0.07 | failed | 1.29 / 0.26 |
+| send --id, the oldest | 0.07 / 0.08 | – | 0.61 / 0.25 |
+| policy set | 0.07 / 0.08 | – | 0.44 / 0.09 |
+| policy show | 0.06 / 0.06 | – | 0.21 / 0.05 |
+| send --unsigned | 0.08 / 0.11 | – | 0.27 / 0.06 |
+| sign | 0.04 / 0.04 | – | 0.09 / 0.04 |
+| submit | 0.07 / 0.08 | – | 0.16 / 0.05 |
+| rotate | 0.07 / 0.07 | – | 0.42 / 0.06 |
+
+| client | new | large | large, busy |
+| --- | ---: | ---: | ---: |
+| fromMnemonic | 0.03 / 0.03 / 0.04 | 0.05 / 0.07 / 0.06 | 0.08 / 0.06 / 0.09 |
+| encryptWords | 1.09 / 1.29 / 1.10 | 1.10 / 1.34 / 1.11 | 0.94 / 0.71 / 0.96 |
+| decryptWords | 0.93 / 1.14 / 0.93 | 1.09 / 1.28 / 1.10 | 1.62 / 0.76 / 1.62 |
+| balance | 0.01 / 0.01 / 0.01 | 0.01 / 0.01 / 0.01 | 0.04 / 0.02 / 0.03 |
+| keelchainHoldings | 0.02 / 0.03 / 0.02 | 0.08 / 0.08 / 0.02 | 0.22 / 0.07 / 0.04 |
+| depositAddress | 0.06 / 0.06 / 0.02 | 0.05 / 0.05 / 0.03 | 0.25 / 0.08 / 0.13 |
+| descriptors | 0.02 / 0.02 / 0.03 | 0.03 / 0.04 / 0.03 | 0.09 / 0.04 / 0.07 |
+| deposits | 0.03 / 0.02 / 0.03 | 0.01 / 0.01 / 0.02 | 0.05 / 0.01 / 0.04 |
+| withdrawals | 0.01 / 0.01 / 0.01 | 0.01 / 0.01 / 0.01 | 0.04 / 0.01 / 0.04 |
+| payments | 0.01 / 0.01 / 0.01 | 0.01 / 0.01 / 0.01 | 0.04 / 0.01 / 0.02 |
+| resume | 0.00 / 0.00 / 0.01 | 0.00 / 0.00 / 0.01 | 0.00 / 0.00 / 0.01 |
+| news, to its coins | 0.05 / 0.03 / 0.06 | 0.05 / 0.07 / 0.03 | 0.13 / 0.05 / 0.10 |
+| history.transfers | 0.08 / 0.05 / 0.01 | 0.26 / 0.25 / 0.04 | 0.43 / 0.15 / 0.04 |
+| history.payments, 1,000 | 0.01 / 0.01 / 0.01 | 0.62 / 0.66 / 0.04 | 1.12 / 0.45 / 0.07 |
+| send | 0.02 / 0.02 / 0.02 | 0.02 / 0.02 / 0.02 | 0.07 / 0.01 / 0.02 |
+| withdrawalMax | 0.02 / 0.03 / 0.02 | 0.02 / 0.02 / 0.01 | 0.04 / 0.01 / 0.02 |
+| withdraw | 0.07 / 0.02 / 0.02 | 0.07 / 0.02 / 0.02 | 0.07 / 0.01 / 0.02 |
+| deposit | 0.09 / 0.10 / 0.05 | 0.12 / 0.14 / 0.03 | 0.45 / 0.16 / 0.07 |
+| speedUp | 0.06 / 0.07 / 0.02 | 0.16 / 0.19 / 0.04 | 0.49 / 0.18 / 0.11 |
+| pay | 0.04 / 0.05 / 0.03 | 0.10 / 0.09 / 0.03 | 0.32 / 0.10 / 0.09 |
+| dropped | 0.01 / 0.01 / 0.01 | 0.07 / 0.04 / 0.02 | 0.13 / 0.03 / 0.04 |
+| giveUp | 0.05 / 0.05 / 0.03 | 0.11 / 0.24 / 0.02 | 0.36 / 0.11 / 0.09 |
+| refund | 0.03 / 0.04 / 0.02 | 0.03 / 0.03 / 0.02 | 0.05 / 0.02 / 0.03 |
+| paymentMax | 0.02 / 0.02 / 0.01 | 0.09 / 0.06 / 0.03 | 0.11 / 0.04 / 0.03 |
+| paymentFee, of all | 0.06 / 0.18 / 0.04 | 0.10 / 0.12 / 0.04 | 0.19 / 0.09 / 0.07 |
+| pay all | 0.06 / 0.09 / 0.04 | **1.87 / 2.47 / 0.10** | **5.49 / 2.29 / 0.29** |
+| paymentMax, after that | 0.01 / 0.01 / 0.01 | 0.11 / 0.09 / 0.02 | 0.33 / 0.23 / 0.08 |
+| pay all, as a PSBT | 0.04 / 0.04 / 0.03 | 0.19 / 0.20 / 0.08 | 0.46 / 0.14 / 0.18 |
+| broadcast that | 0.03 / 0.04 / 0.02 | **1.51 / 2.11 / 0.10** | 3.94 / 1.76 / 0.23 |
+| cancel | 0.02 / 0.02 / 0.02 | 0.02 / 0.01 / 0.02 | 0.04 / 0.01 / 0.01 |
+| reclaim | 0.02 / 0.02 / 0.02 | 0.02 / 0.01 / 0.02 | 0.07 / 0.01 / 0.04 |
+
+| browser | new | large | large, busy |
+| --- | ---: | ---: | ---: |
+| restore | 0.86 / 1.27 / 0.17 | 0.95 / 1.51 / 0.21 | 1.29 / 1.05 / 0.23 |
+| reload | 0.55 / 1.05 / 0.12 | 0.76 / 1.46 / 0.14 | 1.11 / 0.93 / 0.37 |
+| save descriptors | 0.12 / 0.16 / 0.00 | 0.09 / 0.12 / 0.00 | 0.13 / 0.08 / 0.00 |
+| encrypt | 0.93 / 1.36 / 0.00 | 1.44 / 1.36 / 0.00 | 1.00 / 0.85 / 0.00 |
+| lock | 0.08 / 0.07 / 0.00 | 0.08 / 0.06 / 0.00 | 0.08 / 0.05 / 0.00 |
+| unlock | 1.46 / 1.92 / 0.00 | 1.45 / 1.94 / 0.00 | 1.67 / 1.25 / 0.00 |
+| receive | 0.11 / 0.16 / 0.00 | 0.11 / 0.16 / 0.00 | 0.14 / 0.07 / 0.00 |
+| review a transfer | 0.26 / 0.25 / 0.00 | 0.20 / 0.19 / 0.00 | 0.29 / 0.13 / 0.00 |
+| send | 0.20 / 0.27 / 0.00 | 0.22 / 0.29 / 0.00 | 0.36 / 0.21 / 0.00 |
+| review a withdrawal | 0.33 / 0.32 / 0.00 | 0.27 / 0.26 / 0.00 | 0.40 / 0.21 / 0.00 |
+| withdraw | 0.21 / 0.29 / 0.00 | 0.13 / 0.17 / 0.00 | 0.37 / 0.31 / 0.00 |
+| deposit, its address | 0.43 / 0.68 / 0.00 | 0.36 / 0.62 / 0.00 | 0.66 / 0.57 / 0.00 |
+| review a deposit | 0.16 / 0.20 / 0.00 | 0.30 / 0.31 / 0.00 | 0.51 / 0.33 / 0.00 |
+| deposit | 0.26 / 0.35 / 0.00 | 0.32 / 0.37 / 0.00 | 0.55 / 0.44 / 0.00 |
+| speed it up | 1.06 / 1.08 / 0.00 | 0.89 / 0.92 / 0.00 | 1.83 / 1.42 / 0.00 |
+| refund | 0.25 / 0.30 / 0.00 | 0.37 / 0.42 / 0.00 | 0.56 / 0.41 / 0.00 |
+| pay | 0.23 / 0.30 / 0.00 | 0.25 / 0.29 / 0.00 | 0.48 / 0.38 / 0.00 |
+| Max | 0.12 / 0.13 / 0.00 | 0.22 / 0.25 / 0.00 | 0.31 / 0.17 / 0.00 |
+| review paying all | 0.12 / 0.14 / 0.00 | 0.23 / 0.26 / 0.00 | 0.35 / 0.27 / 0.00 |
+| pay all | 0.22 / 0.29 / 0.00 | **2.01 / 3.32 / 0.07** | **2.15 / 2.39 / 0.10** |
+| cancel a withdrawal | 0.33 / 0.41 / 0.00 | 0.30 / 0.39 / 0.00 | 0.55 / 0.50 / 0.00 |
+| reclaim | 0.31 / 0.39 / 0.00 | 0.27 / 0.35 / 0.00 | 0.31 / 0.29 / 0.00 |
+
+The quieter run failed at the large wallet's `send --id`, and left out the seven rows after it. The script had rewritten the wallet's file in JavaScript, which rounded a 64-bit number in it, so the wallet refused its database.
+In the busy run the 5,000 rows took 6.17 s from a file, and **10.99 s** through the service.
+
+## The first round
+
 "Before" is `d5af2fae` in a release build, at a load average of 130 to 500 on 32 cores. "After" is the dev profile, at about 100.
 So the wall times can't be compared, and the CPU times only roughly. CPU time leaves out the nodes'.
 The client's and the browser's later figures for spending every coin, and for broadcasting that PSBT, are of a sighash that [was not kept](../wallet-timings.md#tried-and-left).
 A dash was not measured. The large wallet's earlier run left out `pay all`, which had failed in the run before, and ended at the browser's.
 
-## The command line
+### The command line
 
 | action | new, before | new, after | large, before | large, after |
 | --- | ---: | ---: | ---: | ---: |
@@ -50,7 +163,7 @@ A dash was not measured. The large wallet's earlier run left out `pay all`, whic
 | submit | 0.22 / 0.03 | 0.04 / 0.03 | – | 0.14 / 0.07 |
 | rotate | 0.29 / 0.04 | 0.06 / 0.04 | – | **2.57 / 2.34** |
 
-## The client
+### The client
 
 | action | new, before | new, after | large, before | large, after |
 | --- | ---: | ---: | ---: | ---: |
@@ -86,7 +199,7 @@ A dash was not measured. The large wallet's earlier run left out `pay all`, whic
 | cancel | 0.17 / 0.04 / 0.08 | 0.02 / 0.01 / 0.01 | – | 0.04 / 0.03 / 0.02 |
 | reclaim | 0.08 / 0.03 / 0.05 | 0.03 / 0.01 / 0.02 | – | 0.07 / 0.01 / 0.02 |
 
-## The browser
+### The browser
 
 | action | new, before | new, after | large, before | large, after |
 | --- | ---: | ---: | ---: | ---: |

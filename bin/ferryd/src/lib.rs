@@ -77,6 +77,11 @@ impl Command {
     /// Runs it to its end. Only `doctor` chooses its own exit code.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            // It is nearly always idle, and huge pages would be a third of its memory.
+            Self::Watcher(_) => allocator::be_frugal(),
+            _ => allocator::be_frugal_once_large(),
+        }
+        match self {
             Self::Sequencer(Sequencer { config, command }) => match command {
                 None => sequencer::main(&config),
                 Some(command) => block_on(sequencer::cli::run(&config, command)),

@@ -18,6 +18,16 @@ export function accountOf(key: Hex, network: Kind): string {
 
 /** The key in an account. Throws if it is mistyped, for another kind of network, or not one person's. */
 export function keyOf(account: string, network: Kind): Hex {
+  const key = accountBytes(account, network);
+  // All zeros, for one, is a key that anyone can sign for.
+  if (!ed25519.utils.isValidPublicKey(key) || ed25519.Point.fromBytes(key, true).isSmallOrder()) {
+    throw new FerryError("nobody can own that account: check where it came from");
+  }
+  return hex.encode(key);
+}
+
+/** As {@link keyOf}, for an account that is not to be paid: whether anybody can own it is slow to check. */
+export function accountBytes(account: string, network: Kind): Uint8Array {
   const start = `${prefixOf(network)}1`;
   if (!/^t?quay1/i.test(account)) {
     throw new FerryError(`that is not a Quay account, which begins with ${start}`);
@@ -30,9 +40,5 @@ export function keyOf(account: string, network: Kind): Hex {
   if (accountOf(hex.encode(key), network) !== account.toLowerCase()) {
     throw new FerryError(`that account is for another network: this one's begin with ${start}`);
   }
-  // All zeros, for one, is a key that anyone can sign for.
-  if (!ed25519.utils.isValidPublicKey(key) || ed25519.Point.fromBytes(key, true).isSmallOrder()) {
-    throw new FerryError("nobody can own that account: check where it came from");
-  }
-  return hex.encode(key);
+  return key;
 }

@@ -1,6 +1,7 @@
 // An indexer's history. `payments` and `transfers` are proven, and the rest is its word: see docs/guides/history.md.
 
-import { keyOf } from "./accounts.ts";
+import { hex } from "@scure/base";
+import { accountBytes } from "./accounts.ts";
 import { checkHistory } from "./answers.ts";
 import {
   demand,
@@ -14,6 +15,7 @@ import { checkGoesOn, paymentsAfter, placeOf } from "./payments.ts";
 import type { Quay, Status } from "./quay/client.ts";
 import { Node } from "./quay/nodes.ts";
 import { requestId } from "./quay/requests.ts";
+import { WholeBlocks } from "./quay/whole-blocks.ts";
 import type { Hex, Network } from "./types.ts";
 
 /** A transfer's proof that came with it, and so needn't be asked for. */
@@ -226,6 +228,7 @@ export class History {
   readonly #urls: string[];
   /** The block of each request that was lately proven to be accepted. */
   readonly #proven = new Map<Hex, number>();
+  readonly #wholeBlocks: WholeBlocks;
 
   constructor(
     urls: string[],
@@ -233,6 +236,7 @@ export class History {
     private readonly quay: Quay,
   ) {
     this.#urls = urls.map((url) => url.replace(/\/+$/, ""));
+    this.#wholeBlocks = new WholeBlocks(quay);
   }
 
   /** The pages that a txid, outpoint, address, account, request, withdrawal or block has. */
@@ -264,7 +268,7 @@ export class History {
    * made up for by any that has it. It throws rather than pass a block that no indexer has, or a
    * payment that none can prove.
    *
-   * With `trustIndexers` nothing is proven. That saves a call for each payment, and lists those whose
+   * With `trustIndexers` nothing is proven. That saves the calls for proofs, and lists those whose
    * proofs are gone. It is off by default because an indexer could then make payments up. Turn it on
    * only if every one of `index_urls` is yours. See journal/proven-payments.md.
    */
@@ -337,9 +341,10 @@ export class History {
     demand(transfer.kind === "transfer" && from === from.toLowerCase(), "the transfer is misspelt");
     // The encoding takes either kind of number.
     const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
-    const action = { transfer: { to: keyOf(to, this.network), amount, memo } };
+    const keyOf = (account: string) => hex.encode(accountBytes(account, this.network));
+    const action = { transfer: { to: keyOf(to), amount, memo } };
     const id = requestId({
-      account: keyOf(from, this.network),
+      account: keyOf(from),
       nonce,
       expiry_s,
       fee,
@@ -349,6 +354,8 @@ export class History {
     demand(id === request, `the transfer is not what request ${request} says`);
     let height = this.#proven.get(id);
     if (height === undefined) {
+      const indexer = () => new Node(firstUrl ?? this.#urls[0]!, AbortSignal.timeout(PATIENCE_MS));
+      if (!given && (await this.#wholeBlocks.accepts(transfer.height, id, indexer))) return true;
       const outcome = await (given
         ? this.quay.checkOutcome(given.node, id, given.status)
         : this.#outcome(id, firstUrl));

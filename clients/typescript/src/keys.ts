@@ -7,8 +7,10 @@ import { wordlist } from "@scure/bip39/wordlists/english.js";
 import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
 import { FerryError } from "./errors.ts";
+import { type Answer, inBulk, type StartWorker } from "./keelchain/bulk.ts";
 import { type FirstKey, firstKeyOf, TEST_VERSIONS } from "./keelchain/descriptors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
+import type { Spent } from "./keelchain/sighash.ts";
 import type { Hex } from "./types.ts";
 import { mnemonicIn } from "./words.ts";
 
@@ -82,13 +84,24 @@ export class Keys {
 
   /** Spends a coin at `address`. */
   signPayment(sighash: Uint8Array): Uint8Array {
-    this.#tweakedSecret ??= taprootTweakPrivKey(this.#secret());
-    return schnorr.sign(sighash, this.#tweakedSecret);
+    return schnorr.sign(sighash, this.#paymentSecret());
+  }
+
+  /** Spends many such coins, in a worker. */
+  signPayments(unsigned: Uint8Array, spent: Spent[], start?: StartWorker): Promise<Answer<"sign">> {
+    return inBulk(
+      { name: "sign", given: { unsigned, spent, secret: this.#paymentSecret() } },
+      start,
+    );
   }
 
   /** Spends a deposit by its refund leaf. */
   signRefund(sighash: Uint8Array): Uint8Array {
     return schnorr.sign(sighash, this.#secret());
+  }
+
+  #paymentSecret(): Uint8Array {
+    return (this.#tweakedSecret ??= taprootTweakPrivKey(this.#secret()));
   }
 
   #secret(): Uint8Array {

@@ -11,6 +11,7 @@ import {
 import { demand, FerryError } from "./errors.ts";
 import { AnnouncementReader } from "./keelchain/announcements.ts";
 import { History } from "./history.ts";
+import type { StartWorker } from "./keelchain/bulk.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import { Quay } from "./quay/client.ts";
 import { Indexers, NoAnswer, type Node } from "./quay/nodes.ts";
@@ -38,6 +39,11 @@ interface Walk {
 export interface Options {
   /** Whether to call a replaced sequencer's successor at the URL that it announced. By default it does. */
   followsSeats?: boolean;
+  /**
+   * For browsers: starts a worker that runs `@ferrybridge/client/signing-worker`. Without one, paying
+   * from 1,700 coins takes 40 s in place of one. Node finds that script by itself.
+   */
+  signingWorker?: StartWorker;
   /** Keeps the floor, the rosters and unanswered requests across runs. Memory, unless given. */
   storage?: Storage;
   /** How long a call goes on trying. 30 seconds, unless given. */
@@ -60,6 +66,7 @@ export class Reader {
   readonly storage: Storage;
   readonly network: api.Network;
   readonly params: api.Params;
+  readonly signingWorker?: StartWorker;
   readonly #indexers: Indexers;
   /** By the list, and the cursor at which it goes on. */
   readonly #walks = new Map<string, Walk>();
@@ -85,6 +92,7 @@ export class Reader {
     this.rosters = new Rosters(published, storage);
     this.announcementReader = new AnnouncementReader(this.keelchain, published);
     this.storage = storage;
+    this.signingWorker = options.signingWorker;
     this.network = published.network;
     this.params = published.settings.params;
   }

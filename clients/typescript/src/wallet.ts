@@ -12,6 +12,7 @@ import {
   UnansweredError,
 } from "./errors.ts";
 import { type Holdings, holdingsOf } from "./keelchain/balance.ts";
+import type { StartWorker } from "./keelchain/bulk.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
 import { Payer } from "./keelchain/payer.ts";
 import {
@@ -284,10 +285,10 @@ export class Wallet {
 
   /** Sends the transaction that was exported as `txid`, now that its PSBT is signed. */
   async broadcast(txid: Hex, psbt: string | Uint8Array): Promise<Hex> {
-    const transaction = await signedAs(txid, psbt);
+    const transaction = await signedAs(txid, psbt, this.bridge.signingWorker);
     const isRefund = transaction.getInput(0).sequence === this.bridge.params.refund_blocks;
     if (!isRefund) return this.#payer.inTurn((payer) => payer.sendSigned(transaction));
-    await this.bridge.keelchain.send(hex.encode(transaction.extract()));
+    await this.bridge.keelchain.send(transaction.hex);
     return txid;
   }
 
@@ -609,8 +610,8 @@ export class Wallet {
   }
 }
 
-async function signedAs(txid: Hex, psbt: string | Uint8Array) {
-  const transaction = await finalized(psbt);
+async function signedAs(txid: Hex, psbt: string | Uint8Array, start?: StartWorker) {
+  const { transaction } = await finalized(psbt, start);
   if (transaction.id === txid) return transaction;
   throw new FerryError("that PSBT is of another transaction");
 }

@@ -40,7 +40,7 @@ function trie(paths: Uint8Array[], wanted: Uint8Array, depth = 0): [Uint8Array, 
   return [node(halves[0]![0], halves[1]![0], 0), siblings];
 }
 
-function proofOf(id: string, landed: TransferItem[]) {
+export function proofOf(id: string, landed: TransferItem[]) {
   const height = landed.find((it) => it.request === id)?.height;
   if (height === undefined) return null;
   const block = landed.filter((it) => it.height === height).map((it) => pathOf(raw32(it.request)));

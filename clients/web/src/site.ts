@@ -5,6 +5,7 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { chosenNode } from "./model/saved.ts";
 import { ask, type Devnet } from "./model/server.ts";
+import { startWorker } from "./workers.ts";
 
 const REAL_BLOCK_MS = 600_000;
 /** A read that takes longer counts as an outage. A request goes on being sent again after it. */
@@ -33,11 +34,12 @@ export async function loadSite(): Promise<Site> {
   const index_urls = served.index_urls?.map((path) => location.origin + path) ?? [];
   const parameters = { ...served, quay_urls, index_urls, keelchain_url };
   const isDevnet = parameters.network.devnet;
-  const devnet = isDevnet ? await ask<Devnet>("devnet") : null;
+  // The page does without the controls, which a proxy may hide.
+  const devnet = isDevnet ? await ask<Devnet>("devnet").catch(() => null) : null;
   // The page may call no other origin than its own.
   const options = { storage: localStorage, timeoutMs: PATIENCE_MS, followsSeats: false };
   return {
-    bridge: new Bridge(parameters, options),
+    bridge: new Bridge(parameters, { ...options, signingWorker: () => startWorker("signing.js") }),
     parameters,
     hasControls: devnet !== null,
     blockMs: isDevnet ? (devnet?.block_ms ?? null) : REAL_BLOCK_MS,

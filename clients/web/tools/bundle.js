@@ -14,6 +14,7 @@ const { outputFiles, metafile } = await build({
   entryPoints: [
     { in: "src/main.tsx", out: "app" },
     { in: "src/wallet/encryption-worker.ts", out: "encryption" },
+    { in: "../typescript/src/signing-worker.ts", out: "signing" },
     { in: "src/styles/index.css", out: "app" },
   ],
   outdir: folder,
@@ -22,6 +23,8 @@ const { outputFiles, metafile } = await build({
   format: "esm",
   target: "es2022",
   conditions: ["source"],
+  // libwally looks for it in `window`, which a worker lacks.
+  define: { "window.crypto": "crypto" },
   loader: { ".woff2": "file" },
   assetNames: "font",
   legalComments: "none",
@@ -35,6 +38,8 @@ for (const name of readdirSync(join(home, "static"))) {
   const text = `${readFileSync(join(home, "static", name), "utf8")}<!-- ${NOTICE} -->\n`;
   files.set(join(folder, name), Buffer.from(text));
 }
+const wally = new URL(import.meta.resolve("wallycore/libwally_wasm/wallycore.wasm"));
+files.set(join(folder, "wallycore.wasm"), readFileSync(wally));
 files.set(join(folder, "licences.txt"), Buffer.from(licences(Object.keys(metafile.inputs))));
 
 if (process.argv.includes("--check")) {
@@ -50,7 +55,9 @@ function licences(inputs) {
   const roots = inputs.flatMap((path) => path.match(/.*node_modules\/(@[^/]+\/)?[^/]+/)?.[0] ?? []);
   const texts = roots.map((root) => {
     const name = readdirSync(resolve(home, root)).find((it) => /^licen[cs]e/i.test(it));
-    const text = readFileSync(resolve(home, root, name), "utf8").trim();
+    const read = (file) => readFileSync(resolve(home, root, file), "utf8");
+    const { author, license } = JSON.parse(read("package.json"));
+    const text = name ? read(name).trim() : `Copyright ${author}. Licence: ${license}.`;
     return `== ${root.split("node_modules/").pop()} ==\n\n${text}`;
   });
   return `${[NOTICE, ...[...new Set(texts)].sort()].join("\n\n")}\n`;

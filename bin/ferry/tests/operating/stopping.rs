@@ -52,7 +52,15 @@ async fn an_indexer_starts_again_on_a_full_disk() {
     let is_decided = async || !cluster.is_running(indexer) || cluster.health(indexer).await.is_ok();
     until(is_decided, |it| *it).await;
     assert!(cluster.is_running(indexer), "the indexer has ended");
-    assert!(cluster.health(indexer).await.unwrap().alarms.contains_key("disk_failed"));
+    let waiting = cluster.health(indexer).await.unwrap();
+    assert!(waiting.alarms.contains_key("disk_failed"));
+    assert!(!waiting.ready);
+    let answer = reqwest::get(format!("{}/v1/withdrawals/0", cluster.url(indexer))).await.unwrap();
+    assert_eq!(answer.status(), 503);
+    assert_eq!(answer.headers()["access-control-allow-origin"], "*");
+    let problem: serde_json::Value = answer.json().await.unwrap();
+    assert_eq!(problem["code"], "behind");
+    assert!(problem["message"].as_str().unwrap().contains("disk_failed"), "{problem}");
 
     cluster.set_writable(indexer, true).unwrap();
     let health = async || cluster.health(indexer).await.ok();

@@ -8,6 +8,7 @@ import type { Keys } from "../keys.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
+import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
 import { scriptOf } from "./scripts.ts";
 import {
@@ -35,6 +36,7 @@ interface Context {
   storage: Storage;
   network: Network;
   params: Params;
+  signingWorker?: StartWorker;
 }
 
 /** What a payer needs to know from its wallet. */
@@ -68,7 +70,8 @@ export class Payer {
   }
 
   async signAndSend(draft: Draft): Promise<Hex> {
-    return this.#send(await signed(this.owner.keys, draft));
+    const transaction = await signed(this.owner.keys, draft, this.bridge.signingWorker);
+    return this.#send(sentPaymentOf(transaction));
   }
 
   /** Sends what an outside wallet signed, if it is as safe now as when it was exported. */
@@ -82,7 +85,7 @@ export class Payer {
       this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
       return sent.txid;
     }
-    if (spender && this.#replacements.get(sent.txid) === spender) return this.#send(transaction);
+    if (spender && this.#replacements.get(sent.txid) === spender) return this.#send(sent);
     if (spender) {
       const how =
         spender === sent.txid
@@ -93,12 +96,12 @@ export class Payer {
     const isCancellation =
       sent.payee === hex.encode(this.#script) &&
       standing.lost.some((it) => it.isGivenUp && excludes(sent, it, standing));
-    if (isCancellation) return this.#send(transaction);
+    if (isCancellation) return this.#send(sent);
     const { reserved, replaced } = await this.#check(sent.payee);
     if (sent.coins.some((it) => reserved.has(it))) throw new FerryError(ADVANCED);
     const missed = replaced.find((it) => it.txid !== sent.txid && !excludes(sent, it, standing));
     if (missed) throw outdated(`it could be mined beside the earlier ${missed.txid}`);
-    return this.#send(transaction);
+    return this.#send(sent);
   }
 
   async draft(address: string, amount: number, feeMax = Infinity): Promise<Draft> {
@@ -190,8 +193,7 @@ export class Payer {
   }
 
   /** A node may have taken a transaction though it said no, or said nothing. */
-  async #send(transaction: Transaction): Promise<Hex> {
-    const sent = sentPaymentOf(transaction);
+  async #send(sent: SentPayment): Promise<Hex> {
     this.#unburied.put({ ...sent, isGivenUp: true });
     await this.sendAgain(sent);
     return sent.txid;

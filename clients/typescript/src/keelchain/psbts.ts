@@ -10,30 +10,38 @@ import {
   type TransactionInput,
   type TransactionOutput,
 } from "@scure/btc-signer/psbt.js";
-import { VarBytes } from "@scure/btc-signer/script.js";
+import { RawOutput, VarBytes } from "@scure/btc-signer/script.js";
 import { FerryError } from "../errors.ts";
 import { mapPaced } from "../pacing.ts";
-import { sighashOf } from "./sighash.ts";
+import { BULK_PSBT_BYTES_MIN, inBulk, type StartWorker } from "./bulk.ts";
+import { sighashOf, type Spent } from "./sighash.ts";
 
 const MAGIC = "70736274ff";
-const [UNSIGNED_TRANSACTION_KEY, END_OF_MAP] = ["0100", "00"];
+const [UNSIGNED_TRANSACTION_KEY, WITNESS_UTXO_KEY, END_OF_MAP] = ["0100", "0101", "00"];
 const UNITS_A_VBYTE_MAX = 25_000;
+const NO_PSBT = "that is not in the format of a PSBT";
+const NO_FEE = "that PSBT's fee is unknown: it lacks the coins that pay for its outputs";
 const NOT_SIGNED =
   "that is not a PSBT in which every input is signed, with a good signature of it all";
 /** Some finalizers leave a part of an input's taproot fields behind, which no longer fit its script. */
 const OPTIONS = { allowUnknownInputs: true, allowUnknownOutputs: true, disableScriptCheck: true };
 
-/** A PSBT of version 0. The library's encoder of a whole one is slow once it has many inputs. */
+/** A PSBT of version 0, whose inputs differ only in what they spend. The library is slow with many. */
 export function psbtOf(
   unsigned: Uint8Array,
-  inputs: TransactionInput[],
+  { spent, shared }: { spent: Spent[]; shared: TransactionInput },
   outputs: TransactionOutput[],
 ): Uint8Array {
+  const rest = PSBTInputCoder.encode(shared as Parameters<typeof PSBTInputCoder.encode>[0]);
   return concatBytes(
     hex.decode(MAGIC + UNSIGNED_TRANSACTION_KEY),
     VarBytes.encode(unsigned),
     hex.decode(END_OF_MAP),
-    ...inputs.map((it) => PSBTInputCoder.encode(it as Parameters<typeof PSBTInputCoder.encode>[0])),
+    ...spent.flatMap((it) => [
+      hex.decode(WITNESS_UTXO_KEY),
+      VarBytes.encode(RawOutput.encode(it)),
+      rest,
+    ]),
     ...outputs.map((it) =>
       PSBTOutputCoder.encode(it as Parameters<typeof PSBTOutputCoder.encode>[0]),
     ),
@@ -44,30 +52,41 @@ export function psbtOf(
  * The transaction in a signed PSBT, finalized or not: a file's bytes, or text in base64 or
  * hexadecimal. Each signature is checked, and must cover the whole transaction.
  */
-export async function finalized(psbt: string | Uint8Array): Promise<Transaction> {
-  const transaction = orRefused("that is not in the format of a PSBT", () =>
-    Transaction.fromPSBT(bytesOf(psbt), OPTIONS),
-  );
-  const inputs = Array.from({ length: transaction.inputsLength }, (_, at) =>
-    transaction.getInput(at),
-  );
+export async function finalized(
+  psbt: string | Uint8Array,
+  start?: StartWorker,
+): Promise<{ transaction: Transaction; fee: bigint }> {
+  const given = orRefused(NO_PSBT, () => bytesOf(psbt));
+  const isBulk = given.length >= BULK_PSBT_BYTES_MIN;
+  const fromWorker = isBulk ? await inBulk({ name: "finalize", given }, start) : null;
+  if (fromWorker === false) throw new FerryError(NOT_SIGNED);
+  const { whole, fee } = fromWorker ?? (await finalizedHere(given));
+  if (fee < 0n) throw new FerryError(NO_FEE);
+  const transaction = Transaction.fromRaw(whole, OPTIONS);
+  if (fee > UNITS_A_VBYTE_MAX * transaction.vsize)
+    throw new FerryError(`that PSBT's fee is over ${UNITS_A_VBYTE_MAX} units a vbyte`);
+  return { transaction, fee };
+}
+
+async function finalizedHere(psbt: Uint8Array): Promise<{ whole: Uint8Array; fee: bigint }> {
+  const read = orRefused(NO_PSBT, () => Transaction.fromPSBT(psbt, OPTIONS));
+  const inputs = Array.from({ length: read.inputsLength }, (_, at) => read.getInput(at));
   const spent = inputs.flatMap((input) => input.witnessUtxo ?? []);
-  if (spent.length < inputs.length || transaction.fee < 0n)
-    throw new FerryError("that PSBT's fee is unknown: it lacks the coins that pay for its outputs");
-  const sighash = sighashOf(transaction, spent);
-  await mapPaced(inputs, (input, at) =>
+  if (spent.length < inputs.length || read.fee < 0n) throw new FerryError(NO_FEE);
+  const witnesses = await mapPaced(inputs, (input, at) => {
+    if (!input.finalScriptWitness) orRefused(NOT_SIGNED, () => read.finalizeIdx(at));
+    return read.getInput(at).finalScriptWitness ?? [];
+  });
+  const sighash = sighashOf(read, spent);
+  await mapPaced(witnesses, ([signature, leaf], at) =>
     orRefused(NOT_SIGNED, () => {
-      if (!input.finalScriptWitness) transaction.finalizeIdx(at);
-      const [signature, leaf] = transaction.getInput(at).finalScriptWitness!;
       const message = sighash(at, signature!.length === 64 ? SigHash.DEFAULT : SigHash.ALL, leaf);
       // A refund leaf begins by pushing its key, and an output ends with its own.
       const key = leaf ? leaf.slice(1, 33) : spent[at]!.script.slice(2);
       if (!schnorr.verify(signature!.slice(0, 64), message, key)) throw new Error("it is false");
     }),
   );
-  if (transaction.fee > UNITS_A_VBYTE_MAX * transaction.vsize)
-    throw new FerryError(`that PSBT's fee is over ${UNITS_A_VBYTE_MAX} units a vbyte`);
-  return transaction;
+  return { whole: read.toBytes(true, true), fee: read.fee };
 }
 
 function bytesOf(psbt: string | Uint8Array): Uint8Array {

@@ -8,11 +8,13 @@ type WholeType = typeof SigHash.DEFAULT | typeof SigHash.ALL;
 /** With no `leaf`, the input is spent by its key. */
 type Sighash = (input: number, type: WholeType, leaf?: Uint8Array) => Uint8Array;
 
-/** `spent` has the output that each input spends. */
-export function sighashOf(
-  transaction: Transaction,
-  spent: { script: Uint8Array; amount: bigint }[],
-): Sighash {
+/** The output that an input spends. */
+export interface Spent {
+  script: Uint8Array;
+  amount: bigint;
+}
+
+export function sighashOf(transaction: Transaction, spent: Spent[]): Sighash {
   const [scripts, amounts] = [spent.map((it) => it.script), spent.map((it) => it.amount)];
   return (input, type, leaf) =>
     transaction.preimageWitnessV1(input, scripts, type, amounts, undefined, leaf);

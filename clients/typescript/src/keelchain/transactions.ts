@@ -5,11 +5,12 @@ import { base64, hex } from "@scure/base";
 import { RawTx, SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
 import { RawPSBTV0, type TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
-import { equalBytes } from "@scure/btc-signer/utils.js";
+import { equalBytes, sha256x2 } from "@scure/btc-signer/utils.js";
 import { FerryError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import { mapPaced } from "../pacing.ts";
 import type { Hex } from "../types.ts";
+import { BULK_INPUTS_MIN, type StartWorker } from "./bulk.ts";
 import { psbtOf } from "./psbts.ts";
 import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
 import { sighashOf } from "./sighash.ts";
@@ -64,8 +65,7 @@ function spentBy({ coins, script }: Spending) {
   return coins.map(({ value }) => ({ script, amount: BigInt(value) }));
 }
 
-/** It goes by way of bytes, since the library's `addInput` looks at every earlier input. */
-function build({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[][]): Transaction {
+function encoded({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[][]): Uint8Array {
   const inputs = from.coins.map(({ txid, vout }) => ({
     txid: hex.decode(txid),
     index: vout,
@@ -74,7 +74,12 @@ function build({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[][
   }));
   const paid = outputs.map(({ script, value }) => ({ script, amount: BigInt(value) }));
   const whole = { version: 2, lockTime, inputs, outputs: paid, witnesses, segwitFlag: !!witnesses };
-  return Transaction.fromRaw(RawTx.encode(whole), { allowUnknownInputs: true });
+  return RawTx.encode(whole);
+}
+
+/** It goes by way of bytes, since the library's `addInput` looks at every earlier input. */
+function build(draft: Draft, witnesses?: Uint8Array[][]): Transaction {
+  return Transaction.fromRaw(encoded(draft, witnesses), { allowUnknownInputs: true });
 }
 
 function withSignatures(draft: Draft, signatureOf: (input: number) => Uint8Array): Transaction {
@@ -87,16 +92,22 @@ function withSignatures(draft: Draft, signatureOf: (input: number) => Uint8Array
 }
 
 export function txidOf(draft: Draft): Hex {
-  return build(draft).id;
+  return hex.encode(sha256x2(encoded(draft)).reverse());
 }
 
-export async function signed(keys: Keys, draft: Draft): Promise<Transaction> {
+export async function signed(keys: Keys, draft: Draft, start?: StartWorker): Promise<Transaction> {
   const { coins, deposit } = draft.from;
-  const sighash = sighashOf(build(draft), spentBy(draft.from));
-  const signatures = await mapPaced(coins, (_, at) => {
-    const message = sighash(at, SigHash.DEFAULT, deposit?.refundLeaf);
-    return deposit ? keys.signRefund(message) : keys.signPayment(message);
-  });
+  const signHere = () => {
+    const sighash = sighashOf(build(draft), spentBy(draft.from));
+    return mapPaced(coins, (_, at) => {
+      const message = sighash(at, SigHash.DEFAULT, deposit?.refundLeaf);
+      return deposit ? keys.signRefund(message) : keys.signPayment(message);
+    });
+  };
+  const isBulk = !deposit && coins.length >= BULK_INPUTS_MIN;
+  const fromWorker =
+    isBulk && (await keys.signPayments(encoded(draft), spentBy(draft.from), start));
+  const signatures = fromWorker || (await signHere());
   return withSignatures(draft, (at) => signatures[at]!);
 }
 
@@ -129,10 +140,10 @@ export function exported(keys: Keys, draft: Draft): Unsigned {
   draft.outputs.forEach(({ script }, at) => {
     if (equalBytes(script, ownScript)) sample.updateOutput(at, own);
   });
-  const [{ inputs, outputs }, whole] = [RawPSBTV0.decode(sample.toPSBT()), build(draft)];
-  const each = spentBy(draft.from).map((witnessUtxo) => ({ ...inputs[0], witnessUtxo }));
-  const psbt = psbtOf(whole.unsignedTx, each, outputs);
-  return { psbt: base64.encode(psbt), txid: whole.id };
+  const { inputs, outputs } = RawPSBTV0.decode(sample.toPSBT());
+  const { witnessUtxo: _, ...shared } = inputs[0]!;
+  const psbt = psbtOf(encoded(draft), { spent: spentBy(draft.from), shared }, outputs);
+  return { psbt: base64.encode(psbt), txid: txidOf(draft) };
 }
 
 /** `feeRate` is in units for 1,000 vbytes. */

@@ -61,7 +61,9 @@ export class Node {
     }
     if (status === 200) return answer;
     if (wire >= 0 && wire !== WIRE) throw new OtherWire(wire);
-    if (status === 404 || answer?.code === "archived") return null;
+    if (["not_found", "archived"].includes(answer?.code)) return null;
+    if (status === 404)
+      throw new NoAnswer("something other than Quay's API, such as a proxy, answers 404");
     const message = wordsIn(answer?.message);
     const isClosed = status === 410 && answer?.code !== "pruned";
     if (isClosed || [400, 413, 422].includes(status)) throw new RejectedError(message);

@@ -2,6 +2,8 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
+import { demand } from "../errors.ts";
+import { mapPaced } from "../pacing.ts";
 import type { Hex } from "../types.ts";
 import { byte, digest, join, raw32, Reader, varint } from "./codec.ts";
 
@@ -56,6 +58,25 @@ function node(left: Uint8Array, right: Uint8Array, isLeaf: boolean): Uint8Array 
   return hash;
 }
 
+function isRight(path: Uint8Array, depth: number): boolean {
+  return (path[depth >> 3]! & (0x80 >> (depth & 7))) !== 0;
+}
+
+/** The root of the trie that has just these rows. */
+export async function rootOf(rows: { key: Uint8Array; value: Uint8Array }[]): Promise<Hex> {
+  const all = await mapPaced(rows, ({ key, value }) => {
+    const path = pathOf(key);
+    return { path, hash: node(path, sha256(value), true) };
+  });
+  const above = (leaves: typeof all, depth: number): Uint8Array => {
+    if (leaves.length <= 1) return leaves[0]?.hash ?? new Uint8Array(32);
+    demand(depth < 256, "a key is listed twice");
+    const half = (side: boolean) => leaves.filter((it) => isRight(it.path, depth) === side);
+    return node(above(half(false), depth + 1), above(half(true), depth + 1), false);
+  };
+  return hex.encode(above(all, 0));
+}
+
 /** Whether the trie under `root` has `value` for `key`, where null means no value. */
 export function shows(proof: Proof, root: Hex, key: Uint8Array, value: Uint8Array | null): boolean {
   const path = pathOf(key);
@@ -70,8 +91,7 @@ export function shows(proof: Proof, root: Hex, key: Uint8Array, value: Uint8Arra
   if (proof.siblings.length > 256) return false;
   for (let depth = proof.siblings.length - 1; depth >= 0; depth--) {
     const sibling = raw32(proof.siblings[depth]!);
-    const isRight = path[depth >> 3]! & (0x80 >> (depth & 7));
-    below = isRight ? node(sibling, below, false) : node(below, sibling, false);
+    below = isRight(path, depth) ? node(sibling, below, false) : node(below, sibling, false);
   }
   return hex.encode(below) === root;
 }

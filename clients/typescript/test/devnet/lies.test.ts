@@ -80,10 +80,12 @@ test("a read never goes back, even for a later run of the program", async (conte
 
 test("a node that denies a withdrawal is not believed", async (context) => {
   const { id } = (await victim.withdrawals()).items[0]!;
-  const denier = await serve(context, async (call) =>
-    call.url.pathname.includes("withdrawals") ? { status: 404, json: {} } : forward(honest, call),
-  );
-  await assert.rejects(through([denier], 2_000).withdrawal(id), UnreachableError);
+  for (const json of [{}, { code: "not_found" }]) {
+    const denier = await serve(context, async (call) =>
+      call.url.pathname.includes("withdrawals") ? { status: 404, json } : forward(honest, call),
+    );
+    await assert.rejects(through([denier], 2_000).withdrawal(id), UnreachableError);
+  }
 });
 
 test("a request whose answer is lost is kept, and resuming pays it once", async (context) => {

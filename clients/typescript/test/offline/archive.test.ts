@@ -89,7 +89,7 @@ for (const [lie, tell] of lies) {
 
 test("a crossing that Quay has forgotten comes from an indexer, or is null", async (context) => {
   const forgetful = await serve(context, async ({ url, body }) => {
-    if (url.pathname !== "/v1/rows") return { status: 404, json: {} };
+    if (url.pathname !== "/v1/rows") return { status: 404, json: { code: "not_found" } };
     const { head, keys, values } = oldest.proof;
     const asked = JSON.parse(body).map((key: string) => values[keys.indexOf(key)]);
     return { status: 200, json: { head, values: asked } };

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { hex } from "@scure/base";
 import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
 import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
@@ -54,7 +53,7 @@ test("a payment whose coin another program spends is dropped, unless that pays i
     const { psbt } = await wallet().paymentPsbt(payee, 5e7);
     await wallet().pay(shop, 1e8);
     chain.mempool = [];
-    await bridge().keelchain.send(hex.encode((await finalized(signedElsewhere(psbt))).extract()));
+    await bridge().keelchain.send((await finalized(signedElsewhere(psbt))).transaction.hex);
     for (const blocks of [0, 1, params.burial_blocks, 1]) {
       chain.mine(blocks);
       assert.equal((await wallet().dropped()).length, payee === shop ? 0 : 1);

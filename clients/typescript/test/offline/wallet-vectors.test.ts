@@ -20,9 +20,9 @@ const READERS: Record<string, (text: string) => object> = {
     return { key: hex.encode(key), address, fingerprint, path: origin.path };
   },
   psbts: async (text) => {
-    const { id, fee } = await finalized(text);
-    assert.equal((await finalized(new TextEncoder().encode(text))).id, id);
-    return { txid: id, fee: Number(fee) };
+    const { transaction, fee } = await finalized(text);
+    assert.equal((await finalized(new TextEncoder().encode(text))).transaction.id, transaction.id);
+    return { txid: transaction.id, fee: Number(fee) };
   },
 };
 

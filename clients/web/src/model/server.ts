@@ -65,8 +65,8 @@ export async function ask<T>(path: string, body?: unknown): Promise<T | null> {
       throw new Error("this site's server doesn't answer");
     },
   );
-  if (answer.status === 404) return null;
   const json = await jsonOf(answer).catch(() => null);
+  if (!answer.ok && json?.code === "not_found") return null;
   if (!answer.ok || !json) throw new Error(json?.message ?? `the server said ${answer.status}`);
   return json;
 }

@@ -2,23 +2,10 @@
 
 import { FerryError } from "@ferrybridge/client";
 import type { Answer, Job } from "./encryption-worker.ts";
-
-const SCRIPT = "encryption.js";
-
-interface ScriptPolicy {
-  createScriptURL(url: string): string;
-}
-
-declare global {
-  var trustedTypes: { createPolicy(name: string, rules: ScriptPolicy): ScriptPolicy } | undefined;
-}
-
-/** The page takes a script's address only from a policy, and this one gives no other. */
-const rules: ScriptPolicy = { createScriptURL: () => SCRIPT };
-const policy = globalThis.trustedTypes?.createPolicy("encryption", rules) ?? rules;
+import { startWorker } from "../workers.ts";
 
 /** It starts with the page, so that a wallet can be unlocked after the site has gone down. */
-const worker = new Worker(policy.createScriptURL(SCRIPT), { type: "module" });
+const worker = startWorker("encryption.js");
 const failure = new Promise<Answer>((resolve) => {
   worker.onerror = () => resolve({ complaint: "a part of this page didn't load, so reload it" });
 });

@@ -72,11 +72,18 @@ export class Devnet {
     return JSON.parse((await running).stdout);
   }
 
+  /** Starts `ferry wallet serve` with the wallet file of this name. */
+  async walletService(name: string, tokenFile: string) {
+    const line = await this.#firstLineOf([
+      ...["wallet", "--wallet", join(this.folder, `${name}.json`), "--network", this.networkFile],
+      ...["serve", "--json", "--listen", "127.0.0.1:0", "--token-file", tokenFile],
+    ]);
+    const service = this.#children.at(-1)!;
+    return { url: JSON.parse(line).url as string, stop: () => stop(service) };
+  }
+
   async stop(): Promise<void> {
-    for (const child of this.#children.filter((child) => child.exitCode === null)) {
-      child.kill("SIGINT");
-      await once(child, "exit");
-    }
+    for (const child of this.#children) await stop(child);
     rmSync(this.folder, { recursive: true, force: true });
   }
 
@@ -88,4 +95,8 @@ export class Devnet {
     for await (const line of createInterface(child.stdout)) return line;
     throw new Error(`ferry ${command[0]} ended before it was ready: ${await complaints}`);
   }
+}
+
+async function stop(child: ChildProcess): Promise<void> {
+  if (child.kill("SIGINT")) await once(child, "exit");
 }

@@ -45,6 +45,8 @@ export class CommandLine {
   /** The wallet's key no longer acts for its account after this. */
   async handOver(): Promise<void> {
     const { account, shop } = this.subject;
+    await this.#run(`send 0.01 ${shop} --id third`, { label: "send --id, a new one" });
+    await this.#run(`send 0.01 ${shop} --id first`, { label: "send --id, the oldest" });
     await this.#run(`policy set --threshold 1 --owner ${account}`, { label: "policy set" });
     await this.#run("policy show", { label: "policy show" });
     await this.#run(`send 0.01 ${shop} --unsigned request.json`, { label: "send --unsigned" });

@@ -1,6 +1,7 @@
 // A wallet to be timed, on a devnet that mines only when it is told to.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -15,6 +16,8 @@ const DEPOSIT_UNITS = 10 * COIN_UNITS;
 /** Too little to be swept. */
 const STRAY_UNITS = 40_000;
 const OUTPUTS_A_GIFT = 1_000;
+/** The most that a wallet's file holds. */
+const IDS_IN_THE_FILE = 1_000;
 const POLL_MS = 500;
 
 export interface Size {
@@ -50,14 +53,19 @@ export class Subject {
   }
 
   /** Gives it its balance and its past, in the wallet file `subject`. */
-  async grow(): Promise<void> {
+  async grow(units = DEPOSIT_UNITS): Promise<void> {
     await this.devnet.control("setpace", "on_demand", 0);
     await this.devnet.wallet("subject", ["restore"], this.words);
-    await this.#give(await this.#wallet.depositAddress(), DEPOSIT_UNITS);
+    await this.#give(await this.#wallet.depositAddress(), units);
     while ((await this.#wallet.balance()) === 0) await this.mine(1);
     if (this.size.payments > 0) {
       await this.devnet.wallet("subject", ["pay-batch", this.sheet(this.size.payments)]);
-      await this.#rememberIds();
+      const send = (id: string) =>
+        this.devnet.wallet("subject", ["send", "0.01", this.shop, "--id", id]);
+      await send("first");
+      this.#inventIds(this.size.payments - IDS_IN_THE_FILE);
+      await send("second");
+      this.#inventIds(IDS_IN_THE_FILE);
     }
     await this.refill();
   }
@@ -122,15 +130,16 @@ export class Subject {
     return this.mine(reclaim_blocks + 2 * burial_blocks);
   }
 
-  /** Fills its file as if each past payment had had an `--id`. Running that many commands takes hours. */
-  async #rememberIds(): Promise<void> {
-    await this.devnet.wallet("subject", ["send", "0.01", this.shop, "--id", "first"]);
+  /**
+   * Adds ids to its file, as that many commands would in hours. The next command with an `--id` moves
+   * them to the database, which in life one command in 1,000 does.
+   */
+  #inventIds(count: number): void {
     const file = JSON.parse(readFileSync(this.file("subject.json"), "utf8"));
-    const { named } = file.networks[this.bridge.network.id];
-    const [first] = Object.values(named);
-    for (let count = 1; count < this.size.payments; count++)
-      named[count.toString(16).padStart(64, "0")] = first;
-    writeFileSync(this.file("subject.json"), JSON.stringify(file, null, 2));
+    const { recent } = file.networks[this.bridge.network.id].named;
+    const [first] = Object.values(recent);
+    while (count-- > 0) recent[randomBytes(32).toString("hex")] = first;
+    writeFileSync(this.file("subject.json"), JSON.stringify(file));
   }
 
   /** Mines slowly enough that none of them times out. */

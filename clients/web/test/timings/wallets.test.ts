@@ -6,6 +6,7 @@ import { inWorld } from "../support/world.ts";
 import { Client } from "./client.ts";
 import { CommandLine } from "./command-line.ts";
 import { WebWallet } from "./page.ts";
+import { payRows, UNITS_FOR_ROWS } from "./rows.ts";
 import { HEADING } from "./stopwatch.ts";
 import { type Size, Subject } from "./subject.ts";
 
@@ -13,6 +14,14 @@ const SIZES: Size[] = [
   { name: "new", coins: 1, payments: 0 },
   { name: "large", coins: 2_000, payments: 100_000 },
 ];
+
+test("5,000 mixed rows are paid from a file, and through the service", (t) =>
+  inWorld(t, async ({ devnet }) => {
+    const subject = new Subject(devnet, SIZES[0]!);
+    await subject.grow(UNITS_FOR_ROWS);
+    console.log(HEADING);
+    await payRows(subject);
+  }));
 
 for (const size of SIZES) {
   test(`every action succeeds on a ${size.name} wallet`, (t) =>

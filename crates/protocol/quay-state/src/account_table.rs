@@ -9,7 +9,7 @@ mod shard;
 
 use std::{
     collections::{BTreeMap, btree_map},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use itertools::{EitherOrBoth, Itertools};
@@ -22,7 +22,7 @@ use crate::{
     table::{Entries, Stored, canonical},
     wallet_rows::{Layered, WalletTable},
 };
-use layer::{Place, Row, SHARDS, path_of, shard_of, within_shard};
+use layer::{Layer, Place, Row, SHARDS, path_of, shard_of, within_shard};
 use shard::Shard;
 
 /// A map by account, shared between a state and its forks. Only this crate can change its rows. They
@@ -36,12 +36,13 @@ pub struct AccountTable<V, const PREFIX: u8> {
     len: usize,
 }
 
+/// The shards, and the large layer that was last merged into a new one: see [`Shard::push`].
 #[derive(Clone)]
-struct Shards<V, const PREFIX: u8>([Shard<V, PREFIX>; SHARDS]);
+struct Shards<V, const PREFIX: u8>([Shard<V, PREFIX>; SHARDS], Weak<Layer<V>>);
 
 impl<V, const PREFIX: u8> Default for AccountTable<V, PREFIX> {
     fn default() -> Self {
-        let shards = Arc::new(Shards(std::array::from_fn(|_| Shard(Vec::new()))));
+        let shards = Arc::new(Shards(std::array::from_fn(|_| Shard(Vec::new())), Weak::new()));
         Self { written: BTreeMap::new(), shards, len: 0 }
     }
 }
@@ -178,7 +179,8 @@ impl<V: Clone, const PREFIX: u8> Shards<V, PREFIX> {
     /// Adds sorted rows as the newest.
     fn push(self: &mut Arc<Self>, rows: impl IntoIterator<Item = Row<V>>) {
         for (shard, rows) in &rows.into_iter().chunk_by(|(place, _)| shard_of(place.start)) {
-            Arc::make_mut(self).0[shard].push(shard, rows.collect());
+            let Self(shards, replaced) = Arc::make_mut(self);
+            shards[shard].push(shard, rows.collect(), replaced);
         }
     }
 
@@ -298,8 +300,7 @@ impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
             return Ok(());
         }
         let place = Place::of(PREFIX, id);
-        let number = shard_of(place.start);
-        let shard = &mut Arc::make_mut(&mut self.shards).0[number];
+        let shard = &mut Arc::make_mut(&mut self.shards).0[shard_of(place.start)];
         if let [only] = &mut shard.0[..]
             && only.rows().last().is_none_or(|(last, _)| *last < place)
             && let Some(only) = Arc::get_mut(only)
@@ -308,7 +309,7 @@ impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
             only.extend(|rows| rows.push((place, Some(value))));
         } else {
             self.len += usize::from(shard.get(&place).is_none());
-            shard.push(number, vec![(place, Some(value))]);
+            self.shards.push([(place, Some(value))]);
         }
         Ok(())
     }

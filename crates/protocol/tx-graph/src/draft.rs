@@ -1,5 +1,7 @@
 //! A transaction between being derived and being sent, while it gathers its signatures.
 
+use std::ops::Range;
+
 use bitcoin::{
     Amount, FeeRate, OutPoint, Psbt, Script, TapNodeHash, TapSighash, TapSighashType, Transaction,
     TxIn, TxOut, Txid, XOnlyPublicKey,
@@ -119,6 +121,14 @@ impl Draft {
         self.messages_where(|input| input.names(key), |_| TapSighashType::Default)
     }
 
+    /// Those of [`Draft::messages`] whose places are in `range`, without hashing the others.
+    pub fn messages_in(&self, key: &XOnlyPublicKey, range: Range<usize>) -> Vec<Message> {
+        let mut places = 0..range.end;
+        let is_wanted =
+            |input: &Input| input.names(key) && places.next().is_some_and(|it| it >= range.start);
+        self.messages_where(is_wanted, |_| TapSighashType::Default)
+    }
+
     /// Adds signatures on [`Draft::messages`], unchecked: see [`signing::verify`].
     pub fn attach(mut self, key: &XOnlyPublicKey, signatures: &[Signature]) -> Result<Self, Error> {
         let named =
@@ -229,7 +239,7 @@ impl Draft {
 
     fn messages_where(
         &self,
-        wanted: impl Fn(&Input) -> bool,
+        mut wanted: impl FnMut(&Input) -> bool,
         type_in: impl Fn(&Leaf) -> TapSighashType,
     ) -> Vec<Message> {
         let prevouts: Vec<_> = self.inputs.iter().map(|input| &input.prevout).collect();

@@ -24,12 +24,13 @@ use axum::{Json, Router, middleware};
 pub use bridge::{DepositState, DepositView, WithdrawalState, WithdrawalView};
 pub use json::{docs, openapi};
 use node_runtime::Monitor;
-use quay_client::wire::MAX_CALL_BYTES;
+use quay_client::wire::{Code, MAX_CALL_BYTES};
 use replica::Replica;
 pub use sink::{Sink, TurnedAway};
 use tower_http::cors::CorsLayer;
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::error::ApiError;
 use crate::readiness::Readiness;
 use crate::service::Service;
 
@@ -41,6 +42,22 @@ const PREFLIGHT_AGE: Duration = Duration::from_secs(3_600);
 /// All routes, `/health` and `/metrics` included. The others answer 503 until `monitor` is ready.
 pub fn router(replica: Replica, sink: Arc<dyn Sink>, monitor: &Monitor) -> Router {
     router_with(replica, sink, monitor, None, OpenApiRouter::new())
+}
+
+/// What a node serves while it waits to start: `/health`, `/metrics`, and 503 for any other path, so
+/// that callers try another node. A 404 would tell them that what they seek doesn't exist.
+pub fn waiting_router(monitor: &Monitor) -> Router {
+    let (health, monitor) = (monitor.router(), monitor.clone());
+    let refuse = async move || {
+        let problems = monitor.health().problems().join(", and ");
+        ApiError::new(Code::Behind, format!("this node has not started: it {problems}"))
+    };
+    Router::new().fallback(refuse).layer(any_page_may_call()).merge(health)
+}
+
+/// No call carries a cookie or a password, so a page can do nothing that its author can't.
+fn any_page_may_call() -> CorsLayer {
+    CorsLayer::permissive().max_age(PREFLIGHT_AGE)
 }
 
 /// As [`router`], with an index of the archive, and `more` routes that only this kind of node has.
@@ -63,8 +80,7 @@ pub fn router_with(
     let docs = json::reference::routes(&document);
     json.route("/openapi.json", get(async move || Json(document)))
         .fallback(unrouted::answer)
-        // No call carries a cookie or a password, so a page can do nothing that its author can't.
-        .layer(CorsLayer::permissive().max_age(PREFLIGHT_AGE))
+        .layer(any_page_may_call())
         .merge(docs)
         .merge(binary)
         .merge(monitor.router())

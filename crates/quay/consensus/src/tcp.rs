@@ -176,3 +176,6 @@ pub fn start(
     }
     .boxed()
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,11 +13,13 @@ use store::Store;
 pub(crate) use crate::saved_state::{copy_rows, discard, handovers, whole_header};
 use crate::{
     Executed, Head, Options, StoreError,
-    saved_state::{self, Written},
+    saved_state::{self, REFRESHED_ONE_IN, Written},
 };
 
-/// The log grows by this fraction of the state between checkpoints at least, since each writes about that much.
-const STATE_FRACTION: u64 = 16;
+/// A start loads about so many bytes of state in the time that it takes to replay one of the log.
+const LOADED_A_REPLAYED_BYTE: u64 = 16;
+/// The log grows by this fraction of the state between checkpoints at least, to bound their writes.
+const STATE_FRACTION: u64 = 64;
 
 pub(crate) struct Checkpoints {
     store: Arc<Store>,
@@ -30,6 +32,8 @@ pub(crate) struct Checkpoints {
     written: [Written; 2],
     /// How much the log has grown since the last checkpoint was started.
     pub(crate) logged_bytes: u64,
+    /// How much it had grown before that, since the last checkpoint that refreshed a shard.
+    unrefreshed_bytes: u64,
     /// Stretches this replica's interval, so that sequencers don't all load their disks at once.
     stagger_percent: u64,
     /// A hook that is shown each state before it is saved.
@@ -58,6 +62,7 @@ impl Checkpoints {
             saving: None,
             written: Default::default(),
             logged_bytes: 0,
+            unrefreshed_bytes: 0,
             stagger_percent: 100 + random.unwrap_or(0) % 50,
             inspect: Arc::new(|_| {}),
         };
@@ -73,8 +78,10 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_due(&self, head: &Head, options: &Options) -> bool {
-        let interval_bytes =
-            options.checkpoint_bytes.max(head.header().state_bytes / STATE_FRACTION);
+        let state_bytes = head.header().state_bytes;
+        let left_bytes =
+            options.checkpoint_bytes.saturating_sub(state_bytes / LOADED_A_REPLAYED_BYTE);
+        let interval_bytes = left_bytes.max(state_bytes / STATE_FRACTION);
         self.saving.is_none() && self.logged_bytes * 100 / self.stagger_percent >= interval_bytes
     }
 
@@ -86,7 +93,13 @@ impl Checkpoints {
         in_background: bool,
     ) -> Result<(), StoreError> {
         self.wait()?;
-        self.logged_bytes = 0;
+        // So refreshing never writes more than the log does.
+        self.unrefreshed_bytes += std::mem::take(&mut self.logged_bytes);
+        let refreshes =
+            self.unrefreshed_bytes >= head.header().state_bytes / u64::from(REFRESHED_ONE_IN);
+        if refreshes {
+            self.unrefreshed_bytes = 0;
+        }
         let certified = head.certified().expect("every head after the genesis has a certificate");
         let (store, state) = (self.store.clone(), head.state().clone());
         let (copy, inspect) = (self.copy.clone(), self.inspect.clone());
@@ -94,7 +107,8 @@ impl Checkpoints {
         let task = move || {
             inspect(&state);
             for (store, last) in [store].into_iter().chain(copy).zip(&mut written) {
-                *last = saved_state::write(&store, last, (&certified, &state), &succession)?;
+                *last =
+                    saved_state::write(&store, last, (&certified, &state), &succession, refreshes)?;
             }
             Ok((certified.header.height, written))
         };

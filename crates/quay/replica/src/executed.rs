@@ -79,7 +79,9 @@ pub struct Built {
 }
 
 impl Executed {
-    pub(crate) fn loaded(header: Header, state: State, tree: Option<Tree>) -> Self {
+    pub(crate) fn loaded(header: Header, mut state: State, tree: Option<Tree>) -> Self {
+        // No row holds the date, and requests are screened by it.
+        state.time_ms = header.time_ms;
         let (digest, tree) = (header.digest(), tree.map_or_else(OnceLock::new, OnceLock::from));
         Self {
             digest,
@@ -92,10 +94,9 @@ impl Executed {
         }
     }
 
-    /// The same state, which doesn't keep the block in memory.
-    pub(crate) fn without_block(&self) -> Self {
-        let (header, state, tree) = (self.header.clone(), self.state.clone(), self.tree.clone());
-        Self { header, state, tree, applied: None, ..*self }
+    /// Its state, which keeps neither the block nor the trie in memory.
+    pub(crate) fn shared_state(&self) -> Arc<State> {
+        self.state.clone()
     }
 
     pub(crate) fn converted(self, is_converted: bool) -> Self {

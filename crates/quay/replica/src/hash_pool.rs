@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// Fewer rows than this are hashed sooner than another thread wakes.
 const SHARED_ROWS_MIN: usize = 1024;
@@ -10,6 +10,9 @@ const SHARED_ROWS_MIN: usize = 1024;
 const WAKING_ROWS_MIN: usize = 4096;
 /// A fixed number, since many nodes may share a machine.
 const THREADS: usize = 4;
+/// A whole state of so many rows is worth threads of its own, one for each core up to the most.
+const WIDE_ROWS_MIN: usize = if cfg!(test) { 256 } else { 2_000_000 };
+const WIDE_THREADS_MAX: usize = 16;
 
 /// Started by the first large block. A node that can have no more threads does without.
 static HASH_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
@@ -38,6 +41,18 @@ pub(crate) fn each<T: Send>(rows: usize, items: &mut [T], job: &(impl Fn(&mut T)
         both(rows, || each(rows / 2, left, job), || each(rows / 2, right, job));
     } else {
         items.iter_mut().for_each(job);
+    }
+}
+
+/// As [`each`], for work on a whole state. A node is of no use until that is done, so a large one takes every core.
+pub(crate) fn each_widely<T: Send>(rows: usize, items: &mut [T], job: &(impl Fn(&mut T) + Sync)) {
+    let wide_pool = (rows >= WIDE_ROWS_MIN).then(|| {
+        let threads = std::thread::available_parallelism().ok()?.get().min(WIDE_THREADS_MAX);
+        ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "loading".into()).build().ok()
+    });
+    match wide_pool.flatten() {
+        Some(pool) => pool.install(|| items.par_iter_mut().with_max_len(1).for_each(job)),
+        None => each(rows, items, job),
     }
 }
 

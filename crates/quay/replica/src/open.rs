@@ -1,11 +1,11 @@
 //! Starting up: the checkpoint, or else a final state or the genesis, then the log replayed on top.
 
-use std::{borrow::Borrow, path::Path, sync::Arc};
+use std::{borrow::Borrow, path::Path, sync::Arc, thread};
 
 use params::formats;
 use parking_lot::Mutex;
 use quay_proof::{Certificate, Committees, Succession};
-use quay_state::{Execution, Genesis, Header, QuayHeight, State, bridge::Upgrades};
+use quay_state::{Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades};
 use redb::StorageBackend;
 use store::Store;
 use tokio::sync::{broadcast, watch};
@@ -31,12 +31,20 @@ struct Files {
     checkpoint: Arc<Store>,
     /// The checkpoint's copy.
     copy: Option<Arc<Store>>,
+    /// What the genesis file hashes to.
+    network: Network,
 }
 
 impl Files {
-    fn open(folder: &Path) -> Result<Self, StoreError> {
+    /// Each file is read whole and checked, so that is done side by side. The log comes before the
+    /// checkpoints, since it shows whether the folder is another process's or another release's.
+    fn open(folder: &Path, genesis: &Genesis, has_copy: bool) -> Result<Self, StoreError> {
         let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
-        Ok(Self { log: Log(open("blocks")?), checkpoint: open("checkpoint")?, copy: None })
+        let copy = || has_copy.then(|| open("checkpoint-copy")).transpose();
+        let stores = || open("blocks").map(|log| (log, side_by_side(|| open("checkpoint"), copy)));
+        let (stores, network) = side_by_side(stores, || genesis.network());
+        let (log, (checkpoint, copy)) = stores?;
+        Ok(Self { log: Log(log), checkpoint: checkpoint?, copy: copy?, network })
     }
 
     /// Puts the copy in the checkpoint's place, if that is damaged or too old for the log and the
@@ -67,7 +75,7 @@ impl Replica {
         genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        Self::open_files(Files::open(folder)?, folder, genesis, options)
+        Self::open_files(Files::open(folder, genesis.borrow(), false)?, folder, genesis, options)
     }
 
     /// Like [`Replica::open`], for a node that can't take another's word for the state. It writes
@@ -78,16 +86,15 @@ impl Replica {
         genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let files = Files::open(folder)?;
-        let copy = Arc::new(Store::open_in(folder, "checkpoint-copy", formats::REPLICA)?);
-        let files = Files { copy: Some(copy.clone()), ..files };
+        let files = Files::open(folder, genesis.borrow(), true)?;
         let replica = Self::open_files(files, folder, genesis, options)?;
         // The copy follows the first file, so an owner who moves that and the log away starts afresh.
         let first = &replica.0.checkpoint;
-        if checkpoints::whole_header(first)? != checkpoints::whole_header(&copy)?
-            || !copy.is_whole()?
+        if let Some(copy) = &replica.0.checkpoint_copy
+            && (checkpoints::whole_header(first)? != checkpoints::whole_header(copy)?
+                || !copy.is_whole()?)
         {
-            checkpoints::copy_rows(first, &copy)?;
+            checkpoints::copy_rows(first, copy)?;
         }
         Ok(replica)
     }
@@ -127,18 +134,18 @@ impl Replica {
         options: Options,
     ) -> Result<Self, StoreError> {
         let (log, checkpoint) = (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?));
-        Self::load(Files { log, checkpoint, copy: None }, None, genesis, options)?.checked()
+        let files = Files { log, checkpoint, copy: None, network: genesis.network() };
+        Self::load(files, None, genesis, options)?.checked()
     }
 
     fn load(
-        Files { log, checkpoint, copy }: Files,
+        Files { log, checkpoint, copy, network }: Files,
         folder: Option<&Path>,
         genesis: &Genesis,
         options: Options,
     ) -> Result<Self, StoreError> {
         let logged_rules = log.rules()?;
         Upgrades::at(logged_rules).check_known(options.known_rules())?;
-        let network = genesis.network();
         if options.pretend_rules.is_some() && !network.devnet {
             return Err(StoreError::Pretending);
         }
@@ -198,17 +205,31 @@ impl Replica {
         })))
     }
 
-    /// Builds the trie of the state that was loaded, and checks its root.
+    /// Builds the trie of the state that was loaded, and checks its root. The genesis has none to
+    /// check, and its trie waits for block 1, since a node that takes a snapshot never needs it.
     fn checked(self) -> Result<Self, StoreError> {
         let head = self.head();
-        let (tree, header) = (head.executed.tree(), head.header());
-        let is_named = (tree.root(), tree.size_bytes()) == (header.state_root, header.state_bytes);
+        let (tree, header) =
+            ((head.height() > QuayHeight::GENESIS).then(|| head.executed.tree()), head.header());
+        let is_named = tree.is_some_and(|it| {
+            (it.root(), it.size_bytes()) == (header.state_root, header.state_bytes)
+        });
         if head.is_provable() && !is_named {
             return Err(StoreError::damaged("replaying the log gives another state root"));
         }
         self.0.log.write(&[], self.oldest())?;
         Ok(self)
     }
+}
+
+/// Runs `other` on a thread of its own, or after `own` if the process can have no more.
+fn side_by_side<A, B: Send>(own: impl FnOnce() -> A, other: impl Fn() -> B + Sync) -> (A, B) {
+    thread::scope(|scope| {
+        let started = thread::Builder::new().spawn_scoped(scope, &other);
+        let own = own();
+        let joined = started.map_or_else(|_| Ok(other()), |thread| thread.join());
+        (own, joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })
 }
 
 /// The final state of the earlier release, if the folder was converted, or else the genesis.

@@ -35,8 +35,8 @@ pub struct Options {
     pub old_blocks_after: QuayHeight,
     /// The most that is kept of those. The oldest go first.
     pub old_blocks_bytes: u64,
-    /// The least that the log grows between checkpoints. It must also grow by a sixteenth of the
-    /// state's size. A restart executes those blocks again.
+    /// How much the log grows between checkpoints. A restart executes those blocks again. A sixteenth of
+    /// the state's size is taken off, for the time that loading it takes, but a 64th of it always remains.
     pub checkpoint_bytes: u64,
     /// Whether checkpoints are written on a thread of their own. A simulator has no threads.
     pub background_checkpoints: bool,

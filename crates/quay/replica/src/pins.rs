@@ -40,8 +40,8 @@ struct Pin {
 
 impl Pin {
     fn new(head: &Head) -> Option<Self> {
-        let (pieces, offered_ms) = (Arc::new(Pieces::of(head)), head.header().time_ms);
         let certified = head.certified().filter(|_| head.is_provable())?;
+        let (pieces, offered_ms) = (Arc::new(Pieces::of(head)), head.header().time_ms);
         Some(Self { head: certified, pieces, used_at: head.height(), offered_ms })
     }
 

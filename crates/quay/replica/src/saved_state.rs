@@ -22,9 +22,9 @@ const HEADER: [u8; 8] = [0; 8];
 const OTHER_ROWS: LayerName = [0; 3];
 /// Just under a power of two, which the store rounds a large value up to.
 const OTHER_PART_BYTES: usize = 900_000;
-/// Each layer is written again in one checkpoint of so many, so that damage which no read has met
-/// doesn't stay for good.
-const REFRESHED_ONE_IN: u8 = 16;
+/// A checkpoint that refreshes writes one shard of so many again, in turn, so that damage which no read
+/// has met doesn't stay for good.
+pub(crate) const REFRESHED_ONE_IN: u8 = 16;
 
 /// What this process last wrote to a file.
 #[derive(Default)]
@@ -87,9 +87,10 @@ pub(crate) fn write(
     last: &Written,
     (head, state): (&CertifiedHeader, &State),
     succession: &Succession,
+    refreshes: bool,
 ) -> Result<Written, StoreError> {
     let (header, wallets) = (codec::encode(head), state.wallet_rows());
-    let turn = (last.turn + 1) % REFRESHED_ONE_IN;
+    let turn = (last.turn + u8::from(refreshes)) % REFRESHED_ONE_IN;
     let written = store.write(|batch| {
         let mut stale = last.layers.clone();
         if !batch.is_whole()? || batch.get(PARTS, &HEADER)?.as_ref() != Some(&last.header) {
@@ -99,7 +100,7 @@ pub(crate) fn write(
         let (mut layers, mut new) = (BTreeMap::new(), Vec::new());
         for (name @ [_, shard, _], layer) in wallets.layers() {
             let is_saved = stale.get(&name).is_some_and(|(id, _)| *id == Some(layer.id()));
-            match is_saved && shard % REFRESHED_ONE_IN != turn {
+            match is_saved && !(refreshes && shard % REFRESHED_ONE_IN == turn) {
                 true => layers.extend(stale.remove_entry(&name)),
                 false => new.push((name, layer)),
             }
@@ -164,7 +165,7 @@ pub(crate) fn load(
         let mut jobs = Vec::from_iter(loaders.into_iter().map(|loader| (loader, Ok(()))));
         // Tables differ in size and shards don't, so this order shares the work evenly.
         jobs.sort_by_key(|(([_, shard], _), _)| *shard);
-        hash_pool::each(rows_max(&head.header), &mut jobs, &|((name, loader), loaded)| {
+        hash_pool::each_widely(rows_max(&head.header), &mut jobs, &|((name, loader), loaded)| {
             *loaded = load_shard(store, *name, *loader);
         });
         jobs.into_iter().try_for_each(|(_, loaded)| loaded)

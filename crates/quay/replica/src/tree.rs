@@ -104,9 +104,10 @@ impl Tree {
         self.prove_path(Leaf::path_of(key).0)
     }
 
-    /// The hashes beside the way from the root to where `path` ends.
-    pub(crate) fn siblings(&self, path: &KeyPath) -> Vec<Digest> {
-        self.prove_path(*path).siblings
+    /// A copy without the nodes of any subtrie that is sure to hold `small_bytes` at most.
+    pub(crate) fn outline(&self, small_bytes: u64) -> Outline {
+        let shards = self.0.shards.each_ref().map(|shard| shard.outline(small_bytes));
+        Outline(Self::above(shards, self.0.wallets.clone()))
     }
 
     fn prove_path(&self, path: KeyPath) -> Proof {
@@ -124,6 +125,16 @@ impl Tree {
         let end = shards[at - SHARDS].follow(&path, &mut siblings, wallets);
         let leaf = |row: Row| Leaf { path: Digest(row.path), value_hash: Digest(row.value_hash) };
         Proof { siblings, other: end.filter(|row| row.path != path).map(leaf) }
+    }
+}
+
+/// The upper nodes of a trie. It shares no arena with the trie, so keeping it holds no old nodes in memory.
+pub(crate) struct Outline(Tree);
+
+impl Outline {
+    /// The hashes beside the way from the root to where `path` ends, or enters a small subtrie.
+    pub(crate) fn siblings(&self, path: &KeyPath) -> Vec<Digest> {
+        self.0.prove_path(*path).siblings
     }
 }
 
@@ -175,7 +186,7 @@ impl TreeBuilder {
     /// The trie of the entries and of `wallets`, which are `count` rows in all.
     fn finish_with(self, wallets: WalletRows, count: usize) -> Tree {
         let mut jobs: [_; SHARDS] = std::array::from_fn(|number| (Shard::default(), number));
-        hash_pool::each(count, &mut jobs, &|(shard, number)| {
+        hash_pool::each_widely(count, &mut jobs, &|(shard, number)| {
             let path = [(*number << (8 - SHARD_DEPTH)) as u8; 32];
             let (subtrie, others) = (Subtrie::above(path, SHARD_DEPTH as u8), &self.0[*number]);
             // The estimates differ, since an arena's spare room varies with the last digit.

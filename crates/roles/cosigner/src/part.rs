@@ -104,8 +104,9 @@ impl Part {
                 let group = state.seal_groups.get(&key).ok_or(Refusal::WrongSigners)?;
                 let members = self.members(state, plan)?;
                 let signers = members.into_iter().filter_map(|member| state.key_of(member));
-                let messages = sweep.messages(&key).into_iter().skip(first).take(INPUTS_PER_SEAL);
-                let sighashes = messages.map(|message| message.sighash).collect();
+                let messages =
+                    sweep.messages_in(&key, first..first.saturating_add(INPUTS_PER_SEAL));
+                let sighashes = messages.iter().map(|message| message.sighash).collect();
                 Ok(Task::Seal(frost::Batch::new(group.clone(), signers, sighashes)?))
             }
         }

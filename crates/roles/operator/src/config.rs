@@ -91,7 +91,11 @@ impl Config {
 
     /// Fails if `operators` is too short for the founders of `genesis`, whom it may have to ask to vouch.
     pub fn check_operators(&self, genesis: &Genesis) -> anyhow::Result<()> {
-        let count = Founders::of(genesis)?.roster_version.roster().operators.len();
+        self.check_lists(&Founders::of(genesis)?)
+    }
+
+    pub(crate) fn check_lists(&self, founders: &Founders) -> anyhow::Result<()> {
+        let count = founders.roster_version.roster().operators.len();
         anyhow::ensure!(
             self.operators.len() >= count,
             "`operators` must list all {count} founding operators, by id. They follow the sequencers \

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quay_state::{
-    Genesis, Key,
+    Genesis,
     bridge::{Keelchain, RosterVersion, Settings},
     codec, keys,
 };
-use serde::de::DeserializeOwned;
 use tx_graph::RosterId;
 
 pub(crate) struct Founders {
@@ -18,18 +17,21 @@ pub(crate) struct Founders {
 }
 
 impl Founders {
+    /// Reads the genesis once, since all of its accounts come before these rows.
     pub(crate) fn of(genesis: &Genesis) -> anyhow::Result<Self> {
-        let settings = row(genesis, &keys::settings(&()))?;
-        let keelchain = row(genesis, &keys::keelchain(&()))?;
+        let keys = (keys::settings(&()), keys::keelchain(&()), keys::rosters(&RosterId::default()));
+        let (keys, mut values) = ([keys.0.bytes(), keys.1.bytes(), keys.2.bytes()], [None; 3]);
+        for (key, value) in genesis.rows() {
+            if let Some(nth) = keys.iter().position(|wanted| wanted[..] == *key) {
+                values[nth].get_or_insert(value);
+            }
+        }
+        let [settings, keelchain, roster] =
+            values.map(|it| it.context("the genesis has no bridge"));
         Ok(Self {
-            settings,
-            keelchain,
-            roster_version: row(genesis, &keys::rosters(&RosterId::default()))?,
+            settings: codec::decode(settings?)?,
+            keelchain: codec::decode(keelchain?)?,
+            roster_version: codec::decode(roster?)?,
         })
     }
-}
-
-fn row<V: DeserializeOwned>(genesis: &Genesis, key: &Key<V>) -> anyhow::Result<V> {
-    let found = genesis.rows().find(|(other, _)| **other == **key.bytes());
-    Ok(codec::decode(found.context("the genesis has no bridge")?.1)?)
 }

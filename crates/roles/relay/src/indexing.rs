@@ -54,6 +54,7 @@ pub(crate) async fn wait_for_room(
         return Ok(());
     };
     monitor.raise(Alarm::DiskFailed, format!("the index can't be opened: {error:#}"));
+    let room = monitor.condition("room_on_disk");
     let (listener, has_room) = (node_runtime::listen(config.api_listen)?, shutdown.child_token());
     let certificate = Certificate::load(config.tls.as_ref(), monitor)?;
     let waiting = async {
@@ -62,9 +63,10 @@ pub(crate) async fn wait_for_room(
         }
         has_room.cancel();
     };
-    let serving =
-        node_runtime::serve_with(listener, certificate, monitor.router(), has_room.clone());
+    let routes = quay_api::waiting_router(monitor);
+    let serving = node_runtime::serve_with(listener, certificate, routes, has_room.clone());
     tokio::join!(serving, waiting);
+    room.set(true);
     monitor.clear(Alarm::DiskFailed);
     Ok(())
 }

@@ -39,7 +39,8 @@ pub(crate) fn await_seat(config: &Config, setup: &Setup) -> anyhow::Result<bool>
         let following = follower::follow(replica.clone(), client.clone(), &monitor);
         let listener = node_runtime::listen(config.api_listen)?;
         let certificate = node_runtime::Certificate::load(config.tls.as_ref(), &monitor)?;
-        let serving = node_runtime::serve_with(listener, certificate, monitor.router(), shutdown);
+        let routes = quay_api::waiting_router(&monitor);
+        let serving = node_runtime::serve_with(listener, certificate, routes, shutdown);
         let mut heads = replica.watch();
         // Quay may be halted for want of this very node, and then serves nothing but handovers.
         let asking = async {

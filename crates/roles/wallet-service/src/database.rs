@@ -15,12 +15,18 @@ use sqlx::{
 /// As `schema.sql` sets it.
 const VERSION: i64 = 1;
 const READERS: u32 = 4;
-/// For each connection. Indexes by id are touched at random, and SQLite's own 2 MiB holds little of one.
-const CACHE_KIB: u32 = 64 << 10;
+/// Indexes by id are touched at random, and SQLite's own 2 MiB holds little of one.
+const READER_CACHE_KIB: u32 = 16 << 10;
+/// A transaction that outgrows this writes its indexes' pages many times over.
+const WRITER_CACHE_KIB: u32 = 256 << 10;
 /// How far SQLite's thread may run ahead of a reader before it sleeps.
 const ROWS_READ_AHEAD: usize = 4_096;
+/// A long read joins this many bodies into each row, as every row wakes the thread that waits for it.
+pub(crate) const BODIES_A_ROW: usize = 4_096;
 /// How long a write waits for that of another process.
 const LOCK_PATIENCE: Duration = Duration::from_secs(60);
+
+const DAMAGED: &str = "a row of the database is damaged";
 
 /// Clones share its connections.
 #[derive(Clone)]
@@ -41,17 +47,18 @@ impl Database {
                 .filename(path)
                 .journal_mode(SqliteJournalMode::Wal)
                 .synchronous(SqliteSynchronous::Full)
-                .pragma("cache_size", format!("-{CACHE_KIB}"))
                 .row_buffer_size(ROWS_READ_AHEAD)
                 .busy_timeout(LOCK_PATIENCE)
                 .disable_statement_logging();
+            let caching = |kib| options.clone().pragma("cache_size", format!("-{kib}"));
             let pool =
                 |most| SqlitePoolOptions::new().max_connections(most).test_before_acquire(false);
             // SQLite doesn't wait for another process that is turning a new file's log on.
             let turn = File::create(path.with_added_extension("lock"))?;
             turn.lock()?;
-            let writer = pool(1).connect_with(options.clone()).await?;
-            let database = Self { readers: pool(READERS).connect_lazy_with(options), writer };
+            let writer = pool(1).connect_with(caching(WRITER_CACHE_KIB)).await?;
+            let readers = pool(READERS).connect_lazy_with(caching(READER_CACHE_KIB));
+            let database = Self { readers, writer };
             database.claim((network.to_string(), account.to_string())).await.map(|()| database)
         };
         open.await.with_context(|| format!("can't use the database {}", path.display()))
@@ -89,5 +96,11 @@ pub(crate) fn json(value: &(impl Serialize + ?Sized)) -> String {
 
 pub(crate) fn parse_all<T: DeserializeOwned>(bodies: Vec<String>) -> anyhow::Result<Vec<T>> {
     let parsed = bodies.iter().map(|body| serde_json::from_str(body));
-    parsed.collect::<Result<_, _>>().context("a row of the database is damaged")
+    parsed.collect::<Result<_, _>>().context(DAMAGED)
+}
+
+/// Reads the result of `group_concat(body, '')`, whose order is not defined.
+pub(crate) fn parse_joined<T: DeserializeOwned>(bodies: Option<String>) -> anyhow::Result<Vec<T>> {
+    let parsed = serde_json::Deserializer::from_str(bodies.as_deref().unwrap_or("")).into_iter();
+    parsed.collect::<Result<_, _>>().context(DAMAGED)
 }

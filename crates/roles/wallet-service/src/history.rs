@@ -12,7 +12,10 @@ use backon::{ExponentialBuilder, Retryable};
 use bitcoin::OutPoint;
 use futures::{StreamExt, TryStreamExt, stream};
 use indexer::history::Position;
-use quay_client::{Client, wire::Search};
+use quay_client::{
+    Client,
+    wire::{Code, Problem, Search},
+};
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
     AccountAddress, AccountId, Blob, Header, Key, Outcome, QuayHeight, RequestId,
@@ -49,19 +52,33 @@ pub(crate) struct Change {
 #[derive(Debug, Clone, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub(crate) enum Subject {
-    Transfer(indexer::history::Transfer),
+    Transfer(Transfer),
     Deposit { outpoint: OutPoint },
     Withdrawal { id: WithdrawalId, request: Option<RequestId>, request_fee: Option<u32> },
     Request { request: RequestId },
     Adjustment { reason: Option<indexer::history::AdjustmentReason> },
 }
 
+/// Its accounts stay as text. Reading one takes microseconds, and one of the two is known already.
+#[derive(Debug, Clone, Deserialize)]
+pub(crate) struct Transfer {
+    pub request: RequestId,
+    pub from: String,
+    pub to: String,
+    pub amount: u64,
+    pub memo: String,
+    pub fee: u64,
+    pub nonce: u64,
+    pub expiry_s: u32,
+}
+
 impl Subject {
     /// Its own id, and that of the request which made it.
     pub fn names(&self) -> (Option<String>, Option<RequestId>) {
         match *self {
-            Self::Transfer(indexer::history::Transfer { request, .. })
-            | Self::Request { request } => (Some(request.to_string()), Some(request)),
+            Self::Transfer(Transfer { request, .. }) | Self::Request { request } => {
+                (Some(request.to_string()), Some(request))
+            }
             Self::Deposit { outpoint } => (Some(outpoint.to_string()), None),
             Self::Withdrawal { id, request, .. } => (Some(id.0.to_string()), request),
             Self::Adjustment { .. } => (None, None),
@@ -163,7 +180,9 @@ impl History {
                 });
             }
             let Some(answer) = calls.join_next().await else {
-                return Ok(pages.into_values().flatten().collect());
+                let mut all = Vec::with_capacity(count);
+                all.extend(pages.into_values().flatten());
+                return Ok(all);
             };
             let (after, (changes, rest)) = answer??;
             count += changes.len();
@@ -219,8 +238,10 @@ impl History {
     async fn block_at(&self, url: &str, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
         let answer = self.get(url, &format!("request/{id}/proof?whole_block=true")).await?;
         let Some(TransferProof { proof, encoded_outcomes }) = answer else { return Ok(None) };
-        let outcomes: HashMap<_, _> =
-            codec::decode::<Vec<_>>(&encoded_outcomes)?.into_iter().collect();
+        let mut outcomes = HashMap::new();
+        for (id, outcome) in codec::decode::<Vec<(RequestId, Blob)>>(&encoded_outcomes)? {
+            outcomes.insert(id, codec::decode::<Outcome>(&outcome)?);
+        }
         // A path that is worked out from the list leads to the root only if all of the list is true.
         let path = replica::prove_outcome(&Vec::from_iter(outcomes.clone()), id);
         let proof =
@@ -277,12 +298,18 @@ impl History {
         let call = || async {
             let answer = self.http.get(format!("{url}/v1/history/{path}")).send().await?;
             match answer.status() {
-                StatusCode::NOT_FOUND => Ok(None),
-                _ => answer.error_for_status()?.json().await.map(Some),
+                StatusCode::NOT_FOUND => Ok(answer),
+                _ => answer.error_for_status(),
             }
         };
         let is_busy = |it: &reqwest::Error| it.status() == Some(StatusCode::TOO_MANY_REQUESTS);
-        Ok(call.retry(ExponentialBuilder::default()).when(is_busy).await?)
+        let answer = call.retry(ExponentialBuilder::default()).when(is_busy).await?;
+        if answer.status() != StatusCode::NOT_FOUND {
+            return Ok(Some(answer.json().await?));
+        }
+        let is_own = answer.json::<Problem>().await.is_ok_and(|it| it.code == Code::NotFound);
+        ensure!(is_own, "something other than Quay's API, such as a proxy, answers 404");
+        Ok(None)
     }
 }
 

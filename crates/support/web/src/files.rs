@@ -14,6 +14,7 @@ struct File {
     path: &'static str,
     media_type: &'static str,
     bytes: &'static [u8],
+    runs_wasm: bool,
 }
 
 macro_rules! file {
@@ -22,14 +23,20 @@ macro_rules! file {
             path: $path,
             media_type: $media_type,
             bytes: include_bytes!(concat!("../generated/", $name)),
+            runs_wasm: false,
         }
     };
 }
 
-const FILES: [File; 7] = [
+const FILES: [File; 9] = [
     file!("/", "index.html", "text/html; charset=utf-8"),
     file!("/app.js", "app.js", "text/javascript; charset=utf-8"),
     file!("/encryption.js", "encryption.js", "text/javascript; charset=utf-8"),
+    File {
+        runs_wasm: true,
+        ..file!("/signing.js", "signing.js", "text/javascript; charset=utf-8")
+    },
+    file!("/wallycore.wasm", "wallycore.wasm", "application/wasm"),
     file!("/app.css", "app.css", "text/css; charset=utf-8"),
     file!("/icon.svg", "icon.svg", "image/svg+xml"),
     file!("/font.woff2", "font.woff2", "font/woff2"),
@@ -46,7 +53,10 @@ pub fn files() -> Router {
 
 impl File {
     fn answer(self, tag: &str, asked: &HeaderMap) -> Response {
-        let policy = policy::content_security_policy(asked);
+        let policy = match self.runs_wasm {
+            true => policy::WASM_WORKER.to_owned(),
+            false => policy::content_security_policy(asked),
+        };
         let headers = [
             (header::CONTENT_TYPE, self.media_type),
             (header::CONTENT_SECURITY_POLICY, &policy),

@@ -17,6 +17,7 @@ use crate::overview;
 
 /// Longer than a node holds a request for its outcome.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+const PROBLEM_BYTES_MAX: usize = 16 << 10;
 
 struct Nodes {
     http: reqwest::Client,
@@ -58,12 +59,25 @@ async fn pass(State(nodes): State<Arc<Nodes>>, method: Method, uri: Uri, body: B
         if let Ok(Ok(answer)) = tokio::time::timeout(ANSWER_TIMEOUT, request.send()).await
             && !answer.status().is_server_error()
             && answer.status() != StatusCode::TOO_MANY_REQUESTS
+            && let Some(answer) = unless_a_strangers(as_data(answer)).await
         {
             nodes.favourite.store(index, Ordering::Relaxed);
-            return as_data(answer);
+            return answer;
         }
     }
     problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "no node of Quay answers")
+}
+
+/// A 404 without the API's own code comes from a proxy, or from another server at the node's address.
+async fn unless_a_strangers(answer: Response) -> Option<Response> {
+    if answer.status() != StatusCode::NOT_FOUND {
+        return Some(answer);
+    }
+    let (head, body) = answer.into_parts();
+    let read = axum::body::to_bytes(body, PROBLEM_BYTES_MAX);
+    let body = tokio::time::timeout(ANSWER_TIMEOUT, read).await.ok()?.ok()?;
+    let problem: serde_json::Value = serde_json::from_slice(&body).ok()?;
+    (problem["code"] == "not_found").then(|| Response::from_parts(head, body.into()))
 }
 
 /// The node is not trusted, and this origin holds keys: whatever it sends must never run as a page

@@ -12,6 +12,7 @@ mod keelchain;
 pub mod overview;
 mod policy;
 
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 pub use command::Arguments;
@@ -33,7 +34,9 @@ pub fn standalone(public: Public) -> Router {
     let (nodes, mut paths) =
         gateway::to_each(&[&public.quay_urls[..], &public.index_urls].concat());
     let indexers = paths.split_off(public.quay_urls.len());
-    gateway(public.quay_urls.clone()).merge(nodes).merge(site_with(public, paths, indexers))
+    let unrouted = async || problem(StatusCode::NOT_FOUND, "not_found", "there is no such route");
+    let quay = gateway(public.quay_urls.clone()).merge(nodes);
+    quay.merge(site_with(public, paths, indexers)).fallback(unrouted)
 }
 
 /// The page is told only paths: the addresses of this node's own sources are nobody else's business.

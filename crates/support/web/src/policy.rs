@@ -9,6 +9,9 @@ const CHOSEN_NODE_COOKIE: &str = "keelchain-origin=";
 const FIXED: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     font-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; connect-src 'self'";
+/// A worker is under the policy that came with its own script, so the page still can't compile anything.
+pub(crate) const WASM_WORKER: &str =
+    "default-src 'none'; script-src 'wasm-unsafe-eval'; connect-src 'self'";
 
 pub(crate) fn content_security_policy(asked: &HeaderMap) -> String {
     chosen_origin(asked).map_or_else(|| FIXED.to_owned(), |origin| format!("{FIXED} {origin}"))

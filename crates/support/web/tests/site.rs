@@ -275,3 +275,19 @@ async fn a_relay_answers_a_scan_as_its_node_would_while_the_node_finishes_none()
     controls.set_quirks(&quirks).await.unwrap();
     assert_eq!(relay.scan(&[own.script().into()]).await.unwrap(), wanted);
 }
+
+#[tokio::test]
+async fn a_proxys_404_is_not_passed_on_as_a_nodes_answer() {
+    let lacking = async || web::problem(StatusCode::NOT_FOUND, "not_found", "there is none");
+    let node = Router::new().route("/v1/head", axum::routing::get(async || "{}")).fallback(lacking);
+    let (proxy, node) = (serve(Router::new()).await, serve(node).await);
+    for (nodes, path, expected) in [
+        (vec![&proxy, &node], "head", StatusCode::OK),
+        (vec![&proxy, &node], "withdrawals/7", StatusCode::NOT_FOUND),
+        (vec![&proxy], "withdrawals/7", StatusCode::SERVICE_UNAVAILABLE),
+    ] {
+        let url = serve(web::gateway(nodes.into_iter().cloned().collect())).await;
+        let answer = http().get(format!("{url}/v1/{path}")).send().await.unwrap();
+        assert_eq!(answer.status(), expected);
+    }
+}

@@ -10,6 +10,7 @@ use anyhow::ensure;
 use serde_json::Value;
 
 use super::crowd::Hearing;
+use super::faults::Restarts;
 use super::meter::{HARNESS, ROLES, Reading};
 use crate::bridge::{Blueprint, KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::quay::RELAY;
@@ -35,6 +36,7 @@ pub(super) struct Measured {
     pub pace: Duration,
     /// Planned, then injected.
     pub faults: (usize, usize),
+    pub restarts: Restarts,
     /// How often each cheat was tried.
     pub attempts: BTreeMap<Cheat, u64>,
     /// The syncs that were held up, then those of them that stalled.
@@ -197,6 +199,7 @@ fn own_numbers(
         (format!("attempts_{how}"), measured.attempts.get(how).copied().unwrap_or(0) as f64)
     });
     let by_role = by_role.chain(reading.machine_numbers(scenario.block()));
+    let by_role = by_role.chain(measured.restarts.numbers());
     let named = numbers.into_iter().chain(settings(blueprint)).chain(measured.hearing.numbers());
     named.map(|(key, number)| (key.to_owned(), number)).chain(by_role).chain(attempts).collect()
 }

@@ -285,6 +285,7 @@ async fn wind_up(
     Ok(Measured {
         pace: meter::pace(&history, clock.ms_at(0.0)..clock.ms_at(stage.scenario.blocks.into())),
         faults: faults.counts(),
+        restarts: faults.restarts(),
         attempts: cheats::attempts(cluster),
         slowed_syncs: cluster.slowed_syncs(),
         unfunded: users.unfunded(),

@@ -87,9 +87,13 @@ impl<V> Layer<V> {
 
     /// The rows in `starts`, and a few on each side. It reads only the directory.
     pub(super) fn around(&self, starts: &RangeInclusive<u64>) -> &[Row<V>] {
-        let directory = self.directory.get_or_init(|| self.make_directory());
+        let directory = self.directory();
         let (first, last) = (self.part_of(*starts.start()), self.part_of(*starts.end()));
         &self.rows[directory[first] as usize..directory[last + 1] as usize]
+    }
+
+    pub(super) fn directory(&self) -> &[u32] {
+        self.directory.get_or_init(|| self.make_directory())
     }
 
     /// Makes this another layer, which has the rows that `add` puts at the end too.

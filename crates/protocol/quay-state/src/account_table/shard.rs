@@ -1,6 +1,6 @@
 //! The layers that hold one range of a table's paths.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
@@ -11,7 +11,10 @@ use crate::{
     codec::{self, DecodeError},
 };
 
-/// From the oldest layer, which is the largest.
+/// A shard's share of a million rows. Tests' small tables have layers on both sides of it.
+const LARGE_ROWS: usize = if cfg!(test) { 8 } else { 65_536 };
+
+/// From the oldest layer, which is usually the largest.
 #[derive(Clone)]
 pub(super) struct Shard<V, const PREFIX: u8>(pub(super) Vec<Arc<Layer<V>>>);
 
@@ -34,10 +37,25 @@ impl<V: Clone, const PREFIX: u8> Shard<V, PREFIX> {
     }
 
     /// Adds sorted rows as the newest layer, merged with those that aren't several times larger.
-    pub(super) fn push(&mut self, number: usize, mut rows: Vec<Row<V>>) {
+    ///
+    /// A merge copies the older layer, and a checkpoint, a download or a sync may still hold that. So a
+    /// large bottom layer waits until the last one that was `replaced` in its table has been freed.
+    pub(super) fn push(
+        &mut self,
+        number: usize,
+        mut rows: Vec<Row<V>>,
+        replaced: &mut Weak<Layer<V>>,
+    ) {
         // It varies, so that the shards don't all merge their largest layers in one block.
         let times_larger = 6 + number / 2;
         while let Some(older) = self.0.pop_if(|older| older.len() < times_larger * rows.len()) {
+            if self.0.is_empty() && older.len() >= LARGE_ROWS {
+                if replaced.strong_count() > 0 {
+                    self.0.push(older);
+                    break;
+                }
+                *replaced = Arc::downgrade(&older);
+            }
             // A removal is kept for as long as an older layer may have the row.
             rows = merge(older.rows(), rows, !self.0.is_empty());
         }
@@ -80,7 +98,12 @@ impl<V: DeserializeOwned + Send + Sync, const PREFIX: u8> LayerLoader for Shard<
                 ((id, value), rest) = codec::decode_prefix(rest)?;
                 rows.push((Place::of(PREFIX, id), value));
             }
-            Ok(())
-        })
+            Ok::<_, DecodeError>(())
+        })?;
+        // Here it is made beside the other shards', and not by the first read.
+        if layer.len() == count {
+            layer.directory();
+        }
+        Ok(())
     }
 }

@@ -171,3 +171,29 @@ fn the_total_is_the_sum_of_the_balances_in_every_fork() {
         versions.push(table);
     }
 }
+
+#[test]
+fn a_held_version_costs_one_copy_of_a_bottom_layer_and_merging_resumes_without_it() {
+    type Numbers = AccountTable<u32, 1>;
+    let write_all = |table: &mut Numbers, value| {
+        for number in 0..4_000_u32 {
+            table.insert(AccountId(crate::Digest::of("test", &number).0), value);
+            if number % 100 == 99 {
+                table.forget_writes();
+            }
+        }
+    };
+    let bottoms = |table: &Numbers| table.shards.0.each_ref().map(|shard| shard.0[0].id());
+    let mut table = Numbers::default();
+    write_all(&mut table, 0);
+    let (held, before) = (table.clone(), bottoms(&table));
+    let copied = |table: &Numbers| bottoms(table).iter().filter(|id| !before.contains(id)).count();
+
+    (1..4).for_each(|value| write_all(&mut table, value));
+    assert_eq!(copied(&table), 1);
+    assert!(table.iter().all(|row| *row.1 == 3) && held.iter().all(|row| *row.1 == 0));
+
+    drop(held);
+    write_all(&mut table, 4);
+    assert_eq!((copied(&table), table.iter().count()), (SHARDS, 4_000));
+}

@@ -233,7 +233,6 @@ fn moving_the_batons_of_many_lanes_leaves_room_for_withdrawals() {
 }
 
 #[test]
-#[should_panic(expected = "there is no room")] // Known issue N879.
 fn so_does_a_reorg_that_takes_five_blocks_of_those_moves() {
     let size = Size { lots: vec![coins(100)], lanes: 192, stake_outputs: 16 };
     let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);

@@ -54,6 +54,9 @@ impl Unreleased {
         let (_, migration) = world.signed_migration(1);
         world.time_ms += 60_000;
         world.pass();
+        // Nobody signs its retry.
+        world.time_ms += 60_000;
+        world.pass();
         let mut this = Self::new(world);
         this.world.send(&migration);
         this.world.mine(6);

@@ -29,6 +29,7 @@ mod overload;
 mod parts;
 mod redeems;
 mod rescued_lots;
+mod retried_migrations;
 mod seats;
 mod splits;
 mod spoilt_plans;

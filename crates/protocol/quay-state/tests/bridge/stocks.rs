@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use keelchain::Reorg;
 use quay_state::Forge;
 use quay_state::bridge::{
-    BridgeAction, BridgeRefusal, DepositStatus, ReclaimForm, TreeId, WithdrawalStatus,
+    BridgeAction, BridgeRefusal, DepositStatus, Member, ReclaimForm, TreeId, WithdrawalStatus,
 };
 use testkit::world::{By, Size, World, coins};
 use tx_graph::{Claimant, Coin, EscapeKind, OperatorId, StakeTree, output::DepositOutput};
@@ -119,4 +119,27 @@ fn a_donation_from_before_an_upgrade_counts_until_one_pays_the_new_script() {
     world.fund(script.into(), price);
     world.mine(6);
     assert_eq!(stock(&world), (had + 24, 12));
+}
+
+/// With the veto on no lot is made without it, so its whole suspension would hold up every deposit.
+#[test]
+fn the_only_operator_with_stake_outputs_may_return_after_one_block() {
+    let size = Size { lots: vec![coins(50); 3], lanes: 3, stake_outputs: 3 };
+    let mut world = World::sized(testkit::Cast::new(4, 4, 2).unwrap(), |_| {}, &size);
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(2)]);
+    // By now plans wait for nobody's stake outputs.
+    world.mine(18);
+    let (owner, stake_size) = (Claimant::Operator(OperatorId(2)), world.state.stake_size());
+    let tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 12 };
+    for accuser in 0..4 {
+        let members = vec![Member::Operator(OperatorId(2))];
+        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+    }
+    world.ask(By::Operator(2), BridgeAction::AddStakeOutputs(tree)).unwrap();
+    world.mine(1);
+    assert!(world.row(deposit).plans.is_empty());
+    let answer = world.ask(By::Operator(2), BridgeAction::Return);
+    assert_eq!(answer, Ok(None), "the only claimant is kept out");
+    world.sweep(deposit);
 }

@@ -218,6 +218,25 @@ impl Arena {
         std::hint::black_box(read);
     }
 
+    /// As [`Arena::copy`], but a subtrie of at most `small_bytes` leaves only its hash, in its parent.
+    /// It gives the size too, for which no row counts as less than a dropped one may be.
+    pub(super) fn outline(&mut self, old: &Self, node: Node, small_bytes: u64) -> (Node, u64) {
+        let Node::Branch(at) = node else {
+            let sizes = old.rows[node.kept_rows()].iter().map(|row| row.size_bytes);
+            let kept: u64 = sizes.map(|size| u64::from(size.max(DROPPABLE_BYTES_MAX))).sum();
+            let bytes = kept + node.dropped_rows() as u64 * u64::from(DROPPABLE_BYTES_MAX);
+            return (if bytes > small_bytes { self.copy(old, node) } else { Node::Empty }, bytes);
+        };
+        let Branch { children, hashes } = &old.branches[at as usize];
+        let [left, right] = children.map(|child| self.outline(old, child, small_bytes));
+        let bytes = left.1 + right.1;
+        if bytes <= small_bytes {
+            return (Node::Empty, bytes);
+        }
+        let branch = Branch { children: [left.0, right.0], hashes: *hashes };
+        (Node::Branch(self.push_branch(branch)), bytes)
+    }
+
     /// Copies one version's nodes from `old`, joins its small subtries into buckets, and drops
     /// the rows that it can.
     pub(super) fn copy(&mut self, old: &Self, node: Node) -> Node {

@@ -59,6 +59,13 @@ impl Shard {
         self.arena.read().follow(self.top, path, siblings, wallets)
     }
 
+    /// See [`Arena::outline`].
+    pub(super) fn outline(&self, small_bytes: u64) -> Self {
+        let mut arena = Arena::default();
+        let (top, _) = arena.outline(&self.arena.read(), self.top, small_bytes);
+        Self { version: arena.reuse.finish(), arena: Arc::new(arena.into()), top, ..*self }
+    }
+
     /// Makes sorted changes to distinct paths, in shards that follow each other and were made from
     /// `wallets`. Clones don't see them. One shard alone has too few to fill the hashing's lanes.
     pub(super) fn change_together(shards: &mut [(&mut Self, &[Row])], wallets: &WalletRows) {

@@ -298,6 +298,25 @@ fn a_trie_takes_less_for_each_wallet_than_a_copy_of_its_row_would() {
     }
 }
 
+#[test]
+fn an_outline_is_small_and_ends_only_where_few_rows_are_left() {
+    const WALLETS: u64 = 100_000;
+    const UNCUT_ROWS: usize = 200;
+    let mut state = State::default();
+    (0..WALLETS).for_each(|number| _ = state.accounts.insert(wallet(number), holding(0)));
+    state.take_writes();
+    let tree = Tree::of(&state);
+    let outline = tree.outline(UNCUT_ROWS as u64 * u64::from(rows::DROPPABLE_BYTES_MAX));
+    let bytes = |tree: &Tree| tree.0.shards.iter().map(Shard::arena_bytes).sum::<usize>();
+    assert!(bytes(&outline.0) < bytes(&tree) / 20);
+    for path in (0..1_000).map(|number| Leaf::path_of(&key_of(number)).0) {
+        let siblings = outline.siblings(&path);
+        assert!(tree.prove_path(path).siblings.starts_with(&siblings));
+        let rest = state.wallet_rows().under(&[Subtrie::above(path, siblings.len() as u8)]);
+        assert!(rest.iter().len() <= UNCUT_ROWS);
+    }
+}
+
 /// It is given other tables, in which only the large accounts differ.
 #[test]
 fn no_proof_hashes_a_large_account_again() {

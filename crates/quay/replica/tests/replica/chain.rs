@@ -113,5 +113,6 @@ fn in_memory(genesis: &Genesis, options: Options) -> Replica {
 
 pub fn assert_same_head(left: &Replica, right: &Replica) {
     assert_eq!(left.head().certified(), right.head().certified());
+    assert_eq!(left.head().state().time_ms, right.head().state().time_ms);
     assert!(left.head().state().entries().eq(right.head().state().entries()));
 }

@@ -57,6 +57,23 @@ fn a_checkpoint_writes_little_of_a_state_that_has_changed_little() {
     }
 }
 
+#[test]
+fn a_state_that_takes_longer_to_load_leaves_fewer_blocks_to_replay() {
+    let [small, large] = [1_000, 60_000].map(|wallets| {
+        let (chain, checkpoint) = (Chain::new(wallets), Counted::default());
+        let options = replica::Options { checkpoint_bytes: 200_000, ..forgetful() };
+        let follower =
+            Replica::open_on(Counted::default(), checkpoint.clone(), &chain.genesis, options)
+                .unwrap();
+        checkpoint.1.store(0, Relaxed);
+        while checkpoint.1.load(Relaxed) == 0 {
+            follower.confirm(vec![chain.grow(1, 50)]).unwrap();
+        }
+        follower.head().height().0
+    });
+    assert!(large < small / 2, "after {large} blocks, and {small}");
+}
+
 /// Layers merge, go and are refreshed meanwhile, and none may be left over from an earlier checkpoint.
 #[test]
 fn each_of_many_checkpoints_in_a_row_loads_as_the_whole_state() {

@@ -149,3 +149,27 @@ fn sequencers_that_cheat_cut_no_download_short_and_hold_one_state_each() {
     chain.grow(1_100, 0);
     assert!(!cheats.iter().any(is_held));
 }
+
+#[test]
+fn a_state_from_a_snapshot_or_a_checkpoint_knows_that_a_request_has_expired() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let (request, parent) = (chain.pay(0, 1), chain.leader.head().executed);
+    let late = chain.leader.build(
+        &parent,
+        request.expiry_s.time_ms(),
+        SequencerIndex(0),
+        None,
+        Vec::new(),
+    );
+    chain.leader.confirm(vec![chain.certify(vec![late.unwrap().block])]).unwrap();
+    let verdict = chain.leader.head().state().screen(&request);
+    assert!(matches!(verdict, Err(Rejection::Expired { .. })));
+
+    let open =
+        || replica::Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+    let follower = open();
+    follower.install(chain.download(|_| {}).unwrap()).unwrap();
+    assert_eq!(follower.head().state().screen(&request), verdict);
+    drop(follower);
+    assert_eq!(open().head().state().screen(&request), verdict);
+}

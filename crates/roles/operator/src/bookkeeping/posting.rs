@@ -248,3 +248,39 @@ impl Inputs {
 fn sum<'a>(outputs: impl Iterator<Item = &'a TxOut>) -> i64 {
     outputs.map(|it| units(it.value)).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the change counts as paid to users")] // Known issue N941.
+    fn change_that_is_less_than_a_batchs_fees_is_no_withdrawal() {
+        let output = |tag, units| TxOut {
+            value: Amount::from_sat(units),
+            script_pubkey: ScriptBuf::from(vec![tag]),
+        };
+        let own = [(0, Item::Wallet), (1, Item::StakeOutputs), (2, Item::Receipts)];
+        let rules = Rules {
+            id: OperatorId(0),
+            settings: &Settings::new(params::Params::production()),
+            own: own.map(|(tag, item)| (output(tag, 0).script_pubkey, item)),
+            batons: BTreeSet::new(),
+            upkeep: BTreeSet::new(),
+        };
+        let fronted = |change| {
+            let payout = Transaction {
+                version: Version(3),
+                lock_time: bitcoin::absolute::LockTime::ZERO,
+                input: Vec::new(),
+                output: vec![output(3, 330), output(2, 330), output(4, 900_000), output(0, change)],
+            };
+            let txid = payout.compute_txid();
+            let mut posting = Posting { block: 1, txid, what: "", changes: Vec::new() };
+            rules.post_payout(&mut posting, &payout, Amount::from_sat(1_200_000));
+            posting.get(Item::Fronted)
+        };
+        assert_eq!(fronted(5_000_000), 900_000);
+        assert_eq!(fronted(144_765), 900_000, "the change counts as paid to users");
+    }
+}

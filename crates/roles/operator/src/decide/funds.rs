@@ -107,7 +107,14 @@ impl<'a> Funds<'a> {
         self.for_fees(&[]).filter(move |coin| coin.value != reserve)
     }
 
-    /// The same of any kind, with the bump reserve. It also includes `replaced`, the inputs of a
+    /// The idle coins, and the float that lost a race. That stays locked until the winner is buried,
+    /// but may fund another Payout at once.
+    pub(super) fn uncommitted(&self) -> impl Iterator<Item = Coin> {
+        let locks = &self.observation.state.funding_locks;
+        self.idle().chain(self.to_cut().filter(|it| locks.contains(&(self.operator, it.outpoint))))
+    }
+
+    /// Idle coins of any kind, with the bump reserve. It also includes `replaced`, the inputs of a
     /// mempool transaction that the caller will replace.
     pub(super) fn for_fees(&self, replaced: &[Coin]) -> impl Iterator<Item = Coin> {
         self.untaken().filter(move |coin| {

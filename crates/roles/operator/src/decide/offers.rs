@@ -6,7 +6,9 @@ use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use params::{DUST_VALUE, fee_at, scale};
 use quay_state::State;
 use quay_state::bridge::BridgeAction::{Pay, PayPart};
-use quay_state::bridge::{Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer};
+use quay_state::bridge::{
+    Batch, BatchId, BridgeAction, FUNDING_COINS_MAX, Offer, Payer, WithdrawalId,
+};
 use tx_graph::{Coin, OperatorId};
 
 use super::{
@@ -15,7 +17,7 @@ use super::{
     fees::minus,
     funds::COIN_VBYTES,
     selection::Need,
-    stake_outputs,
+    stake_outputs, triage,
     turn::{DecisionTurn, Outcome},
 };
 
@@ -152,19 +154,20 @@ fn signed(turn: &DecisionTurn, open: OpenBatch, offer: Offer) -> Result<Offer, t
     Ok(Offer { signatures, ..offer })
 }
 
-/// Whether stake outputs can still be bought after `amount` is paid. Always true for a batch that
-/// the operator has already offered to pay.
+/// Whether `amount` leaves enough for stake outputs, and for withdrawals that come first. Always true
+/// for a batch that the operator has already offered to pay.
 fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount: Amount) -> bool {
-    let others = turn.funds.idle().filter(|coin| !funding.contains(coin));
+    let others = turn.funds.uncommitted().filter(|coin| !funding.contains(coin));
     let held: Amount = others.chain(funding.iter().copied()).map(|coin| coin.value).sum();
     let mut attempts = turn.observation.state.attempts_at(open.id);
-    held >= amount + stake_outputs::kept_back(turn, open.batch)
+    let spare = held.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default();
+    spare >= amount + triage::kept_from(turn, open.batch, spare)
         || attempts.any(|(_, it)| it.payer.offer_by(turn.keys.id).is_some())
 }
 
 /// Asks Quay to split a batch that nobody has offered to pay, so that this operator's idle coins
 /// can pay a part. It picks the batch whose part has the most withdrawals that are still in time,
-/// or else the oldest.
+/// or else an old one.
 pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     let (state, me) = (turn.observation.state, turn.keys.id);
     open.retain(|it| state.is_unoffered(it.id, it.batch));
@@ -173,22 +176,35 @@ pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     }
     open.sort_by_key(|it| it.batch.withdrawals.first().copied());
     let most = affordable(turn, open[0]);
-    let splits = open.iter().filter_map(|it| Some((it.id, state.split_of(me, it.id, most).ok()?)));
-    let best =
-        splits.min_by_key(|(_, ids)| Reverse(ids.iter().filter(|id| state.is_in_time(id)).count()));
-    if let Some((batch, _)) = best {
+    open.retain(|it| it.batch.amount > most);
+    let amount = |id: &WithdrawalId| state.withdrawals.get(id).map_or(Amount::ZERO, |it| it.amount);
+    let in_time = |id: &&WithdrawalId| state.is_in_time(id);
+    // A split looks only so far into other batches, so an old one may not reach this one's.
+    let likeliest = open.iter().min_by_key(|it| {
+        let mut fitting = it.batch.withdrawals.iter().filter(|id| amount(id) <= most);
+        Reverse((fitting.clone().filter(in_time).count(), fitting.next().is_some()))
+    });
+    // A batch is split once a block, so each operator starts from a different one of the oldest.
+    let place = state.sitting_operators().take_while(|id| *id != me).count();
+    let tried = open.iter().cycle().nth(place).into_iter().chain(likeliest);
+    let splits = tried.filter_map(|it| Some((it.id, state.split_of(me, it.id, most).ok()?)));
+    let best = splits.min_by_key(|(_, ids)| Reverse(ids.iter().filter(in_time).count()));
+    let Some((batch, ids)) = best else { return };
+    let timely: Amount = ids.iter().filter(in_time).map(amount).sum();
+    let most = timely.max(most - triage::wanted_in_time(turn, most));
+    if state.split_of(me, batch, most).is_ok() {
         turn.request(BridgeAction::Split { batch, most });
     }
 }
 
-/// The largest batch that [`make_offer`] could fund from idle coins.
+/// The largest batch that [`make_offer`] could fund from uncommitted coins.
 pub(super) fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
-    let [_, _, mut float, _] = turn.funds.for_payout(open.id);
+    let [.., mut float] = turn.funds.for_payout(open.id);
     float.sort_by_key(|coin| Reverse(coin.value));
     let funding: Amount = float.iter().take(FUNDING_COINS_MAX).map(|coin| coin.value).sum();
-    let idle: Amount = turn.funds.idle().map(|coin| coin.value).sum();
+    let held: Amount = turn.funds.uncommitted().map(|coin| coin.value).sum();
     let spare = funding
-        .min(idle.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default());
+        .min(held.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default());
     spare.checked_sub(overhead(turn, open.batch)).unwrap_or_default()
 }
 

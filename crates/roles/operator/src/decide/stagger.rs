@@ -8,10 +8,12 @@ use quay_state::{
 };
 use tx_graph::OperatorId;
 
-use super::{Observation, OpenBatch, turn::DecisionTurn};
+use super::{Observation, OpenBatch, triage::should_split_first, turn::DecisionTurn};
 
 /// Once a batch has waited this many blocks, every operator bids at once.
 const STAGGER_BLOCKS: u32 = 4;
+/// A split and its offer take about as long as this many places in line.
+const SPLITTING_GAPS: u64 = 3;
 /// A busy Quay that keeps up makes a block this often.
 const USUAL_GAP_MS: u64 = 350;
 /// An offer takes about so many of Quay's blocks to be approved, sealed and seen in the mempool.
@@ -68,7 +70,9 @@ pub(super) fn delay_ms(
         let rank = rank(turn.observation, me, open, state.sitting_operators());
         rank.saturating_mul(turn.policy.stagger_ms).saturating_add(lag_ms.saturating_mul(rank + 1))
     };
-    delay_ms / u64::from(waited_blocks.max(1).pow(2))
+    let grace_ms = turn.policy.stagger_ms.saturating_mul(SPLITTING_GAPS).saturating_add(lag_ms);
+    let least_ms = if should_split_first(turn, open.batch) { grace_ms } else { 0 };
+    least_ms.max(delay_ms / u64::from(waited_blocks.max(1).pow(2)))
 }
 
 /// The operators that have lately paid batches which were not assigned to them. (They have nothing

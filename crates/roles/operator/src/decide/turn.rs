@@ -1,5 +1,7 @@
 //! What every part of an operator's deciding shares during one step.
 
+use std::cell::OnceCell;
+
 use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
 use params::{DUST_VALUE, KeelHeight, Market, fee_at};
 use quay_state::bridge::{Approval, BridgeAction};
@@ -31,6 +33,8 @@ pub(super) struct DecisionTurn<'a> {
     /// The first draw that `trust` didn't allow.
     pub(super) refused: Option<Draw>,
     pub(super) funds: Funds<'a>,
+    /// The amounts that [`super::triage`] keeps coins for, smallest first.
+    pub(super) unoffered_in_time: OnceCell<Vec<Amount>>,
     pub(super) duties: Vec<Duty>,
     pub(super) unbuilt: Vec<(&'static str, String)>,
 }
@@ -54,6 +58,7 @@ impl<'a> DecisionTurn<'a> {
             trust: Trust::Quarantined,
             refused: None,
             funds,
+            unoffered_in_time: OnceCell::new(),
             duties: Vec::new(),
             unbuilt: Vec::new(),
         }

@@ -20,7 +20,7 @@ impl Unseated {
     pub(super) fn open(config: Config) -> anyhow::Result<Self> {
         let genesis = follower::read_genesis(&config.genesis_file)?;
         let founders = Founders::of(&genesis)?;
-        let lists_all = config.check_operators(&genesis);
+        let lists_all = config.check_lists(&founders);
         let replica = Replica::open_with_copy(&config.data_dir, genesis, config.replica.clone())
             .with_context(|| format!("can't open {}", config.data_dir.display()))?;
         lists_all?;
@@ -75,8 +75,8 @@ impl Unseated {
                 seated = heads.wait_for(has_seat) => Ok(seated.map(drop)?),
             }
         };
-        let serving =
-            node_runtime::serve_with(listener, certificate, monitor.router(), waited.clone());
+        let routes = quay_api::waiting_router(&monitor);
+        let serving = node_runtime::serve_with(listener, certificate, routes, waited.clone());
         tokio::join!(waiting, serving).0
     }
 }

@@ -32,6 +32,10 @@ fn is_paid_after_a_late_migration(has_impostor: bool) -> bool {
     hold_back(world, &migration, 1);
     assert!(world.keelchain.submit(migration.clone()).is_err());
     stage.run(2);
+    // Nobody signs its retry.
+    let world = stage.world();
+    world.time_ms += 2 * world.state.settings().signing_ms;
+    world.pass();
 
     // It claims one of them with true credit, and lets the migration be mined beside its Release.
     let (world, lot) = (stage.world(), plan.migration.as_ref().unwrap().lots[0]);

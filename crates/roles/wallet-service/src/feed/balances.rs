@@ -1,5 +1,7 @@
 //! Checking that a list of changes leads from one certified balance to the next. No I/O.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, ensure};
 use bitcoin::Amount;
 use indexer::history::AdjustmentReason;
@@ -27,7 +29,7 @@ pub(super) fn running_balances(
     to: &Checkpoint,
 ) -> anyhow::Result<Vec<u64>> {
     let (mut balance, mut time_ms) = (from.balance, from.time_ms);
-    let (mut balances, mut seen) = (Vec::new(), std::collections::HashSet::new());
+    let (mut balances, mut seen) = (Vec::new(), HashSet::with_capacity(changes.len()));
     for change in changes {
         ensure!((time_ms..=to.time_ms).contains(&change.time_ms), "its times are out of order");
         let id = change.subject.names().0;

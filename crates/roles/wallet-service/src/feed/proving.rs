@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use anyhow::{Context, anyhow, ensure};
 use bitcoin::{Address, Amount, OutPoint};
 use futures::{StreamExt, TryStreamExt, stream};
-use indexer::history::{Cause, Transfer};
+use indexer::history::Cause;
 use quay_state::{
-    AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
+    AccountAddress, AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
     bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
 };
 use wallet::Bridge;
@@ -18,7 +18,7 @@ use super::{
     entry::{Entry, terms_id},
 };
 use crate::{
-    history::{CALLS_AT_ONCE, Change, History, Subject},
+    history::{CALLS_AT_ONCE, Change, History, Subject, Transfer},
     payouts::{Journal, Payout, PayoutState},
 };
 
@@ -35,6 +35,8 @@ pub(crate) struct Span<'a> {
 
 /// The proven rows that a list names.
 struct Evidence {
+    /// The account, as indexers write it.
+    own_address: String,
     deposits: HashMap<OutPoint, Option<Deposit>>,
     withdrawals: HashMap<WithdrawalId, Option<Withdrawal>>,
     payouts: HashMap<RequestId, Payout>,
@@ -68,7 +70,7 @@ impl Span<'_> {
         bring_forward_old_credit(&mut changes);
         let balances = running_balances(self.from, &changes, self.to)?;
         let evidence = &self.gather(&changes).await?;
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(changes.len());
         for (change, balance) in changes.iter().zip(balances) {
             let entry = self.prove(change, balance, evidence).await;
             entries.push(
@@ -98,6 +100,7 @@ impl Span<'_> {
             None => HashMap::new(),
         };
         Ok(Evidence {
+            own_address: self.history.address_of(self.account).to_string(),
             deposits: outpoints.into_iter().zip(deposits).collect(),
             withdrawals: ids.into_iter().zip(withdrawals).collect(),
             transfers: self.accepted_transfers(changes, &payouts).await?,
@@ -197,8 +200,12 @@ impl Span<'_> {
         transfer: &Transfer,
         evidence: &Evidence,
     ) -> anyhow::Result<()> {
-        let Transfer { from, to, amount, fee, ref memo, .. } = *transfer;
-        let (from, to, amount) = (from.id(), to.id(), Amount::from_sat(amount));
+        let Transfer { ref from, ref to, amount, fee, ref memo, .. } = *transfer;
+        let id_of = |text: &str| match text == evidence.own_address {
+            true => Ok(self.account),
+            false => text.parse().map(AccountAddress::id),
+        };
+        let (from, to, amount) = (id_of(from)?, id_of(to)?, Amount::from_sat(amount));
         let request = Request {
             account: from,
             nonce: Nonce(transfer.nonce),

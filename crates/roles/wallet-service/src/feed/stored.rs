@@ -10,7 +10,7 @@ use wallet::Bridge;
 
 use super::{checkpoint::Checkpoint, entry::Entry, proving::Span};
 use crate::{
-    database::{Database, json, parse_all},
+    database::{BODIES_A_ROW, Database, json, parse_all, parse_joined},
     history::History,
     payouts::{Journal, PayoutState},
 };
@@ -158,10 +158,23 @@ impl Feed {
             ORDER BY time_ms DESC, number DESC LIMIT 1";
         let opening =
             query_scalar(before).bind(start).fetch_optional(&self.database.readers).await?;
-        let select = "SELECT body FROM entries WHERE time_ms >= ? AND time_ms < ? \
-            ORDER BY time_ms, number LIMIT ?";
-        let select = query_scalar(select).bind(start).bind(end).bind(limit);
-        Ok((opening.unwrap_or(0), parse_all(select.fetch_all(&self.database.readers).await?)?))
+        let select = "SELECT group_concat(body, '') FROM (SELECT body FROM entries \
+            WHERE time_ms >= ? AND time_ms < ? AND number > ? ORDER BY time_ms, number LIMIT ?)";
+        let mut entries = Vec::<Entry>::new();
+        loop {
+            // No entry is dated before one with a lower number.
+            let last = entries.last().map(|it| (clamped(it.time_ms), clamped(it.number)));
+            let (from_ms, after) = last.unwrap_or((start, 0));
+            let most = BODIES_A_ROW.min(limit as usize - entries.len()) as u32;
+            let select = query_scalar(select).bind(from_ms).bind(end).bind(after).bind(most);
+            let mut page: Vec<Entry> =
+                parse_joined(select.fetch_one(&self.database.readers).await?)?;
+            if page.is_empty() {
+                return Ok((opening.unwrap_or(0), entries));
+            }
+            page.sort_unstable_by_key(|it| it.number);
+            entries.append(&mut page);
+        }
     }
 
     /// The last checkpoint before `period_ms`, and the first after it if there is one yet.
@@ -203,7 +216,8 @@ async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow
         }
     }
     for entries in entries.chunks(ENTRIES_AN_INSERT) {
-        let mut insert = QueryBuilder::new("INSERT INTO entries ");
+        // A failure ends the whole transaction, so SQLite needn't copy each page to undo one statement.
+        let mut insert = QueryBuilder::new("INSERT OR FAIL INTO entries ");
         insert.push_values(entries, |mut row, it| {
             row.push_bind(clamped(it.number)).push_bind(clamped(it.time_ms));
             row.push_bind(json(&it.cause).trim_matches('"').to_owned()).push_bind(&it.id);

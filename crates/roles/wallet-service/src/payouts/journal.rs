@@ -15,7 +15,7 @@ use super::{
     order::{Order, canonical_key},
     record::{Origin, Payout, PayoutState, Record},
 };
-use crate::database::{Database, json, parse_all};
+use crate::database::{BODIES_A_ROW, Database, json, parse_all, parse_joined};
 
 /// Every journal counts its nonces up from here, above where other clients start and below
 /// [`Nonce::OWNERS`]. So Quay's row for the account shows whether some other journal has gone further.
@@ -207,11 +207,15 @@ impl Journal {
         &self,
         ids: &[RequestId],
     ) -> anyhow::Result<HashMap<RequestId, Payout>> {
-        let select = "SELECT body FROM payouts \
-            WHERE request IN (SELECT value FROM json_each(?))";
-        let bodies = query_scalar(select).bind(json(ids)).fetch_all(&self.database.readers).await?;
-        let payouts = payouts_in(bodies)?.into_iter();
-        Ok(payouts.filter_map(|it| Some((it.request?, it))).collect())
+        let select = "SELECT group_concat(body, '') FROM json_each(?) AS wanted \
+            CROSS JOIN payouts ON payouts.request = wanted.value";
+        let mut payouts = HashMap::new();
+        for ids in ids.chunks(BODIES_A_ROW) {
+            let bodies = query_scalar(select).bind(json(ids)).fetch_one(&self.database.readers);
+            let found = parse_joined::<Record>(bodies.await?)?.into_iter();
+            payouts.extend(found.filter_map(|it| Some((it.payout.request?, it.payout))));
+        }
+        Ok(payouts)
     }
 
     /// Up to `limit` payouts in `state`, oldest first, after the one whose key is `after`.

@@ -1,11 +1,6 @@
 //! A wallet on disk. Only the mnemonic, its account and an outside signer's descriptor can't be replaced.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs::File, io::Write, path::Path};
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
@@ -15,7 +10,10 @@ use quay_state::{AccountId, NetworkId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::memory::Memory;
+use super::{
+    memory::Memory,
+    paths::{folder_of, resolved},
+};
 use crate::{Descriptor, Keys};
 
 /// The file's contents. Only its owner can read it.
@@ -184,19 +182,10 @@ impl WalletFile {
     }
 }
 
-/// The file that a symbolic link names. Saving over the link would leave that file as it was.
-pub(super) fn resolved(path: &Path) -> PathBuf {
-    path.canonicalize().unwrap_or_else(|_| path.into())
-}
-
 fn unwritable(path: &Path) -> String {
     format!("can't write the wallet {}", path.display())
 }
 
 fn damaged(path: &Path) -> String {
     format!("{} is damaged; use `ferry wallet restore`", path.display())
-}
-
-pub(super) fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

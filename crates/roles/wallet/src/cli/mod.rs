@@ -14,6 +14,7 @@ mod old_requests;
 mod on_keelchain;
 mod outside;
 mod overview;
+mod paths;
 mod payments;
 mod policies;
 mod policy_arguments;

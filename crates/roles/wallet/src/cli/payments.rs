@@ -154,9 +154,8 @@ impl Session {
             _ => None,
         };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
-            let all = &mut self.memory().named;
-            if let Some(named) = all.get(id)? {
-                all.set(id, &Named { result: Some(result.clone()), txid, ..named });
+            if let Some(named) = self.named(id)? {
+                self.memory().named.set(id, &Named { result: Some(result.clone()), txid, ..named });
             }
         }
         self.keep_until_buried(record);
@@ -173,27 +172,39 @@ impl Session {
     /// Ties this command's `--id` to its `order` for good.
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
-        ensure!(
-            self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),
-            "nothing was sent: this wallet has used that --id on another network, such as one that \
-             this one replaces. If the payment doesn't count here, give it another --id"
-        );
-        let all = &mut self.memory().named;
-        match all.get(hash)? {
-            Some(Named { order: first, .. }) => ensure!(
+        if let Some(Named { order: first, .. }) = self.named(hash)? {
+            ensure!(
                 first == order,
                 "nothing was sent: that --id belongs to another payment, `{first}`"
-            ),
-            None => all.set(hash, &Named { order, ..<_>::default() }),
+            );
+            return self.save();
         }
-        self.save()
+        for memory in self.other_memories() {
+            ensure!(
+                memory.named.get(&self.path, hash)?.is_none(),
+                "nothing was sent: this wallet has used that --id on another network, such as one \
+                 that this one replaces. If the payment doesn't count here, give it another --id"
+            );
+        }
+        let open = Vec::from_iter(self.open_payments().map(|(versions, _)| versions.id()));
+        let path = self.path.clone();
+        let all = &mut self.memory().named;
+        let replaced = all.make_room(&path, &open)?;
+        all.set(hash, &Named { order, ..<_>::default() });
+        self.save()?;
+        let _is_harmless_if_left = replaced.map(std::fs::remove_file);
+        Ok(())
+    }
+
+    fn named(&self, id: sha256::Hash) -> anyhow::Result<Option<Named>> {
+        self.remembered().map_or(Ok(None), |it| it.named.get(&self.path, id))
     }
 
     /// What an earlier run with this command's `--id` printed. It fails if Keelchain has since lost
     /// that payment.
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
         let Some(id) = self.asked.id else { return Ok(None) };
-        let named = self.memory().named.get(id)?;
+        let named = self.named(id)?;
         let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
             return Ok(None);
         };

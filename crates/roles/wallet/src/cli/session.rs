@@ -219,12 +219,13 @@ impl Session {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
     }
 
-    /// What the wallet remembers of every network.
-    pub(super) fn memories(&self) -> impl Iterator<Item = &Memory> {
-        self.file.networks.values()
+    /// What the wallet remembers of every other network.
+    pub(super) fn other_memories(&self) -> impl Iterator<Item = &Memory> {
+        let own = self.bridge.quay.network().id;
+        self.file.networks.iter().filter(move |(id, _)| **id != own).map(|(_, memory)| memory)
     }
 
-    fn remembered(&self) -> Option<&Memory> {
+    pub(super) fn remembered(&self) -> Option<&Memory> {
         self.file.networks.get(&self.bridge.quay.network().id)
     }
 

@@ -5,6 +5,7 @@ mod in_force;
 mod leader;
 mod plan;
 mod replacement;
+mod restarts;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,8 @@ use in_force::{Active, InForce};
 use parking_lot::Mutex;
 pub use plan::{FaultPlan, Occurrence, Step};
 use quay_state::SequencerIndex;
+use restarts::RestartTimer;
+pub(super) use restarts::Restarts;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
@@ -44,6 +47,7 @@ pub(super) struct Faults {
     /// The indices of the occurrences that were done in full.
     injected: Mutex<BTreeSet<usize>>,
     is_done: AtomicBool,
+    restart_timer: RestartTimer,
 }
 
 impl Faults {
@@ -54,8 +58,17 @@ impl Faults {
         last_proposer: watch::Receiver<SequencerIndex>,
     ) -> Arc<Self> {
         let in_force = Mutex::new(InForce::new(stage.scenario.seed));
-        let (injected, is_done) = Default::default();
-        Arc::new(Self { stage, users, plan, last_proposer, in_force, injected, is_done })
+        let (injected, is_done, restart_timer) = Default::default();
+        Arc::new(Self {
+            stage,
+            users,
+            plan,
+            last_proposer,
+            in_force,
+            injected,
+            is_done,
+            restart_timer,
+        })
     }
 
     /// Takes the plan's steps. One that fails is reported, and doesn't count as injected.
@@ -98,6 +111,11 @@ impl Faults {
     /// How many faults were planned, and how many injected.
     pub fn counts(&self) -> (usize, usize) {
         (self.plan.occurrences.len(), self.injected.lock().len())
+    }
+
+    /// How long the members that were killed took to be ready again.
+    pub fn restarts(&self) -> Restarts {
+        self.restart_timer.read()
     }
 
     /// The nodes that are under any fault but slow syncs.
@@ -207,6 +225,7 @@ impl Faults {
         for &node in victims {
             let Some(disk) = self.in_force.lock().revive(node, disk) else { continue };
             block_in_place(|| cluster.start(&[node], disk))?;
+            self.restart_timer.time(self.stage.bridge.clone(), node, disk);
             if self.in_force.lock().is_paused(node) {
                 cluster.pause(&[node])?;
             }

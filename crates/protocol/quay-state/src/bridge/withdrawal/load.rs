@@ -54,9 +54,7 @@ impl State {
         let (cleared, floor) = (pace.cleared(round, blocks.into()), floor(round));
         let proven = self.paid_while_behind().map(|paid| paid.max(UNPROVEN_LANES * rounds));
         let cleared = cleared.map(|cleared| cleared.min(proven.unwrap_or(usize::MAX)));
-        let cut = self.operators_lanes().flat_map(|lane| &lane.batches);
-        let unmined = cut.filter(|id| self.batches.get(id).is_some_and(|it| it.mined.is_none()));
-        let (batches, is_lagging) = (unmined.count(), self.is_lagging());
+        let (batches, is_lagging) = (self.batches_in_the_way(), self.is_lagging());
         let mut backlog =
             Backlog { batches, cleared, ceiling, floor, is_lagging, ..Backlog::default() };
         for withdrawal in self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id)) {
@@ -66,6 +64,16 @@ impl State {
             backlog = backlog.with(self.settings(), &withdrawal.script, withdrawal.amount);
         }
         self.backlog.insert((), backlog);
+    }
+
+    /// The unmined batches that a new withdrawal may have to wait for. The ceiling counts on
+    /// [`BLOCK_BATCHES`] lanes, so the others can hold batches that nobody waits in, at no cost.
+    fn batches_in_the_way(&self) -> usize {
+        let lanes = Vec::from_iter(self.operators_lanes().map(|lane| self.unmined_batches(lane)));
+        let unawaited =
+            lanes.iter().filter(|it| matches!(it[..], [(_, only)] if only.withdrawals.is_empty()));
+        let spare_lanes = lanes.len().saturating_sub(BLOCK_BATCHES);
+        lanes.iter().map(Vec::len).sum::<usize>() - unawaited.count().min(spare_lanes)
     }
 
     /// How many batches were paid in the blocks that aren't buried, if more are overdue than one of

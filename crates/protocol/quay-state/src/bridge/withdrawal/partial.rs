@@ -120,7 +120,7 @@ impl State {
         self.mined_parts.get(&id).map_or(&[], |parts| parts)
     }
 
-    fn subset(&self, batch: &Batch, is_kept: impl Fn(&WithdrawalId) -> bool) -> Batch {
+    pub(super) fn subset(&self, batch: &Batch, is_kept: impl Fn(&WithdrawalId) -> bool) -> Batch {
         let withdrawals = Vec::from_iter(batch.withdrawals.iter().copied().filter(is_kept));
         let (amount, fees) = self.amount_and_fees(&withdrawals);
         Batch { withdrawals: withdrawals.into(), amount, fees, ..batch.clone() }

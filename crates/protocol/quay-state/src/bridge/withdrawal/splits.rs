@@ -4,10 +4,13 @@
 //! A batch with no approved attempt is split at once. Nothing that pays it can have been sealed, so
 //! its withdrawals can leave it with no Void. Any other is paid a part at a time: see `partial`.
 
+use std::collections::BTreeSet;
+
 use bitcoin::Amount;
 use params::{KeelHeight, Params};
 use tx_graph::OperatorId;
 
+use super::LANES;
 use super::rows::{BATCH_WITHDRAWALS, USER_BYTES_MAX};
 use crate::State;
 use crate::bridge::{Batch, BatchId, BridgeRefusal, LaneId, Step, WithdrawalId, WithdrawalStatus};
@@ -17,8 +20,11 @@ use crate::budget::{READ, WRITE};
 pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
 /// A split looks this far down the queue.
 const QUEUED_MAX: usize = 1_024;
+/// It also looks at this many withdrawals of other late batches.
+const OTHERS_MAX: usize = 1_024;
 /// What a split costs at most. Small outputs put half as many again in a batch.
-pub(crate) const SPLIT_COST: usize = 3 * READ * QUEUED_MAX + 8 * WRITE * BATCH_WITHDRAWALS;
+pub(crate) const SPLIT_COST: usize =
+    3 * READ * (QUEUED_MAX + OTHERS_MAX) + 8 * WRITE * BATCH_WITHDRAWALS + 4 * WRITE * LANES;
 
 impl State {
     /// Whether a batch is late and could be paid, but nobody has offered to, no Void is due, and
@@ -40,9 +46,19 @@ impl State {
                 .is_some_and(|it| self.tip() < it.requested + Params::PAYOUT_BLOCKS)
     }
 
+    /// The withdrawals of the unoffered batches other than `id`. The newest batch comes first, since
+    /// it is the likeliest to be in time.
+    fn unoffered_beside(&self, id: BatchId) -> impl Iterator<Item = WithdrawalId> {
+        let last = self.operators_lanes().filter_map(|lane| lane.batches.last().copied());
+        let unoffered = |other| self.batches.get(&other).filter(|it| self.is_unoffered(other, it));
+        let mut others = Vec::from_iter(last.filter(|other| *other != id).filter_map(unoffered));
+        others.sort_by_key(|batch| batch.withdrawals.last());
+        others.into_iter().rev().flat_map(|batch| batch.withdrawals.iter().copied())
+    }
+
     /// The withdrawals that `operator` would get by splitting a batch: those that fit in `most`.
-    /// They come from the batch and also from the queue, since unaffordable batches may be blocking
-    /// every lane.
+    /// They come from the batch, from other unoffered ones, since a coin funds only one Payout in a
+    /// block, and from the queue, since unaffordable batches may be blocking every lane.
     ///
     /// The operator is short of coins, so they go where they meet the most deadlines: to
     /// withdrawals that are still in time, smallest first, and then to the late ones, oldest first.
@@ -58,9 +74,10 @@ impl State {
             return Err(BridgeRefusal::NotYours);
         }
         let queued = self.queued.iter().map(|(id, _)| *id).take(QUEUED_MAX);
+        let others = self.unoffered_beside(id).take(OTHERS_MAX).chain(queued);
         let row = |id| Some((id, self.withdrawals.get(&id)?.amount));
         let mut waiting =
-            Vec::from_iter(batch.withdrawals.iter().copied().chain(queued).filter_map(row));
+            Vec::from_iter(batch.withdrawals.iter().copied().chain(others).filter_map(row));
         waiting.sort_by_cached_key(|(id, amount)| match self.is_in_time(id) {
             true => (*amount, *id),
             false => (Amount::MAX, *id),
@@ -90,9 +107,15 @@ impl Step<'_> {
         most: Amount,
     ) -> Result<(), BridgeRefusal> {
         let taken = self.split_of(operator, id, most)?;
+        let sources = taken.iter().filter_map(|it| match self.withdrawals.get(it)?.status {
+            WithdrawalStatus::Batched(source) if source != id => Some(source),
+            _ => None,
+        });
+        for source in BTreeSet::from_iter(sources) {
+            self.shrink_batch(source, &taken);
+        }
         let free = self.free_lanes().first().copied();
-        let batch = self.remove_batch(id).ok_or(BridgeRefusal::Unknown)?;
-        self.lanes.update(&batch.lane, |lane| lane.roster = batch.baton_roster);
+        let batch = self.unmake_batch(id).ok_or(BridgeRefusal::Unknown)?;
         let rest = batch.withdrawals.iter().copied().filter(|it| !taken.contains(it));
         let rest = Vec::from_iter(rest);
         match free {
@@ -103,6 +126,24 @@ impl Step<'_> {
         }
         self.make_late_batch(free.unwrap_or(batch.lane), taken, Some(operator));
         Ok(())
+    }
+
+    /// Takes the sorted withdrawals `taken` out of an unoffered batch. It keeps its number, so that
+    /// an offer that is on its way pays the rest, and a cheat's splits can't keep offers out.
+    fn shrink_batch(&mut self, id: BatchId, taken: &[WithdrawalId]) {
+        let is_left = |it: &WithdrawalId| taken.binary_search(it).is_err();
+        let rest = self.batches.get(&id).map(|batch| self.subset(batch, is_left));
+        match rest.filter(|it| !it.withdrawals.is_empty()) {
+            Some(rest) => _ = self.batches.insert(id, rest),
+            None => _ = self.unmake_batch(id),
+        }
+    }
+
+    /// Leaves an unoffered batch's lane as it was before the batch was made.
+    fn unmake_batch(&mut self, id: BatchId) -> Option<Batch> {
+        let batch = self.remove_batch(id)?;
+        self.lanes.update(&batch.lane, |lane| lane.roster = batch.baton_roster);
+        Some(batch)
     }
 
     /// Makes a batch that is backdated, so that any operator may pay it at once, but nobody may

@@ -21,6 +21,7 @@ pub(super) struct TransferProof {
     #[schema(value_type = Object)]
     proof: ProvenOutcomes,
     /// With `whole_block`: the encoded list of each request in the block, by its id, with its outcome.
+    /// Each outcome follows its length, so a client can hash one that it can't decode.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Hex>, nullable = false)]
     encoded_outcomes: Option<Blob>,
@@ -57,7 +58,9 @@ pub(super) async fn proof(
     let height = index.first(Term::Request(id)).await?.ok_or_else(lacking)?.height;
     let CertifiedOutcomes { ancestors, head, outcomes } =
         index.outcomes_at(height).await?.ok_or_else(lacking)?;
-    let encoded_outcomes = extent.whole_block.then(|| codec::encode(&outcomes).into());
+    let leaves = outcomes.iter().map(|(id, outcome)| (id, Blob::from(codec::encode(outcome))));
+    let encoded_outcomes =
+        extent.whole_block.then(|| codec::encode(&Vec::from_iter(leaves)).into());
     drop(turn);
     // A full block's outcomes take milliseconds to hash.
     let seat = service.history_worker.sit(&service.replica).await;

@@ -1,0 +1,17 @@
+# N941: An operator's books can take a Payout's small change for a withdrawal to its own wallet
+
+Status: open
+Tests: `change_that_is_less_than_a_batchs_fees_is_no_withdrawal` (expected to fail)
+
+## How it shows
+
+[An independent review](../runs/promise-check-2027-01-m.md) found it on `653c0391`, with seed 2351. Operators came back after 87 blocks, and paid withdrawals whose fees included the price of an Escape.
+Two Payouts had change of 144,765 and 65,600 units. Each operator's books overstated both "Paid to users" and "Paid in on Keelchain" by exactly that. By reading, they understate the fees earned, and so the profit, by as much. No coin moved wrongly, and credit on Quay was exact.
+
+## Cause
+
+`post_payout` reads only the transaction, which doesn't say whether its last output is change. `could_be_users` guesses from the stated credit, and takes change for a withdrawal whenever it is less than the batch's fees for bytes. Those are largest after an outage.
+
+## What to try
+
+Take the batch's size from Quay or an indexer, or have the Payout state it.
