@@ -17,6 +17,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable
 from functools import partial
@@ -29,7 +30,7 @@ TOWN = Path(tempfile.mkdtemp()) / "bridge"
 HOST = "127.77.0.1"
 COIN = 100_000_000
 SEQUENCERS, OPERATORS = ["s0", "s1", "s2", "s3"], ["o0", "o1", "o2"]
-USERS = ["alice", "bob"]
+USERS = ["alice", "bob", "exchange", "till"]
 TERMS = (
     "--turn-ms 500 --quay-seeds 24 --set lanes=3 --set release_blocks=12 --set take_blocks=36"
     " --set bond=100000000 --set lot_max=200000000"
@@ -48,6 +49,7 @@ ENV = os.environ | FAKETIME | {
 nodes: dict[str, subprocess.Popen[bytes]] = {}
 addresses: dict[str, str] = {}
 webhooks: list[Any] = []
+payouts: dict[str, dict[str, Any]] = {}
 
 
 def address(name: str) -> str:
@@ -99,6 +101,11 @@ def get(path: str, name: str = "relay") -> Any:
 def control(method: str, **params: Any) -> Any:
     call = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
     return json.loads(fetch("control", "/", json.dumps(call).encode()))["result"]
+
+
+def keelchain_height() -> int:
+    call = {"jsonrpc": "2.0", "id": 1, "method": "getblockcount", "params": []}
+    return int(json.loads(fetch("keelchain", "/", json.dumps(call).encode()))["result"])
 
 
 def until(holds: Callable[[], Any]) -> None:
@@ -159,7 +166,8 @@ def found() -> dict[str, Any]:
     cards = " ".join(f"../{party}/{party}.card.json" for party in SEQUENCERS + OPERATORS)
     run("alice", f"ceremony found {cards} --keelchain {url('keelchain')} {TERMS}")
     for party in SEQUENCERS + OPERATORS:
-        run(party, f"ceremony accept ../alice/deed.json --key key --keelchain {url('keelchain')} --bind {HOST}")
+        accept = "ceremony accept ../alice/deed.json --key key --first-start"
+        run(party, f"{accept} --keelchain {url('keelchain')} --bind {HOST}")
         for file in folder(party).glob("*.toml"):
             file.write_text(file.read_text().replace(f"{folder(party)}/", ""))
     for party in OPERATORS:
@@ -174,9 +182,9 @@ def found() -> dict[str, Any]:
     configs = {
         "relay": f'genesis_file = "genesis"\napi_listen = "{address("relay")}"\nupstream = {quay}\nindex = true\n'
         f'[[webhooks]]\nname = "shop"\nurl = "{url("shop")}"\nsecret_file = "shop.secret"\n'
-        f'accounts = ["{users["bob"]["account"]}"]\n[replica]\nflush = "lazily"\n',
+        f'accounts = ["{users["bob"]["account"]}"]\n',
         "lender": f'key_file = "key"\ngenesis_file = "genesis"\nlisten = "{address("lender")}"\n'
-        f'quay_urls = {quay}\n[replica]\nflush = "rarely"\n',
+        f'quay_urls = {quay}\n',
         "watcher": f'key_file = "key"\nnetwork_file = "network.json"\nlisten = "{address("watcher")}"\n'
         f"quay_urls = {quay}\n",
     }
@@ -201,9 +209,63 @@ def items(kind: str) -> list[Any]:
     return list(get(f"/v1/history/items?kind={kind}&limit=100")["items"])
 
 
-def use(alice: str, bob: str) -> None:
-    """Leaves finished crossings, and then open ones of each kind."""
-    run("alice", "wallet deposit 20 --yes")
+def serve(party: str, wallet: str) -> None:
+    start(party, party, f"wallet --wallet {wallet} serve --listen {address(party)} --token-file token")
+    until(lambda: service(party, "/v1/status"))
+
+
+def service(party: str, path: str, body: Any = None) -> Any:
+    token = (folder(party) / "token").read_text().strip()
+    headers = {"content-type": "application/json", "authorization": f"Bearer {token}"}
+    request = urllib.request.Request(url(party) + path, None if body is None else json.dumps(body).encode(), headers)
+    return json.load(urllib.request.urlopen(request, timeout=60))
+
+
+def order(party: str, key: str, wait_s: int, **terms: Any) -> None:
+    batch = {"payouts": [{"key": key, "order": terms}]}
+    answer = service(party, f"/v1/payout-batches?wait_s={wait_s}", batch)
+    payouts.setdefault(party, {})[key] = {"order": terms, "answer": answer["payouts"][0]}
+
+
+def do_business(accounts: dict[str, str]) -> None:
+    """Gives the exchange a policy and customers, and each service payouts that are final."""
+    exchange, bob = accounts["exchange"], accounts["bob"]
+    for party in ["exchange", "till"]:
+        run("alice", f"wallet send --yes 1 {accounts[party]} --id capital-of-{party}")
+    new = f"new --account {exchange} --json"
+    ben, hot = (json.loads(run("exchange", f"wallet --wallet {it}.json {new}"))["key"] for it in ["ben", "hot"])
+    owners = f"--owner {run('exchange', 'wallet key').strip()} --owner {ben}"
+    run("exchange", f"wallet policy set --yes --threshold 2 {owners} --hot-key {hot} --daily-limit 0.8")
+    (folder("exchange") / "rows.csv").write_text(f"id,address,coins\nrow-a,{bob},0.011\nrow-b,{bob},0.012\n")
+    run("exchange", "wallet --wallet hot.json pay-batch rows.csv --yes")
+    serve("exchange", "hot.json")
+    serve("till", "wallet.json")
+    customers = service("exchange", "/v1/addresses", {"references": ["ann", "ben"]})
+    pay(customers["addresses"][0], 1)
+    cold = json.loads((TOWN / "carol/keys.json").read_text())["keelchain_address"]
+    order("exchange", "paid", 20, to=bob, amount=1_300_000, memo="paid")
+    order("exchange", "withdrawn", 20, to=cold, amount=10_000_000, fee_max=1_000_000)
+    order("exchange", "over-the-limit", 20, to=bob, amount=79_000_000)
+    order("till", "paid", 20, to=bob, amount=1_400_000)
+
+
+def vote() -> int:
+    """Has every member vote for the next rules. Returns the Keelchain height at which Quay halts."""
+    for party in SEQUENCERS + OPERATORS:
+        role, table = ("sequencer", "\n[tuning]\n") if party in SEQUENCERS else ("operator", "\n[replica]\n")
+        file, rules = folder(party) / f"{role}.toml", health(party)["rules"]
+        file.write_text(file.read_text().replace(table, f"{table}vote_for_rules = {rules + 1}\n"))
+        stop(party)
+        start(party, party, f"{role} --config {role}.toml")
+        until(partial(is_ready, party))
+    mine(4)
+    return int(field(health("s0")["alarms"]["upgrade_due"].split(",")[0], "version"))
+
+
+def use(accounts: dict[str, str]) -> None:
+    """Leaves finished crossings, and then open ones of each kind, a block before the halt."""
+    alice, bob = accounts["alice"], accounts["bob"]
+    run("alice", "wallet deposit 30 --yes")
     for party in OPERATORS:
         bond = command("operator bond")
         refusal = subprocess.run(bond, cwd=folder(party), env=ENV, capture_output=True, text=True, check=False)
@@ -218,14 +280,16 @@ def use(alice: str, bob: str) -> None:
     pay(carol["keelchain_address"], 10)
     run("alice", f"wallet send --yes 1 {carol['account']}")
     typescript("use", bob)
-    run("bob", "wallet withdraw 0.5 --yes")
+    run("bob", "wallet withdraw 0.5 --yes --id rent")
+    do_business(accounts)
     run("alice", "wallet deposit 0.5 --fast --yes")
     time.sleep(15)
 
     control("setpace", spacing="on_demand", block_ms=500)
-    while not items("claim"):
-        run("alice", "wallet withdraw 2.1 --yes --no-wait --again")
-        mine(9)
+    run("alice", "wallet withdraw 2.1 --yes --no-wait")
+    halts_at = vote()
+    run("alice", "wallet withdraw 2.2 --yes --no-wait")
+    mine(halts_at - 4 - keelchain_height())
     run("alice", "wallet deposit 1.5 --slow --yes --no-wait")
     run("bob", "wallet withdraw 0.3 --yes --no-wait")
     mine(2)
@@ -236,21 +300,30 @@ def use(alice: str, bob: str) -> None:
     stop("o2")
     run("alice", "wallet withdraw 0.4 --yes --no-wait")
     typescript("land-unheard", bob)
+    # With no quorum the request waits, and it lands once its sender is dead.
+    nodes["s2"].send_signal(signal.SIGSTOP)
+    order("till", "landed-unheard", 8, to=bob, amount=1_500_000, memo="unheard")
+    stop("till", signal.SIGKILL)
+    nodes["s2"].send_signal(signal.SIGCONT)
+    until(lambda: any(it["memo"] == "unheard" for it in items("transfer")))
     run("alice", f"wallet send --yes 0.11 {bob} --memo the-last")
 
 
 def halt(accounts: dict[str, str]) -> None:
-    """Halts Quay as docs/operating/upgrading.md says, and notes what the release then answers."""
-    time.sleep(3)
+    """Leaves payments that never land, notes what the release answers, and lets the vote halt Quay."""
+    # With no quorum these are signed and can't land, and a restart empties the pools.
     stop("s2")
-    start("send", "alice", f"wallet send --yes 0.07 {accounts['bob']} --memo unfinished")
+    start("send", "alice", f"wallet send --yes 0.07 {accounts['bob']} --memo unfinished --id unfinished")
     typescript("never-land", accounts["bob"])
-    time.sleep(3)
+    order("exchange", "never-landed", 4, to=accounts["bob"], amount=1_600_000, memo="pending")
+    feed = service("exchange", "/v1/feed")
     stop("send", signal.SIGKILL)
-
-    halted = folder("halted")
-    for name, body in {"newest": b"", "handovers": b"\0", "snapshot": b"\0"}.items():
-        (halted / name).write_bytes(fetch("s0", f"/v1/binary/{name}", body))
+    for party in ["exchange", "s0", "s1"]:
+        stop(party)
+    for party in SEQUENCERS[:3]:
+        start(party, party, "sequencer --config sequencer.toml")
+    until(partial(is_ready, "s0"))
+    time.sleep(3)
     paths = ["/v1/head", "/v1/bridge/parameters"]
     paths += [f"/v1/history/items?kind={it}&limit=100" for it in ["transfer", "deposit", "withdrawal", "claim"]]
     paths += [f"/v1/requests/{it['request']}" for it in (it.get("transfer", it) for it in items("transfer"))]
@@ -259,8 +332,16 @@ def halt(accounts: dict[str, str]) -> None:
         paths += [f"/v1/bridge/accounts/{account}/{it}" for it in ["deposits", "withdrawals"]]
     answers = {"accounts": accounts, "addresses": addresses, "webhooks": webhooks}
     answers["answers"] = {path: get(path) for path in paths}
+    answers |= {"payouts": payouts, "feed": feed}
+
+    mine(1)
+    until(lambda: all("unknown_rules" in health(it)["alarms"] for it in ["s0", "s1", "s2", "o0", "o1", "relay"]))
     answers["health"] = {it: health(it) for it in ["s0", "s1", "o0", "o1"]}
     (TOWN / "answers.json").write_text(json.dumps(answers, indent=1))
+
+
+def is_ready(name: str) -> bool:
+    return bool(health(name)["ready"])
 
 
 def health(name: str) -> Any:
@@ -273,7 +354,7 @@ def health(name: str) -> Any:
 try:
     users = found()
     accounts = {user: made["account"] for user, made in users.items()}
-    use(accounts["alice"], accounts["bob"])
+    use(accounts)
     carol = json.loads((TOWN / "carol/keys.json").read_text())
     halt(accounts | {"carol": carol["account"], "dave": carol["second_account"]})
 finally:
