@@ -32,7 +32,7 @@ COIN = 100_000_000
 SEQUENCERS, OPERATORS = ["s0", "s1", "s2", "s3"], ["o0", "o1", "o2"]
 USERS = ["alice", "bob", "exchange", "till"]
 TERMS = (
-    "--turn-ms 500 --quay-seeds 24 --set lanes=3 --set release_blocks=12 --set take_blocks=36"
+    "--turn-ms 500 --quay-seeds 40 --set lanes=3 --set release_blocks=12 --set take_blocks=36"
     " --set bond=100000000 --set lot_max=200000000"
 )
 FAKETIME = {
@@ -82,6 +82,11 @@ def run(party: str, line: str) -> str:
 def start(name: str, party: str, line: str) -> None:
     with open(TOWN.parent / f"{name}.log", "ab") as log:
         nodes[name] = subprocess.Popen(command(line), cwd=folder(party), env=ENV, stdout=log, stderr=log)
+
+
+def start_node(party: str) -> None:
+    role = next(folder(party).glob("*.toml")).stem
+    start(party, party, f"{role} --config {role}.toml")
 
 
 def stop(name: str, how: signal.Signals = signal.SIGTERM) -> None:
@@ -198,8 +203,7 @@ def found() -> dict[str, Any]:
     shop = HTTPServer((HOST, int(address("shop").split(":")[1])), Shop)
     threading.Thread(target=shop.serve_forever, daemon=True).start()
     for party in SEQUENCERS + OPERATORS + list(configs):
-        role = next(folder(party).glob("*.toml")).stem
-        start(party, party, f"{role} --config {role}.toml")
+        start_node(party)
     for party in SEQUENCERS + ["relay"]:
         until(partial(fetch, party, "/health"))
     return users
@@ -256,7 +260,7 @@ def vote() -> int:
         file, rules = folder(party) / f"{role}.toml", health(party)["rules"]
         file.write_text(file.read_text().replace(table, f"{table}vote_for_rules = {rules + 1}\n"))
         stop(party)
-        start(party, party, f"{role} --config {role}.toml")
+        start_node(party)
         until(partial(is_ready, party))
     mine(4)
     return int(field(health("s0")["alarms"]["upgrade_due"].split(",")[0], "version"))
@@ -265,7 +269,10 @@ def vote() -> int:
 def use(accounts: dict[str, str]) -> None:
     """Leaves finished crossings, and then open ones of each kind, a block before the halt."""
     alice, bob = accounts["alice"], accounts["bob"]
+    # A lot without their stake outputs would be redeemed, and not claimed.
+    until(lambda: all(any(it["left"] for it in health(party).get("seeds") or []) for party in OPERATORS))
     run("alice", "wallet deposit 30 --yes")
+    run("alice", "wallet deposit 20 --yes")
     for party in OPERATORS:
         bond = command("operator bond")
         refusal = subprocess.run(bond, cwd=folder(party), env=ENV, capture_output=True, text=True, check=False)
@@ -286,10 +293,11 @@ def use(accounts: dict[str, str]) -> None:
     time.sleep(15)
 
     control("setpace", spacing="on_demand", block_ms=500)
-    run("alice", "wallet withdraw 2.1 --yes --no-wait")
+    run("alice", "wallet withdraw 7 --yes --no-wait")
     halts_at = vote()
-    run("alice", "wallet withdraw 2.2 --yes --no-wait")
-    mine(halts_at - 4 - keelchain_height())
+    while keelchain_height() < halts_at - 4:
+        run("alice", f"wallet withdraw 3 --yes --no-wait --id at-{keelchain_height()}")
+        mine(1)
     run("alice", "wallet deposit 1.5 --slow --yes --no-wait")
     run("bob", "wallet withdraw 0.3 --yes --no-wait")
     mine(2)
@@ -313,17 +321,22 @@ def halt(accounts: dict[str, str]) -> None:
     """Leaves payments that never land, notes what the release answers, and lets the vote halt Quay."""
     # With no quorum these are signed and can't land, and a restart empties the pools.
     stop("s2")
+    time.sleep(3)
     start("send", "alice", f"wallet send --yes 0.07 {accounts['bob']} --memo unfinished --id unfinished")
     typescript("never-land", accounts["bob"])
     order("exchange", "never-landed", 4, to=accounts["bob"], amount=1_600_000, memo="pending")
     feed = service("exchange", "/v1/feed")
     stop("send", signal.SIGKILL)
-    for party in ["exchange", "s0", "s1"]:
+    holders = ["relay", "o0", "o1", "s0", "s1"]
+    for party in ["exchange", *holders]:
         stop(party)
-    for party in SEQUENCERS[:3]:
-        start(party, party, "sequencer --config sequencer.toml")
-    until(partial(is_ready, "s0"))
+    for party in [*holders, "s2"]:
+        start_node(party)
+    for party in holders:
+        until(partial(is_ready, party))
     time.sleep(3)
+    assert not {"unfinished", "never landed", "pending"} & {it["memo"] for it in items("transfer")}
+    assert any(it["state"] != "taken" for it in items("claim"))
     paths = ["/v1/head", "/v1/bridge/parameters"]
     paths += [f"/v1/history/items?kind={it}&limit=100" for it in ["transfer", "deposit", "withdrawal", "claim"]]
     paths += [f"/v1/requests/{it['request']}" for it in (it.get("transfer", it) for it in items("transfer"))]
@@ -332,7 +345,7 @@ def halt(accounts: dict[str, str]) -> None:
         paths += [f"/v1/bridge/accounts/{account}/{it}" for it in ["deposits", "withdrawals"]]
     answers = {"accounts": accounts, "addresses": addresses, "webhooks": webhooks}
     answers["answers"] = {path: get(path) for path in paths}
-    answers |= {"payouts": payouts, "feed": feed}
+    answers |= {"payouts": payouts, "feed": feed, "policy": json.loads(run("exchange", "wallet policy show --json"))}
 
     mine(1)
     until(lambda: all("unknown_rules" in health(it)["alarms"] for it in ["s0", "s1", "s2", "o0", "o1", "relay"]))
