@@ -172,7 +172,9 @@ impl Draft {
 
     fn note_room(&mut self, sent: &Submission) {
         use BridgeRefusal::{AmountOutOfRange, NoRoom};
-        let Action::Bridge(BridgeAction::Withdraw { .. }) = sent.request.action else { return };
+        let Action::Bridge(BridgeAction::Withdraw { .. }) = sent.request.action.plain() else {
+            return;
+        };
         match &sent.answer {
             Answer::Confirmed { outcome, .. } => {
                 // The most that one request may take is what the lanes could ever have room for.

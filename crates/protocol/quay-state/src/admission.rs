@@ -55,6 +55,10 @@ pub enum Rejection {
     Unauthorized,
     #[error("the hot key has {} left of its daily limit, which can't pay the fee", coins(*left))]
     OverLimit { left: Amount },
+    #[error("the account has paid or closed that key already")]
+    KeyUsed,
+    #[error("only a transfer or a withdrawal can have a key")]
+    NotAPayment,
 }
 
 impl Rejection {
@@ -68,6 +72,8 @@ impl Rejection {
                 | Self::MemoTooLong
                 | Self::Unspendable
                 | Self::Expired { .. }
+                | Self::KeyUsed
+                | Self::NotAPayment
         )
     }
 }
@@ -86,7 +92,7 @@ impl State {
     /// request that a node has accepted must be able to enter a block, so that its refusal comes
     /// with a proof.
     pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
-        let fee = self.fee_of_action(request)?;
+        let fee = self.fee_of_key(request)? + self.fee_of_action(request)?;
         // Duties and reclaims stay free, and are limited in number.
         let is_priced = fee > Amount::ZERO || request.is_free_to_strangers();
         let signatures = if is_priced { request.signatures().count() } else { 1 };
@@ -94,7 +100,9 @@ impl State {
     }
 
     fn fee_of_action(&self, request: &Request) -> Result<Amount, Rejection> {
-        match &request.action {
+        match request.action.plain() {
+            Action::Keyed { .. } => Err(Rejection::NotAPayment),
+            Action::CloseKey { .. } => Ok(self.rules().fee),
             Action::Transfer { memo, .. } if memo.len() > MAX_MEMO_BYTES => {
                 Err(Rejection::MemoTooLong)
             }
@@ -173,7 +181,7 @@ impl State {
         request: &Request,
         authority: Authority,
     ) -> Result<Amount, Refusal> {
-        let amount = match &request.action {
+        let amount = match request.action.plain() {
             Action::Transfer { amount, .. } => *amount,
             Action::Bridge(action) if let Some(asked) = action.withdrawing() => {
                 self.escrow_for(asked)?.0

@@ -21,7 +21,8 @@ impl HotKey {
     pub fn allows(&self, action: &Action) -> bool {
         use BridgeAction::*;
         let may_pay = |payee: Payee| self.payees.is_empty() || self.payees.contains(&payee);
-        match action {
+        match action.plain() {
+            Action::CloseKey { .. } => true,
             Action::Transfer { to, .. } => may_pay(Payee::Account(*to)),
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 may_pay(Payee::Script(script.clone()))

@@ -134,7 +134,7 @@ impl Execution {
         if !large.is_empty() && self.nonce_runs_budget.is_spent() {
             return Err(InvalidBody::OverBudget);
         }
-        if let Action::Bridge(action) = &request.action
+        if let Action::Bridge(action) = request.action.plain()
             && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
         {
             let budget = match action {
@@ -169,7 +169,10 @@ impl Execution {
             self.state.add_to_tally(request.account, Tallied::OfferFees, request.fee);
         }
         let outcome = match self.act_within(authority, request) {
-            Ok(number) => Outcome::Accepted { number },
+            Ok(number) => {
+                self.state.use_key(request, self.slot.height, number);
+                Outcome::Accepted { number }
+            }
             Err(refusal) => Outcome::Refused(refusal),
         };
         self.outcomes.push((id, outcome));
@@ -179,7 +182,7 @@ impl Execution {
     /// The large accounts that a paying request is the first in this block to write, with their runs
     /// of nonces. Duties and reclaims are free, so they never wait for these.
     fn new_large_accounts(&self, request: &Request) -> BTreeMap<AccountId, usize> {
-        let receiver = match request.action {
+        let receiver = match *request.action.plain() {
             Action::Transfer { to, .. } => Some(to),
             _ => None,
         };
@@ -220,6 +223,8 @@ impl Execution {
                 Ok(None)
             }
             Action::Bridge(ref action) => self.bridge().act(from, action),
+            Action::Keyed { ref action, .. } => self.act(from, action),
+            Action::CloseKey { .. } => Ok(None),
             Action::Endorse(ref candidacy) => Ok(Some(self.endorse(from, candidacy.as_deref())?)),
             Action::SetPolicy(ref policy) => {
                 self.state.set_policy(from, policy);

@@ -208,7 +208,9 @@ impl GenesisBuilder {
     }
 
     /// Gives each account the policy that it has in `earlier`. Its first key may since have been stolen.
+    /// The keys of its payments stay used, too.
     pub fn inherit_policies(&mut self, earlier: &State) {
+        self.0.inherit_payment_keys(earlier);
         self.0.policies = earlier.policies.clone();
         self.0.hot_spending = earlier.hot_spending.clone();
     }

@@ -82,6 +82,10 @@ hex_array! {
     RequestId, 32
 }
 hex_array! {
+    /// The digest of a name that an account gives to one payment.
+    PaymentKey, 32
+}
+hex_array! {
     /// An ed25519 signature.
     Signature, 64
 }

@@ -29,8 +29,10 @@ mod fate;
 mod forge;
 mod genesis;
 mod ids;
+mod key_use;
 mod nonces;
 mod outcome;
+mod payment_keys;
 mod policy;
 mod request;
 mod rules;
@@ -61,10 +63,13 @@ pub use fate::Fate;
 pub use forge::{Forge, ForgeCoins};
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};
 pub use ids::{
-    AccountId, Digest, NetworkId, OutputKey, QuayHeight, RequestId, SequencerIndex, Signature,
+    AccountId, Digest, NetworkId, OutputKey, PaymentKey, QuayHeight, RequestId, SequencerIndex,
+    Signature,
 };
+pub use key_use::{KeyUse, PaymentTerms};
 pub use nonces::{MAX_NONCE_RUNS, NONCE_RUNS_KEPT, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
+pub use payment_keys::key_fee;
 pub use policy::{HotKey, HotSpending, MAX_PAYEES, Payee, Policy, PolicyRefusal};
 pub use request::{
     Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Request, policy_fee, signatures_fee, transfer_fee,

@@ -1,11 +1,11 @@
 //! What an account can ask of Quay.
 
 use bitcoin::Amount;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    AccountId, Authorization, Candidacy, Digest, Expiry, KeySignature, Nonce, Policy, RequestId,
-    bridge::BridgeAction, codec,
+    AccountId, Authorization, Candidacy, Digest, Expiry, KeySignature, Nonce, PaymentKey, Policy,
+    RequestId, bridge::BridgeAction, codec,
 };
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
@@ -59,6 +59,37 @@ pub enum Action {
     /// The account's owners: from now on only these keys act for it. Its id stays, and so do its
     /// deposit addresses.
     SetPolicy(Box<Policy>),
+    /// A payment that is made at most once under its key. If it is refused, the key stays free.
+    Keyed {
+        /// One that the account has neither paid nor closed.
+        key: PaymentKey,
+        /// A transfer or a withdrawal.
+        #[serde(deserialize_with = "unkeyed")]
+        action: Box<Action>,
+    },
+    /// Makes sure that nothing is ever paid under a key.
+    CloseKey {
+        /// One that the account has neither paid nor closed.
+        key: PaymentKey,
+    },
+}
+
+/// The first variants of [`Action`]. None holds another action, so no input can nest keys until the
+/// stack overflows.
+#[derive(Deserialize)]
+#[serde(remote = "Action", rename_all = "snake_case")]
+enum Unkeyed {
+    Transfer {
+        to: AccountId,
+        amount: Amount,
+        #[serde(default)]
+        memo: String,
+    },
+    Bridge(BridgeAction),
+}
+
+fn unkeyed<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Action>, D::Error> {
+    Unkeyed::deserialize(from).map(Box::new)
 }
 
 impl Action {

@@ -80,8 +80,8 @@ impl WorkBudget {
 impl Request {
     /// The share that it is charged to, and its price.
     pub fn work_us(&self) -> (Share, u64) {
-        let (share, action_us) = match &self.action {
-            Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
+        let (share, action_us) = match self.action.plain() {
+            Action::Transfer { .. } | Action::CloseKey { .. } => (Share::Transfers, TRANSFER_US),
             Action::Bridge(
                 BridgeAction::OpenAddress { .. } | BridgeAction::OpenAddressFor { .. },
             ) => (Share::Addresses, ADDRESS_US),
@@ -93,7 +93,8 @@ impl Request {
             }
             _ => (Share::Duties, DUTY_US + self.size_bytes() as u64),
         };
-        (share, action_us + SIGNATURE_US * self.signatures().skip(1).count() as u64)
+        let key_us = self.action.key().map_or(0, |_| TRANSFER_US / 2);
+        (share, action_us + key_us + SIGNATURE_US * self.signatures().skip(1).count() as u64)
     }
 }
 

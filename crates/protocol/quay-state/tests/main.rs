@@ -11,6 +11,7 @@ mod expiry;
 mod forgotten_refund;
 mod gappy_accounts;
 mod ledger;
+mod payment_keys;
 mod pins;
 mod policies;
 mod rules;

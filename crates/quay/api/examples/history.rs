@@ -210,7 +210,18 @@ fn withdrawal(id: u64, step: usize) -> Withdrawal {
 fn transfer(nonce: u64) -> Transfer {
     let [from, to] = ["payer", "payee"].map(|role| address(wallet(role, nonce)));
     let (request, memo) = (RequestId(hash("transfer", nonce)), format!("invoice {nonce}"));
-    Transfer { request, from, to, amount: 100_000, memo, fee: 112, nonce, salt: 0, expiry_s: 1 }
+    Transfer {
+        request,
+        from,
+        to,
+        amount: 100_000,
+        memo,
+        fee: 112,
+        nonce,
+        salt: 0,
+        expiry_s: 1,
+        key: None,
+    }
 }
 
 /// By Zipf's law, with an exponent of 1: wallet 1 has a twentieth of the traffic.

@@ -33,6 +33,28 @@ pub(crate) enum Action {
     /// From now on only these keys act for the account. Each byte of the policy adds to the fee as
     /// a memo's does.
     SetPolicy(Policy),
+    /// A payment that is made at most once under `key`. It costs the network's fee once more.
+    Keyed {
+        key: Hex32,
+        action: Payment,
+    },
+    /// Makes sure that nothing is ever paid under `key`. It costs twice the network's fee.
+    CloseKey {
+        key: Hex32,
+    },
+}
+
+/// A transfer, or one of the two actions that withdraw.
+#[derive(ToSchema)]
+#[schema(as = KeyedPayment, rename_all = "snake_case")]
+pub(crate) enum Payment {
+    Transfer {
+        to: Hex32,
+        amount: u64,
+        #[schema(required = false)]
+        memo: String,
+    },
+    Bridge(BridgeAction),
 }
 
 /// Written out, since the derive can't bound a variant's list.

@@ -18,7 +18,7 @@ use quay_client::{
 };
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
-    AccountAddress, AccountId, Blob, Header, Key, Outcome, QuayHeight, RequestId,
+    AccountAddress, AccountId, Blob, Header, Key, Outcome, PaymentKey, QuayHeight, RequestId,
     bridge::{CrossingId, Deposit, Finished, Withdrawal, WithdrawalId},
     codec, keys,
 };
@@ -70,6 +70,7 @@ pub(crate) struct Transfer {
     pub fee: u64,
     pub nonce: u64,
     pub expiry_s: u32,
+    pub key: Option<PaymentKey>,
 }
 
 impl Subject {

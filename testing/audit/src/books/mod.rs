@@ -112,6 +112,7 @@ pub struct Books<'a> {
     advanced: HashMap<BlockIndex, Amount>,
     settled: HashSet<TransactionIndex>,
     nonces: HashSet<(accounts::AccountIndex, u64)>,
+    used_keys: HashSet<(accounts::AccountIndex, quay_state::PaymentKey)>,
 }
 
 impl<'a> Books<'a> {
@@ -163,6 +164,7 @@ impl<'a> Books<'a> {
             advanced: HashMap::new(),
             settled: HashSet::new(),
             nonces: HashSet::new(),
+            used_keys: HashSet::new(),
         }
     }
 

@@ -37,7 +37,8 @@ impl Policies {
             let owners = BTreeSet::from_iter(keys.filter(|key| policy.owners.contains(key)));
             return owners.len() >= policy.threshold.into();
         };
-        let payee = match &request.action {
+        let payee = match request.action.plain() {
+            Action::CloseKey { .. } => return true,
             Action::Transfer { to, .. } => Payee::Account(*to),
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 Payee::Script(script.clone())

@@ -47,6 +47,13 @@ impl Books<'_> {
             let text = format!("request {id} in Quay block {at} uses a nonce a second time");
             found.add(Promise::Final, text);
         }
+        if let Some(key) = request.action.key() {
+            if self.used_keys.contains(&(payer, key)) {
+                let text = format!("request {id} in Quay block {at} uses a key a second time");
+                found.add(Promise::Final, text);
+            }
+            self.used_keys.extend((verdict != Verdict::Refused).then_some((payer, key)));
+        }
         self.requests.entry(id).or_insert(Landed { at, verdict });
     }
 
@@ -56,7 +63,8 @@ impl Books<'_> {
         payer: AccountIndex,
         found: &mut Violations,
     ) -> Verdict {
-        match &request.action {
+        match request.action.plain() {
+            Action::Keyed { .. } | Action::CloseKey { .. } => Verdict::Unjudged,
             Action::Transfer { to, amount, .. } if self.pay((id, request), payer, *amount) => {
                 self.accounts.credit(*to, signed(*amount));
                 Verdict::Transferred

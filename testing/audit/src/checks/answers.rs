@@ -148,7 +148,7 @@ impl Answers {
             let landed_ms = landed.map_or(u64::MAX, |it| books.notes.confirmed_ms(it.at));
             self.waiting_ms.push((sent.due_ms, landed_ms.min(sent.ended_ms)));
         }
-        match sent.request.action {
+        match *sent.request.action.plain() {
             Action::Bridge(
                 BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },
             ) => {

@@ -49,6 +49,7 @@ impl Indexer {
     fn payment(&self, nonce: u64, memo_bytes: usize) -> Record {
         Record::Transfer(Transfer {
             salt: 0,
+            key: None,
             expiry_s: 1,
             request: RequestId(Digest::of("test", &nonce).0),
             from: self.shop,

@@ -170,7 +170,7 @@ impl Executed<'_> {
         // A request's outcome has the number of its first part, and the others follow it.
         let requests = BTreeMap::from_iter(self.outcomes().filter_map(|(id, request, outcome)| {
             let is_withdrawal =
-                matches!(&request.action, Action::Bridge(it) if it.withdrawing().is_some());
+                matches!(request.action.plain(), Action::Bridge(it) if it.withdrawing().is_some());
             let Outcome::Accepted { number } = outcome else { return None };
             Some((number.filter(|_| is_withdrawal)?, (id, request.fee.to_sat())))
         }));
@@ -262,7 +262,7 @@ impl Executed<'_> {
         self.outcomes().filter_map(|(id, request, outcome)| {
             use BridgeAction::*;
             let (account, fee) = (self.after.address_of(request.account), request.fee.to_sat());
-            let action = match &request.action {
+            let action = match request.action.plain() {
                 Action::Transfer { to, amount, memo } if outcome.is_accepted() => {
                     return Some(Record::Transfer(Transfer {
                         request: id,
@@ -274,6 +274,7 @@ impl Executed<'_> {
                         nonce: request.nonce.0,
                         salt: 0,
                         expiry_s: request.expiry_s.0,
+                        key: request.action.key(),
                     }));
                 }
                 Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. })
@@ -290,6 +291,7 @@ impl Executed<'_> {
                 Action::Bridge(Advance(_)) => "advance",
                 Action::Bridge(Seat(_)) => "seat",
                 Action::SetPolicy(_) => "set_policy",
+                Action::CloseKey { .. } => "close_key",
                 _ => "other",
             };
             let refusal =

@@ -33,7 +33,7 @@ pub struct Entry {
     /// A bit for each of the record's terms that is indexed. The others lead to an earlier entry.
     indexed: u16,
     /// The thing as it then stood.
-    #[serde(with = "records::Stored")]
+    #[serde(serialize_with = "records::store", deserialize_with = "records::load")]
     pub record: Record,
 }
 

@@ -7,8 +7,8 @@
 use std::fmt;
 
 use bitcoin::{BlockHash, OutPoint, ScriptBuf, Txid};
-use quay_state::{AccountAddress, Digest, RequestId};
-use serde::{Deserialize, Serialize, Serializer};
+use quay_state::{AccountAddress, Digest, PaymentKey, RequestId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 use utoipa::ToSchema;
 
@@ -38,19 +38,65 @@ pub enum Record {
     Adjustment(Adjustment),
 }
 
-/// The binary encoding can't read a tag that is a field.
+/// The binary encoding can't read a tag that is a field, nor a field that older entries lack.
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Record")]
-pub(super) enum Stored {
+enum Stored {
     Deposit(Deposit),
     Withdrawal(Withdrawal),
-    Transfer(Transfer),
+    Transfer(#[serde(with = "UnkeyedTransfer")] Transfer),
     Request(Request),
     Claim(Claim),
     Challenge(Challenge),
     Block(Block),
     KeelchainBlock(KeelchainBlock),
     Adjustment(Adjustment),
+    KeyedTransfer(Transfer),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Transfer")]
+struct UnkeyedTransfer {
+    request: RequestId,
+    from: AccountAddress,
+    to: AccountAddress,
+    amount: u64,
+    memo: String,
+    fee: u64,
+    nonce: u64,
+    salt: u32,
+    expiry_s: u32,
+    #[serde(skip)]
+    key: Option<PaymentKey>,
+}
+
+pub(super) fn store<S: Serializer>(record: &Record, to: S) -> Result<S::Ok, S::Error> {
+    let stored = match record.clone() {
+        Record::Deposit(it) => Stored::Deposit(it),
+        Record::Withdrawal(it) => Stored::Withdrawal(it),
+        Record::Transfer(it) if it.key.is_some() => Stored::KeyedTransfer(it),
+        Record::Transfer(it) => Stored::Transfer(it),
+        Record::Request(it) => Stored::Request(it),
+        Record::Claim(it) => Stored::Claim(it),
+        Record::Challenge(it) => Stored::Challenge(it),
+        Record::Block(it) => Stored::Block(it),
+        Record::KeelchainBlock(it) => Stored::KeelchainBlock(it),
+        Record::Adjustment(it) => Stored::Adjustment(it),
+    };
+    stored.serialize(to)
+}
+
+pub(super) fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Record, D::Error> {
+    Ok(match Stored::deserialize(from)? {
+        Stored::Deposit(it) => Record::Deposit(it),
+        Stored::Withdrawal(it) => Record::Withdrawal(it),
+        Stored::Transfer(it) | Stored::KeyedTransfer(it) => Record::Transfer(it),
+        Stored::Request(it) => Record::Request(it),
+        Stored::Claim(it) => Record::Claim(it),
+        Stored::Challenge(it) => Record::Challenge(it),
+        Stored::Block(it) => Record::Block(it),
+        Stored::KeelchainBlock(it) => Record::KeelchainBlock(it),
+        Stored::Adjustment(it) => Record::Adjustment(it),
+    })
 }
 
 /// Which way coins move for an account. A request counts as `out`, for its fee.
@@ -176,6 +222,9 @@ pub struct Transfer {
     pub salt: u32,
     /// 0 for a request from before requests had one.
     pub expiry_s: u32,
+    /// The digest of the sender's idempotency key, if it gave one.
+    #[schema(value_type = Option<Hex32>, required)]
+    pub key: Option<PaymentKey>,
 }
 
 /// A reclaim, or a request that paid a fee and made no transfer or withdrawal.
@@ -186,7 +235,7 @@ pub struct Request {
     pub request: RequestId,
     #[schema(value_type = Account)]
     pub account: AccountAddress,
-    /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy` or `other`.
+    /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy`, `close_key` or `other`.
     pub action: String,
     pub fee: u64,
     /// Why it changed nothing, if it was refused.

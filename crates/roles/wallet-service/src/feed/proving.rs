@@ -206,12 +206,13 @@ impl Span<'_> {
             false => text.parse().map(AccountAddress::id),
         };
         let (from, to, amount) = (id_of(from)?, id_of(to)?, Amount::from_sat(amount));
+        let action = Action::Transfer { to, amount, memo: memo.clone() };
         let request = Request {
             account: from,
             nonce: Nonce(transfer.nonce),
             expiry_s: Expiry(transfer.expiry_s),
             fee: Amount::from_sat(fee),
-            action: Action::Transfer { to, amount, memo: memo.clone() },
+            action: transfer.key.into_iter().fold(action, Action::under),
             signature: Signature([0; 64]).into(),
         };
         // One from before requests had an expiry was named in another way.

@@ -1,0 +1,94 @@
+//! Payments that are made at most once under a key.
+
+use quay_state::{Rejection::KeyUsed, bridge::BridgeAction, *};
+
+use crate::ledger::{FEE, Ledger, MONTH_S, NETWORK, START_S};
+
+const KEY: PaymentKey = PaymentKey([5; 32]);
+
+fn payee() -> AccountId {
+    AccountKey::from_seed([9; 32]).id()
+}
+
+fn payment(units: u64) -> Action {
+    Action::transfer(payee(), Amount::from_sat(units)).under(KEY)
+}
+
+fn asking(ledger: &Ledger, nonce: u64, action: Action) -> Request {
+    Request { fee: FEE + key_fee(FEE), action, ..ledger.request(nonce, START_S + 9 * MONTH_S) }
+}
+
+fn row(ledger: &Ledger) -> Option<KeyUse> {
+    let row = ledger.state.read(KEY.row(ledger.model.account).bytes());
+    row.map(|it| codec::decode(&it).unwrap())
+}
+
+#[test]
+fn a_key_is_paid_once_whatever_the_nonce_and_however_much_later() {
+    let mut ledger = Ledger::new();
+    let [first, second] = [1, 7].map(|nonce| asking(&ledger, nonce, payment(50)));
+    assert_eq!(ledger.block(START_S, &[first.clone(), second.clone()]), Err(KeyUsed));
+    ledger.block(START_S, std::slice::from_ref(&first)).unwrap();
+    let close = asking(&ledger, 8, Action::CloseKey { key: KEY });
+    for late in [second, asking(&ledger, 9, payment(51)), close] {
+        assert_eq!(ledger.block(START_S + 8 * MONTH_S, &[late]), Err(KeyUsed));
+    }
+    let (terms, request, height) = (payment(50).terms().unwrap(), first.id(), QuayHeight(1));
+    assert_eq!(row(&ledger), Some(KeyUse::Paid { terms, request, height, withdrawal: None }));
+    assert_eq!(ledger.state.balance(&payee()).to_sat(), 50);
+}
+
+#[test]
+fn a_refusal_leaves_a_key_free_and_a_closed_key_is_never_paid() {
+    let mut ledger = Ledger::new();
+    ledger.block(START_S, &[asking(&ledger, 1, payment(1 << 40))]).unwrap();
+    assert_eq!(row(&ledger), None);
+    ledger.block(START_S, &[asking(&ledger, 2, Action::CloseKey { key: KEY })]).unwrap();
+    assert_eq!(ledger.block(START_S, &[asking(&ledger, 3, payment(1))]), Err(KeyUsed));
+    assert_eq!(row(&ledger), Some(KeyUse::Closed));
+}
+
+#[test]
+fn no_account_can_use_up_a_key_of_another() {
+    let mut ledger = Ledger::new();
+    let funding = asking(&ledger, 1, Action::transfer(payee(), Amount::from_sat(100)));
+    let close = Request { account: payee(), ..asking(&ledger, 1, Action::CloseKey { key: KEY }) };
+    ledger.block(START_S, &[funding, close]).unwrap();
+    assert_eq!(row(&ledger), None);
+}
+
+#[test]
+fn a_key_is_paid_for_and_goes_only_on_a_payment() {
+    let ledger = Ledger::new();
+    let cheap = Request { fee: FEE, ..asking(&ledger, 1, payment(1)) };
+    assert_eq!(ledger.state.admit(&cheap), Err(Rejection::FeeTooLow { required: FEE * 2 }));
+    let cancel = BridgeAction::Cancel { withdrawal: bridge::WithdrawalId(0) };
+    for action in [cancel.into(), Action::Endorse(None), payment(1)] {
+        let request = asking(&ledger, 1, action.under(KEY));
+        assert_eq!(ledger.state.admit(&request), Err(Rejection::NotAPayment));
+    }
+    assert_eq!(codec::decode::<Action>(&codec::encode(&payment(1))).unwrap(), payment(1));
+    assert!(codec::decode::<Action>(&codec::encode(&payment(1).under(KEY))).is_err());
+}
+
+#[test]
+fn a_hot_key_keeps_to_its_limit_and_its_payees_under_a_key() {
+    let (mut ledger, hot) = (Ledger::new(), AccountKey::from_seed([20; 32]));
+    let (daily_limit, payees) = (Amount::from_sat(100), vec![Payee::Account(payee())]);
+    let hot_key = Some(HotKey { key: hot.id(), daily_limit, payees });
+    let policy = Policy { hot_key, ..Policy::of_one_key(ledger.model.account) };
+    let fee = policy_fee(FEE, &policy);
+    let setting = Request { fee, ..asking(&ledger, 0, Action::SetPolicy(policy.into())) };
+    ledger.block(START_S, &[setting]).unwrap();
+    let mut by_hot_key = |nonce, action| {
+        let mut request = Request { signature: <_>::default(), ..asking(&ledger, nonce, action) };
+        hot.approve(NETWORK, &mut request);
+        ledger.block(START_S, &[request]).map(|()| ledger.state.balance(&payee()).to_sat())
+    };
+    let theft = Action::transfer(hot.id(), Amount::ONE_SAT).under(KEY);
+    assert_eq!(by_hot_key(1, theft), Err(Rejection::Unauthorized));
+    assert_eq!(by_hot_key(1, payment(60)), Ok(60));
+    let key = PaymentKey([6; 32]);
+    assert_eq!(by_hot_key(2, payment(60).plain().clone().under(key)), Ok(60));
+    assert_eq!(by_hot_key(3, Action::CloseKey { key }), Ok(60));
+}
