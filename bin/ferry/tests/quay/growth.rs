@@ -8,7 +8,7 @@ use harness::cluster::NodeId;
 use harness::quay::TestbedPlan;
 use quay_client::wire::{Call, MAX_BATCH, MAX_CALL_BYTES, Read};
 use quay_state::{Blob, MAX_BLOCK_BYTES, QuayHeight, codec};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::quay::setup::{Quay, plan};
@@ -33,12 +33,16 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-/// An HTTP/2 connection that grants no window and makes `count` calls, with `more` headers each.
-/// With no `body`, a POST never ends.
+/// The start of an HTTP/2 connection that grants each answer this `window`.
+fn preface(window: u32) -> Vec<u8> {
+    let settings = frame(SETTINGS, 0, 0, &[&[0, 4][..], &window.to_be_bytes()].concat());
+    [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), settings].concat()
+}
+
+/// `count` calls, with `more` headers each. With no `body`, a POST never ends.
 fn calls(count: u32, (method, path): (u8, &str), more: &[u8], body: Option<&[u8]>) -> Vec<u8> {
     let head = [&[method, 0x86, 0x04, path.len() as u8], path.as_bytes(), more].concat();
-    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    bytes.extend(frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]));
+    let mut bytes = Vec::new();
     for stream in (0..count).map(|nth| 2 * nth + 1) {
         let flags = if method == GET { END_HEADERS | END_STREAM } else { END_HEADERS };
         bytes.extend(frame(HEADERS, flags, stream, &head));
@@ -47,13 +51,48 @@ fn calls(count: u32, (method, path): (u8, &str), more: &[u8], body: Option<&[u8]
     bytes
 }
 
-/// Sends `bytes` on each of many connections, and never reads.
-async fn flood(quay: &Quay, target: NodeId, connections: usize, bytes: &[u8]) {
+/// How a flood sends its bytes on each connection.
+#[derive(Clone, Copy, PartialEq)]
+enum Order {
+    /// As HTTP/1, as soon as it connects. It never reads.
+    Plain,
+    /// As soon as it connects. It grants no window, and never reads.
+    AsEachConnects,
+    /// The same, but only once all have connected, so that no call makes room by ending a connection.
+    ConnectFirst,
+    /// It waits for an answer before it opens the next, and leaves them all idle.
+    InTurn,
+}
+
+async fn until_answered(stream: &mut TcpStream) -> std::io::Result<()> {
+    let mut head = [0; 9];
+    while head[3] != HEADERS {
+        stream.read_exact(&mut head).await?;
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        stream.read_exact(&mut vec![0; length as usize]).await?;
+    }
+    Ok(())
+}
+
+/// Sends `bytes` on each of many connections.
+async fn flood(quay: &Quay, target: NodeId, connections: usize, order: Order, bytes: &[u8]) {
+    let (first, later) = match order {
+        Order::Plain => (bytes.to_vec(), &[][..]),
+        Order::AsEachConnects => ([&preface(0), bytes].concat(), &[][..]),
+        Order::ConnectFirst => (preface(0), bytes),
+        Order::InTurn => ([&preface(1 << 16), bytes].concat(), &[][..]),
+    };
     let mut held = Vec::new();
     for _ in 0..connections {
         let mut stream = TcpStream::connect(quay.cluster.address(target)).await.unwrap();
-        let _the_node_may_hang_up = stream.write_all(bytes).await;
+        let _the_node_may_hang_up = stream.write_all(&first).await;
+        if order == Order::InTurn {
+            let _the_node_may_hang_up = until_answered(&mut stream).await;
+        }
         held.push(stream);
+    }
+    for stream in &mut held {
+        let _the_node_may_hang_up = stream.write_all(later).await;
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
 }
@@ -64,30 +103,56 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
         node_runtime::listen(([127, 0, 0, 1], 0).into())
             .expect("it raises the limit on open files"),
     );
-    let quay = Quay::start(TestbedPlan { sequencers: 9, wallets: 100, ..plan() }).await;
+    let quay = Quay::start(TestbedPlan { sequencers: 12, wallets: 100, ..plan() }).await;
     let long_head = [&b"GET /health HTTP/1.1\r\nx: "[..], &[b'x'; 16_000]].concat();
     let keys = vec![Blob::default(); MAX_BATCH];
     let read = codec::encode(&Read { min_height: QuayHeight(u64::MAX), keys });
     let head = format!("POST {} HTTP/1.1\r\ncontent-length: {MAX_CALL_BYTES}\r\n\r\n", Read::PATH);
     let long_body = [head.into_bytes(), vec![0; MAX_CALL_BYTES - 1]].concat();
+    let documents = calls(8, (GET, "/metrics"), &[], None);
+    let crumbs = [
+        calls(1, (POST, Read::PATH), &[], None),
+        frame(DATA, 0, 1, &[0]).repeat(1_900),
+        frame(DATA, END_STREAM, 1, &[]),
+    ];
+    use Order::*;
     let attacks = [
-        ("bodies that never end", 1_000, long_body),
-        ("heads that never end", CONNECTIONS, long_head),
-        ("documents on every connection", CONNECTIONS, calls(8, (GET, "/metrics"), &[], None)),
-        ("refusals that nobody takes", 400, calls(1_000, (GET, "/openapi.json"), &[], None)),
+        ("bodies that never end", 1_000, Plain, long_body),
+        ("heads that never end", CONNECTIONS, Plain, long_head),
+        ("documents on every connection", CONNECTIONS, AsEachConnects, documents.clone()),
+        ("documents once all have connected", CONNECTIONS, ConnectFirst, documents),
+        ("idle after a byte a frame", 1_500, InTurn, crumbs.concat()),
+        ("idle after many calls", 1_000, InTurn, calls(500, (GET, "/v1/handovers"), &[], None)),
+        (
+            "refusals that nobody takes",
+            400,
+            AsEachConnects,
+            calls(1_000, (GET, "/openapi.json"), &[], None),
+        ),
         (
             "headers of one byte",
             100,
+            AsEachConnects,
             calls(1_000, (POST, Read::PATH), &[ACCEPT_ENCODING; 250], None),
         ),
-        ("bodies that never begin", CONNECTIONS, calls(32, (POST, Read::PATH), &[], None)),
-        ("reads of empty keys", 1_000, calls(50, (POST, Read::PATH), &[], Some(&read))),
+        (
+            "bodies that never begin",
+            CONNECTIONS,
+            AsEachConnects,
+            calls(32, (POST, Read::PATH), &[], None),
+        ),
+        (
+            "reads of empty keys",
+            1_000,
+            AsEachConnects,
+            calls(50, (POST, Read::PATH), &[], Some(&read)),
+        ),
     ];
     let peak_bytes = |node| quay.cluster.usage(node).peak_rss_bytes;
     let mut grown = Vec::new();
-    for ((name, connections, bytes), &target) in attacks.into_iter().zip(&quay.all()[2..]) {
+    for ((name, connections, order, bytes), &target) in attacks.into_iter().zip(&quay.all()[2..]) {
         let before = peak_bytes(target);
-        flood(&quay, target, connections, &bytes).await;
+        flood(&quay, target, connections, order, &bytes).await;
         grown.push((name, peak_bytes(target) - before));
     }
 

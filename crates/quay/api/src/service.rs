@@ -87,10 +87,12 @@ impl Service {
     ) -> Result<ProvenRead, ApiError> {
         self.reach(min_height).await?;
         self.rows_read.inc_by(keys.len() as u64);
-        let head = self.replica.head();
         let is_quick = keys.len() <= MAX_QUICK_KEYS;
-        let read = move || check_size(&head, &keys).map(|()| head.read(&keys));
-        let read = if is_quick { read()? } else { self.slowly(move |_| read()).await?? };
+        let read = move |replica: &Replica| {
+            let head = replica.head();
+            check_size(&head, &keys).map(|()| head.read(&keys))
+        };
+        let read = if is_quick { read(&self.replica)? } else { self.slowly(read).await?? };
         read.ok_or_else(|| self.behind(min_height))
     }
 

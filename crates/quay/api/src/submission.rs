@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use quay_client::wire::Submit;
 use quay_proof::ProvenOutcomes;
-use quay_state::{Rejection, Request, RequestId};
-use replica::Head;
+use quay_state::{Rejection, Request, RequestId, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::TurnedAway;
@@ -25,12 +24,12 @@ pub(crate) struct Submission {
     /// Those that the node didn't take or has dropped since, by their position.
     pub(crate) turned_away: Vec<(usize, TurnedAway)>,
     awaited: Vec<(usize, RequestId)>,
-    requests: Vec<Request>,
+    /// Each request, encoded, so that the charge for the call's body covers it. One that the node's own
+    /// state didn't admit at the start is left out: only a node with a newer state can have taken it,
+    /// so it is not checked again here.
+    to_recheck: Vec<Option<Box<[u8]>>>,
     began: Instant,
     checked: Instant,
-    /// The newest block when the submission began. A request that this block doesn't admit was
-    /// taken by a node with a newer state, so it is not checked again here.
-    first_head: Head,
     service: Arc<Service>,
 }
 
@@ -42,13 +41,16 @@ impl Submission {
     ) -> Result<Self, ApiError> {
         service.reach(min_height).await?;
         service.submitted.inc_by(requests.len() as u64);
+        let head = service.replica.head();
+        let to_recheck = Vec::from_iter(requests.iter().map(move |request| {
+            head.state().admit_to_pool(request).ok().map(|_| codec::encode(request).into())
+        }));
         let mut submission = Self {
             turned_away: Vec::new(),
             awaited: Vec::new(),
-            requests: requests.clone(),
+            to_recheck,
             began: Instant::now(),
             checked: Instant::now(),
-            first_head: service.replica.head(),
             service: service.clone(),
         };
         let has_landed = |id: &RequestId| service.replica.height_of(id).is_some();
@@ -102,14 +104,15 @@ impl Submission {
             let landed = self.awaited.extract_if(.., |(_, id)| replica.height_of(id).is_some());
             let landed: Vec<_> = landed.map(|(_, id)| id).collect();
             if !landed.is_empty() {
+                drop(newest);
                 return self.service.outcomes(landed).await.map(Some);
             }
             if self.checked.elapsed() >= RECHECK_AFTER {
                 self.checked = Instant::now();
                 self.awaited.retain(|&(position, _)| {
-                    let admit = |head: &Head| head.state().admit_to_pool(&self.requests[position]);
-                    let Some(why) =
-                        admit(&newest).err().filter(|_| admit(&self.first_head).is_ok())
+                    let encoded = self.to_recheck[position].as_deref();
+                    let request = encoded.and_then(|it| codec::decode::<Request>(it).ok());
+                    let Some(why) = request.and_then(|it| newest.state().admit_to_pool(&it).err())
                     else {
                         return true;
                     };

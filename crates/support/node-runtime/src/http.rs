@@ -21,16 +21,13 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::Shutdown;
-use crate::limiter::{Caller, Limiter, Limits};
+use crate::limiter::{Caller, HEAD_BYTES_MAX, Limiter, Limits, Meter, STREAMS_A_CONNECTION_MAX};
 use crate::secure::{Certificate, Credentials, ProvenKey, TLS_BYTES, needs_handshake};
 
 /// Room for a member's connections, and as many files and calls of the node's own.
 pub const OPEN_FILES_WANTED: u64 = 2 * Limits::MEMBER.connections as u64;
 /// A connection that finds this queue full waits a second or more, even if it asks for `/health`.
 const BACKLOG: u32 = 4096;
-const STREAMS_A_CONNECTION_MAX: u32 = 1024;
-/// The most that a call's line and headers take. Each connection may hold this much unpaid.
-const HEAD_BYTES_MAX: u32 = 16 << 10;
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// A connection is closed after this long between HTTP/1 requests, or with no answer to a ping.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -93,6 +90,7 @@ pub async fn serve_within(
     router: Router,
     shutdown: Shutdown,
 ) {
+    let limits = limits.within_open_files();
     let most = limits.connections;
     let (router, limiter) = (router.with_state(()), Limiter::within(limits));
     let credentials = Arc::new(credentials.into());
@@ -117,7 +115,7 @@ pub async fn serve_within(
                     credentials: credentials.clone(),
                     drain: connections.watcher(),
                 };
-                let serving = connection.open(stream, from);
+                let serving = Box::pin(connection.open(stream, from));
                 tokio::spawn(async move {
                     if let Some(Err(error)) = caller.attend(serving).await {
                         tracing::debug!(%error, "a connection ended badly");
@@ -159,13 +157,13 @@ impl Connection {
         .await
     }
 
-    async fn serve(
+    fn serve(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         key: Option<ProvenKey>,
-    ) -> Result<(), BoxError> {
+    ) -> impl Future<Output = Result<(), BoxError>> {
         let Self { caller, router, credentials, drain } = self;
-        let protocols = protocols(caller.clone());
+        let (payer, meter) = (caller.clone(), Meter::default());
         // Tower's adapter would put this off until the call's task first ran.
         let service = hyper::service::service_fn(move |mut request: Request<_>| {
             if let Some(key) = key {
@@ -180,7 +178,11 @@ impl Connection {
             let answer = caller.clone().call(router.clone(), request.map(Body::new));
             answer.map(Ok::<_, Infallible>)
         });
-        drain.watch(protocols.serve_connection(TokioIo::new(stream), service).into_owned()).await
+        let socket = TokioIo::new(meter.on(stream));
+        let serving = Box::pin(
+            drain.watch(protocols(payer.clone()).serve_connection(socket, service).into_owned()),
+        );
+        async move { meter.bill(&payer, serving).await.ok_or("there is no room for the connection")? }
     }
 }
 
@@ -190,7 +192,7 @@ fn protocols(caller: Caller) -> Builder<Caller> {
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(SILENCE_MAX)
-        .max_buf_size(HEAD_BYTES_MAX as usize);
+        .max_buf_size(HEAD_BYTES_MAX);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -199,7 +201,7 @@ fn protocols(caller: Caller) -> Builder<Caller> {
         .max_concurrent_streams(STREAMS_A_CONNECTION_MAX)
         // Clients abandon a call once another node has answered it, which is no attack.
         .max_pending_accept_reset_streams(STREAMS_A_CONNECTION_MAX as usize)
-        .max_header_list_size(HEAD_BYTES_MAX)
+        .max_header_list_size(HEAD_BYTES_MAX as u32)
         .max_send_buf_size(SEND_BUFFER_BYTES);
     builder
 }

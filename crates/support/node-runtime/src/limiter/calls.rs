@@ -6,6 +6,7 @@
 //! node's memory. Its route, and the stream of its answer, both run in the caller's time and places.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,11 +14,12 @@ use axum::Router;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::future::Either;
 use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
+use tokio::sync::Semaphore;
 use tower::ServiceExt;
 
 use super::time_slices::Work;
@@ -36,6 +38,8 @@ const DECODED_BYTES_A_BYTE: usize = 4;
 /// Besides that, a list may have a thousand items of one byte that each take this many.
 const ITEM_BYTES: usize = 48;
 const ITEMS_MAX: usize = 1024;
+/// So many pieces of an answer may wait to leave. Each has a slot that is far larger than a small piece.
+const PIECES_MAX: usize = 2;
 
 /// Why a call gets no answer from its route.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +52,8 @@ enum Refusal {
     TooLarge,
     #[error("the body broke off")]
     Broken,
+    #[error("the call's path or headers can't be read")]
+    Unreadable,
     #[error("the node couldn't make its answer")]
     Failed,
 }
@@ -73,11 +79,31 @@ fn head_bytes(head: &Parts) -> usize {
     CALL_BYTES + 2 * target_bytes + headers.sum::<usize>() + slots * HEADER_BYTES
 }
 
+/// Gives `head` its own copy of its text, a byte of which could keep a whole read buffer alive.
+fn detach(head: &mut Parts) -> Result<(), axum::http::Error> {
+    let mut uri = std::mem::take(&mut head.uri).into_parts();
+    uri.authority = uri.authority.map(|it| it.as_str().parse()).transpose()?;
+    uri.path_and_query = uri.path_and_query.map(|it| it.as_str().parse()).transpose()?;
+    head.uri = Uri::from_parts(uri)?;
+    for value in head.headers.values_mut() {
+        *value = HeaderValue::from_bytes(value.as_bytes())?;
+    }
+    Ok(())
+}
+
 impl Caller {
     /// Has `routes` answer a call, if there is room for it. A call with no room is dropped before
     /// the future is first polled, which may be long after.
-    pub(crate) fn call(self, routes: Router, request: Request) -> impl Future<Output = Response> {
-        let (head, body) = request.into_parts();
+    pub(crate) fn call(
+        mut self,
+        routes: Router,
+        request: Request,
+    ) -> impl Future<Output = Response> {
+        let (mut head, body) = request.into_parts();
+        if detach(&mut head).is_err() {
+            return Either::Left(std::future::ready(self.refuse(&Refusal::Unreadable)));
+        }
+        self.listening = Arc::default();
         self.line.is_new.fetch_and(head.uri.path() == "/health", Ordering::Relaxed);
         let Some(share) = self.reserve(head_bytes(&head)) else {
             return Either::Left(std::future::ready(self.refuse(&Refusal::NoRoom)));
@@ -141,16 +167,18 @@ impl Caller {
 
     /// An answer that the budget can't cover is cut off, and its caller tries another node.
     fn metered(self, body: Body, held_to_the_end: Share) -> Body {
-        let next = async |(caller, mut body, held): (Self, Body, Share)| {
+        let next = async |(caller, mut body, held, slots): (Self, Body, Share, Arc<Semaphore>)| {
+            let slot = slots.clone().acquire_owned().await.map_err(axum::Error::new)?;
             let Some(frame) = caller.work(Work::Stream, body.frame()).await.transpose()? else {
                 return Ok::<_, axum::Error>(None);
             };
             let share = caller.pay(frame.data_ref().map_or(0, Bytes::len)).await;
             let share = share.map_err(axum::Error::new)?;
-            let frame = frame.map_data(|bytes| Bytes::from_owner(Paid(bytes, share)));
-            Ok(Some((frame, (caller, body, held))))
+            let frame = frame.map_data(|bytes| Bytes::from_owner(Paid(bytes, (share, slot))));
+            Ok(Some((frame, (caller, body, held, slots))))
         };
-        Body::new(StreamBody::new(stream::try_unfold((self, body, held_to_the_end), next)))
+        let slots = Arc::new(Semaphore::new(PIECES_MAX));
+        Body::new(StreamBody::new(stream::try_unfold((self, body, held_to_the_end, slots), next)))
     }
 
     async fn pay(&self, size_bytes: usize) -> Result<Share, Refusal> {
@@ -168,7 +196,7 @@ impl Caller {
         let (status, code) = match refusal {
             Refusal::NoRoom | Refusal::Slow => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Refusal::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Refusal::Broken => (StatusCode::BAD_REQUEST, "malformed"),
+            Refusal::Broken | Refusal::Unreadable => (StatusCode::BAD_REQUEST, "malformed"),
             Refusal::Failed => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
         };
         let problem = serde_json::json!({ "code": code, "message": refusal.to_string() });
@@ -176,7 +204,11 @@ impl Caller {
             (header::CONTENT_TYPE, "application/json"),
             (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
         ];
-        (status, headers, Bytes::from_owner(Paid(problem.to_string().into(), place)))
+        let retry = (status == StatusCode::TOO_MANY_REQUESTS).then_some([
+            (header::RETRY_AFTER, "1"),
+            (header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after"),
+        ]);
+        (status, headers, retry, Bytes::from_owner(Paid(problem.to_string().into(), place)))
             .into_response()
     }
 }

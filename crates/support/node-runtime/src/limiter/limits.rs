@@ -2,6 +2,7 @@
 
 use rustix::process::{Resource, getrlimit};
 
+use super::footprint::HTTP2_BYTES;
 use crate::secure::TLS_BYTES;
 
 /// The memory that all connections, calls and answers may hold together, on a server that is given
@@ -14,7 +15,7 @@ const OWN_FILES: usize = 1024;
 /// What one listener is charged: its connection, its call and an event on its way out.
 const LISTENER_BYTES: usize = 40 << 10;
 
-/// The size of one server. A listener is a connection that waits for an account's news.
+/// The size of one server. A listener is a call that waits for an account's news.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Limits {
     /// The most connections, listeners included.
@@ -39,8 +40,9 @@ impl Limits {
 
     /// As many listeners as fit in `memory_bytes`, and under this process's limit on open files.
     pub fn for_listeners(memory_bytes: usize, has_tls: bool) -> Self {
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-        let each_bytes = LISTENER_BYTES + if has_tls { TLS_BYTES } else { 0 };
+        let files = files_max();
+        // Browsers speak HTTP/2 only over TLS.
+        let each_bytes = LISTENER_BYTES + if has_tls { TLS_BYTES + HTTP2_BYTES } else { 0 };
         let listeners =
             (memory_bytes / each_bytes).min(files.saturating_sub(OTHER_CONNECTIONS + OWN_FILES));
         Self {
@@ -50,4 +52,22 @@ impl Limits {
             listener_bytes: each_bytes,
         }
     }
+
+    /// These limits, cut so that callers can't take the files that the node needs for itself.
+    pub(crate) fn within_open_files(self) -> Self {
+        let files = files_max();
+        let connections = files - OWN_FILES.min(files / 2);
+        if connections >= self.connections {
+            return self;
+        }
+        tracing::warn!(
+            "taking {connections} connections, not {}, as the limit on open files is {files}",
+            self.connections
+        );
+        Self { connections, listeners: self.listeners.min(connections / 2), ..self }
+    }
+}
+
+fn files_max() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize)
 }

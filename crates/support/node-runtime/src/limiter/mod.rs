@@ -8,6 +8,9 @@
 //! would make an honest follower the greediest whenever its next block was a large one.
 
 mod calls;
+mod connections;
+mod footprint;
+mod frames;
 mod limits;
 mod streams;
 #[cfg(test)]
@@ -25,6 +28,9 @@ use std::time::{Duration, Instant};
 use std::{cmp::Reverse, task::Poll};
 
 pub use calls::{BODY_BYTES_MAX, decoding_bytes};
+pub(crate) use connections::Meter;
+use footprint::CONNECTION_BYTES;
+pub(crate) use footprint::{HEAD_BYTES_MAX, STREAMS_A_CONNECTION_MAX};
 use limits::BUDGET_BYTES;
 pub use limits::Limits;
 use parking_lot::Mutex;
@@ -38,11 +44,9 @@ pub use workers::{Job, worker_place};
 /// While members together hold no more than this, any stranger gives way to them, and they to none.
 /// Hundreds of addresses could otherwise share the budget with none of them the greedier.
 const MEMBERS_BYTES: usize = BUDGET_BYTES / 4;
-/// What a connection costs before its first call: its task and its buffers.
-const CONNECTION_BYTES: usize = 24 << 10;
 /// So much of what a party's new connections hold is no greed: enough for one to shake hands, or to
 /// ask for `/health`. A member is a stranger until it has shaken hands, so a full server must let it.
-const NEWCOMER_BYTES: usize = 96 << 10;
+const NEWCOMER_BYTES: usize = 128 << 10;
 /// So many of a member's connections don't count against it, when there is no room for another.
 const MEMBER_CONNECTIONS: usize = 8;
 /// How many refusals may wait for their callers to take them. Each holds a stream and a task.
@@ -99,8 +103,7 @@ struct Line {
     is_new: AtomicBool,
     held_bytes: AtomicUsize,
     streams: AtomicUsize,
-    /// Its place among the listeners, once it has asked for one.
-    listening: OnceLock<OwnedSemaphorePermit>,
+    listeners: AtomicUsize,
     hung_up: CancellationToken,
 }
 
@@ -125,6 +128,8 @@ pub(crate) struct Limiter {
 pub struct Caller {
     limiter: Arc<Limiter>,
     line: Arc<Line>,
+    /// The call's place among the listeners, once it has asked for one.
+    listening: Arc<OnceLock<StreamPlace>>,
 }
 
 /// A part of the budget, which counts against a connection until it is dropped.
@@ -249,12 +254,12 @@ impl Limiter {
             is_new: AtomicBool::new(false),
             held_bytes: AtomicUsize::new(0),
             streams: AtomicUsize::new(0),
-            listening: OnceLock::new(),
+            listeners: AtomicUsize::new(0),
             hung_up: CancellationToken::new(),
         });
         account.lines.insert(line.serial, line.clone());
         self.arrivals.notify_one();
-        Caller { limiter: self.clone(), line }
+        Caller { limiter: self.clone(), line, listening: Arc::default() }
     }
 }
 
@@ -300,11 +305,11 @@ impl Caller {
     }
 
     /// Pays for the connection, and drives it until it ends or has to make room for another.
-    pub(crate) async fn attend<T>(self, connection: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn attend<T>(self, connection: impl Future<Output = T> + Unpin) -> Option<T> {
         self.line.is_new.store(true, Ordering::Relaxed);
         let paid_for = async {
             let _share = self.charge(CONNECTION_BYTES).await?;
-            Some(self.line.run(Work::Connection, Box::pin(connection)).await)
+            Some(self.line.run(Work::Connection, connection).await)
         };
         let ending = self.line.hung_up.run_until_cancelled(paid_for).await;
         self.leave(&mut self.limiter.accounts.lock());

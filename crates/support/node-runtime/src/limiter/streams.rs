@@ -1,7 +1,7 @@
 //! Shares out a server's few slots for streams, which last as long as their callers like.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -10,56 +10,66 @@ use super::{Account, Caller, GREED, Line, ROOM_TIMEOUT};
 /// One stream's place, which counts against its connection until it is dropped.
 pub struct StreamPlace {
     line: Option<Arc<Line>>,
+    count: Count,
     _permit: OwnedSemaphorePermit,
 }
 
 impl StreamPlace {
     /// Takes one of `places`, from a party that has far more of them if none is free.
     pub async fn take(places: &Arc<Semaphore>, caller: Option<&Caller>) -> Option<Self> {
-        let permit = take(places, caller, |line| line.streams.load(Ordering::Relaxed)).await?;
+        Self::take_counted(places, caller, |line| &line.streams).await
+    }
+
+    async fn take_counted(
+        places: &Arc<Semaphore>,
+        caller: Option<&Caller>,
+        count: Count,
+    ) -> Option<Self> {
+        let permit = take(places, caller, count).await?;
         let line = caller.map(|caller| caller.line.clone());
-        line.as_ref().inspect(|line| _ = line.streams.fetch_add(1, Ordering::Relaxed));
-        Some(Self { line, _permit: permit })
+        line.as_ref().inspect(|line| _ = count(line).fetch_add(1, Ordering::Relaxed));
+        Some(Self { line, count, _permit: permit })
     }
 }
 
 impl Drop for StreamPlace {
     fn drop(&mut self) {
-        self.line.as_ref().inspect(|line| _ = line.streams.fetch_sub(1, Ordering::Relaxed));
+        self.line.as_ref().inspect(|line| _ = (self.count)(line).fetch_sub(1, Ordering::Relaxed));
     }
 }
 
 /// How many places of one kind a connection has.
-type Count = fn(&Arc<Line>) -> usize;
+type Count = fn(&Line) -> &AtomicUsize;
 
 async fn take(
     places: &Arc<Semaphore>,
     caller: Option<&Caller>,
-    of_line: Count,
+    count: Count,
 ) -> Option<OwnedSemaphorePermit> {
     if let Ok(permit) = places.clone().try_acquire_owned() {
         return Some(permit);
     }
-    caller?.end_greediest_streams(of_line)?;
+    caller?.end_greediest_streams(count)?;
     tokio::time::timeout(ROOM_TIMEOUT, places.clone().acquire_owned()).await.ok()?.ok()
 }
 
 impl Caller {
-    /// Counts this connection among the server's [listeners](super::Limits::listeners) until it ends.
+    /// Counts this call among the server's [listeners](super::Limits::listeners) until it ends.
     /// Returns whether there was room.
     pub async fn start_listening(&self) -> bool {
-        let of_line: Count = |line| line.listening.get().is_some().into();
-        if of_line(&self.line) == 0
-            && let Some(permit) = take(&self.limiter.listeners, Some(self), of_line).await
+        let (places, count): (_, Count) = (&self.limiter.listeners, |line| &line.listeners);
+        if self.listening.get().is_none()
+            && let Some(place) = StreamPlace::take_counted(places, Some(self), count).await
         {
-            self.line.listening.get_or_init(|| permit);
+            self.listening.get_or_init(|| place);
             self.limiter.grow_for_listeners();
         }
-        of_line(&self.line) > 0
+        self.listening.get().is_some()
     }
 
     /// Hangs up on one connection of the party with the most places, if it has far more than this one.
-    fn end_greediest_streams(&self, of_line: Count) -> Option<()> {
+    fn end_greediest_streams(&self, count: Count) -> Option<()> {
+        let of_line = |line: &Arc<Line>| count(line).load(Ordering::Relaxed);
         let streams = |account: &Account| account.lines.values().map(of_line).sum::<usize>();
         let mut accounts = self.limiter.accounts.lock();
         let party = self.line.owner.lock().0.clone();

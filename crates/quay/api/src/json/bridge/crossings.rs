@@ -204,11 +204,16 @@ pub(super) async fn withdrawals(
 }
 
 async fn find<T: Crossing>(service: &Service, id: CrossingId, lookup: Lookup) -> Answer<Found<T>> {
-    let head = head_from(service, lookup.min_height).await?;
+    let (mut head, mut _turn) = (head_from(service, lookup.min_height).await?, None);
+    if T::current(head.state(), id).is_none() {
+        // A call that waits must not keep an old state in memory.
+        drop(head);
+        _turn = node_runtime::worker_place().await;
+        head = service.replica.head();
+    }
     let (state, mut archived) = (head.state(), (Vec::new(), Vec::new()));
     let mut item = T::current(state, id);
     if item.is_none() {
-        let _turn = node_runtime::worker_place().await;
         archived = service.archived(&head, &Search::One(id), 1, lookup.proof).await?;
         item = archived.0.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
     }

@@ -53,7 +53,8 @@ pub(super) async fn proof(
     Path(id): Path<RequestId>,
     Query(extent): Query<Extent>,
 ) -> Answer<TransferProof> {
-    let (index, turn) = (service.index()?, node_runtime::worker_place().await);
+    // The seat comes first, so that no call waits for it with a whole block in hand.
+    let (index, seat) = (service.index()?, service.history_worker.sit(&service.replica).await);
     let lacking = || ApiError::new(Code::NotFound, format!("this indexer has no proof of {id}"));
     let height = index.first(Term::Request(id)).await?.ok_or_else(lacking)?.height;
     let CertifiedOutcomes { ancestors, head, outcomes } =
@@ -61,9 +62,7 @@ pub(super) async fn proof(
     let leaves = outcomes.iter().map(|(id, outcome)| (id, Blob::from(codec::encode(outcome))));
     let encoded_outcomes =
         extent.whole_block.then(|| codec::encode(&Vec::from_iter(leaves)).into());
-    drop(turn);
     // A full block's outcomes take milliseconds to hash.
-    let seat = service.history_worker.sit(&service.replica).await;
     let proving = seat.work(move |_, _| replica::prove_outcome(&outcomes, id));
     let proven = proving.await?.ok_or_else(lacking)?;
     Ok(Json(TransferProof {

@@ -27,6 +27,9 @@ const QUICK_CROSSINGS_MAX: usize = 16;
 /// The memory that a stream takes beyond any call's, and that each of its scripts takes.
 const STREAM_BYTES: usize = 2 << 10;
 const SCRIPT_BYTES: usize = 400;
+/// What each payment, and the balance before them, take while they wait for their proofs.
+const PAYMENT_BYTES: usize = 1 << 10;
+const WAITING_EVENTS_BYTES: usize = 16 << 10;
 /// Strangers choose how many coins a script has.
 const COINS_MAX: usize = 1_000;
 /// The pause before asking again an index that trails the state.
@@ -229,12 +232,16 @@ impl Listener {
         if gaps.any(|it| after < end_of(it.last_height) && it.first_height <= reached.height()) {
             events.push(&News::Gap { of: "payments" });
         }
-        let items = Vec::from_iter(page.items.into_iter().filter(|it| it.cursor <= reached));
+        let mut items = page.items;
+        items.retain(|it| it.cursor <= reached);
+        items.shrink_to_fit();
         if !items.is_empty() {
             let ids = items.iter().filter_map(|item| match &item.record {
                 Record::Transfer(transfer) => Some(transfer.request),
                 _ => None,
             });
+            let size_bytes = items.len() * PAYMENT_BYTES + WAITING_EVENTS_BYTES;
+            let _waiting = charge(self.caller.as_ref(), size_bytes).await?;
             let proofs = self.service.outcomes(ids.collect()).await?;
             events.push(&News::Payments { items, proofs });
         }
