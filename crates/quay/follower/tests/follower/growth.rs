@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use node_runtime::Monitor;
-use quay_client::wire::{Call, Follow};
+use quay_client::wire::{Call, Follow, Submit};
 use quay_state::{MAX_BODY_BYTES, QuayHeight, codec};
 use tokio::task::JoinSet;
 
-use crate::follower::chain::Chain;
+use crate::follower::chain::{Chain, serve};
 use crate::follower::following::reaches;
 
 const GROWTH_BYTES_MAX: usize = 256 << 20;
@@ -82,4 +82,46 @@ async fn a_stranger_that_asks_for_full_blocks_and_never_reads_them_grows_a_node_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nor_does_one_that_asks_for_them_as_json() {
     ask_and_never_read(|http, url| http.get(format!("{url}/v1/blocks?after=1"))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_that_asks_an_indexer_for_proofs_from_a_full_block() {
+    let (leader, copy, folder) =
+        (full_blocks(1), Chain::at_genesis(), tempfile::tempdir().unwrap());
+    let (replica, monitor) = (copy.replica.clone(), Monitor::new("test"));
+    let index = indexer::Index::open(&folder.path().join("index"), replica.network().id).await.ok();
+    let upstream = leader.client(&[leader.serve()]);
+    tokio::spawn(follower::follow_into(replica.clone(), index.clone(), upstream, &monitor));
+    let url = serve(quay_api::router_with(
+        replica,
+        leader.clone(),
+        &Monitor::new("test"),
+        index,
+        <_>::default(),
+    ));
+    let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let proof = format!("{url}/v1/history/request/{}/proof", leader.pay(0, 1).id());
+    let status = async || http.get(&proof).send().await.unwrap().status();
+    while status().await != 200 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_bounded("proving", async {
+        let statuses = futures::future::join_all((0..800).map(|_| status())).await;
+        assert!(statuses.iter().all(|it| *it == 200));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_unread_answer_to_a_submission_keeps_no_state_in_memory() {
+    let chain = Chain::started();
+    let (url, head) = (chain.serve(), chain.replica.head().executed);
+    let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+    let http = http.http2_initial_stream_window_size(0).build().unwrap();
+    let (call, mut unread) = (codec::encode(&Submit::new(QuayHeight(1), Vec::new())), Vec::new());
+    for _ in 0..100 {
+        let answer = http.post(format!("{url}{}", Submit::PATH)).body(call.clone()).send().await;
+        unread.push(answer.unwrap().error_for_status().unwrap());
+    }
+    assert!(Arc::strong_count(&head) < 10, "{} hold it", Arc::strong_count(&head));
 }

@@ -126,11 +126,13 @@ async fn the_openapi_document_names_routes_that_exist_and_schemas_that_it_has() 
     }
 }
 
-#[tokio::test]
-async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out() {
-    let (chain, mut idle) = (Chain::started(), Vec::new());
-    let (url, account) =
-        (chain.serve(), chain.replica.network().address_of(crate::follower::chain::SHOP));
+/// Opens streams from one address until the node takes no more, and says how many that was. Another
+/// address must still be served.
+async fn streams_taken(
+    chain: &std::sync::Arc<Chain>,
+    stream: impl Fn(&reqwest::Client, &str) -> reqwest::RequestBuilder,
+) -> usize {
+    let (url, mut idle) = (chain.serve(), Vec::new());
     // With no room, a call is refused, or its stream is cut off at its first event.
     let is_open = |it: &reqwest::Result<reqwest::Response>| {
         it.as_ref().is_ok_and(|it| it.status().is_success())
@@ -139,9 +141,29 @@ async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other
         let stranger = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let stranger = stranger.local_address(IpAddr::from([127, 0, 0, 2])).build().unwrap();
         for _ in 0..1_000 {
-            idle.push(stranger.get(format!("{url}/v1/accounts/{account}/updates")).send().await);
+            idle.push(stream(&stranger, &url).send().await);
         }
     }
-    assert!(idle.iter().filter(|it| is_open(it)).count() > 10_000);
     assert_eq!(call(http().get(format!("{url}/v1/head"))).await.0, 200);
+    idle.iter().filter(|it| is_open(it)).count()
+}
+
+#[tokio::test]
+async fn an_address_that_fills_the_nodes_memory_with_idle_streams_keeps_no_other_out() {
+    use quay_client::wire::{Call, Follow};
+    let call = quay_state::codec::encode(&Follow { after: quay_state::QuayHeight(1) });
+    let follow = |http: &reqwest::Client, url: &str| {
+        http.post(format!("{url}{}", Follow::PATH)).body(call.clone())
+    };
+    assert!(streams_taken(&Chain::started(), follow).await > 10_000);
+}
+
+#[tokio::test]
+async fn listeners_are_counted_by_the_stream_however_few_connections_carry_them() {
+    let chain = Chain::started();
+    let account = chain.replica.network().address_of(crate::follower::chain::SHOP);
+    let listen = |http: &reqwest::Client, url: &str| {
+        http.get(format!("{url}/v1/accounts/{account}/updates"))
+    };
+    assert_eq!(streams_taken(&chain, listen).await, node_runtime::Limits::MEMBER.listeners);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::{Router, routing::get};
 use node_runtime::{Credentials, Limits, Monitor, Shutdown};
+use rustix::process::{Resource, Rlimit, setrlimit};
 use tls::member::{Expected, Keypair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -92,4 +93,32 @@ async fn a_server_with_no_memory_left_answers_health_and_members_old_and_new() {
 #[tokio::test]
 async fn a_server_with_no_connections_left_answers_health_and_members_old_and_new() {
     serves_health_and_members_within(Limits { connections: 32, ..Limits::MEMBER }).await;
+}
+
+/// It lowers a limit of the whole process, so it needs one to itself, as nextest gives it.
+#[tokio::test]
+async fn idle_connections_leave_a_node_with_a_low_limit_files_of_its_own() {
+    const FILES: u64 = 256;
+    let server = Server::start(Limits::MEMBER);
+    // The callers' ends go above the limit, as if they were another process's.
+    let connect = |_| {
+        let socket = std::net::TcpStream::connect(server.address).unwrap();
+        std::net::TcpStream::from(rustix::io::fcntl_dupfd_cloexec(socket, FILES as i32).unwrap())
+    };
+    let mut idle = Vec::from_iter((0..2 * FILES).map(connect));
+    setrlimit(Resource::Nofile, Rlimit { current: Some(FILES), maximum: Some(FILES) }).unwrap();
+
+    let last = idle.pop().unwrap();
+    last.set_nonblocking(true).unwrap();
+    let mut last = TcpStream::from_std(last).unwrap();
+    last.write_all(b"GET /health HTTP/1.1\r\n\r\n").await.unwrap();
+    let keep_opening = async {
+        while tempfile::tempfile().is_ok() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        first = last.read_u8() => assert_eq!(first.unwrap(), b'H'),
+        () = keep_opening => panic!("the node can open no file"),
+    }
 }

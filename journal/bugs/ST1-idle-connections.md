@@ -1,0 +1,11 @@
+# ST1: Idle connections kept the memory of their busiest moment
+
+Status: fixed
+Tests: `each_connection_is_charged_what_it_costs_and_plain_use_little_more`; the two "idle after" floods of `no_caller_or_single_sequencer_grows_a_node_by_256_mib`
+
+An independent stress test found it. One address finished its calls on each HTTP/2 connection and left it idle. A body sent a byte to a frame grew a sequencer or a watcher by 1,200 MiB, and 100 small calls at once by 567.
+
+The HTTP library's tables never shrink, and the limiter charged a flat 24 KiB. A connection now pays for its peak until it ends.
+[The price of a connection](../connection-prices.md) has the design, five more ways to do the same, the cost and the wrong guesses.
+
+Both tests were seen to fail first.
