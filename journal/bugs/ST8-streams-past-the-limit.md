@@ -1,0 +1,11 @@
+# ST8: The limit on listeners counted connections, not streams
+
+Status: fixed
+Tests: `listeners_are_counted_by_the_stream_however_few_connections_carry_them`
+
+An independent stress test found it. Over ten HTTP/2 connections a member took 10,000 wallets' streams, where it promises 2,048.
+
+A connection took one place however many streams it had, and kept it after they had ended. Now each call takes a place, until it ends.
+The cost is that a back end which carried more than 2,048 streams to one member must spread them, or use a relay.
+
+One of our own tests leant on the bug: it filled a node's memory with over 10,000 such streams. It fills it with streams of blocks now.
