@@ -35,7 +35,7 @@ The last five were in no report. We found them by reading the library: a path or
 
 ## The design
 
-`limiter/footprint.rs` turns the frames' heads into a price that never falls. A connection reads about 16 KiB in one poll, and pays before the next. One that can't pay is closed, after greedier parties have been.
+`limiter/footprint.rs` turns the frames' heads into a price that never falls. A connection reads about 16 KiB in one poll, and pays before the next. One that can't pay is closed, but only if neither greedier parties nor its own party's idle connections can make room.
 Three things bound what is held, so that it needs no price: a call copies its path and headers out of the read buffer; only two pieces of an answer wait to leave; and the connection's future is boxed where it is made.
 That future had been copied through three `async` blocks, which was 9 KiB of each connection.
 
@@ -49,6 +49,7 @@ That future had been copied through three `async` blocks, which was 9 KiB of eac
 
 ## Wrong guesses
 
+- That a full server could simply close the connection that has to grow. The case that showed ST1 then broke on a reset: a caller's idle connections kept the budget, and the one that it was using was closed.
 - That any entry in the table of headers keeps its buffer. Ordinary values are copied, and only those such as `:path` and `:authority` do. The first version of that test showed 60 KiB, and proved nothing.
 - That announcing a table of size zero would end that. The library takes the size as a limit on the caller's own updates, and a caller needn't send one.
 - That a call with no path is reset. It is served, so the test sends a forbidden header.

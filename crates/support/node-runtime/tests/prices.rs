@@ -207,4 +207,16 @@ async fn each_connection_is_charged_what_it_costs_and_plain_use_little_more() {
     }
     let price = server.witness.server_held_bytes();
     assert!(price < 80 << 10, "a connection with one call at a time is charged {price}");
+
+    // A caller whose idle connections fill the server loses those, and not the one that it uses.
+    let burst = at_once(WIDE, 1_000, |stream| head(stream, WHOLE, "/", &[]));
+    let mut idle = Vec::new();
+    for _ in 0..50 {
+        idle.push(play(server.address, &burst).await);
+    }
+    let is_open = |it: &mut TcpStream| {
+        it.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+    };
+    let open = Vec::from_iter(idle.iter_mut().map(is_open));
+    assert!(open[49] && open.contains(&false), "{open:?}");
 }

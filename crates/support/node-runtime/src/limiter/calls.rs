@@ -103,7 +103,7 @@ impl Caller {
         if detach(&mut head).is_err() {
             return Either::Left(std::future::ready(self.refuse(&Refusal::Unreadable)));
         }
-        self.listening = Arc::default();
+        (self.listening, self.in_use) = (Arc::default(), Some(self.line.in_use.clone()));
         self.line.is_new.fetch_and(head.uri.path() == "/health", Ordering::Relaxed);
         let Some(share) = self.reserve(head_bytes(&head)) else {
             return Either::Left(std::future::ready(self.refuse(&Refusal::NoRoom)));

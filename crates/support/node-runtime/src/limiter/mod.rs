@@ -104,6 +104,8 @@ struct Line {
     held_bytes: AtomicUsize,
     streams: AtomicUsize,
     listeners: AtomicUsize,
+    /// Whatever its calls hold has a clone of this.
+    in_use: Arc<()>,
     hung_up: CancellationToken,
 }
 
@@ -130,6 +132,7 @@ pub struct Caller {
     line: Arc<Line>,
     /// The call's place among the listeners, once it has asked for one.
     listening: Arc<OnceLock<StreamPlace>>,
+    in_use: Option<Arc<()>>,
 }
 
 /// A part of the budget, which counts against a connection until it is dropped.
@@ -137,6 +140,7 @@ pub struct Share {
     line: Arc<Line>,
     size_bytes: usize,
     permit: Option<OwnedSemaphorePermit>,
+    _in_use: Option<Arc<()>>,
 }
 
 impl Party {
@@ -255,11 +259,12 @@ impl Limiter {
             held_bytes: AtomicUsize::new(0),
             streams: AtomicUsize::new(0),
             listeners: AtomicUsize::new(0),
+            in_use: Arc::default(),
             hung_up: CancellationToken::new(),
         });
         account.lines.insert(line.serial, line.clone());
         self.arrivals.notify_one();
-        Caller { limiter: self.clone(), line, listening: Arc::default() }
+        Caller { limiter: self.clone(), line, listening: Arc::default(), in_use: None }
     }
 }
 
@@ -332,7 +337,8 @@ impl Caller {
     fn reserve(&self, size_bytes: usize) -> Option<Share> {
         let (mut share, permits) = (self.hold(size_bytes), u32::try_from(size_bytes).ok()?);
         share.permit = self.limiter.budget.clone().try_acquire_many_owned(permits).ok();
-        (share.permit.is_some() || self.make_room(size_bytes)).then_some(share)
+        (share.permit.is_some() || self.make_room(size_bytes) || self.close_idle(size_bytes))
+            .then_some(share)
     }
 
     /// Waits for the room that was made for `share`, if any had to be.
@@ -347,7 +353,7 @@ impl Caller {
 
     fn hold(&self, size_bytes: usize) -> Share {
         self.line.held_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        Share { line: self.line.clone(), size_bytes, permit: None }
+        Share { line: self.line.clone(), size_bytes, permit: None, _in_use: self.in_use.clone() }
     }
 
     /// Hangs up on enough connections to free `size_bytes`, if parties far greedier than this
@@ -388,6 +394,29 @@ impl Caller {
                 freed_bytes += line_bytes;
             }
         }
+        true
+    }
+
+    /// Hangs up on enough of this party's other connections to free `size_bytes`, if those with no
+    /// call hold that much. Returns whether it did.
+    fn close_idle(&self, size_bytes: usize) -> bool {
+        let mut accounts = self.limiter.accounts.lock();
+        let party = self.line.owner.lock().0.clone();
+        let is_connected = |it: &&mut Account| it.lines.contains_key(&self.line.serial);
+        let Some(Account { lines, .. }) = accounts.get_mut(&party).filter(is_connected) else {
+            return false;
+        };
+        let is_idle = |it: &&Arc<Line>| {
+            it.serial != self.line.serial && !it.is_new() && Arc::strong_count(&it.in_use) == 1
+        };
+        let (mut idle, mut oldest, mut freed_bytes) =
+            (lines.values().filter(is_idle), Vec::new(), 0);
+        while freed_bytes < size_bytes {
+            let Some(line) = idle.next() else { return false };
+            freed_bytes += line.held_bytes();
+            oldest.push(line.serial);
+        }
+        oldest.iter().filter_map(|serial| lines.remove(serial)).for_each(|it| it.hung_up.cancel());
         true
     }
 }
