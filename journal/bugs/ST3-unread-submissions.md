@@ -12,3 +12,5 @@ Two more routes held a state while they queued for a thread: a read of many rows
 
 It costs one more check of admission and one encoding for each request, in place of a copy. That was not timed.
 We did not end answers that go unread for long, as the report suggested: a snapshot's piece on a thin link rightly takes minutes.
+
+The case that showed it now leaves the sequencer 20 MiB above its neighbour.

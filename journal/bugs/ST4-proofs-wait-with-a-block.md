@@ -11,3 +11,5 @@ A call now takes the history worker's one seat first, and does both in it. Keepi
 A wallet's stream had the same shape with a page of payments, and is now charged for the page while it waits. That part has no test.
 
 The cost is that proofs are loaded one at a time, and other pages of history wait for that too.
+
+The case that showed it now grows the relay by 124 MiB.

@@ -7,3 +7,5 @@ An independent stress test found it. Under the kernel's default hard limit of 4,
 
 A member took 4,096 connections whatever its limit. Every server now leaves 1,024 files for the node itself, or half of a limit under 2,048, and logs a warning if that cuts its connections.
 The cost is those connections: 3,072 under that default.
+
+In the case that showed it, both sequencers now go on.

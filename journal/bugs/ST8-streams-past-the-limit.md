@@ -9,3 +9,5 @@ A connection took one place however many streams it had, and kept it after they 
 The cost is that a back end which carried more than 2,048 streams to one member must spread them, or use a relay.
 
 One of our own tests leant on the bug: it filled a node's memory with over 10,000 such streams. It fills it with streams of blocks now.
+
+In the case that showed it, the member now takes 2,048.
