@@ -34,7 +34,6 @@ pub(crate) use footprint::{HEAD_BYTES_MAX, STREAMS_A_CONNECTION_MAX};
 use limits::BUDGET_BYTES;
 pub use limits::Limits;
 use parking_lot::Mutex;
-pub use streams::StreamPlace;
 use time_slices::{TimeSlices, Work};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -142,6 +141,16 @@ pub struct Share {
     permit: Option<OwnedSemaphorePermit>,
     _in_use: Option<Arc<()>>,
 }
+
+/// One stream's place, which counts against its connection until it is dropped.
+pub struct StreamPlace {
+    line: Option<Arc<Line>>,
+    count: Count,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// How many places of one kind a connection has.
+type Count = fn(&Line) -> &AtomicUsize;
 
 impl Party {
     fn is_member(&self) -> bool {

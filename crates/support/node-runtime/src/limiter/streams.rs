@@ -1,18 +1,11 @@
 //! Shares out a server's few slots for streams, which last as long as their callers like.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Account, Caller, GREED, Line, ROOM_TIMEOUT};
-
-/// One stream's place, which counts against its connection until it is dropped.
-pub struct StreamPlace {
-    line: Option<Arc<Line>>,
-    count: Count,
-    _permit: OwnedSemaphorePermit,
-}
+use super::{Account, Caller, Count, GREED, Line, ROOM_TIMEOUT, StreamPlace};
 
 impl StreamPlace {
     /// Takes one of `places`, from a party that has far more of them if none is free.
@@ -37,9 +30,6 @@ impl Drop for StreamPlace {
         self.line.as_ref().inspect(|line| _ = (self.count)(line).fetch_sub(1, Ordering::Relaxed));
     }
 }
-
-/// How many places of one kind a connection has.
-type Count = fn(&Line) -> &AtomicUsize;
 
 async fn take(
     places: &Arc<Semaphore>,
