@@ -63,7 +63,7 @@ A stranger's fee buys a run of at most 15 bytes, and 24 in memory, which is less
 | case | what happens |
 | --- | --- |
 | A rival spent the nonce | Undetermined, unless a node has the outcome. With random nonces only a sender's own replacement is a rival. |
-| A replacement expires before what it replaces | A full account could forget the nonce, and the first could then land. So a replacement must expire no earlier, and the wallets see to that. |
+| A replacement expires before what it replaces | A full account could forget the nonce, and the first could then land. So a replacement must expire no earlier, and the wallets see to that. The other order was missed, and [spilling](spilled-nonces.md) mends both. |
 | A free opening or report | It spends no nonce, so it is never proven unexecuted. Its effect is in the state. |
 | A leader holds time back | The request lives longer by the wall, and its verdict comes later. Verdicts go by headers alone, so none is false. |
 | A leader pushes time | By the 2 s that voters allow, so a request dies that much sooner. |

@@ -47,7 +47,7 @@ pub enum Rejection {
     #[error("its expiry is too far ahead: the latest that is taken now is {latest_s}")]
     ExpiresTooLate { latest_s: Expiry },
     #[error(
-        "the account has {MAX_NONCE_RUNS} separate runs of unexpired nonces, or half as many for a \
+        "the account has {MAX_NONCE_RUNS} separate runs of unexpired nonces, or fewer for a \
          hot key: use a nonce next to a spent one, or wait until some expire"
     )]
     TooManyNonceRuns,
@@ -118,7 +118,7 @@ impl State {
                 let seat = self.endorser(request.account, candidacy.as_deref());
                 seat.map(|_| Amount::ZERO).map_err(|why| Rejection::WouldBeRefused(why.into()))
             }
-            Action::SetPolicy(policy) => match self.may_set_policy(request.account, policy) {
+            Action::SetPolicy(policy) => match self.may_set_policy(request, policy) {
                 Ok(()) => Ok(policy_fee(self.rules().fee, policy)),
                 Err(why) => Err(Rejection::WouldBeRefused(why.into())),
             },
@@ -144,7 +144,9 @@ impl State {
             return Err(Rejection::BadSignature);
         }
         let account = self.accounts.get(&request.account);
-        if account.is_some_and(|account| account.nonces.is_spent(request.nonce)) {
+        if account.is_some_and(|account| account.nonces.is_spent(request.nonce))
+            || self.has_spilled(request.account, request.nonce)
+        {
             return Err(Rejection::NonceSpent { nonce: request.nonce });
         }
         if request.expiry_s.has_passed(self.time_ms) {
@@ -156,8 +158,7 @@ impl State {
             Authority::HotKey { left } if left < request.fee => {
                 return Err(Rejection::OverLimit { left });
             }
-            // A thief must leave room for the request that replaces the key.
-            Authority::HotKey { .. } => MAX_NONCE_RUNS / 2,
+            Authority::HotKey { .. } => self.hot_runs_max(request.account),
         };
         if account.is_some_and(|it| !it.nonces.has_room_for(request.nonce, self.time_ms, runs_max))
             && !request.is_free_to_strangers()

@@ -3,9 +3,12 @@
 use bitcoin::Amount;
 
 use crate::{
-    AccountId, Action, HotKey, Nonce, Payee, Policy, PolicyRefusal, Request, State,
+    AccountId, Action, HotKey, MAX_NONCE_RUNS, Nonce, Payee, Policy, PolicyRefusal, Request, State,
     bridge::BridgeAction,
 };
+
+/// The runs of nonces that are left for the owners, however many hot keys in a row have leaked.
+const OWNERS_RUNS: usize = 64;
 
 /// In whose right a request is made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,23 +63,55 @@ impl State {
         self.policies.get(&account).is_none_or(|it| it.is_quorum([account].into_iter()))
     }
 
-    /// A thief with a member's key could use a first policy to stop the member from rotating its seat.
+    /// The unexpired runs of nonces past which the hot key may begin no more. It gets half of the
+    /// room that it found, so its thief leaves some for the owners and for the key that replaces it.
+    pub(crate) fn hot_runs_max(&self, account: AccountId) -> usize {
+        let found = self.inherited_runs.get(&account);
+        let found = found.filter(|(_, expiry)| !expiry.has_passed(self.time_ms));
+        let runs = found.map_or(0, |(runs, _)| *runs as usize);
+        runs.midpoint(MAX_NONCE_RUNS).min(MAX_NONCE_RUNS - OWNERS_RUNS)
+    }
+
+    fn policy_of(&self, account: AccountId) -> Policy {
+        self.policies.get(&account).map_or_else(|| Policy::of_one_key(account), Policy::clone)
+    }
+
     pub(crate) fn may_set_policy(
         &self,
-        account: AccountId,
+        &Request { account, nonce, .. }: &Request,
         policy: &Policy,
     ) -> Result<(), PolicyRefusal> {
+        // A thief with a member's key could use a first policy to stop the member from rotating its seat.
         if !self.policies.contains(&account) && self.member(account).is_ok() {
             return Err(PolicyRefusal::Member);
         }
-        policy.check()
+        policy.check()?;
+        // A policy names every key, so one that was signed before a key leaked would bring that back.
+        let current = self.policy_of(account).nonces_to_replace();
+        if !current.contains(&nonce)
+            && policy.keys().any(|key| self.replaced_keys.contains(&(account, key)))
+        {
+            return Err(PolicyRefusal::ReplacedKey { from: current.start });
+        }
+        Ok(())
     }
 
-    /// A new hot key starts with its whole limit, which a thief may have used up under the old one.
+    /// A new hot key starts with its whole limit and with room for its nonces, since a thief may have
+    /// used both up under the old one.
     pub(crate) fn set_policy(&mut self, account: AccountId, policy: &Policy) {
-        let old = self.policies.insert(account, policy.clone()).and_then(|old| old.hot_key);
-        if old.map(|hot| hot.key) != policy.hot_key.as_ref().map(|hot| hot.key) {
+        let old = self.policy_of(account);
+        self.policies.insert(account, policy.clone());
+        for key in old.keys().filter(|key| !policy.has_key(*key)) {
+            self.replaced_keys.insert((account, key), ());
+        }
+        for key in policy.keys() {
+            self.replaced_keys.remove(&(account, key));
+        }
+        if old.hot_key.map(|hot| hot.key) != policy.hot_key.as_ref().map(|hot| hot.key) {
             self.hot_spending.remove(&account);
+            let nonces = &self.accounts.get(&account).expect("it has just paid a fee").nonces;
+            let found = (nonces.live_run_count(self.time_ms) as u32, nonces.latest_expiry());
+            self.inherited_runs.insert(account, found);
         }
     }
 }

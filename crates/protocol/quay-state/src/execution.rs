@@ -155,10 +155,7 @@ impl Execution {
         }
 
         if !request.is_free_to_strangers() {
-            self.state.change_account(request.account, |account| {
-                account.nonces.spend(request.nonce, request.expiry_s, self.slot.time_ms);
-                account.balance -= request.fee;
-            });
+            self.state.charge(request);
         }
         let burned = self.state.rules().burned_of(request.fee);
         if burned > Amount::ZERO {
@@ -175,6 +172,7 @@ impl Execution {
             }
             Err(refusal) => Outcome::Refused(refusal),
         };
+        self.state.note_opening(request);
         self.outcomes.push((id, outcome));
         Ok(())
     }
@@ -274,6 +272,7 @@ impl Execution {
             self.bridge().close(new_tip);
         }
         self.state.delete_empty_accounts();
+        self.state.forget_spilled_nonces();
         let writes = Writes::default();
         let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];
         let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);

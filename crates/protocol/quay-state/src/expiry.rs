@@ -36,6 +36,11 @@ impl Expiry {
     pub fn has_passed(self, time_ms: u64) -> bool {
         time_ms >= self.time_ms()
     }
+
+    /// Whether every request that was alive together with one of this expiry has expired too.
+    pub(crate) fn has_no_rival_at(self, time_ms: u64) -> bool {
+        self.has_passed(time_ms.saturating_sub(MAX_LIFETIME.as_secs() * 1_000))
+    }
 }
 
 impl fmt::Display for Expiry {

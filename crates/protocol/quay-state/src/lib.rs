@@ -37,6 +37,7 @@ mod policy;
 mod request;
 mod rules;
 mod signing;
+mod spilled_nonces;
 mod state;
 mod subtrie;
 mod table;

@@ -2,14 +2,14 @@
 //!
 //! An account remembers the nonces it has used as runs of consecutive numbers. A wallet that
 //! counts upwards has one run, however much it has sent; each request that is late or lost leaves
-//! a gap. A run can be forgotten once all of its requests have expired, since none of them can land
-//! again. See `journal/replay-protection.md` and `journal/expiry.md`.
+//! a gap. A run can be forgotten [`crate::MAX_LIFETIME`] after its last request expired, since no request
+//! with one of its nonces can land any more. See `journal/replay-protection.md` and `journal/expiry.md`.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use crate::{Day, Expiry, MAX_LIFETIME};
+use crate::{Day, Expiry};
 
 /// The most runs an account keeps. While none of them has expired, it can't begin another.
 pub const MAX_NONCE_RUNS: usize = 8192;
@@ -39,11 +39,11 @@ impl Nonce {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Run {
-    first: u64,
-    last: u64,
+pub(crate) struct Run {
+    pub first: u64,
+    pub last: u64,
     /// The latest of its requests' expiries.
-    expiry: Expiry,
+    pub expiry: Expiry,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -160,13 +160,18 @@ impl Nonces {
         self.read(<[Run]>::len)
     }
 
+    /// How many of its runs are unexpired at `time_ms`.
+    pub(crate) fn live_run_count(&self, time_ms: u64) -> usize {
+        self.read(|runs| runs.iter().filter(|run| !run.expiry.has_passed(time_ms)).count())
+    }
+
     /// Whether a block dated `time_ms` can spend `nonce` and begin no unexpired run past `runs_max`.
     pub(crate) fn has_room_for(&self, nonce: Nonce, time_ms: u64, runs_max: usize) -> bool {
-        let is_live = |run: &&Run| !run.expiry.has_passed(time_ms);
+        let is_live = |run: &Run| !run.expiry.has_passed(time_ms);
         self.read(|runs| {
             runs.len() < runs_max
-                || <[_; 2]>::from(neighbours(runs, nonce)).iter().flatten().any(|it| is_live(&it))
-                || runs.iter().filter(is_live).count() < runs_max
+                || <[_; 2]>::from(neighbours(runs, nonce)).iter().flatten().any(is_live)
+                || self.live_run_count(time_ms) < runs_max
         })
     }
 
@@ -185,6 +190,25 @@ impl Nonces {
             record.add(run, time_ms);
             *self = record.into();
         }
+    }
+
+    /// If `nonce` would begin a run past [`MAX_NONCE_RUNS`], takes out the run that expired first.
+    pub(crate) fn spill_for(&mut self, nonce: Nonce) -> Option<Run> {
+        let Packed::Many(record) = &mut self.0 else { return None };
+        if record.runs.len() < MAX_NONCE_RUNS || neighbours(&record.runs, nonce) != (None, None) {
+            return None;
+        }
+        let Record { known_from, runs } = Arc::make_mut(record);
+        let run = runs.remove((0..runs.len()).min_by_key(|at| runs[*at].expiry)?);
+        *known_from = run.known_after().max(*known_from);
+        Some(run)
+    }
+}
+
+impl Run {
+    /// The least [`Nonces::known_from`] of an account that lacks it.
+    fn known_after(self) -> Expiry {
+        Expiry(self.expiry.0.saturating_add(1))
     }
 }
 
@@ -205,22 +229,13 @@ impl Record {
         self.runs.splice(joined, [run]);
     }
 
-    /// Forgets runs before a new one is added. They usually stay for [`MAX_LIFETIME`] after their
-    /// expiry, so that a sender who was away still gets its proof. A full account can't wait for
-    /// that, and forgets those of its older half that have expired.
+    /// Forgets runs before a new one is added. They stay for [`crate::MAX_LIFETIME`] after their expiry, so
+    /// that no rival lands, and a sender who was away still gets its proof.
     fn make_room(&mut self, time_ms: u64) {
-        let expired_by_ms = match self.runs.len() {
-            ..NONCE_RUNS_KEPT => return,
-            NONCE_RUNS_KEPT..MAX_NONCE_RUNS => {
-                time_ms.saturating_sub(MAX_LIFETIME.as_secs() * 1_000)
+        if self.runs.len() >= NONCE_RUNS_KEPT {
+            for run in self.runs.extract_if(.., |run| run.expiry.has_no_rival_at(time_ms)) {
+                self.known_from = self.known_from.max(run.known_after());
             }
-            count => {
-                let mut expiries = Vec::from_iter(self.runs.iter().map(|run| run.expiry));
-                time_ms.min(expiries.select_nth_unstable(count / 2).1.time_ms())
-            }
-        };
-        for run in self.runs.extract_if(.., |run| run.expiry.has_passed(expired_by_ms)) {
-            self.known_from = self.known_from.max(Expiry(run.expiry.0.saturating_add(1)));
         }
     }
 }

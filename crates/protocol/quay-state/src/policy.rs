@@ -1,9 +1,11 @@
 //! The keys that act for an account, in place of the key that is its id.
 
+use std::ops::Range;
+
 use bitcoin::{Amount, ScriptBuf};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, MAX_OWNERS, bridge::is_payable};
+use crate::{AccountId, Digest, MAX_OWNERS, Nonce, bridge::is_payable};
 
 /// The longest allow-list.
 pub const MAX_PAYEES: usize = 16;
@@ -63,6 +65,11 @@ pub enum PolicyRefusal {
     UnpayableScript,
     #[error("comes from an operator's or a sequencer's account, whose key changes with its seat")]
     Member,
+    #[error(
+        "names a key that the account has replaced: to bring that back, sign it anew with the first \
+         unspent nonce from {}", from.0
+    )]
+    ReplacedKey { from: Nonce },
 }
 
 impl Policy {
@@ -87,6 +94,14 @@ impl Policy {
         keys.clone().count() == usize::from(self.threshold)
             && keys.clone().is_sorted_by(|earlier, later| earlier < later)
             && keys.all(|key| self.owners.contains(&key))
+    }
+
+    /// The nonces that show a request to have been signed under this policy. There are many, as an
+    /// account may have one policy many times.
+    pub fn nonces_to_replace(&self) -> Range<Nonce> {
+        let digest = Digest::of("wallet/policy", self).0;
+        let first = Nonce::for_owners(u64::from_le_bytes(std::array::from_fn(|it| digest[it])));
+        first..Nonce(first.0 + (1 << 16))
     }
 
     /// Whether Quay would take it.

@@ -86,6 +86,30 @@ fn a_full_account_says_so_until_runs_expire_and_then_claims_nothing_that_it_forg
 }
 
 #[test]
+fn a_full_account_keeps_a_nonce_spent_while_a_rival_can_land() {
+    let (mut ledger, expiry_s) = (Ledger::new(), START_S + 15);
+    let (first, rivals) =
+        (ledger.requests(7..10, expiry_s), ledger.requests(7..10, expiry_s + MONTH_S));
+    ledger.block(START_S, &first).unwrap();
+    let rows = ledger.state.row_count();
+    let scattered = (2..MAX_NONCE_RUNS as u64 + 100).map(|nth| 10 * nth);
+    ledger.block(expiry_s, &ledger.requests(scattered.clone().skip(200), expiry_s + 1)).unwrap();
+    ledger.block(expiry_s + 1, &ledger.requests(scattered.take(200), expiry_s + 2)).unwrap();
+
+    for now_s in [expiry_s + 1, expiry_s + MONTH_S - 1] {
+        ledger.block(now_s, &[]).unwrap();
+        for rival @ &Request { nonce, .. } in &rivals {
+            assert_eq!(ledger.state.admit(rival), Err(Rejection::NonceSpent { nonce }));
+        }
+        for unused in [6, 10] {
+            assert_eq!(ledger.state.admit(&ledger.request(unused, now_s + 1)), Ok(()));
+        }
+    }
+    ledger.block(expiry_s + MONTH_S + 1, &[]).unwrap();
+    assert_eq!(ledger.state.row_count(), rows);
+}
+
+#[test]
 fn a_proof_lasts_a_month_in_an_account_with_many_runs_and_for_good_in_one_with_few() {
     for (runs, fate_later) in [(3, Fate::NeverExecuted), (NONCE_RUNS_KEPT, Fate::Forgotten)] {
         let (mut ledger, expiry_s) = (Ledger::new(), START_S + 60);

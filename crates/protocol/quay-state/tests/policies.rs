@@ -162,6 +162,63 @@ fn a_thief_with_the_hot_key_cant_use_nonces_to_keep_it_from_being_replaced() {
     assert_eq!(ledger.state.admit(&at(16, model.expiry_s)), Err(Unauthorized));
 }
 
+/// Has `hot` begin runs of nonces from `from` until it may begin no more, and counts them.
+fn fill_runs(ledger: &mut Ledger, hot: u8, from: u64, (now_s, expiry_s): (u32, u32)) -> usize {
+    let model = Request { expiry_s: Expiry(expiry_s), ..pay(&[hot], 0, 0) };
+    let slot = Slot {
+        height: QuayHeight(1),
+        time_ms: Expiry(now_s).time_ms(),
+        proposer: SequencerIndex(0),
+    };
+    let mut block = Execution::begin(&ledger.state, slot, None).unwrap();
+    let requests = (from..).step_by(2).map(|it| Request { nonce: Nonce(it), ..model.clone() });
+    let count = requests.take_while(|request| block.apply(request).is_ok()).count();
+    ledger.state = block.finish().state;
+    count
+}
+
+#[test]
+fn each_new_hot_key_has_room_whatever_the_last_one_did() {
+    let mut ledger = under(policy(HOT, 1_000_000, vec![]));
+    for (nth, least) in (0..).zip([4_000, 2_000, 1_000]) {
+        let lifetime = (START_S, START_S + 99 * HOUR_S);
+        let begun = fill_runs(&mut ledger, HOT + nth, u64::from(nth) << 20, lifetime);
+        assert!(begun >= least, "key {nth} began {begun} runs");
+        let rotation =
+            setting(QUORUM, 9 + u64::from(nth), policy(HOT + nth + 1, 1_000_000, vec![]));
+        ledger.block(START_S, &[rotation]).unwrap();
+    }
+}
+
+#[test]
+fn a_hot_key_cant_make_the_account_forget_its_owners_nonce() {
+    let mut ledger = under(policy(HOT, 1_000_000, vec![]));
+    let rival = setting(QUORUM, 9, policy(OTHER, 9_000_000, vec![]));
+    let rotation = setting(QUORUM, 9, policy(OTHER, 1_000_000, vec![]));
+    fill_runs(&mut ledger, HOT, 0, (START_S, START_S + 1));
+    fill_runs(&mut ledger, HOT, 1 << 20, (START_S + 1, START_S + HOUR_S));
+    ledger.block(START_S + 1, &[Request { expiry_s: Expiry(START_S + 2), ..rotation }]).unwrap();
+    ledger.block(START_S + 2, &[pay(QUORUM, 1 << 30, 1)]).unwrap();
+    for now_s in START_S + 2..START_S + 6 {
+        fill_runs(&mut ledger, OTHER, u64::from(now_s) << 20, (now_s, now_s + 1));
+    }
+    assert_eq!(ledger.state.admit(&rival), Err(Rejection::NonceSpent { nonce: rival.nonce }));
+}
+
+#[test]
+fn a_policy_that_was_signed_before_a_key_was_replaced_cant_bring_it_back() {
+    let mut ledger = under(policy(HOT, LIMIT, vec![]));
+    let stale = setting(QUORUM, 5, policy(HOT, 2 * LIMIT, vec![]));
+    let rotated = policy(OTHER, LIMIT, vec![]);
+    ledger.block(START_S, &[setting(QUORUM, 9, rotated.clone())]).unwrap();
+    let from = rotated.nonces_to_replace().start;
+    let why = Rejection::WouldBeRefused(PolicyRefusal::ReplacedKey { from }.into());
+    assert_eq!(ledger.state.admit(&stale), Err(why));
+
+    ledger.block(START_S, &[Request { nonce: from, ..stale }, pay(&[HOT], 1, 7)]).unwrap();
+    ledger.block(START_S, &[setting(QUORUM, 20, policy(HOT, LIMIT, vec![]))]).unwrap();
+}
+
 #[test]
 fn only_a_new_hot_key_starts_its_limit_afresh() {
     for (hot, is_fresh) in [(HOT, false), (OTHER, true)] {

@@ -4,23 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{Amount, secp256k1::rand};
 use quay_state::{
-    AccountId, Action, Authorization, Digest, Expiry, Nonce, Nonces, Policy, Request, keys,
-    policy_fee, signatures_fee, transfer_fee,
+    AccountId, Action, Authorization, Expiry, Nonce, Nonces, Policy, Request, keys, policy_fee,
+    signatures_fee, transfer_fee,
 };
 
 use crate::{Bridge, Error};
-
-/// All proposals to replace one policy share a nonce, so only one of them lands. Each names every
-/// key, and a second would bring back those that the first had replaced.
-fn nonce_to_replace(policy: &Policy, spent: &Nonces) -> Nonce {
-    let digest = Digest::of("wallet/policy", policy).0;
-    let mut nonce = Nonce::for_owners(u64::from_le_bytes(std::array::from_fn(|it| digest[it])));
-    // The account may have had this policy before.
-    while spent.is_spent(nonce) {
-        nonce.0 += 1;
-    }
-    nonce
-}
 
 impl Bridge {
     /// The keys that act for an account now.
@@ -49,12 +37,33 @@ impl Bridge {
             _ => Amount::ZERO,
         };
         let nonce = match action {
-            Action::SetPolicy(_) => nonce_to_replace(&policy, &spent),
+            Action::SetPolicy(_) => self.nonce_to_replace(account, &policy, &spent).await?,
             _ => Nonce::for_owners(rand::random()),
         };
         let now_ms = quay_client::wall_clock_ms().max(row.evidence.head.header.time_ms);
         let expiry_s = Expiry::after(now_ms, lifetime);
         Ok(Request { account, nonce, expiry_s, fee, action, signature: Authorization::default() })
+    }
+
+    /// All proposals to replace one policy share a nonce, so only one of them lands. Each names every
+    /// key, and a second would undo the first.
+    async fn nonce_to_replace(
+        &self,
+        account: AccountId,
+        policy: &Policy,
+        spent: &Nonces,
+    ) -> Result<Nonce, Error> {
+        let mut nonce = policy.nonces_to_replace().start;
+        // The account may have had this policy before.
+        loop {
+            while spent.is_spent(nonce) {
+                nonce.0 += 1;
+            }
+            match self.quay.read(&keys::spilled_nonces(&(account, nonce))).await?.value {
+                Some(last) => nonce.0 = last.0 + 1,
+                None => return Ok(nonce),
+            }
+        }
     }
 
     /// `request` with just the signatures that Quay wants, out of any that its `copies` have.

@@ -303,6 +303,28 @@ fn an_emptied_account_turns_fast_on_for_nothing_but_not_by_a_replay() {
 }
 
 #[test]
+fn a_free_opening_that_outlives_its_owners_later_choice_cannot_undo_it() {
+    let (mut world, by) = (World::with(|settings| settings.addresses_max = 4), By::Stranger);
+    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
+    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
+    let on = until(expiry + 86_400, opening(&world, by, (true, Amount::ZERO), 0));
+    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
+    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
+    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
+
+    let (roster, refund_key) = (RosterId(0), world.terms().refund_key);
+    for seed in 100..110 {
+        let account = quay_state::AccountKey::from_seed([seed; 32]).id();
+        let action = BridgeAction::OpenAddressFor { roster, account, refund_key };
+        world.request(By::User, Amount::ZERO, action.into());
+    }
+    let terms = tx_graph::DepositTerms { account: by.key().id().0, refund_key };
+    assert!(!world.state.addresses.contains(&AddressId::of(roster, &terms)));
+    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
+    assert_eq!(world.state.admit(&until(expiry + 86_401, on)), Ok(()));
+}
+
+#[test]
 fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     let (world, deposit) = ready();
     let action = Action::from(BridgeAction::Advance(world.advance_offer(&[deposit; ADVANCES_MAX])));

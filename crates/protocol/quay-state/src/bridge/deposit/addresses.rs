@@ -7,8 +7,10 @@
 use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
-use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Settings, Step};
-use crate::{AccountId, Expiry, OutputKey, State};
+use crate::bridge::{
+    Address, AddressId, BridgeAction, BridgeRefusal, DepositStatus, Settings, Step,
+};
+use crate::{AccountId, Action, Expiry, OutputKey, Request, State};
 
 /// How many of its deposits an address lists.
 pub const DEPOSITS_LISTED: usize = 16;
@@ -46,18 +48,34 @@ impl State {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
         let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
         let opened = self.next_numbers().addresses;
+        let may_be_replay =
+            fast == Some(true) && self.fast_openings.get(&id).is_some_and(|last| expiry <= *last);
         match self.addresses.get(&id) {
             Some(address)
                 if let Some(fast) = fast
                     && address.fast != fast =>
             {
-                let is_free = fast && self.turns_fast_on_free(account, expiry);
+                let is_free = fast && !may_be_replay && self.turns_fast_on_free(account, expiry);
                 Ok(if is_free { Amount::ZERO } else { self.rules().fee })
             }
             Some(address) if !address.is_renewable(opened, self.settings()) => {
                 Err(BridgeRefusal::AlreadyDone)
             }
+            None if may_be_replay => Ok(self.rules().fee),
             _ => Ok(Amount::ZERO),
+        }
+    }
+
+    /// Remembers a free opening with `fast` that has just been executed, as it spent no nonce.
+    pub(crate) fn note_opening(&mut self, request: &Request) {
+        if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, fast: true }) =
+            request.action
+            && request.is_free_to_strangers()
+            && let id =
+                AddressId::of(roster, &DepositTerms { account: request.account.0, refund_key })
+            && self.addresses.contains(&id)
+        {
+            self.fast_openings.upsert(id, |last| *last = request.expiry_s.max(*last));
         }
     }
 
@@ -146,6 +164,10 @@ impl Step<'_> {
         let oldest = unpaid.or_else(|| self.address_order.range(PAID..).next()).map(|(_, id)| *id);
         if let Some(address) = oldest.and_then(|id| self.addresses.remove(&id)) {
             self.delist(address.serial);
+            // An owner who paid to turn `fast` off has paid for the row that keeps it off.
+            if let Some(id) = oldest.filter(|_| address.fast) {
+                self.fast_openings.remove(&id);
+            }
             if self.address_keys.get(&address.key) == oldest.as_ref() {
                 self.address_keys.remove(&address.key);
                 self.unscanned.remove(&address.key);
