@@ -1,18 +1,23 @@
 # N422: Sequencers on old images of their disks drop confirmed blocks
 
 Status: open
-Tests: `an_image_that_the_node_has_outrun_is_not_the_original`, which is expected to fail
+Tests: `sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks`, `a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm`, and `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment`, which is expected to fail
 
 ## How it showed
 
 An independent review moved all four sequencers' folders aside, ran on from copies, and had a payment confirmed. It then killed them and moved the old folders back, with every other node down.
-Quay went on after 2 s without the payment, with no alarm and no consent. A virtual machine's snapshot does the same (reasoned). With 12 sequencers it takes six.
+Quay went on after 2 s without the payment, with no alarm and no consent. An independent test did the same with images of their disks. With 12 sequencers it takes six.
 
 ## Cause
 
 An image keeps inodes and birth times, so its [mark](../original-folders.md) is true. It is just what a power cut at that moment would have left.
-A start asks each member once, so a holder must be up then. Release bb0feab3 gave one 5 s to appear.
+A start asked each member once, and took silence for an answer.
 
-## What would cure it
+## Fix
 
-Nothing on the disk can. It takes a counter that an image doesn't hold, such as a TPM's, or owners' consent after every power cut of a quorum. Until then, delete `engine.v1/original/` after restoring an image.
+Sequencers that restart together [wait for an operator that was following](../old-images.md), or for consent. That entry has the options and the cost. With the images of the first case they now hold back.
+
+## What is left
+
+An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, their blocks are dropped as before.
+So they are if all sequencers come back on images from before any operator ran. The entry shows that these can't be told from a power cut. A holder that returns raises `quay_forked`.

@@ -241,3 +241,19 @@ async fn a_founder_refuses_a_deed_that_was_tampered_with_and_a_test_key() {
         assert!(founder.fail(line).await.contains("only a devnet accepts"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeating_the_founding_command_makes_no_second_original() {
+    let founders = Founders::gather(4, 2).await;
+    let (organiser, party) = (&founders.organiser, &founders.sequencers[0]);
+    organiser.run(&founders.found()).await;
+    organiser.give("deed.json", party);
+    let data = party.folder.join("data");
+    for _ in 0..2 {
+        party.run(&founders.accept()).await;
+        assert_eq!(sequencer::newest_height(&data), Some(0));
+    }
+    std::fs::remove_dir_all(&data).unwrap();
+    party.run(&founders.accept()).await;
+    assert_eq!(sequencer::newest_height(&data), None);
+}

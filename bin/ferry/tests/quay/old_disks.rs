@@ -5,8 +5,11 @@ use std::time::Duration;
 use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
 use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
 use harness::quay::TestbedPlan;
+use quay_client::Client;
+use quay_state::keys;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
+use tx_graph::OperatorId;
 
 use crate::quay::setup::{LOAD, Quay, plan};
 
@@ -14,6 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// The owner's file, which the alarm names.
 pub const ASKS_FOR_CONSENT: &str = "accept-history";
 pub const LACKS_A_BLOCK: &str = "has proved a block";
+const LACKS_A_WITNESS: &str = "no operator that was following has answered";
 
 /// Waits until each sequencer raises `history_lost` for `reason`. None may be ready meanwhile.
 pub async fn hold_back(cluster: &Cluster, sequencers: &[NodeId], reason: &str) {
@@ -88,17 +92,119 @@ async fn no_second_chain_begins_though_every_member_says_that_it_has_no_block() 
 
 /// One of the three has replaced its disk before, and counts as any other since it caught up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_bare_quorum_resumes_unaided_after_a_power_cut_with_every_operator_away() {
+async fn a_bare_quorum_resumes_unaided_after_a_power_cut_with_one_operator_back() {
     let (bridge, [sequencers, operators], _folder) = running_bridge().await;
     let cluster = &bridge.cluster;
     cluster.start(&sequencers[..1], Disk::Empty).unwrap();
     cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
     back_up(cluster, sequencers[0]).await;
+    back_up(cluster, operators[0]).await;
     cluster.kill(&[&sequencers[..], &operators[..]].concat());
 
-    cluster.start(&sequencers[..2], Disk::Kept).unwrap();
+    cluster.start(&[sequencers[0], sequencers[1], operators[0]], Disk::Kept).unwrap();
     cluster.start(&sequencers[2..3], Disk::Empty).unwrap();
     cluster.wait_ready(&sequencers[..3], PATIENCE).await.unwrap();
+}
+
+/// Waits until each sequencer's disk shows that an operator has run.
+async fn until_an_operator_has_run(bridge: &Bridge) {
+    let quay = Client::new(bridge.public.network.clone(), &bridge.public.quay_urls).unwrap();
+    let row = quay.read(&keys::operators(&OperatorId(0))).await.unwrap().value.unwrap();
+    while quay.account(&row.account).await.unwrap().value.nonces.highest().is_none() {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Leaves the killed `sequencers` on `disk`, with the true marks that an image of a disk would keep.
+fn put_back_images(cluster: &Cluster, sequencers: &[NodeId], disk: Disk) {
+    for &id in sequencers {
+        cluster.start(&[id], disk).unwrap();
+        cluster.kill(&[id]);
+        sequencer::mark_as_original(&cluster.folder_of(id).join(DATA_FOLDER)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    until_an_operator_has_run(&bridge).await;
+    back_up(cluster, operators[0]).await;
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+
+    put_back_images(cluster, &sequencers, Disk::Old);
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, LACKS_A_WITNESS).await;
+    cluster.start(&operators[..1], Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, LACKS_A_BLOCK).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quorum_that_repeats_its_first_start_begins_no_second_chain() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    put_back_images(cluster, &sequencers[1..], Disk::Empty);
+    cluster.start(&sequencers[1..], Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers[1..], LACKS_A_WITNESS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_every_operator_away_a_bare_quorum_resumes_by_its_owners_consent() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let (cluster, quorum) = (&bridge.cluster, &sequencers[..3]);
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    cluster.start(quorum, Disk::Kept).unwrap();
+    hold_back(cluster, quorum, LACKS_A_WITNESS).await;
+    consent(cluster, quorum);
+    cluster.wait_ready(quorum, PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let (cluster, holder, rest) = (&bridge.cluster, sequencers[0], &sequencers[1..]);
+    back_up(cluster, holder).await;
+    let held = height(cluster, holder).await;
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    put_back_images(cluster, rest, Disk::Old);
+    cluster.start(rest, Disk::Kept).unwrap();
+    hold_back(cluster, rest, LACKS_A_WITNESS).await;
+    consent(cluster, rest);
+    cluster.wait_ready(rest, PATIENCE).await.unwrap();
+
+    // It takes a snapshot once it is a quarter of this behind.
+    let file = cluster.folder_of(holder).join("config.toml");
+    let config = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, config.replace("history_blocks = 2048", "history_blocks = 128")).unwrap();
+    while height(cluster, rest[0]).await < held + 40 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.start(&[holder], Disk::Kept).unwrap();
+    let says_so = async {
+        while !cluster.log(holder).contains("quay_forked") {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    assert!(timeout(PATIENCE, says_so).await.is_ok(), "it is silent: {}", cluster.log(holder));
+}
+
+/// They can't tell this from a power cut after which the other operator never returns.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has begun a second chain")] // Known issue N422.
+async fn sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    back_up(cluster, operators[0]).await;
+    cluster.kill(&[&sequencers[..], &operators[..1]].concat());
+    sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    cluster.kill(&[&sequencers[..], &operators[1..]].concat());
+
+    put_back_images(cluster, &sequencers, Disk::Old);
+    cluster.start(&[&sequencers[..], &operators[..1]].concat(), Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, LACKS_A_BLOCK).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -35,7 +35,7 @@ pub struct Status {
     /// The view that peers and witnesses proved the network had reached when this node entered the
     /// epoch, once they have answered.
     pub frontier: Option<u64>,
-    /// What keeps it from voting, though a quorum has answered.
+    /// What keeps it from voting, apart from the want of a quorum.
     pub lack: Option<Lack>,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.
     pub tip_height: u64,
@@ -58,6 +58,8 @@ pub enum Lack {
     Block,
     /// Answers from enough peers with intact disks, since its own may be old or empty.
     IntactPeers,
+    /// An answer from a node that would know if the sequencers had come back on old images of their disks.
+    Witness,
 }
 
 impl Status {

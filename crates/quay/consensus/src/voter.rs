@@ -34,7 +34,8 @@ use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
 use crate::vote_log::{VIEWS, VoteLog};
 use crate::{
-    Application, Certificate, Epochs, Finality, Member, Runtime, Scheme, StartError, Status, Timing,
+    Application, Certificate, Epochs, Finality, Lack, Member, Runtime, Scheme, StartError, Status,
+    Timing,
 };
 
 pub(crate) struct Voter {
@@ -77,7 +78,18 @@ impl Voter {
         let [votes, (to_peers, from_peers), repair, rejoin, echoes] = channels;
         let standing = RejoinStanding::genesis(self.timing.views_a_turn());
         let unsaved_vote = UnsavedVote::default();
-        let log = self.open_log(context.child("votes"), unsaved_vote.clone()).await?;
+        let (epoch, memory) = (self.member.committee.epoch(), self.memory.clone());
+        let log = VoteLog::open(
+            context.child("votes"),
+            &self.stores,
+            epoch,
+            unsaved_vote.clone(),
+            memory,
+        )
+        .await?;
+        if !self.memory.is_intact() {
+            self.status.send_modify(|status| status.lack = Some(Lack::IntactPeers));
+        }
         let paced = Paced::new(context.child("simplex"), self.pace.clone()).with_disk(log);
         let logged = standing.with_log(paced.child("log"), &self.stores).await?;
         let mut standing = logged.clone();
@@ -170,23 +182,6 @@ impl Voter {
         let _first_to_stop =
             futures::future::select_all([serving, measuring, gossiping, engine]).await;
         Ok(())
-    }
-
-    /// Opens the epoch's votes. If some are lost, the disk counts as old until the node has caught up.
-    async fn open_log<E: Runtime>(
-        &self,
-        context: E,
-        unsaved_vote: UnsavedVote,
-    ) -> Result<VoteLog<E>, StartError> {
-        let epoch = self.member.committee.epoch();
-        let (log, is_whole) = VoteLog::open(context, &self.stores, epoch, unsaved_vote).await?;
-        if !is_whole {
-            tracing::warn!(
-                "its log of votes is damaged, so it waits for peers that have kept theirs"
-            );
-            self.memory.lose();
-        }
-        Ok(log)
     }
 
     /// Waits for a quorum's answers, and leaves a task to ask for more if need be.

@@ -132,6 +132,12 @@ pub(crate) async fn show_lack(
              shows a greater `height` in /health than this node, go on by creating {}",
             data_dir.join(CONSENT_FILE).display()
         ),
+        Lack::Witness => format!(
+            "most sequencers have restarted, and no operator that was following has answered, so \
+             their disks could be old images. Start the operators. If they can't be started, and \
+             no sequencer's disk was put back, go on by creating {}",
+            data_dir.join(CONSENT_FILE).display()
+        ),
     };
     let mut due = None;
     loop {

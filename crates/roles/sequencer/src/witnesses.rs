@@ -1,30 +1,36 @@
 //! Asks the other members which blocks they hold, before a sequencer that has started votes.
 //!
-//! One certified header from anyone proves its block. Silence proves nothing, so no member is waited
-//! for: it is [`consensus::rejoin::Memory`] that holds back a sequencer with an old or empty disk.
+//! One certified header from anyone proves its block. Sequencers that all come back on old images of
+//! their disks can't tell that from a power cut, so they also wait to hear from somebody who could:
+//! see [`Members::is_enough`] and `journal/old-images.md`.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Router, body::Bytes, routing::post};
-use consensus::rejoin::Witnesses;
-use consensus::{Epochs, Finality};
+use consensus::Epochs;
+use consensus::rejoin::{Testimony, Witnesses};
 use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
 use quay_proof::CertifiedHeader;
-use quay_state::QuayHeight;
+use quay_state::bridge::OperatorStatus;
+use quay_state::{QuayHeight, State};
 use replica::Replica;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::handover_gossip::{self, HandoverGossip};
+use crate::original::Consent;
 use crate::{blocks, bridge};
 
 /// How long a member may take to answer.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a sequencer that has just answered may take to show that it is ready.
+const READY_PATIENCE: Duration = Duration::from_secs(1);
+/// An operator whose newest block is this much older than a sequencer's was not following at the end.
+const LEVEL_MS: u64 = 5_000;
 
 /// The newest block that anyone has proved to this sequencer unasked. It doesn't know where relays
 /// and lenders are, nor operators that have moved or joined since its backup, but they know where it is.
@@ -56,25 +62,42 @@ impl Shown {
     }
 }
 
+/// Whether any operator may have sent Quay a request. The account that shows one can be deleted.
+fn has_an_operator_run(state: &State) -> bool {
+    let mut accounts = state.operators.iter().filter_map(|(_, it)| state.accounts.get(&it.account));
+    !state.deleted_accounts.is_empty() || accounts.any(|it| it.nonces.highest().is_some())
+}
+
+/// A member's answer.
+struct Held {
+    client: Client,
+    /// Its newest header, unless it is at the genesis.
+    head: Option<CertifiedHeader>,
+}
+
 #[derive(Clone)]
 struct Members {
     shown: Shown,
+    consent: Consent,
     config: Option<bridge::Config>,
     replica: Replica,
     epochs: Epochs,
+    peers_needed: usize,
 }
 
 /// The sequencers and operators, which are called from the runtime `calls`.
 pub(crate) fn members(
     config: Option<&bridge::Config>,
     replica: &Replica,
-    epochs: &Epochs,
-    (shown, calls): (Shown, &Handle),
+    engine: &consensus::Config,
+    (shown, consent, calls): (Shown, Consent, &Handle),
 ) -> Witnesses {
-    let (config, replica, epochs) = (config.cloned(), replica.clone(), epochs.clone());
-    let (members, calls) = (Members { shown, config, replica, epochs }, calls.clone());
-    Arc::new(move || {
-        let asking = calls.spawn(members.clone().ask());
+    let (config, replica, epochs) = (config.cloned(), replica.clone(), engine.epochs.clone());
+    let peers_needed = engine.member.committee.intact_peers_needed();
+    let members = Members { shown, consent, config, replica, epochs, peers_needed };
+    let calls = calls.clone();
+    Arc::new(move |proven| {
+        let asking = calls.spawn(members.clone().ask(proven));
         // Only a runtime that is stopping loses a task, and that must not pass for an answer.
         async move {
             let Ok(shown) = asking.await else { return future::pending().await };
@@ -85,18 +108,62 @@ pub(crate) fn members(
 }
 
 impl Members {
-    /// The certificates of their newest blocks, newest first.
-    async fn ask(self) -> Vec<Finality> {
-        let clients = self.clients(self.urls());
-        let answers = future::join_all(clients.iter().map(|it| self.ask_one(it))).await;
+    async fn ask(self, proven: (u64, u64)) -> Testimony {
+        // Read first, so that a member which the owner started before consenting is asked.
+        let is_excused = self.config.is_none() || self.consent.is_given();
+        let (sequencers, operators, former) = tokio::join!(
+            self.ask_each(self.sequencer_urls()),
+            self.ask_each(self.operator_urls(true)),
+            self.ask_each(self.operator_urls(false)),
+        );
+        let is_enough = is_excused || self.is_enough(&sequencers, &operators, proven).await;
+        let answers = [sequencers, operators, former].into_iter().flatten().flatten();
         let unasked = self.shown.0.lock().clone();
-        let mut heads = Vec::from_iter(answers.into_iter().chain([unasked]).flatten());
+        let mut heads = Vec::from_iter(answers.filter_map(|it| it.head).chain(unasked));
         heads.sort_by_key(|head| std::cmp::Reverse(head.header.height));
-        heads.iter().map(|it| blocks::finality(it.header.digest(), &it.certificate)).collect()
+        let newest = heads.iter().map(|it| blocks::finality(it.header.digest(), &it.certificate));
+        Testimony { newest: newest.collect(), is_enough }
     }
 
-    /// One member's newest header, if it has one and gives a true answer.
-    async fn ask_one(&self, client: &Client) -> Option<CertifiedHeader> {
+    /// Whether those who have answered would know of a later block. Only one operator is sure to be
+    /// honest and live, so one that kept up is enough. Failing that, it takes all who could know.
+    async fn is_enough(
+        &self,
+        sequencers: &[Option<Held>],
+        operators: &[Option<Held>],
+        proven: (u64, u64),
+    ) -> bool {
+        let time_ms =
+            |head: &Option<CertifiedHeader>| head.as_ref().map_or(0, |it| it.header.time_ms);
+        let own = self.replica.head();
+        let peers_ms = sequencers.iter().flatten().map(|it| time_ms(&it.head));
+        let newest_ms = peers_ms.fold(time_ms(&own.certified()), u64::max);
+        // A replica that is still executing its last blocks may not show an operator's first request.
+        let executed =
+            own.certified().map_or((0, 0), |it| (it.certificate.epoch, it.certificate.view));
+        let is_new = executed >= proven && !has_an_operator_run(own.state());
+        let all_answer = |members: &[Option<Held>]| members.iter().all(Option::is_some);
+        operators.iter().flatten().any(|it| time_ms(&it.head) + LEVEL_MS >= newest_ms)
+            || all_answer(operators)
+            || (all_answer(sequencers) && is_new)
+            || self.are_running(sequencers).await
+    }
+
+    /// Whether enough of them are caught up to include an honest signer of every block.
+    async fn are_running(&self, sequencers: &[Option<Held>]) -> bool {
+        let reads = sequencers.iter().flatten().map(|it| timeout(READY_PATIENCE, it.client.head()));
+        future::join_all(reads).await.into_iter().flatten().flatten().count() >= self.peers_needed
+    }
+
+    async fn ask_each(&self, urls: Vec<String>) -> Vec<Option<Held>> {
+        future::join_all(urls.into_iter().map(|url| self.ask_one(url))).await
+    }
+
+    /// One member's answer, if it gives a true one. Each has a client of its own, so that nothing that
+    /// one says spoils another's answer.
+    async fn ask_one(&self, url: String) -> Option<Held> {
+        let client = Client::new(self.replica.network().clone(), [url]).ok()?;
+        client.resume(self.replica.succession().since(0), QuayHeight::GENESIS).ok()?;
         let newest = timeout(PATIENCE, client.newest_held()).await;
         let (Self { replica, epochs, .. }, shown) = (self.clone(), client.succession());
         if shown.epoch() > replica.succession().epoch() {
@@ -107,31 +174,28 @@ impl Members {
             };
             tokio::task::spawn_blocking(learn).await.ok()?.ok()?;
         }
-        newest.ok()?.ok()?
+        Some(Held { client, head: newest.ok()?.ok()? })
     }
 
-    /// The sequencers' APIs and the operators', as configured and as Quay last recorded them.
-    fn urls(&self) -> BTreeSet<String> {
-        let Some(config) = &self.config else { return BTreeSet::new() };
-        let mut sequencers = config.sequencer_urls.clone();
+    /// The sequencers' APIs, as configured or as Quay last recorded them.
+    fn sequencer_urls(&self) -> Vec<String> {
+        let mut urls = Vec::from_iter(self.config.iter().flat_map(|it| it.sequencer_urls.clone()));
         for successor in self.replica.succession().successors() {
-            if let Some(url) = sequencers.get_mut(usize::from(successor.seat.0)) {
+            if let Some(url) = urls.get_mut(usize::from(successor.seat.0)) {
                 url.clone_from(&successor.url);
             }
         }
-        let head = self.replica.head();
-        let told = head.state().operators.iter().filter_map(|(_, operator)| operator.url.clone());
-        let operators = config.operator_urls.iter().cloned().chain(told);
-        sequencers.into_iter().chain(operators).collect()
+        urls
     }
 
-    /// A client for each, so that nothing that one member says spoils another's answer.
-    fn clients(&self, urls: BTreeSet<String>) -> Vec<Client> {
-        let client = |url| {
-            let client = Client::new(self.replica.network().clone(), [url]).ok()?;
-            client.resume(self.replica.succession().since(0), QuayHeight::GENESIS).ok()?;
-            Some(client)
-        };
-        urls.into_iter().filter_map(client).collect()
+    /// The same for the operators that still have duties, or for the rest.
+    fn operator_urls(&self, have_duties: bool) -> Vec<String> {
+        let (Some(config), head) = (&self.config, self.replica.head()) else { return Vec::new() };
+        let operators = head.state().operators.iter().filter(|(_, it)| {
+            have_duties == (!it.ejected && it.operator_status != OperatorStatus::Gone)
+        });
+        let urls = operators
+            .filter_map(|(id, it)| it.url.as_ref().or(config.operator_urls.get(usize::from(id.0))));
+        urls.cloned().collect()
     }
 }

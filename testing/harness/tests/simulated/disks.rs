@@ -50,13 +50,17 @@ fn all_twelve_come_back_though_one_disk_is_old_and_one_empty() {
     });
 }
 
+fn testimony(shown: &Mutex<Vec<Finality>>) -> consensus::rejoin::Testimony {
+    consensus::rejoin::Testimony { newest: shown.lock().clone(), is_enough: true }
+}
+
 /// Has an operator hold all that `machine` has confirmed so far. Returns what the operator shows.
 async fn witness(quay: &mut SimulatedQuay, machine: Machine) -> Arc<Mutex<Vec<Finality>>> {
     let chain = &quay.running[&machine].chain;
     let height = chain.status().borrow().tip_height;
     let held = Arc::new(Mutex::new(vec![chain.finality(height).await.unwrap()]));
     let shown = held.clone();
-    quay.witnesses = Some(Arc::new(move || std::future::ready(shown.lock().clone()).boxed()));
+    quay.witnesses = Some(Arc::new(move |_| std::future::ready(testimony(&shown)).boxed()));
     held
 }
 
@@ -110,8 +114,8 @@ fn backups_of_mixed_ages_are_not_ready_while_a_member_is_slow_to_answer() {
             old.extend(age_disk(&mut quay, machine).await);
         }
         let (shown, clock) = (witness(&mut quay, 0).await, quay.context.child("operator"));
-        quay.witnesses = Some(Arc::new(move || {
-            let shown = shown.lock().clone();
+        quay.witnesses = Some(Arc::new(move |_| {
+            let shown = testimony(&shown);
             clock.sleep(Duration::from_secs(4)).map(|()| shown).boxed()
         }));
         let mut current = quay.kill(0..4).await;

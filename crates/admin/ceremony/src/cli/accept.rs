@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use node_runtime::Secret;
@@ -13,6 +14,9 @@ use super::old_states::OldFiles;
 use super::review::Review;
 use crate::configs::{DATA_FOLDER, GENESIS_FILE, Site};
 use crate::{FundedGenesis, GenesisSpec, Seat};
+
+/// How long after its founding a bridge that has left no trace on Keelchain is taken to be new.
+const NEW_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,8 +41,8 @@ pub struct Arguments {
     /// Where to write the genesis, network.json and your node's configuration.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
-    /// Your node has never run, so as a sequencer it may vote for block 1. Leave this out when you
-    /// restore a node: sequencers that all said it again could begin a second chain.
+    /// Your node has never run, so as a sequencer it may vote for block 1. It has no effect in a
+    /// folder that has accepted this deed before, or once Keelchain shows that the bridge is not new.
     #[arg(long)]
     first_start: bool,
     #[command(flatten)]
@@ -67,6 +71,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let party = deed.genesis_spec.parties().find(|party| party.key == own_key);
     let party = party.with_context(|| format!("the deed has no card of {}", key.display()))?;
 
+    let node = keel_client::Client::new(&keelchain);
     let genesis = if deed.predecessor.is_some() || old.is_given() {
         let review = Review::new(deed.clone(), &old, &keelchain)?;
         let settled = review.settlement().await?;
@@ -84,7 +89,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         genesis
     } else {
-        deed.genesis(bury(&deed, &keel_client::Client::new(&keelchain)).await?)?
+        deed.genesis(bury(&deed, &node).await?)?
     };
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();
@@ -99,17 +104,23 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (role, config) = deed.genesis_spec.config(party, site)?;
     let config_file = dir.join(format!("{role}.toml"));
-    files::write(&dir.join(GENESIS_FILE), &genesis.to_file())?;
-    files::write_json(&dir.join("network.json"), &public)?;
-    files::write(&config_file, config.as_bytes())?;
+    let genesis_file = genesis.to_file();
     if first_start && matches!(party.seat, Seat::Sequencer { .. }) {
         let data_dir = dir.join(DATA_FOLDER);
         ensure!(
             !data_dir.join("replica").exists(),
             "this node has run before, so leave out --first-start"
         );
-        sequencer::mark_as_original(&data_dir)?;
+        let is_repeat = std::fs::read(dir.join(GENESIS_FILE)).is_ok_and(|it| it == genesis_file);
+        if is_repeat || may_have_run(&deed, &genesis, &node).await? {
+            eprintln!("This bridge may have run before, so --first-start is ignored.");
+        } else {
+            sequencer::mark_as_original(&data_dir)?;
+        }
     }
+    files::write(&dir.join(GENESIS_FILE), &genesis_file)?;
+    files::write_json(&dir.join("network.json"), &public)?;
+    files::write(&config_file, config.as_bytes())?;
 
     show(&deed.genesis_spec)?;
     println!(
@@ -121,6 +132,21 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         config_file.display()
     );
     Ok(())
+}
+
+/// Whether Keelchain shows that the bridge has spent a baton, or was founded over a day ago.
+async fn may_have_run(
+    deed: &FundedGenesis,
+    genesis: &quay_state::Genesis,
+    keelchain: &keel_client::Client,
+) -> anyhow::Result<bool> {
+    let txid = deed.funding.compute_txid();
+    let lanes = 0..deed.genesis_spec.terms.lanes as u32;
+    let batons = Vec::from_iter(lanes.map(|lane| bitcoin::OutPoint::new(txid, lane)));
+    let tip = genesis.state()?.keelchain.get(&()).context("the genesis has no bridge")?.tip;
+    let founded = Duration::from_secs(keelchain.header(tip.hash).await?.time.into());
+    Ok(UNIX_EPOCH + founded + NEW_FOR < SystemTime::now()
+        || keelchain.coins(&batons, true).await?.iter().any(Option::is_none))
 }
 
 fn show(genesis_spec: &GenesisSpec) -> anyhow::Result<()> {

@@ -10,8 +10,8 @@
 //!
 //! That bound fails if many sequencers have lost their disks together. So one whose [`Memory`] may
 //! not be intact signs nothing until enough peers have answered from intact disks, however long that
-//! takes. And every sequencer asks its [`Witnesses`], and signs nothing until it holds the newest
-//! block that any of them proves.
+//! takes. And every sequencer asks its [`Witnesses`], and signs nothing until enough of them have
+//! answered, and it holds the newest block that any of them proves.
 //!
 //! `journal/rejoin.md` has the argument, and the one case that it leaves open.
 
@@ -27,7 +27,7 @@ pub use exchange::Message;
 pub(crate) use exchange::{Answers, Exchange, Primed};
 pub(crate) use guard::{Doubt, Guard};
 pub(crate) use memory::LostDisks;
-pub use memory::Memory;
+pub use memory::{Disk, LogEnd, Memory};
 pub(crate) use standing::RejoinStanding;
 pub(crate) use witnesses::Inquiry;
-pub use witnesses::Witnesses;
+pub use witnesses::{Testimony, Witnesses};

@@ -15,13 +15,24 @@ use crate::{Certificate, Committee, Finality, Lack, Scheme, Status};
 
 /// The time between rounds of questions, while something is lacking.
 const ASK_GAP: Duration = Duration::from_secs(1);
+/// The same, while too few witnesses answer. They may be starting at this very moment.
+const RETRY_GAP: Duration = Duration::from_millis(200);
 /// How often the tip is looked at meanwhile.
 const LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// Asks every node that follows the chain for the votes that confirmed its newest block. The
 /// answers are checked here, so a liar can only keep silent or show a block that really is
-/// confirmed, which honest sequencers hold.
-pub type Witnesses = Arc<dyn Fn() -> BoxFuture<'static, Vec<Finality>> + Send + Sync>;
+/// confirmed, which honest sequencers hold. It takes the epoch and view of the newest block proved so far.
+pub type Witnesses = Arc<dyn Fn((u64, u64)) -> BoxFuture<'static, Testimony> + Send + Sync>;
+
+/// One round of answers from the [`Witnesses`].
+#[derive(Clone, Debug)]
+pub struct Testimony {
+    /// The votes that confirmed their newest blocks.
+    pub newest: Vec<Finality>,
+    /// Whether those who answered would know of any block that old images of the sequencers' disks lack.
+    pub is_enough: bool,
+}
 
 /// One start's search for blocks that this node must hold before it votes.
 pub(crate) struct Inquiry {
@@ -56,26 +67,30 @@ impl Inquiry {
             let Ok(standing) = standing else { return std::future::pending().await };
             standing.certificates().into_iter().for_each(|it| self.learn(it, proven));
         }
-        self.fetch_what_is_shown(context, proven).await;
+        while !self.fetch_what_is_shown(context, proven).await {
+            self.report(Some(Lack::Witness));
+            context.sleep(RETRY_GAP).await;
+        }
         self.report(None);
     }
 
-    /// Returns once this node holds the newest block that any witness proves.
+    /// Returns once this node holds the newest block that any witness proves, and says whether
+    /// enough of them answered.
     async fn fetch_what_is_shown(
         &self,
         context: &mut (impl Clock + CryptoRng),
         proven: &mut RejoinStanding,
-    ) {
-        let Some(witnesses) = &self.witnesses else { return };
+    ) -> bool {
+        let Some(witnesses) = &self.witnesses else { return true };
         // Whoever supplies a block may have started since the last round, and hold later ones. So
         // it ends with a round that began after all earlier rounds' blocks were held.
         let (mut is_first, mut was_fetched) = (true, false);
         loop {
-            for finality in witnesses().await {
+            let Testimony { newest, is_enough } = witnesses(self.round_of(proven)).await;
+            for finality in newest {
                 self.hear(context, &finality, proven);
             }
-            let view = proven.finalization().map_or(0, |newest| newest.view().get());
-            let round = (self.committee.epoch(), view);
+            let round @ (_, view) = self.round_of(proven);
             let is_held = || view == 0 || self.status.borrow().tip_round >= round;
             let (was_held, asked_at) = (is_held(), context.current());
             while !is_held() && context.current() < asked_at + ASK_GAP {
@@ -83,11 +98,15 @@ impl Inquiry {
             }
             let is_fetched = is_held();
             if is_fetched && (was_fetched || was_held && is_first) {
-                return;
+                return is_enough;
             }
             (is_first, was_fetched) = (false, is_fetched);
             self.report((!is_fetched).then_some(Lack::Block));
         }
+    }
+
+    fn round_of(&self, proven: &RejoinStanding) -> (u64, u64) {
+        (self.committee.epoch(), proven.finalization().map_or(0, |newest| newest.view().get()))
     }
 
     fn report(&self, lack: Option<Lack>) {

@@ -20,6 +20,7 @@ use commonware_runtime::{Blob, Metrics, ReadOptions, Storage};
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
+use crate::rejoin::{LogEnd, Memory};
 use crate::scheme::UnsavedVote;
 use crate::stores::{BUFFER_BYTES, PAGE_BYTES, Stores};
 
@@ -43,6 +44,7 @@ impl<E: Storage + Metrics> Clone for VoteLog<E> {
 }
 
 struct Log<E: Storage + Metrics> {
+    epoch: u64,
     /// `None` once a write has failed.
     journal: Option<Journal<E, Entry>>,
     files: BTreeMap<Bytes, Vec<u8>>,
@@ -51,17 +53,20 @@ struct Log<E: Storage + Metrics> {
     /// The files that have changed or gone since the last sync.
     unsaved: BTreeSet<Bytes>,
     unsaved_vote: UnsavedVote,
+    memory: Memory,
 }
 
 impl<E: Storage + Metrics> VoteLog<E> {
-    /// Opens the log of `epoch`, and says whether it is whole. The journal cuts off everything after a
-    /// damaged page, and if that is more than a crash can tear, saved votes have gone with it.
+    /// Opens the log of `epoch`, and tells `memory` if votes are lost. They are if the log ends short of
+    /// what `memory` has noted, or if damage has cut off more than a crash can tear. Only the second
+    /// shows in a folder whose last notes a power cut took.
     pub async fn open(
         context: E,
         stores: &Stores,
         epoch: u64,
         unsaved_vote: UnsavedVote,
-    ) -> Result<(Self, bool), Error> {
+        memory: Memory,
+    ) -> Result<Self, Error> {
         let [partition, released_partition] = stores.vote_logs(epoch);
         let found_bytes = size_bytes(&context, &partition).await?;
         let config = Config {
@@ -90,11 +95,25 @@ impl<E: Storage + Metrics> VoteLog<E> {
         let pages: u64 = section_ends.values().map(|end| end.div_ceil(page_holds_bytes)).sum();
         let cut_bytes = found_bytes.saturating_sub(pages * u64::from(PAGE_BYTES));
 
-        let (journal, unsaved) = (Some(replay.finish()?), BTreeSet::new());
-        let mut log = Log { journal, files, sections, unsaved, unsaved_vote };
+        let journal = replay.finish()?;
+        let (end, saved) = (end_of(&journal, epoch)?, memory.watch().borrow().saved);
+        if cut_bytes > torn_bytes_max(stores.sequencers) || (saved.epoch == epoch && end < saved) {
+            tracing::warn!(
+                "its log of votes is damaged, so it waits for peers that have kept theirs"
+            );
+            memory.lose();
+        }
+
+        let (journal, unsaved) = (Some(journal), BTreeSet::new());
+        let mut log = Log { epoch, journal, files, sections, unsaved, unsaved_vote, memory };
         log.take_over(&context, &released_partition).await?;
-        Ok((Self(Arc::new(log.into())), cut_bytes <= torn_bytes_max(stores.sequencers)))
+        Ok(Self(Arc::new(log.into())))
     }
+}
+
+fn end_of(journal: &Journal<impl Storage + Metrics, Entry>, epoch: u64) -> Result<LogEnd, Error> {
+    let file = journal.newest_section().unwrap_or(0);
+    Ok(LogEnd { epoch, file, size_bytes: journal.size(file)? })
 }
 
 /// The most that one sync writes: what may wait, a view's three certificates, and the pages they straddle.
@@ -167,7 +186,9 @@ impl<E: Storage + Metrics> Log<E> {
             (journal, ..) = journal.append(section, &(name, bytes)).await?;
         }
         let oldest = self.sections.values().copied().min().unwrap_or(section);
-        self.journal = Some(journal.sync(section).await?.prune(oldest).await?.0);
+        let journal = journal.sync(section).await?.prune(oldest).await?.0;
+        self.memory.note_saved(end_of(&journal, self.epoch)?);
+        self.journal = Some(journal);
         Ok(())
     }
 }

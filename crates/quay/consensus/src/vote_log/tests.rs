@@ -15,10 +15,14 @@ struct Run {
 
 impl Run {
     async fn start(context: &Context) -> Self {
+        Self::start_with(context, &Memory::new(true)).await
+    }
+
+    async fn start_with(context: &Context, memory: &Memory) -> Self {
         let (stores, unsaved_vote) = (Stores::new("test", 12), UnsavedVote::default());
-        let opened = VoteLog::open(context.child("run"), &stores, 0, unsaved_vote.clone());
-        let (log, is_whole) = opened.await.unwrap();
-        Self { log, is_whole, unsaved_vote }
+        let opened =
+            VoteLog::open(context.child("run"), &stores, 0, unsaved_vote.clone(), memory.clone());
+        Self { log: opened.await.unwrap(), is_whole: memory.is_intact(), unsaved_vote }
     }
 
     async fn vote(&self, view: u64, byte: u8) {
@@ -90,6 +94,29 @@ fn the_log_stays_small_and_drops_no_view_that_the_engine_keeps() {
         assert!(size_bytes(&context, &partitions()[0]).await.unwrap() < 2 * SECTION_BYTES);
         assert_eq!(Run::start(&context).await.views().await, [(3_999, 159), (4_000, 1)]);
     });
+}
+
+#[test]
+fn a_log_that_has_lost_its_last_vote_or_its_file_is_not_whole() {
+    for is_deleted in [false, true] {
+        deterministic::Runner::default().start(async |context| {
+            let memory = Memory::new(true);
+            for view in 0..5 {
+                let run = Run::start_with(&context, &memory).await;
+                assert!(run.is_whole);
+                run.vote(view, 1).await;
+                fill(&run.log, "", view, b'c').await;
+            }
+            if is_deleted {
+                context.remove(&partitions()[0], Some(&[0; 8])).await.unwrap();
+            } else {
+                let (file, size_bytes) = context.open(&partitions()[0], &[0; 8]).await.unwrap();
+                let at = size_bytes - u64::from(PAGE_BYTES);
+                file.write_at(at, vec![0xEE; 8], WriteOptions::SYNC).await.unwrap();
+            }
+            assert!(!Run::start_with(&context, &memory).await.is_whole, "deleted: {is_deleted}");
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,51 @@
+# Old images of disks, and power cuts
+
+## The problem
+
+[A mark](original-folders.md) tells a sequencer's own folder from a copy. An image of the whole disk keeps the mark. So if a quorum came back on old images while every holder of later blocks was down,
+Quay went on without those blocks, and with no alarm ([N422](bugs/N422-images-of-disks-drop-blocks.md)).
+
+## What can't be had
+
+Take a set *S* of nodes, and a moment *t*. In one run the power fails at *t*, *S* comes back at a later time *u*, and nobody else ever does. In the other, images of *S* are taken at *t*, Quay confirms one transfer,
+everything stops, and *S* comes back on its images at *u*.
+
+At *u* each node of *S* has the same disk and clock in both runs. It sees the same Keelchain, since a transfer leaves no trace there. It hears only from *S*. So *S* does the same in both: it resumes unaided in the first only if it drops the transfer in the second.
+All that a rule can choose is which sets may resume unaided. The argument assumes that a machine has no lasting memory but its disk.
+
+## Options
+
+| sets that resume unaided | |
+| --- | --- |
+| Any quorum of sequencers | The old rule |
+| All sequencers | Restoring all of them is the likeliest mistake, and one cheat could stop every comeback |
+| A quorum, and all or most operators | Only one operator is sure to be honest and live. The rest could stop every comeback, and with it every reclaim |
+| **A quorum, and one operator that was following** | Built. It is the largest set that the first trust row guarantees, so any stricter rule breaks the promise to come back unaided inside that row |
+
+| other evidence | why not |
+| --- | --- |
+| Sealed spends on Keelchain that the old state lacks | It shows no transfer, which is what both tests lost. It would narrow what is left on a busy bridge, but every comeback would then wait for a Keelchain node. Not built |
+| A note in the machine's memory, which no image holds | It would spare a restart of the processes alone from waiting. But it vouches falsely for a machine whose key has run elsewhere meanwhile |
+| A TPM's counter | Most virtual machines put it in the image |
+
+## The rule
+
+[The guide](../docs/operating/sequencer.md#after-most-have-restarted) lists who must answer. The code is `Members::is_enough`.
+
+- **Peers that are caught up** have not restarted with this node, or have passed the rule themselves. So a restart of up to five of 12 needs no operator.
+- **An operator that stopped long before the sequencers** knows nothing of the end, as in [N146](bugs/N146-stale-operator-ends-the-wait.md). It counts only once all operators have answered, and nobody is left to ask.
+- **A new bridge** may start before any operator does. It then needs all of its sequencers, so that a quorum can't [begin again](bugs/U25-first-start-again.md) behind the back of the rest.
+- No timer ends the wait. No consent overrides a block that anyone has proved.
+
+## A holder that turns up later
+
+A follower raises `quay_forked` when the next block doesn't follow its own. A sequencer that was far behind took a snapshot, which names no earlier block, and so joined the new chain in silence.
+It now asks for the child of the block that it left, and raises the same alarm. Either needs some node to have kept that child, as sequencers do for 16 GiB of blocks. Headers commit to no older history, so nothing shows a fork beyond that.
+
+## Cost
+
+After a power cut of most sequencers, Quay stays halted while every operator that was following is away, until a quorum's owners consent. Transfers and reclaims wait with it. Before, it resumed in 2 s.
+
+## Wrong guesses
+
+The first version asked the replica at once whether an operator had run. But a sequencer flushes its replica lazily, and executes its last blocks again after a start. On images of a young bridge some sequencers so took it for new.
