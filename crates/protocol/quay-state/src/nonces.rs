@@ -155,6 +155,11 @@ impl Nonces {
         })
     }
 
+    /// How many spent nonces it remembers.
+    pub fn count(&self) -> u64 {
+        self.read(|runs| runs.iter().map(|run| run.last - run.first + 1).sum())
+    }
+
     /// How many runs it keeps, which sets its size.
     pub(crate) fn run_count(&self) -> usize {
         self.read(<[Run]>::len)
