@@ -36,6 +36,10 @@ pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
     let halting = &sequencers[params::quorum(sequencers.len()) - 1..];
     stop(cluster, halting).await?;
     let from = upgrade::fetch_only(config(sequencers[0])).await?;
+    // Fetching is also what marks a sequencer's folder as the original.
+    for id in &sequencers[1..] {
+        upgrade::fetch_only(config(*id)).await?;
+    }
     nodes.retain(|it| !halting.contains(it));
     stop(cluster, &nodes).await?;
     nodes.extend(halting);

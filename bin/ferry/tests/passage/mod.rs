@@ -6,6 +6,7 @@ mod lots;
 mod refusals;
 mod stakes;
 mod town;
+mod voted;
 
 use std::{
     collections::BTreeSet,
@@ -17,7 +18,7 @@ use axum::{Router, routing::post};
 use futures::future::join_all;
 use keel_client::{Controls, MiningPace};
 use quay_client::Client;
-use quay_state::{QuayHeight, RequestId};
+use quay_state::{QuayHeight, RequestId, bridge::RULES_VERSION};
 use serde_json::Value;
 use town::Town;
 
@@ -55,13 +56,10 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     let heard = webhooks.clone();
     let hear = async move |body: String| heard.lock().unwrap().push_str(&body);
     let _shop = town.serve_as("shop", Router::new().route("/", post(hear)));
-    let keelchain = town.party("keelchain");
-    keelchain
-        .write("keelchain.toml", &(keelchain.read("keelchain.toml") + "spacing = \"on_demand\"\n"));
-    let mut nodes = vec![town.start("keelchain")];
+    let mut nodes = vec![town.start_keelchain()];
     nodes.extend(AT_THE_HALT.map(|name| town.start(name)));
     for name in AT_THE_HALT {
-        town.until(name, "/health", |it| it["ready"] == true && it["rules"] == 3).await;
+        town.until(name, "/health", |it| it["ready"] == true && it["rules"] == RULES_VERSION).await;
     }
     town.until("relay", "/v1/head", |it| it["header"]["height"].as_u64() > Some(last)).await;
     check_what_was_there(&town).await;
@@ -74,20 +72,7 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
         town.upgrade(name, "--from ../s0/data/replica/final-state").await.unwrap();
         nodes.push(town.start(name));
     }
-    Controls::new(town.url("control"))
-        .set_pace(MiningPace::Fixed(Duration::from_millis(500)))
-        .await
-        .unwrap();
-    let ends = [("deposit", "minted"), ("withdrawal", "paid"), ("claim", "taken")];
-    for (kind, end) in ends {
-        let before = items(&old[&history_of(kind)]);
-        assert!(before.iter().any(|it| it["state"] != end), "no {kind} was open");
-        let has_ended = |page: &Value, was: &Value| {
-            items(page).iter().any(|it| it["cursor"] == was["cursor"] && it["state"] == end)
-        };
-        let have_ended = |page: &Value| before.iter().all(|was| has_ended(page, was));
-        town.until("relay", &history_of(kind), have_ended).await;
-    }
+    end_open_work(&town).await;
 
     // Alice was killed while she made this payment. Her wallet makes it now, once.
     let (alice, bob) = (town.party("alice"), town.party("bob"));
@@ -120,6 +105,24 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
     nodes.push(town.start("lender"));
     town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;
+}
+
+async fn end_open_work(town: &Town) {
+    let old = &town.stored["answers"];
+    Controls::new(town.url("control"))
+        .set_pace(MiningPace::Fixed(Duration::from_millis(500)))
+        .await
+        .unwrap();
+    let ends = [("deposit", "minted"), ("withdrawal", "paid"), ("claim", "taken")];
+    for (kind, end) in ends {
+        let before = items(&old[&history_of(kind)]);
+        assert!(before.iter().any(|it| it["state"] != end), "no {kind} was open");
+        let has_ended = |page: &Value, was: &Value| {
+            items(page).iter().any(|it| it["cursor"] == was["cursor"] && it["state"] == end)
+        };
+        let have_ended = |page: &Value| before.iter().all(|was| has_ended(page, was));
+        town.until("relay", &history_of(kind), have_ended).await;
+    }
 }
 
 /// A statement reaches back over the upgrade, though the old transfers have no proofs.

@@ -2,24 +2,27 @@
 
 use std::{collections::BTreeMap, fs, path::Path, path::PathBuf};
 
-use replica::FinalState;
+use replica::{FinalState, Replica, StoreError, conversion::OLD_FILES_FOLDER};
 
 use super::town::{Town, start_line, with_a_final_state};
 
-fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
     paths.filter(|it| it.is_file()).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_on_an_unconverted_folder_says_what_to_run() {
-    let town = Town::unpack();
-    for name in ["s0", "o0", "relay", "lender"] {
-        let party = town.party(name);
-        let refusal = party.fail(&start_line(name)).await;
-        assert!(refusal.contains("run `ferryd upgrade --config FILE`"), "{refusal}");
+    for town in ["bb0feab3", "b1c5baa3"].map(Town::stored_by) {
+        for name in ["s0", "o0", "relay", "lender"] {
+            let party = town.party(name);
+            let refusal = party.fail(&start_line(name)).await;
+            assert!(refusal.contains("run `ferryd upgrade --config FILE`"), "{refusal}");
+        }
+        assert!(town.upgrade("o2", "").await.unwrap_err().contains("no node answers"));
+        let findings = town.party("o0").output("doctor --config operator.toml", &[]).await;
+        assert!(findings.contains("an earlier release's copy of Quay"), "{findings}");
     }
-    assert!(town.upgrade("o0", "").await.unwrap_err().contains("no node answers"));
 }
 
 /// A service's unit moves `data_dir`, so its configuration alone names a folder that it never used.
@@ -29,8 +32,10 @@ async fn a_folder_that_the_node_never_used_is_not_called_ready() {
     for name in ["s0", "o0"] {
         let data = town.party(name).folder.join("data");
         fs::rename(&data, data.with_extension("elsewhere")).unwrap();
-        let refusal = town.upgrade(name, "").await.unwrap_err();
-        assert!(refusal.contains("holds no copy of Quay"), "{refusal}");
+        for flags in ["", "--undo"] {
+            let refusal = town.upgrade(name, flags).await.unwrap_err();
+            assert!(refusal.contains("holds no copy of Quay"), "{refusal}");
+        }
     }
     assert!(town.upgrade("watcher", "").await.unwrap().contains("needs no converting"));
 }
@@ -67,17 +72,22 @@ async fn a_conversion_that_was_cut_short_is_run_again_and_can_be_undone() {
     let (data, from) = (town.party("o0").folder.join("data"), format!("--from {}", file.display()));
     let before = files_in(&data);
     let report = town.upgrade("o0", &from).await.unwrap();
+    let genesis = follower::read_genesis(&data.with_file_name("genesis")).unwrap();
     // Each is what a crash leaves one step earlier than the last.
     let old_files = ["blocks.v1.redb", "checkpoint.v1.redb", "checkpoint-copy.v1.redb"];
-    for steps in 1..=old_files.len() + 1 {
+    for steps in 0..=old_files.len() + 1 {
+        fs::create_dir(data.join("converting")).unwrap();
+        for name in ["blocks.v2.redb", "final-state"].iter().take(steps + 1) {
+            fs::rename(data.join(name), data.join("converting").join(name)).unwrap();
+        }
         for name in old_files.iter().take(steps) {
-            fs::rename(data.join("before-upgrade").join(name), data.join(name)).unwrap();
+            fs::rename(data.join(OLD_FILES_FOLDER).join(name), data.join(name)).unwrap();
         }
         if steps > old_files.len() {
-            fs::create_dir(data.join("converting")).unwrap();
-            fs::remove_file(data.join("blocks.v2.redb")).unwrap();
             fs::write(data.join("converting/blocks.v2.redb"), "torn").unwrap();
         }
+        let refusal = Replica::open(&data, &genesis, Default::default()).err().unwrap();
+        assert!(matches!(refusal, StoreError::Unconverted), "{refusal}");
         assert_eq!(town.upgrade("o0", &from).await.unwrap(), report);
     }
     assert!(town.upgrade("o0", &from).await.unwrap().contains("needs no converting"));
@@ -85,14 +95,28 @@ async fn a_conversion_that_was_cut_short_is_run_again_and_can_be_undone() {
     assert!(files_in(&data) == before);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_folder_that_is_converted_while_quay_cant_have_gone_on_passes_for_the_original() {
+    let (town, file) = with_a_final_state().await;
+    town.upgrade("s2", &format!("--from {}", file.display())).await.unwrap();
+    let _latecomer = town.replay_the_halt_at(&["s3"]);
+    town.upgrade("s0", "").await.unwrap();
+    let is_marked = |name| town.party(name).folder.join("data/engine.v1/original").exists();
+    assert_eq!(["s1", "s2", "s0"].map(is_marked), [true, false, false]);
+}
+
 /// The genesis stands for any state before the last: the sequencers' engines hold later blocks.
 #[tokio::test(flavor = "multi_thread")]
 async fn sequencers_that_all_start_from_too_early_a_state_drop_no_block() {
-    let (town, file) = with_a_final_state().await;
+    let town = Town::unpack();
     let (names, mut nodes) = (["s0", "s2", "s1"], vec![town.start("keelchain")]);
     let replica = |name| town.party(name).folder.join("data/replica");
+    let old_nodes = town.replay_the_halt();
     for name in names {
-        town.upgrade(name, &format!("--from {}", file.display())).await.unwrap();
+        town.upgrade(name, "").await.unwrap();
+    }
+    old_nodes.cancel();
+    for name in names {
         fs::rename(replica(name), replica(name).with_extension("whole")).unwrap();
         nodes.push(town.start(name));
     }

@@ -1,4 +1,4 @@
-//! The bridge in `stored/`, unpacked and moved to free addresses.
+//! A bridge in `stored/`, unpacked and moved to free addresses.
 
 use std::{
     fs,
@@ -25,8 +25,13 @@ pub struct Town {
 
 impl Town {
     pub fn unpack() -> Self {
+        Self::stored_by("bb0feab3")
+    }
+
+    pub fn stored_by(release: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../stored/bb0feab3.tar.xz");
+        let archive =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../stored/{release}.tar.xz"));
         let unpacked = Command::new("tar").arg("-xf").arg(archive).current_dir(&folder).status();
         assert!(unpacked.unwrap().success());
         let addresses = Cluster::new(FERRY, folder.path()).unwrap();
@@ -43,6 +48,11 @@ impl Town {
                 let text = fs::read_to_string(file).unwrap();
                 fs::write(file, text.replace(old.as_str().unwrap(), &new)).unwrap();
             }
+        }
+        // Unpacking made copies of the folders that were originals.
+        let sequencers = (0..4).map(|nth| folder.path().join(format!("s{nth}/data")));
+        for data in sequencers.filter(|it| it.join("engine.v1/original").exists()) {
+            sequencer::mark_as_original(&data).unwrap();
         }
         Self { stored, _addresses: addresses, folder }
     }
@@ -61,27 +71,46 @@ impl Town {
 
     /// Serves `routes` in the place of `name`, until the result is cancelled.
     pub fn serve_as(&self, name: &str, routes: Router) -> Shutdown {
-        let address = self.stored["addresses"][name].as_str().unwrap().parse().unwrap();
+        self.serve_as_each(&[name], routes)
+    }
+
+    fn serve_as_each(&self, names: &[&str], routes: Router) -> Shutdown {
         let shutdown = Shutdown::new();
-        let listener = node_runtime::listen(address).unwrap();
-        tokio::spawn(node_runtime::serve(listener, routes, shutdown.clone()));
+        for name in names {
+            let address = self.stored["addresses"][name].as_str().unwrap().parse().unwrap();
+            let listener = node_runtime::listen(address).unwrap();
+            tokio::spawn(node_runtime::serve(listener, routes.clone(), shutdown.clone()));
+        }
         shutdown
     }
 
-    /// Repeats what the old `s0` answered once Quay had halted.
+    /// Stands in for bb0feab3's two sequencers that ran on once Quay had halted.
     pub fn replay_the_halt(&self) -> Shutdown {
+        self.replay_the_halt_at(&["s0", "s1"])
+    }
+
+    /// Has each of `names` repeat what the old `s0` answered.
+    pub fn replay_the_halt_at(&self, names: &[&str]) -> Shutdown {
         let route = |routes: Router, call| {
             let answer = fs::read(self.party("halted").folder.join(call)).unwrap();
             routes.route(&format!("/v1/binary/{call}"), post(async || answer))
         };
-        self.serve_as(
-            "s0",
+        self.serve_as_each(
+            names,
             ["newest", "handovers", "snapshot"].into_iter().fold(Router::new(), route),
         )
     }
 
     pub async fn upgrade(&self, name: &str, flags: &str) -> Result<String, String> {
         self.party(name).attempt(&format!("upgrade --config {}.toml {flags}", role(name))).await
+    }
+
+    /// Keelchain, which mines only on demand.
+    pub fn start_keelchain(&self) -> Child {
+        let keelchain = self.party("keelchain");
+        let config = keelchain.read("keelchain.toml") + "spacing = \"on_demand\"\n";
+        keelchain.write("keelchain.toml", &config);
+        self.start("keelchain")
     }
 
     pub fn start(&self, name: &str) -> Child {

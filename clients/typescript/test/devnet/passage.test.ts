@@ -43,16 +43,20 @@ function move(): void {
   }
 }
 
-async function convertAndStart(): Promise<void> {
-  const [host, port] = json("answers.json").addresses.s0.split(":");
-  const halted = createServer(({ url }, response) => {
+function replayTheHalt(party: string) {
+  const [host, port] = json("answers.json").addresses[party].split(":");
+  return createServer(({ url }, response) => {
     const call = /^\/v1\/binary\/(newest|handovers|snapshot)$/.exec(url)?.[1];
     response.writeHead(call ? 200 : 404).end(call ? readFileSync(join(town, "halted", call)) : "");
   }).listen(Number(port), host);
+}
+
+async function convertAndStart(): Promise<void> {
+  const halted = ["s0", "s1"].map(replayTheHalt);
   for (const [party, role] of Object.entries(ROLES)) {
     await run("ferry", ["upgrade", "--config", `${role}.toml`], as(party));
   }
-  await once(halted.close(), "close");
+  await Promise.all(halted.map((it) => once(it.close(), "close")));
   for (const [party, role] of Object.entries({ keelchain: "keelchain", ...ROLES })) {
     const flags = role === "keelchain" ? ["--spacing", "on_demand"] : [];
     const options = { ...as(party), stdio: "ignore" as const };

@@ -1,10 +1,11 @@
 //! Looking at a bridge ([`status`]) and at one node ([`doctor`]) from outside. Neither changes
 //! anything, and both are of most use when something is down, so neither stops at the first trouble.
-//! [`upgrade`] converts a node's folder, and finds it as `doctor` does.
+//! [`upgrade`] converts a node's folder, and finds it as `doctor` does. [`last_state`] gets a halted Quay's.
 
 mod bridge_summary;
 mod caller;
 pub mod doctor;
+pub mod last_state;
 pub mod status;
 pub mod upgrade;
 

@@ -9,12 +9,10 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 /// The blocks and the checkpoint of a copy of Quay.
-pub const REPLICA: Format = Format {
-    name: "the copy of Quay",
-    version: 2,
-    if_older: "run `ferryd upgrade --config FILE` with the node's configuration, or \
-               `ferry devnet upgrade` for a kept devnet. docs/operating/upgrading.md has the steps",
-};
+pub const REPLICA: Format = Format { name: "the copy of Quay", version: 2, if_older: RUN_UPGRADE };
+/// The remedy for a copy of Quay that an earlier release wrote.
+pub const RUN_UPGRADE: &str = "run `ferryd upgrade --config FILE` with the node's configuration, or \
+    `ferry devnet upgrade` for a kept devnet. docs/operating/upgrading.md has the steps";
 /// A sequencer's votes and recent blocks.
 pub const ENGINE: Format = Format {
     name: "the consensus engine's folder",
@@ -45,7 +43,7 @@ pub const WALLET_FILE: Format = Format {
     if_older: "keep it, and use `ferry wallet restore` with another file",
 };
 /// The messages on the sequencers' links. It is in their handshake, so others only fail to connect.
-pub const LINKS_VERSION: u32 = 2;
+pub const LINKS_VERSION: u32 = 3;
 /// Every HTTP call. It is the `/v1/` of each route.
 pub const WIRE: Format = Format {
     name: "the node's wire format",

@@ -12,9 +12,8 @@ use crate::{
     AccountId, Blob, Block, Body, Digest, EntryError, Header, NetworkId, QuayHeight,
     SequencerIndex, State,
     bridge::{BridgeRefusal, Founding, LotId},
-    codec,
+    codec, earlier_rules,
     rules::Rules,
-    version_1,
 };
 
 /// Half of what an amount can hold, so that no mint can make a balance overflow.
@@ -90,7 +89,7 @@ pub struct Genesis {
     rules: Rules,
     /// Each [`crate::Entry`]'s encoding, end to end: a quarter of the memory of a list of them.
     entries: Blob,
-    /// Whether those are rows of [`version_1`]. They stay so, since the network's id is their hash.
+    /// Whether those are rows of [`crate::version_1`]. They stay so, since the network's id is their hash.
     #[serde(skip)]
     is_version_1: bool,
 }
@@ -137,7 +136,7 @@ impl Genesis {
 
     /// Whether the network was founded under earlier rules, so that its first blocks may be too.
     pub fn is_converted(&self) -> bool {
-        self.is_version_1
+        self.is_version_1 || earlier_rules::named_by(self.rows()) == Some(earlier_rules::LAST_RULES)
     }
 
     /// The network that starts here. This hashes the whole genesis, so keep the result.
@@ -149,7 +148,7 @@ impl Genesis {
     }
 
     /// Its stored keys and values, for a reader that has no need of a whole state.
-    pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+    pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
         let mut rest = &*self.entries;
         std::iter::from_fn(move || next_row(&mut rest))
     }
@@ -162,11 +161,11 @@ impl Genesis {
             return Err(GenesisError::Sequencers);
         }
         let (mut state, mut rest) = (State::default(), &*self.entries);
-        let rows = std::iter::from_fn(|| next_row(&mut rest));
-        match self.is_version_1 {
-            true => state = version_1::state(rows, 0)?,
-            false => state.restore_more(rows)?,
+        match self.is_converted() {
+            true => state = earlier_rules::state(self.rows(), 0)?,
+            false => state.restore_more(self.rows())?,
         }
+        while next_row(&mut rest).is_some() {}
         if !rest.is_empty() {
             return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
         }

@@ -21,6 +21,7 @@ mod budget;
 mod candidacy;
 pub mod codec;
 mod committee;
+pub mod earlier_rules;
 mod empty_accounts;
 mod execution;
 mod expiry;

@@ -32,9 +32,6 @@ pub enum EntryError {
     /// The key or the value doesn't have the table's type.
     #[error("the row doesn't fit its table: {0}")]
     Malformed(#[from] DecodeError),
-    /// Rows that were to be converted are under today's rules, or later ones.
-    #[error("the state is not the earlier release's")]
-    NotOld,
 }
 
 /// Where a value of type `V` is kept, in the form that proofs use. Made by [`crate::keys`].

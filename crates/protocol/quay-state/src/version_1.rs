@@ -1,7 +1,7 @@
 //! Reading the rows and blocks of format version 1, which release bb0feab3 wrote under rules 2.
 //!
-//! Nothing else knows the old formats, and nothing executes the old rules. Whoever changes a row's
-//! encoding maps the old one to it here. A row that isn't named here is encoded as it was then.
+//! Nothing else knows those formats, and nothing executes those rules. A row that isn't named here
+//! was encoded as under rules 3.
 
 mod empty_accounts;
 mod escape_outputs;
@@ -15,14 +15,13 @@ use bitcoin::Amount;
 use crate::{
     AccountId, Action, Blob, Block, Body, Digest, EntryError, Expiry, Header, RequestId, Signature,
     State,
-    bridge::{RULES_VERSION, Upgrades},
     codec::{self, DecodeError},
 };
 
 /// The prefix of that table.
 const ACCOUNTS: u8 = 1;
 
-/// Today's state for the old `entries`, which are those after the block dated `time_ms`.
+/// The tables of rules 3 for the old `entries`, which are those after the block dated `time_ms`.
 pub fn state<'a>(
     entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
     time_ms: u64,
@@ -36,13 +35,8 @@ pub fn state<'a>(
         }
         state.restore_entry(key, &row(key, value, time_ms)?)?;
     }
-    if state.upgrades.get(&()).is_some_and(|it| it.version >= RULES_VERSION) {
-        return Err(EntryError::NotOld);
-    }
     stakes::restore(&mut state, &stocks)?;
     empty_accounts::queue(&mut state);
-    // With this row the root changes whatever else does, so no block is valid under both rules.
-    state.upgrades.insert((), Upgrades::at(RULES_VERSION));
     state.forget_writes();
     Ok(state)
 }

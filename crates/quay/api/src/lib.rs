@@ -72,7 +72,7 @@ pub fn router_with(
     let json = json::routes(replica.head().state().has_bridge(), index.is_some());
     gauges::register(&replica, monitor.metrics());
     invariants::keep_checking(&replica, monitor);
-    let service = Arc::new(Service::new(replica, sink, index, monitor.metrics()));
+    let service = Arc::new(Service::new(replica, sink, index, monitor));
     let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
     let binary = binary::routes().with_state(service.clone()).layer(ready.clone());
     let (json, document) = json.with_state(service).layer(ready).merge(more).split_for_parts();

@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use node_runtime::{Caller, Counter, Gauge, Monitor};
-use quay_client::wire::{Call, Code, Newest};
+use quay_client::wire::{Call, Code, Newest, Piece, Snapshot};
 
 use crate::error::ApiError;
 
@@ -31,6 +31,10 @@ impl Readiness {
     }
 }
 
+pub(crate) fn not_ready() -> ApiError {
+    ApiError::new(Code::Behind, "the node is not caught up: see /health")
+}
+
 pub(crate) async fn check(
     State(node): State<Arc<Readiness>>,
     request: Request,
@@ -42,13 +46,14 @@ pub(crate) async fn check(
         node.refusals.set(caller.server_refusals().cast_signed());
     }
     // Handovers never go stale, and a sequencer may need them to help Quay start again. It
-    // needs the newest header too, just when no node can catch up.
+    // needs the newest header too, just when no node can catch up. Snapshots have their own check.
     let path = request.uri().path();
-    let is_exempt = path.ends_with("/handovers") || path == Newest::PATH;
+    let is_exempt =
+        path.ends_with("/handovers") || [Newest::PATH, Snapshot::PATH, Piece::PATH].contains(&path);
     let response = if node.monitor.is_ready() || is_exempt {
         next.run(request).await
     } else {
-        ApiError::new(Code::Behind, "the node is not caught up: see /health").into_response()
+        not_ready().into_response()
     };
     if !response.status().is_success() {
         node.errors.inc();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use node_runtime::{Caller, Counter, Gauge, Job, Metrics, Share};
+use node_runtime::{Caller, Counter, Gauge, Job, Monitor, Share};
 use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{Blob, QuayHeight, RequestId};
@@ -30,6 +30,7 @@ const READING_BYTES_A_BYTE: usize = 3;
 pub(crate) struct Service {
     pub(crate) replica: Replica,
     pub(crate) sink: Arc<dyn Sink>,
+    pub(crate) monitor: Monitor,
     pub(crate) submitted: Counter,
     pub(crate) rejected: Counter,
     pub(crate) listeners: Gauge,
@@ -47,11 +48,13 @@ impl Service {
         replica: Replica,
         sink: Arc<dyn Sink>,
         index: Option<indexer::Index>,
-        metrics: &Metrics,
+        monitor: &Monitor,
     ) -> Self {
+        let metrics = monitor.metrics();
         Self {
             replica,
             sink,
+            monitor: monitor.clone(),
             submitted: metrics.counter("api_requests", "Signed requests sent to this node"),
             rejected: metrics.counter("api_requests_rejected", "Signed requests that it rejected"),
             listeners: metrics.gauge("api_wallet_streams", "Wallets' streams that are open"),

@@ -37,6 +37,11 @@ pub enum StoreError {
     Damaged(String),
     #[error("its blocks are intact, but too new: {0}")]
     TooNew(#[from] UnknownRules),
+    #[error(
+        "the copy of Quay is under an earlier release's rules: {}",
+        params::formats::RUN_UPGRADE
+    )]
+    Unconverted,
     #[error("can't use the final state {}: {reason}", file.display())]
     FinalState { file: std::path::PathBuf, reason: String },
     #[error("only a devnet's node may set `pretend_rules`")]

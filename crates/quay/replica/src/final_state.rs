@@ -6,7 +6,7 @@
 use std::{io::ErrorKind, path::Path, sync::Arc};
 
 use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{Digest, Entry, codec, version_1};
+use quay_state::{Digest, Entry, codec, earlier_rules};
 use serde::{Deserialize, Serialize};
 
 use crate::{Executed, Head, SnapshotError, StoreError, tree::TreeBuilder};
@@ -40,6 +40,15 @@ impl FinalState {
         codec::decode(body).map(Some).map_err(|error| unusable(error.to_string()))
     }
 
+    /// The rules that its next block is under.
+    pub fn next_rules(&self) -> u32 {
+        earlier_rules::named_by(self.rows()).unwrap_or_default()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
+        self.entries.iter().map(|entry| (&*entry.key, &*entry.value))
+    }
+
     /// The contents of its file.
     pub fn to_file(&self) -> Vec<u8> {
         [MAGIC, &codec::encode(self)].concat()
@@ -51,11 +60,10 @@ impl FinalState {
         self.handovers.iter().chain([&self.head]).try_for_each(|it| succession.learn(it))?;
         self.head.verify(succession)?;
 
-        let rows = || self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
         let mut tree = TreeBuilder::for_rows(self.entries.len());
-        tree.add(self.entries.iter().map(|entry| (&*entry.key, &*entry.value)));
+        tree.add(self.rows());
         // A matching root then accounts for every byte, so no key came twice with a false value.
-        let size_bytes: usize = rows().map(|(key, value)| key.len() + value.len()).sum();
+        let size_bytes: usize = self.rows().map(|(key, value)| key.len() + value.len()).sum();
         if (tree.root(), size_bytes as u64) != (header.state_root, header.state_bytes) {
             return Err(SnapshotError::WrongRoot);
         }
@@ -66,8 +74,7 @@ impl FinalState {
     pub fn convert(&self, succession: &mut Succession) -> Result<Head, SnapshotError> {
         self.check(succession)?;
         let CertifiedHeader { header, certificate } = self.head.clone();
-        let rows = self.entries.iter().map(|entry| (&*entry.key, &*entry.value));
-        let state = version_1::state(rows, header.time_ms)?;
+        let state = earlier_rules::state(self.rows(), header.time_ms)?;
         let executed = Executed::loaded(header, state, None).converted(true);
         Ok(Head { executed: Arc::new(executed), certificate: Some(certificate) })
     }

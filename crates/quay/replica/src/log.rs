@@ -22,8 +22,8 @@ pub(crate) struct Record {
     pub(crate) applied: Arc<Applied>,
     /// Missing if the block is final only through a descendant.
     pub(crate) certificate: Option<Certificate>,
-    /// Whether it was carried over from the earlier release's log. It then has its facts and
-    /// outcomes but no requests, so it is never served or executed.
+    /// Whether it was carried over from the earlier release's log. It is then never served or
+    /// executed, and one of rules 2 has lost its requests.
     pub(crate) is_carried: bool,
 }
 
@@ -49,7 +49,7 @@ impl Record {
         (&self.certificate, outcomes, self.is_carried.then(ids), &self.applied.block)
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
         let ((certificate, outcomes, ids), block): (Prefix, Block) = codec::decode(bytes)?;
         let is_carried = ids.is_some();
         Ok(Self {

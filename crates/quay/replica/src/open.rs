@@ -5,7 +5,10 @@ use std::{borrow::Borrow, path::Path, sync::Arc, thread};
 use params::formats;
 use parking_lot::Mutex;
 use quay_proof::{Certificate, Committees, Succession};
-use quay_state::{Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades};
+use quay_state::{
+    Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades,
+    earlier_rules::LAST_RULES,
+};
 use redb::StorageBackend;
 use store::Store;
 use tokio::sync::{broadcast, watch};
@@ -21,6 +24,9 @@ use crate::{
     saved_state,
     writer::Writer,
 };
+
+/// It is in a replica's folder from the start of a conversion, or of its undoing, to the end.
+pub(crate) const DRAFTS_FOLDER: &str = "converting";
 
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
@@ -39,12 +45,19 @@ impl Files {
     /// Each file is read whole and checked, so that is done side by side. The log comes before the
     /// checkpoints, since it shows whether the folder is another process's or another release's.
     fn open(folder: &Path, genesis: &Genesis, has_copy: bool) -> Result<Self, StoreError> {
+        if folder.join(DRAFTS_FOLDER).exists() {
+            return Err(StoreError::Unconverted);
+        }
         let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
         let copy = || has_copy.then(|| open("checkpoint-copy")).transpose();
         let stores = || open("blocks").map(|log| (log, side_by_side(|| open("checkpoint"), copy)));
         let (stores, network) = side_by_side(stores, || genesis.network());
         let (log, (checkpoint, copy)) = stores?;
-        Ok(Self { log: Log(log), checkpoint: checkpoint?, copy: copy?, network })
+        let log = Log(log);
+        if log.rules()? == LAST_RULES {
+            return Err(StoreError::Unconverted);
+        }
+        Ok(Self { log, checkpoint: checkpoint?, copy: copy?, network })
     }
 
     /// Puts the copy in the checkpoint's place, if that is damaged or too old for the log and the
@@ -161,15 +174,23 @@ impl Replica {
                 Checkpoints::open(checkpoint.clone(), &succession, &options)?;
             checkpoints.copy = copy.clone();
             let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
+            // The log says so too, unless it is lost.
+            if base.state().upgrades().version == LAST_RULES {
+                return Err(StoreError::Unconverted);
+            }
             log.write_handovers(succession.since(logged_epoch))?;
-            if log.begins_above(base.height().next())? {
+            let next = base.height().next();
+            let is_final_state_damaged = folder
+                .is_some_and(|it| it.join(FINAL_STATE_FILE).exists())
+                && log.get(next)?.is_some_and(|it| it.is_carried);
+            if log.begins_above(next)? || is_final_state_damaged {
                 tracing::warn!(
                     "the checkpoint is missing or old, so the state will be fetched again"
                 );
                 log.write(&[], QuayHeight(u64::MAX))?;
             }
-            let (first, mut replay) = (base.height().next(), Replay::new(base));
-            log.scan_from(first, |record| replay.add(record))?;
+            let mut replay = Replay::new(base);
+            log.scan_from(next, |record| replay.add(record))?;
             checkpoints.logged_bytes = replay.replayed_bytes;
             Ok((checkpoints, replay.finish()?))
         };
@@ -238,12 +259,17 @@ pub(crate) fn first_head(
     genesis: &Genesis,
     succession: &mut Succession,
 ) -> Result<Head, StoreError> {
-    if let Some(file) = folder.map(|it| it.join(FINAL_STATE_FILE))
-        && let Some(last) = FinalState::read(&file)?
-    {
-        let unusable =
-            |error: SnapshotError| StoreError::FinalState { file, reason: error.to_string() };
-        return last.convert(succession).map_err(unusable);
+    if let Some(file) = folder.map(|it| it.join(FINAL_STATE_FILE)) {
+        let unusable = |error: SnapshotError| StoreError::FinalState {
+            file: file.clone(),
+            reason: error.to_string(),
+        };
+        let last = FinalState::read(&file).transpose();
+        match last.map(|last| last?.convert(succession).map_err(unusable)) {
+            Some(Ok(head)) => return Ok(head),
+            Some(Err(error)) => tracing::warn!(%error, "the state will be fetched again"),
+            None => {}
+        }
     }
     let state = genesis.state()?;
     let executed = Executed::loaded(succession.network().genesis_block().header, state, None)

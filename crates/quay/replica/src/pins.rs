@@ -71,11 +71,13 @@ pub(crate) struct Pins {
 
 impl Pins {
     /// As [`Pins::pin`], but it cuts no download short. While all pins are busy, it names the newest.
-    pub(crate) fn share(&mut self, head: &Head) -> Option<CertifiedHeader> {
-        if self.has_room(head) {
-            return self.pin(head);
-        }
-        Some(self.shared.last_mut()?.offer(head))
+    /// If that is under `min_height` it names the head, which needs no pin while Quay is halted.
+    pub(crate) fn share(&mut self, head: &Head, min_height: QuayHeight) -> Option<CertifiedHeader> {
+        let pinned = match self.has_room(head) {
+            true => self.pin(head)?,
+            false => self.shared.last_mut()?.offer(head),
+        };
+        [pinned].into_iter().chain(head.certified()).find(|it| it.header.height >= min_height)
     }
 
     /// Holds a state at or just below `head`, and names it.
@@ -127,6 +129,7 @@ impl Pins {
             Some(seat) => drop(self.by_seat.insert(seat, pin)),
             None if is_pinned => {}
             None if self.has_room(head) => self.add_shared(pin, head),
+            None if height == head.height() => {}
             None => return None,
         }
         Some(pieces)

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{Header, LayerLoader, LayerName, State, codec};
+use quay_state::{Entry, Header, LayerLoader, LayerName, State, codec};
 use store::{Batch, Fault, Store, Table};
 
-use crate::{StoreError, hash_pool};
+use crate::{FinalState, StoreError, hash_pool};
 
 /// The certified header, and the parts of the state.
 const PARTS: Table = Table(1);
@@ -159,17 +159,54 @@ pub(crate) fn load(
     succession: &Succession,
 ) -> Result<Option<(CertifiedHeader, State)>, StoreError> {
     let Some(head) = store.get(PARTS, &HEADER)? else { return Ok(None) };
-    let (head, mut state) = (codec::decode::<CertifiedHeader>(&head)?, State::default());
+    let head: CertifiedHeader = codec::decode(&head)?;
     head.verify(succession).map_err(StoreError::damaged)?;
+    let mut state = load_wallets(store, &head.header)?;
+    visit_other_rows(store, |rows| state.restore_more(rows).map_err(StoreError::damaged))?;
+    if !store.is_whole()? {
+        return Err(StoreError::damaged("the checkpoint has lost rows"));
+    }
+    Ok(Some((head, state)))
+}
+
+/// The saved state's rows as the release that wrote them encoded them, unless damage has taken any.
+pub(crate) fn as_stored(store: &Store) -> Result<Option<FinalState>, StoreError> {
+    let (Some(head), true) = (store.get(PARTS, &HEADER)?, store.is_whole()?) else {
+        return Ok(None);
+    };
+    let head: CertifiedHeader = codec::decode(&head)?;
+    let mut entries = Vec::from_iter(load_wallets(store, &head.header)?.entries());
+    visit_other_rows(store, |rows| {
+        let entry = |(key, value): StoredRow| Entry {
+            key: key.to_vec().into(),
+            value: value.to_vec().into(),
+        };
+        entries.extend(rows.into_iter().map(entry));
+        Ok(())
+    })?;
+    Ok(Some(FinalState { handovers: handovers(store)?, head, entries }))
+}
+
+fn load_wallets(store: &Store, header: &Header) -> Result<State, StoreError> {
+    let mut state = State::default();
     state.restore_layers(|loaders| {
         let mut jobs = Vec::from_iter(loaders.into_iter().map(|loader| (loader, Ok(()))));
         // Tables differ in size and shards don't, so this order shares the work evenly.
         jobs.sort_by_key(|(([_, shard], _), _)| *shard);
-        hash_pool::each_widely(rows_max(&head.header), &mut jobs, &|((name, loader), loaded)| {
+        hash_pool::each_widely(rows_max(header), &mut jobs, &|((name, loader), loaded)| {
             *loaded = load_shard(store, *name, *loader);
         });
         jobs.into_iter().try_for_each(|(_, loaded)| loaded)
     })?;
+    Ok(state)
+}
+
+type StoredRow<'a> = (&'a [u8], &'a [u8]);
+
+fn visit_other_rows(
+    store: &Store,
+    mut visit: impl FnMut(Vec<StoredRow>) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
     for part in parts_of(store, OTHER_ROWS) {
         let (part, mut rows) = (part?, Vec::new());
         let mut rest = &part[..];
@@ -178,12 +215,9 @@ pub(crate) fn load(
             (row, rest) = codec::decode_prefix(rest)?;
             rows.push(row);
         }
-        state.restore_more(rows).map_err(StoreError::damaged)?;
+        visit(rows)?;
     }
-    if !store.is_whole()? {
-        return Err(StoreError::damaged("the checkpoint has lost rows"));
-    }
-    Ok(Some((head, state)))
+    Ok(())
 }
 
 fn load_shard(

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use inspect::last_state;
 use quay_proof::Succession;
-use quay_state::{AccountAddress, AccountId, Digest, NetworkId, State, bridge::RULES_VERSION};
+use quay_state::{AccountAddress, AccountId, Digest, NetworkId, earlier_rules::LAST_RULES};
 use replica::FinalState;
 use wallet::Public;
 
@@ -19,17 +20,23 @@ pub struct Arguments {
     /// Ask only this node, and not those in that file. After a fork, name the nodes of one side.
     #[arg(long = "quay", value_name = "URL")]
     quay_urls: Vec<String>,
+    /// Ask nobody, and read the folder of the stopped node that has this TOML file.
+    #[arg(long, value_name = "FILE", conflicts_with = "quay_urls")]
+    config: Option<PathBuf>,
     /// Where to write the state.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
 
 pub(super) async fn run(
-    Arguments { old_network, quay_urls, out }: Arguments,
+    Arguments { old_network, quay_urls, config, out }: Arguments,
 ) -> anyhow::Result<()> {
     let public = Public::load(&old_network)?;
     let urls = if quay_urls.is_empty() { public.quay_urls } else { quay_urls };
-    let last = inspect::upgrade::fetch_halted(public.network, &urls).await?;
+    let last = match config {
+        Some(config) => last_state::from_folder(config, public.network)?,
+        None => last_state::from_nodes(public.network, &urls).await?,
+    };
     files::write(&out, &last.to_file())?;
     println!("Last block: {} {}", last.head.header.height, last.head.header.digest());
     Ok(())
@@ -63,13 +70,12 @@ impl OldFiles {
         let network = Public::load(file)?.network;
         let read = |file: &PathBuf| {
             let last = FinalState::read(file)?.context("there is no such file")?;
-            last.check(&mut Succession::new(network.clone()))?;
-            let state = State::restore(&last.entries).ok();
-            let state = state.filter(|it| it.upgrades().version >= RULES_VERSION);
-            anyhow::Ok((
-                state.context("it is under an earlier release's rules")?,
-                last.head.header.digest(),
-            ))
+            let head = last.convert(&mut Succession::new(network.clone()))?;
+            anyhow::ensure!(
+                last.next_rules() >= LAST_RULES,
+                "it is under an earlier release's rules"
+            );
+            anyhow::Ok((head.state().clone(), last.head.header.digest()))
         };
         let all = self
             .states

@@ -65,6 +65,11 @@ pub(super) fn disk(subject: &Subject) -> Finding {
         Finding::failure(found, MAKE_ROOM)
     } else if let Err(error) = node_runtime::check_writable(folder) {
         Finding::failure(format!("{error:#}"), ALLOW)
+    } else if let Ok(Some(_)) = replica::conversion::written_by(&subject.replica_folder()) {
+        Finding::failure(
+            format!("{shown} holds an earlier release's copy of Quay"),
+            "Run `ferryd upgrade`, as docs/operating/upgrading.md says.",
+        )
     } else if free_mib < FREE_MIB_WANTED && subject.role != Role::Watcher {
         Finding::warning(found, MAKE_ROOM)
     } else {

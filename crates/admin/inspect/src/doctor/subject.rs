@@ -127,6 +127,14 @@ impl Subject {
         }
     }
 
+    /// Where its copy of Quay is.
+    pub fn replica_folder(&self) -> PathBuf {
+        match self.role {
+            Role::Sequencer => self.data_dir.join("replica"),
+            _ => self.data_dir.clone(),
+        }
+    }
+
     /// Whom it calls now. Members take new addresses from Quay, and others keep those they were given.
     pub fn peer_urls(
         &self,

@@ -307,7 +307,7 @@ async fn a_stranger_keeps_no_old_state_on_offer() {
     let chain = Chain::started();
     let ask = |_| {
         (0..32).for_each(|_| chain.grow_dated(120_000, Vec::new()));
-        chain.replica.shared_snapshot().unwrap().header.height
+        chain.replica.shared_snapshot(QuayHeight::GENESIS).unwrap().header.height
     };
     let held = [(); 4].map(ask);
     let read_on = || {

@@ -12,6 +12,7 @@ mod handovers;
 mod holders;
 mod indexing;
 mod json;
+mod last_state;
 mod rejections;
 mod stale_sources;
 mod thin_links;

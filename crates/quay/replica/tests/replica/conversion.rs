@@ -3,12 +3,12 @@
 
 use quay_proof::Run;
 use quay_state::{Outcome, QuayHeight, SequencerIndex, codec};
-use replica::conversion::{ConversionError, convert};
-use replica::{FinalState, Options, Replica};
+use replica::conversion::{ConversionError, convert, last_state, undo};
+use replica::{FINAL_STATE_FILE, FinalState, Flush, Options, Replica};
 use store::{Store, Table};
 use tempfile::TempDir;
 
-use crate::chain::Chain;
+use crate::chain::{Chain, assert_same_head};
 
 fn final_state(chain: &Chain) -> FinalState {
     let head = chain.leader.head();
@@ -67,4 +67,51 @@ fn a_converted_replica_serves_nothing_that_its_header_misnames_and_goes_on_from_
     let replica = open();
     assert!(replica.read(&rules).is_some());
     assert_eq!(replica.runs_after(QuayHeight(2), 1).unwrap(), [run]);
+}
+
+fn converted(chain: &Chain) -> TempDir {
+    let folder = old_folder(&[chain.grow(1, 0), chain.grow(1, 0)]);
+    convert(folder.path(), &chain.genesis, &final_state(chain)).unwrap();
+    folder
+}
+
+#[test]
+fn the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state() {
+    let chain = Chain::new(3);
+    let folder = converted(&chain);
+    let lazy = || Options { flush: Flush::Lazily, ..Options::default() };
+    let open = || Replica::open(folder.path(), &chain.genesis, lazy()).unwrap();
+    let replica = open();
+    let built = replica.build(&replica.head().executed, 9, SequencerIndex(0), None, []).unwrap();
+    replica.confirm(vec![chain.certify(vec![built.block])]).unwrap();
+    assert_eq!(replica.durable_height(), QuayHeight(3));
+    drop(replica);
+
+    assert!(matches!(undo(folder.path()), Err(ConversionError::GoneOn)));
+    std::fs::remove_file(folder.path().join(FINAL_STATE_FILE)).unwrap();
+    assert_eq!(open().head().height(), QuayHeight(3));
+}
+
+#[test]
+fn a_replica_whose_final_state_is_damaged_starts_again_from_the_genesis() {
+    let chain = Chain::new(3);
+    let folder = converted(&chain);
+    let file = folder.path().join(FINAL_STATE_FILE);
+    let mut bytes = std::fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&file, bytes).unwrap();
+    let replica = Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+    assert_eq!(replica.head().height(), QuayHeight::GENESIS);
+}
+
+#[test]
+fn a_stopped_replicas_folder_gives_the_state_after_its_last_block() {
+    let (chain, folder) = (Chain::new(3), tempfile::tempdir().unwrap());
+    let replica = Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+    replica.confirm(vec![chain.grow(2, 3)]).unwrap();
+    assert_same_head(&replica, &chain.leader);
+    assert!(matches!(last_state(folder.path(), &chain.genesis), Err(ConversionError::Running)));
+    drop(replica);
+    let last = last_state(folder.path(), &chain.genesis).unwrap().unwrap();
+    assert!(last.to_file() == final_state(&chain).to_file());
 }

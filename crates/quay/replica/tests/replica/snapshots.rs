@@ -134,7 +134,7 @@ fn sequencers_that_cheat_cut_no_download_short_and_hold_one_state_each() {
         |height: &QuayHeight| chain.leader.snapshot_piece(*height, Default::default()).is_ok();
     let offer = |seat| chain.leader.snapshot_for(SequencerIndex(seat)).unwrap().header.height;
     chain.grow(1, 0);
-    let followers = chain.leader.shared_snapshot().unwrap().header.height;
+    let followers = chain.leader.shared_snapshot(QuayHeight::GENESIS).unwrap().header.height;
     chain.grow(40, 0);
     let (sequencers, mut cheats) = (offer(0), Vec::new());
     for seat in [1, 2, 3].repeat(3) {

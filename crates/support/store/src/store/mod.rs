@@ -101,6 +101,12 @@ impl Store {
         Ok(Self { path, open, is_irreplaceable: false, reads: Reads::default() })
     }
 
+    /// A store on a copy of the file in memory, so that the file stays as it is. It mends nothing.
+    pub fn copy_of(path: &Path) -> Result<Self, Error> {
+        let file = File::open(path).map_err(|it| error(path, it))?;
+        Self::on(Memory::copy_of(&file).map_err(|it| error(path, it))?.0)
+    }
+
     /// A row's value.
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         self.reads.run(|| self.attempt(|database| rows::get(database, table, key)))

@@ -1,0 +1,87 @@
+//! The bridge that release b1c5baa3 stored, which its members had halted by the vote.
+
+use std::{collections::BTreeSet, fs};
+
+use futures::future::join_all;
+use quay_state::bridge::RULES_VERSION;
+
+use super::refusals::files_in;
+use super::town::Town;
+use super::{AT_THE_HALT, AWAY, history_of, is_well, items};
+use crate::ceremony::party::field;
+
+const FROM_S0: &str = "--from ../s0/data/replica/final-state";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole() {
+    let town = Town::stored_by("b1c5baa3");
+    let old = &town.stored["answers"];
+    let reports = join_all(AT_THE_HALT.map(|name| town.upgrade(name, ""))).await;
+    let reports = Vec::from_iter(reports.into_iter().map(Result::unwrap));
+    let roots = BTreeSet::from_iter(reports[..7].iter().map(|it| field(it, "New root")));
+    assert_eq!(roots.len(), 1, "{reports:?}");
+
+    let _shop = town.serve_as("shop", axum::Router::new().fallback(async || ()));
+    let mut nodes = vec![town.start_keelchain()];
+    nodes.extend(AT_THE_HALT.map(|name| town.start(name)));
+    for name in AT_THE_HALT {
+        town.until(name, "/health", |it| it["ready"] == true && it["rules"] == RULES_VERSION).await;
+    }
+    super::check_what_was_there(&town).await;
+    let policy = town.party("exchange").run("wallet policy show --json").await;
+    let policy: serde_json::Value = serde_json::from_str(&policy).unwrap();
+    for path in ["/owners", "/threshold", "/hot_key/key", "/hot_key/daily_limit"] {
+        assert_eq!(policy.pointer(path).unwrap(), town.stored["policy"].pointer(path).unwrap());
+    }
+
+    for name in AWAY {
+        assert!(town.upgrade(name, "").await.unwrap_err().contains("give --from"));
+        town.upgrade(name, FROM_S0).await.unwrap();
+        nodes.push(town.start(name));
+    }
+    super::end_open_work(&town).await;
+
+    // The first was made before the halt, and Alice was killed while she made the second.
+    let (alice, [till, bob]) = (town.party("alice"), ["till", "bob"].map(|it| town.account(it)));
+    alice.run(&format!("wallet send --yes 1 {till} --id capital-of-till")).await;
+    alice.run(&format!("wallet send --yes 0.07 {bob} --memo unfinished --id unfinished")).await;
+    town.party("bob").run("wallet withdraw 0.1 --yes").await;
+    alice.run("wallet deposit 1 --yes").await;
+    let transfers = town.get("relay", &history_of("transfer")).await;
+    assert_eq!(items(&transfers).len(), items(&old[history_of("transfer")]).len() + 1);
+    for name in AT_THE_HALT.iter().chain(&AWAY) {
+        town.until(name, "/health", is_well).await;
+    }
+    super::check_statements(&town).await;
+    for name in ["o0", "o1"] {
+        assert!(!town.party(name).read("log").contains("quay_untrusted"), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversion_is_undone_to_the_byte_and_a_backup_poured_over_it_is_refused() {
+    let town = Town::stored_by("b1c5baa3");
+    let data = town.party("o0").folder.join("data");
+    let before = files_in(&data);
+    let report = town.upgrade("o0", "").await.unwrap();
+    assert!(town.upgrade("o0", "").await.unwrap().contains("needs no converting"));
+    town.upgrade("o0", "--undo").await.unwrap();
+    assert!(files_in(&data) == before);
+
+    assert_eq!(town.upgrade("o0", "").await.unwrap(), report);
+    before.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    assert!(town.upgrade("o0", "").await.unwrap_err().contains("into an empty folder"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
+    let town = Town::stored_by("b1c5baa3");
+    let state_at = async |name, role| {
+        let line =
+            format!("ceremony state --old-network network.json --config {role}.toml --out last");
+        town.party(name).run(&line).await
+    };
+    let unconverted = state_at("o0", "operator").await;
+    assert!(town.upgrade("s0", "").await.unwrap().starts_with(&unconverted));
+    assert_eq!(state_at("s0", "sequencer").await, unconverted);
+}

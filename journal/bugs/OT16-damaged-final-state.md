@@ -1,0 +1,17 @@
+# OT16: One flipped bit in `final-state` kept a node from starting
+
+Status: fixed
+Tests: `a_replica_whose_final_state_is_damaged_starts_again_from_the_genesis`
+
+## How it showed
+
+An independent test of the operators' tools flipped a bit soon after an upgrade. The node ended, and named no remedy.
+
+## Cause
+
+Only damage to the two stores made a replica fall back and sync.
+
+## Fix
+
+Since [OT4](OT4-rebuild-after-the-upgrade.md) the file isn't read after the first new block. Before that, a damaged one is logged and passed over, and the node syncs. That costs it the carried blocks.
+A missing file is still an error. Passing over that too would let a rebuild that forgot the file start quietly from the genesis.

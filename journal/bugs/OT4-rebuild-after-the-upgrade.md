@@ -1,0 +1,16 @@
+# OT4: The runbook's rebuild failed for hours after an upgrade
+
+Status: fixed
+Tests: `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state`
+
+## How it showed
+
+An independent test of the operators' tools copied an operator's two files to a sequencer, as the runbook says. The sequencer ended with "the file `final-state` is missing".
+
+## Cause
+
+A converted replica started from `final-state` until its first checkpoint, which took 32 MiB of blocks.
+
+## Fix
+
+The first block under new rules is flushed before anyone is told of it, and is followed by a checkpoint. That costs one checkpoint for each upgrade. Before that block the file is the only state, so the runbook names it too.

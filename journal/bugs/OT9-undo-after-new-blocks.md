@@ -1,0 +1,16 @@
+# OT9: `--undo` gave back folders that had gone on
+
+Status: fixed
+Tests: `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state`
+
+## How it showed
+
+An independent test of the operators' tools killed the sequencers five seconds after a payment under the new rules. `--undo` accepted all four folders, and the old release couldn't run on them.
+
+## Cause
+
+It looked at the replica's log, which a sequencer flushes only every 80 blocks or so.
+
+## Fix
+
+That of [OT4](OT4-rebuild-after-the-upgrade.md): the first block is flushed before anyone hears of it.
