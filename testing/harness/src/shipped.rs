@@ -27,3 +27,12 @@ pub(crate) fn relay() -> anyhow::Result<relay::Config> {
 fn parse<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
     toml::from_str(text).context("a shipped configuration can't be read")
 }
+
+#[test]
+fn no_example_shows_a_vote_as_a_default() {
+    let examples = [
+        include_str!("../../../config/sequencer.toml"),
+        include_str!("../../../config/operator.toml"),
+    ];
+    assert!(!examples.iter().any(|it| it.contains("# vote_for_rules =")));
+}

@@ -131,6 +131,11 @@ async fn sequencers_that_all_start_from_too_early_a_state_drop_no_block() {
         fs::rename(replica(name).with_extension("whole"), replica(name)).unwrap();
         nodes.push(town.start(name));
     }
+    // No operator runs to witness their restart.
+    for name in names {
+        town.until(name, "/health", |it| it["alarms"]["history_lost"].is_string()).await;
+        town.party(name).write("data/accept-history", "");
+    }
     let last = town.stored["answers"]["/v1/head"]["header"]["height"].as_u64();
     town.until("s0", "/health", |it| it["height"].as_u64() > last).await;
 }

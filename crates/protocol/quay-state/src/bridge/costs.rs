@@ -66,7 +66,7 @@ impl State {
                 })
             }
             SetAside(coins) => READ * coins.len(),
-            Seat(_) | AddStakeOutputs(_) => DERIVE,
+            Seat(_) | AddStakeOutputs(_) | GiveUpStakeTree(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),
             _ => 0,
         };

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use quay_state::bridge::Lot;
-use tx_graph::{Draft, StakeTree, output::KeyOutput};
+use tx_graph::{Coin, Draft, StakeTree, output::KeyOutput};
 
 use super::{
     fees::{LEISURELY, rate_of},
@@ -63,6 +63,12 @@ fn spend_outdated_trees(turn: &mut DecisionTurn) -> Outcome {
         kept.into_iter().chain(unregistered(state.stake_size())).flat_map(values),
     );
     nodes.retain(|coin| !kept.contains(&coin.value));
+    spend_nodes(turn, nodes)
+}
+
+/// Returns these outputs of stake trees to the wallet.
+pub(super) fn spend_nodes(turn: &mut DecisionTurn, nodes: Vec<Coin>) -> Outcome {
+    let (state, context, me) = (turn.observation.checked, turn.context(), turn.keys.claimant());
     if nodes.is_empty() {
         return Ok(());
     }

@@ -2,11 +2,32 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use quay_state::{State, bridge::KeelBlockId};
 use replica::Replica;
 use tokio::sync::watch;
 use tx_graph::RosterAnnouncement;
 
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// The announcements that lie at or below a block which Quay took as buried.
+#[derive(Default)]
+struct Buried {
+    under: Option<KeelBlockId>,
+    announcements: BTreeSet<RosterAnnouncement>,
+}
+
+impl Buried {
+    /// Forgets them unless Quay's record of buried blocks still has that block.
+    fn follow(&mut self, state: &State) {
+        let now = state.keelchain().buried;
+        let is_kept = |old: KeelBlockId| {
+            old == now || state.settled.get(&old.height).is_some_and(|it| it.hash == old.hash)
+        };
+        if !self.under.replace(now).is_some_and(is_kept) {
+            self.announcements.clear();
+        }
+    }
+}
 
 /// Publishes on `unposted` the announcements that Keelchain lacks. It asks Keelchain only while
 /// some roster's announcement isn't buried, and then once a block. It ends when nobody listens.
@@ -16,17 +37,19 @@ pub(super) async fn run(
     unposted: watch::Sender<Vec<RosterAnnouncement>>,
     monitor: node_runtime::Monitor,
 ) {
-    let (mut buried, mut looked) = (BTreeSet::new(), None);
+    let (mut buried, mut looked) = (Buried::default(), None);
     while !unposted.is_closed() {
         tokio::time::sleep(PAUSE).await;
         let state = replica.head().state().clone();
+        buried.follow(&state);
         let later = state
             .rosters
             .iter()
             .skip(1)
             .filter_map(|(_, roster_version)| roster_version.context().ok());
-        let wanted =
-            later.map(|context| RosterAnnouncement::of(context)).filter(|it| !buried.contains(it));
+        let wanted = later
+            .map(|context| RosterAnnouncement::of(context))
+            .filter(|it| !buried.announcements.contains(it));
         let (mut wanted, moment): (Vec<_>, _) =
             (wanted.collect(), Some((state.keelchain().tip, state.roster_id())));
         if wanted.is_empty() || looked == moment {
@@ -44,11 +67,40 @@ pub(super) async fn run(
                 continue;
             };
             wanted.retain(|other| *other != roster_announcement);
-            buried.extend(
+            buried.announcements.extend(
                 (height <= state.keelchain().buried.height.0).then_some(roster_announcement),
             );
         }
         looked = moment;
         unposted.send_replace(wanted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelchain::Reorg;
+    use quay_state::bridge::{Aftermath, BridgeAction};
+    use testkit::world::{By, World};
+
+    use super::*;
+
+    #[test]
+    fn a_buried_announcement_is_looked_for_again_only_after_a_deep_reorg() {
+        let (mut world, mut buried) = (World::new(), Buried::default());
+        world.mine(8);
+        buried.follow(&world.state);
+        buried.announcements.insert(RosterAnnouncement::of(world.state.latest_context()));
+        world.mine(8);
+        buried.follow(&world.state);
+        assert_eq!(buried.announcements.len(), 1);
+
+        world.reorg(Reorg { depth: 9, ..Reorg::default() });
+        let Aftermath::Reburied(report) = world.view.aftermath(&world.state) else { panic!() };
+        for seat in 0..3 {
+            world.ask(By::Sequencer(seat), BridgeAction::ReportReburial(report.into())).unwrap();
+        }
+        world.mine(2);
+        buried.follow(&world.state);
+        assert!(buried.announcements.is_empty());
     }
 }

@@ -46,7 +46,8 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     }
 }
 
-/// Sends the `missing` transactions, and those that Quay had seen and not yet settled, such as deposits.
+/// Sends the `missing` transactions, those that Quay had seen and not yet settled, such as deposits,
+/// and the roots of stake trees.
 async fn send_again(
     keelchain: &keel_client::Client,
     state: &State,
@@ -55,6 +56,7 @@ async fn send_again(
     for (outpoint, watch) in state.watches.iter() {
         missing.extend(watch.spender.map(|by| by.txid).into_iter().chain([outpoint.txid]));
     }
+    missing.extend(state.stake_trees.iter().map(|(_, tree)| tree.root.txid));
     // The node may never have had Quay's tip, and after a second reorg the two are on different branches.
     for newest in [state.settled_block(), state.keelchain().tip] {
         let lost = keelchain.lost_transactions(newest.hash, missing.clone()).await?;
