@@ -1,24 +1,36 @@
 # N920: A cheat's splits keep a small withdrawal beside one that nobody can afford
 
-Status: open
-Tests: `a_cheat_that_splits_first_cant_keep_a_small_withdrawal_beside_a_large_one` (expected to fail)
+Status: fixed
+Tests: `a_cheat_that_splits_first_cant_keep_a_small_withdrawal_beside_a_large_one`, `nor_can_one_that_splits_a_smaller_withdrawal_off_in_each_block`
 
-## How it shows
+## How it showed
 
+It was found in checking [the change that caused it](../poor-operators.md), and was never released in this form.
 Honest operators have 20 coins each, and withdrawals of 0.6, 30 and 94 wait. In each block a cheat is first to ask, and splits the batch of the 94 with `most` at 31.
 After 12 blocks the 0.6 is unpaid. The requests are free. No coin is lost.
 
 ## Cause
 
-A split takes from other late batches too, so it can make the same batch again and again: here the 0.6 with the 30. Nobody may split a new batch, or pay a part of it, before the next block.
-When a split could only divide its own batch, each made that smaller. With `OTHERS_MAX` at 0, this cheat fails and the 0.6 is paid.
+Nobody could split a new batch, or pay a part of it, before the next block. So whoever won the race to split owned the block. A split that takes from other late batches can make the same batch again and again.
 
-The cheat must win the race to split in every block. How often it would on real nodes was not measured.
+Undoing that change would have left a narrower form, which the second test plays: the cheat has small withdrawals of its own in the batch, and splits one off in each block.
 
-## What to try
+## Fix
 
-Approve a partial Payout of a split's batch at once, and have operators offer one. That changes a rule of the state.
+Quay approves a partial Payout of either of a split's batches at once. An operator offers one if no other has offered for the batch by the end of the grace that it gives a splitter.
+Its offer also ends the splitting. A cheat that makes an offer of its own has ended the splitting too, and the part is paid in the next block.
 
-An operator's own conduct is no cure. A partial Payout is allowed only from the moment that the cheat may split again, so it runs the same race. Only an offer stops further splits, and a poor operator could make one only with coins that don't exist.
+A split's batch is backdated, and so looked like any that is 3 blocks old. It is now marked by `passes`, which meant nothing for it, so no row changes its layout.
 
-By reading, the earlier rule had a narrower form of this: a cheat could split one smaller withdrawal off the batch in each block, for as long as the batch had any.
+Both tests were seen to fail without the fix. The first is the case that showed the bug.
+
+## What it cost
+
+A rule of the state changes. The rest of an honest split may now get a partial Payout, which is padded to full size, and keeps its batch from being split until it is buried.
+
+## What was not built
+
+| option | why not |
+| --- | --- |
+| Allow a part of any batch that is 3 blocks old | Parts would come before splits, and only a split lets the queue past a batch that nobody can afford |
+| A split must halve what it takes from | From 250 coins to 20 is still four blocks, and the second test's cheat is untouched |

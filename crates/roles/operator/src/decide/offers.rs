@@ -108,13 +108,18 @@ fn funded(
 
 /// As many of a late batch's smallest withdrawals as this operator can afford, and their count.
 /// A batch that nobody has offered for is better [`split`], which also lets the queue past it.
+/// But one that has just been split is not left for that, since a cheat may be first again.
 fn affordable_part(
     turn: &DecisionTurn,
     open: OpenBatch,
     fee_rate: FeeRate,
 ) -> Option<(u16, Batch)> {
     let state = turn.observation.state;
-    if state.tip().since(open.batch.made) < LATE_BLOCKS
+    let is_abandoned_split = || {
+        open.batch.is_split()
+            && state.attempts_at(open.id).all(|(_, it)| it.payer.offer_by(turn.keys.id).is_some())
+    };
+    if (state.tip().since(open.batch.made) < LATE_BLOCKS && !is_abandoned_split())
         || state.is_unoffered(open.id, open.batch)
         || best_offer(turn, open).is_some_and(|(txid, _)| is_whole(state, open.id, txid))
     {

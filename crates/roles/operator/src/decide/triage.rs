@@ -38,10 +38,9 @@ pub(super) fn should_split_first(turn: &DecisionTurn, batch: &Batch) -> bool {
                 .any(|(id, it)| it.mined.is_none() && state.is_unoffered(*id, it)))
 }
 
-/// The operator that split a batch off in this block, going by how Quay backdates those. An ordinary
-/// batch of that age looks the same, so this may only order work, and never rule any out.
+/// The operator that split a batch off in this block.
 pub(super) fn splitter(state: &State, batch: &Batch) -> Option<OperatorId> {
-    batch.assigned.filter(|_| state.tip().since(batch.made) == LATE_BLOCKS - 1)
+    batch.assigned.filter(|_| batch.is_split() && state.tip().since(batch.made) < LATE_BLOCKS)
 }
 
 /// How much of `spare` could go to withdrawals that are in time, in batches with no offer.

@@ -61,7 +61,9 @@ impl State {
         count: u16,
     ) -> Result<(Batch, Batch), BridgeRefusal> {
         let open = self.payable_from(id, baton).ok_or(BridgeRefusal::Unknown)?;
-        self.wait_for(open.made + LATE_BLOCKS)?;
+        if !open.is_split() {
+            self.wait_for(open.made + LATE_BLOCKS)?;
+        }
         if self.batches.get(&id).is_some_and(|it| it.is_reclaimed) {
             // Each part would put the Void off by a block.
             return Err(BridgeRefusal::AlreadyDone);

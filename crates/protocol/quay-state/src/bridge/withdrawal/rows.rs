@@ -134,7 +134,7 @@ pub struct Batch {
     pub made: KeelHeight,
     /// The operator that alone may pay it until the block after `made`. With none, any may.
     pub assigned: Option<OperatorId>,
-    /// How many operators have passed it on.
+    /// How many operators have passed it on, or [`Batch::SPLIT_PASSES`].
     pub passes: u16,
     /// The escape outputs that pay it, if it is an escape batch whose announcement is buried.
     pub escape_outputs: Vec<Coin>,
@@ -150,6 +150,14 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The `passes` of a batch that a split made. It gives nobody a head start, so none is left.
+    pub const SPLIT_PASSES: u16 = u16::MAX;
+
+    /// Whether a split made it, of withdrawals that were taken from a late batch or left in one.
+    pub fn is_split(&self) -> bool {
+        self.passes == Self::SPLIT_PASSES
+    }
+
     /// What its users gave up on Quay.
     pub fn escrow(&self) -> Amount {
         self.amount + self.fees

@@ -147,7 +147,8 @@ impl Step<'_> {
     }
 
     /// Makes a batch that is backdated, so that any operator may pay it at once, but nobody may
-    /// split it before the next block.
+    /// split it before the next block. A part of it may be paid at once too, or a cheat could keep
+    /// a small withdrawal beside a large one by being the first to split them in every block.
     fn make_late_batch(
         &mut self,
         lane: LaneId,
@@ -156,6 +157,8 @@ impl Step<'_> {
     ) {
         let id = self.make_batch(lane, withdrawals);
         let made = KeelHeight(self.tip().0.saturating_sub(LATE_BLOCKS - 1));
-        self.batches.update(&id, |batch| (batch.made, batch.assigned) = (made, assigned));
+        self.batches.update(&id, |batch| {
+            (batch.made, batch.assigned, batch.passes) = (made, assigned, Batch::SPLIT_PASSES);
+        });
     }
 }

@@ -89,7 +89,8 @@ impl Step<'_> {
         let given = batch.amount;
         let all_have_passed = usize::from(batch.passes) + 1 >= self.sitting_operators().count();
         let next = self.next_payer(Some(operator)).filter(|_| !all_have_passed);
-        self.batches.update(&id, |batch| (batch.assigned, batch.passes) = (next, batch.passes + 1));
+        let passes = batch.passes.saturating_add(1);
+        self.batches.update(&id, |batch| (batch.assigned, batch.passes) = (next, passes));
         if let Some(next) = next
             && let Some(turn) = self.turn.get(&()).copied().filter(|it| it.operator == operator)
         {
