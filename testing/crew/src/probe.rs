@@ -5,7 +5,7 @@ use keel_client::Spender;
 use keelchain::{Ledger, mempool::Bid};
 use operator::{Mempool, Rival, Spending, Wallet};
 use params::KeelHeight;
-use quay_state::bridge::Mined;
+use quay_state::bridge::{KeelBlockId, Mined};
 
 /// The answer to [`operator::Operator::questions`].
 pub fn mempool(keelchain: &Ledger, questions: &[OutPoint]) -> Mempool {
@@ -53,23 +53,25 @@ pub fn answer(
     view: &quay_state::bridge::View,
     checker: &mut operator::FactChecker,
 ) {
+    let has = |block: KeelBlockId| {
+        keelchain.chain().at(block.height.0).is_some_and(|it| it.hash == block.hash)
+    };
+    let Some(tip) = view.tip().filter(|tip| has(*tip)) else { return };
     for claim in checker.old_claims(view) {
-        checker.answer_claim(claim, keelchain.chain().transaction(&claim).is_some());
+        checker.answer_claim(tip, claim, keelchain.chain().transaction(&claim).is_some());
     }
     for outpoint in checker.questions(view) {
-        checker.answer(outpoint, mined_spender(keelchain, &outpoint));
+        let by = mined_spender(keelchain, &outpoint);
+        checker.answer(tip, outpoint, by.filter(|it| it.height <= tip.height));
     }
     for (txid, buried) in checker.moved(view) {
-        let block = keelchain.chain().at(buried.height.0);
         if let Some(found) = keelchain.chain().transaction(&txid) {
-            let has_block = block.is_some_and(|it| it.hash == buried.hash);
-            checker.answer_moved(&found.transaction.body, has_block);
+            checker.answer_moved(tip, &found.transaction.body, has(buried));
         }
     }
 }
 
-/// The answer to one of [`operator::FactChecker::questions`].
-pub fn mined_spender(keelchain: &Ledger, outpoint: &OutPoint) -> Option<Mined> {
+fn mined_spender(keelchain: &Ledger, outpoint: &OutPoint) -> Option<Mined> {
     let by = keelchain.chain().spender(outpoint)?;
     Some(Mined { txid: by.transaction.txid, height: KeelHeight(by.height) })
 }

@@ -173,10 +173,7 @@ impl Client {
 
     /// A transaction of the best chain or the mempool.
     pub async fn transaction(&self, txid: Txid) -> Result<Option<Located>, Error> {
-        let located: Option<Located> =
-            found(self.transport.call("getrawtransaction", json!([txid, 1])).await)?;
-        let is_it = located.as_ref().is_none_or(|it| it.transaction.compute_txid() == txid);
-        check(is_it, "it is another transaction").map(|()| located)
+        transaction_of(txid, self.transport.call("getrawtransaction", json!([txid, 1])).await)
     }
 
     /// The best chain's blocks at these heights, in one round trip.
@@ -339,6 +336,15 @@ fn check_scan(scan: &Scan, scripts: &[ScriptBuf]) -> Result<(), Error> {
         check(asked.contains(&it.output.script_pubkey), "a scan has a coin of another script")?;
         check(seen.insert(it.outpoint), "a scan has a coin twice")
     })
+}
+
+pub(crate) fn transaction_of(
+    txid: Txid,
+    answer: Result<Located, Error>,
+) -> Result<Option<Located>, Error> {
+    let located = found(answer)?;
+    let is_it = located.as_ref().is_none_or(|it| it.transaction.compute_txid() == txid);
+    check(is_it, "it is another transaction").map(|()| located)
 }
 
 fn header_of(hash: BlockHash, Hex(header): Hex<Header>) -> Result<Header, Error> {

@@ -31,6 +31,9 @@ pub enum Error {
     /// A follower stands on a block that this Keelchain has never seen.
     #[error("Keelchain doesn't know block {} at height {}", .0.hash, .0.height)]
     UnknownCursor(RpcBlockId),
+    /// The node is behind, or on another branch than the one that was asked about.
+    #[error("the Keelchain node's best chain lacks block {} at height {}", .0.hash, .0.height)]
+    OffBranch(RpcBlockId),
 }
 
 /// Why a transaction was refused.

@@ -3,6 +3,7 @@
 //! [`Client`] and [`Follower`] use only calls that Bitcoin Core has too. [`Controls`] drives the
 //! simulation, and is for tests alone.
 
+mod branch;
 mod client;
 mod controls;
 mod endpoint;
@@ -16,6 +17,7 @@ mod submit;
 mod transport;
 mod types;
 
+pub use branch::Branch;
 pub use client::Client;
 pub use controls::{BestChainTimes, Controls, Link, MiningPace, Quirks, Reorg, Reorged};
 pub use endpoint::split_urls;

@@ -112,7 +112,7 @@ fn floor_call() -> (&'static str, Value) {
 
 /// Unless told otherwise, a node with no spender index answers from its mempool alone, and so calls
 /// a mined spend unspent.
-fn spenders_call(outpoints: &[OutPoint]) -> (&'static str, Value) {
+pub(crate) fn spenders_call(outpoints: &[OutPoint]) -> (&'static str, Value) {
     let asked = outpoints.iter().map(|it| json!({ "txid": it.txid, "vout": it.vout }));
     ("gettxspendingprevout", Value::Array(vec![asked.collect(), json!({ "mempool_only": false })]))
 }
@@ -126,7 +126,7 @@ fn floor_of(reply: v31::GetMempoolInfo) -> Result<FeeRate, Error> {
 }
 
 /// Core doesn't promise the order of its answers, so they are matched by outpoint.
-fn spenders_of(
+pub(crate) fn spenders_of(
     asked: &[OutPoint],
     reply: v31::GetTxSpendingPrevout,
 ) -> Result<Vec<Option<Spender>>, Error> {
@@ -140,6 +140,6 @@ fn spenders_of(
     answers.ok_or_else(|| Error::malformed("it leaves out an outpoint"))
 }
 
-fn read<T: DeserializeOwned>(answer: Result<Box<RawValue>, Error>) -> Result<T, Error> {
+pub(crate) fn read<T: DeserializeOwned>(answer: Result<Box<RawValue>, Error>) -> Result<T, Error> {
     serde_json::from_str(answer?.get()).map_err(Error::malformed)
 }

@@ -114,7 +114,9 @@ impl Transport {
             Err(error) => error,
         };
         for other in (chosen + 1..all.len()).chain(0..chosen) {
-            if let Ok(answer) = all[other].post(body, limit).await {
+            if self.nodes.can_stand_in(other).await
+                && let Ok(answer) = all[other].post(body, limit).await
+            {
                 self.nodes.move_on(chosen, other, &error.to_string());
                 return Ok(answer);
             }

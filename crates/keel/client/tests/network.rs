@@ -175,3 +175,52 @@ async fn a_client_leaves_a_node_that_splits_off_and_one_that_dies() {
     assert_eq!(follower.next().await.unwrap().cursor().hash, last);
     assert_eq!(Client::new(&urls).tip().await.unwrap().hash, last);
 }
+
+#[tokio::test]
+async fn a_client_whose_node_dies_takes_no_answer_from_a_spare_until_that_has_caught_up() {
+    let miner = FundedNode::start(mining());
+    let (spare, own) = (miner.follower().await, miner.follower().await);
+    spare.controls.set_link(Link::CUT).await.unwrap();
+    miner.controls.mine(10).await.unwrap();
+    own.reaches(&miner).await;
+    let tip = miner.client.tip().await;
+    // It leaves the spare only once it has compared their heights.
+    let client = Client::new([&spare, &own].map(|it| it.node.rpc_url()).join(","));
+    until("it uses the better node", async || client.tip().await == tip).await;
+
+    drop(own);
+    until("that node is dead", async || client.tip().await != tip).await;
+    assert!(matches!(client.tip().await, Err(Error::Unreachable(_))));
+    spare.controls.set_link(Link::default()).await.unwrap();
+    until("it uses the spare", async || client.tip().await == tip).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_behind_or_split_off_gives_no_answer_about_a_branch() {
+    let miner = FundedNode::start(mining());
+    let (coins, node) = (miner.coins(1).await, miner.follower().await);
+    node.controls.set_link(Link::CUT).await.unwrap();
+    let payment = miner.payment(coins[0], 10);
+    miner.client.send(&payment).await.unwrap();
+    let mined = miner.controls.mine(1).await.unwrap()[0];
+    let (txid, tip) = (payment.compute_txid(), miner.client.tip().await.unwrap());
+    let (branch, off) = (node.client.branch_of(tip), Some(Error::OffBranch(tip)));
+    for _ in 0..2 {
+        assert_eq!(node.client.spenders(&coins).await, Ok(vec![None]));
+        assert_eq!(branch.spenders(&coins).await.err(), off);
+        assert_eq!(branch.transaction(txid).await.err(), off);
+        assert_eq!(branch.coins(&coins).await.err(), off);
+        assert_eq!(branch.height_of(mined).await.err(), off);
+        node.controls.mine(1).await.unwrap();
+    }
+
+    let lost = node.client.tip().await.unwrap().hash;
+    miner.controls.mine(3).await.unwrap();
+    node.controls.set_link(Link::default()).await.unwrap();
+    node.reaches(&miner).await;
+    assert_eq!(branch.spenders(&coins).await.unwrap()[0].unwrap().txid, txid);
+    assert_eq!(branch.transaction(txid).await.unwrap().unwrap().block, Some(mined));
+    assert!(branch.coins(&coins).await.unwrap()[0].is_none());
+    assert_eq!(branch.height_of(mined).await, Ok(Some(tip.height)));
+    assert_eq!(branch.height_of(lost).await, Ok(None));
+}

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{Transaction, Txid};
 use crew::probe;
 use operator::{Duty, FactChecker, Keys, Observation, Operator, Policy, VetoShare, Vetoer};
-use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{Approval, Member, Mined},
+    bridge::{Approval, Member},
 };
 use tx_graph::{Draft, OperatorId};
 
@@ -121,10 +120,9 @@ impl OperatorRole {
 
     fn check_facts(&mut self, stage: &mut SimulationStage) {
         let old_spends = self.fact_checker.questions(&stage.node(self.me).feed.view());
-        for outpoint in old_spends {
-            if stage.reaches_keelchain(self.me) {
-                self.fact_checker.answer(outpoint, mined_spender(stage, &outpoint));
-            }
+        if !old_spends.is_empty() && stage.reaches_keelchain(self.me) {
+            let view = stage.node(self.me).feed.view();
+            probe::answer(&stage.keel.ledger, &view, &mut self.fact_checker);
         }
         let (node, state) = (stage.node(self.me), stage.state_of(self.me));
         let Some(heard) = self.heard else {
@@ -146,9 +144,7 @@ impl OperatorRole {
             .for_each(|facts| self.fact_checker.hear(facts));
         self.heard = Some(node.height);
         if !node.has(Trouble::OffKeelchain) {
-            for outpoint in self.fact_checker.questions(&node.feed.view()) {
-                self.fact_checker.answer(outpoint, mined_spender(stage, &outpoint));
-            }
+            probe::answer(&stage.keel.ledger, &node.feed.view(), &mut self.fact_checker);
         }
         self.fact_checker.check(&node.feed.view(), &state);
     }
@@ -238,9 +234,4 @@ impl OperatorRole {
         }
         self.sealed.get(&txid).cloned()
     }
-}
-
-fn mined_spender(stage: &SimulationStage, outpoint: &OutPoint) -> Option<Mined> {
-    let by = stage.keel.chain().spender(outpoint)?;
-    Some(Mined { txid: by.transaction.txid, height: KeelHeight(by.height) })
 }

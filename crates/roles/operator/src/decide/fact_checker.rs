@@ -8,7 +8,7 @@
 //! After a deep reorg, true facts name the heights of the lost branch. An operator may never have
 //! seen that branch, so it goes by the present one alone. See `journal/resuming-after-a-reorg.md`.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use params::KeelHeight;
@@ -19,7 +19,10 @@ use quay_state::{
 use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId, Sweep};
 
-use super::vetoes::{claim_ids, derive};
+use super::{
+    answers::Answers,
+    vetoes::{claim_ids, derive},
+};
 
 /// The most Quay blocks whose facts may wait to be checked. It lets the operator's Keelchain node
 /// be away for about a week of ten-minute blocks.
@@ -83,11 +86,11 @@ pub struct FactChecker {
     checked: State,
     unchecked: VecDeque<(KeelBlockId, Vec<Spend>, Vec<FalseClaim>)>,
     /// What Keelchain says spent the outputs that are asked about in [`FactChecker::questions`].
-    answers: HashMap<OutPoint, Option<Mined>>,
+    answers: Answers<OutPoint, Option<Mined>>,
     /// What it says of the claims in [`FactChecker::old_claims`].
-    claims_mined: HashMap<Txid, bool>,
+    claims_mined: Answers<Txid, bool>,
     /// What follows from its answers about [`FactChecker::moved`].
-    leeways: HashMap<Txid, Leeway>,
+    leeways: Answers<Txid, Leeway>,
     /// Claims that were due a Veto while Quay had published no graph to make one from.
     unvetoable: HashSet<Txid>,
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
@@ -113,7 +116,7 @@ impl FactChecker {
             unchecked,
             answers,
             claims_mined,
-            leeways: HashMap::new(),
+            leeways: Answers::default(),
             unvetoable,
             unguarded,
             breach: None,
@@ -200,7 +203,7 @@ impl FactChecker {
             let claims = claims.iter().filter(move |it| is_old(it.height));
             spent.chain(claims.filter_map(|it| self.stake_output_of(it)))
         });
-        asked.filter(|it| !self.answers.contains_key(it)).take(QUESTIONS_MAX).collect()
+        asked.filter(|it| self.answers.get(view, it).is_none()).take(QUESTIONS_MAX).collect()
     }
 
     /// Transactions that are mined at another height than Quay said, each with the block that its
@@ -213,16 +216,16 @@ impl FactChecker {
                 (seen.txid == by.txid && seen != *by).then_some((by.txid, *buried))
             })
         });
-        moved.filter(|(txid, _)| !self.leeways.contains_key(txid)).take(MOVED_MAX).collect()
+        moved.filter(|(txid, _)| self.leeways.get(view, txid).is_none()).take(MOVED_MAX).collect()
     }
 
-    /// Records one of [`FactChecker::moved`], and whether Keelchain's best chain has its fact's block.
-    pub fn answer_moved(&mut self, transaction: &Transaction, has_block: bool) {
+    /// Records one of [`FactChecker::moved`], and whether the chain of `as_of` has its fact's block.
+    pub fn answer_moved(&mut self, as_of: KeelBlockId, transaction: &Transaction, has_block: bool) {
         let leeway = match has_block {
             true => Leeway::Exact,
             false => Sweep::due_of(transaction).map_or(Leeway::Any, Leeway::SameSideOf),
         };
-        self.leeways.insert(transaction.compute_txid(), leeway);
+        self.leeways.insert(as_of, transaction.compute_txid(), leeway);
     }
 
     /// False claims that Quay says were mined before the view begins, on lots that the checked state
@@ -231,12 +234,12 @@ impl FactChecker {
         let claims = self.unchecked.iter().flat_map(|(_, _, claims)| claims);
         let old = claims.filter(|it| self.breach.is_none() && it.height < view.first());
         let txids = old.filter(|it| self.stake_output_of(it).is_none()).map(|it| it.txid);
-        txids.filter(|it| !self.claims_mined.contains_key(it)).collect()
+        txids.filter(|it| self.claims_mined.get(view, it).is_none()).collect()
     }
 
-    /// Records whether Keelchain has mined one of [`FactChecker::old_claims`].
-    pub fn answer_claim(&mut self, claim: Txid, is_mined: bool) {
-        self.claims_mined.insert(claim, is_mined);
+    /// Records whether the chain of `as_of` has one of [`FactChecker::old_claims`].
+    pub fn answer_claim(&mut self, as_of: KeelBlockId, claim: Txid, is_mined: bool) {
+        self.claims_mined.insert(as_of, claim, is_mined);
     }
 
     /// The outputs that a fact makes a statement about, each with whether the transaction is said
@@ -265,10 +268,10 @@ impl FactChecker {
         self.checked.stake_output_outpoint(lot, Claimant::Operator(claim.operator)).ok()
     }
 
-    /// Records Keelchain's answer about `outpoint`: its spender, if that was mined before the view
-    /// begins.
-    pub fn answer(&mut self, outpoint: OutPoint, spender: Option<Mined>) {
-        self.answers.insert(outpoint, spender);
+    /// Records what spends `outpoint` in the chain that ends at `as_of`, which should be the view's
+    /// tip. Only a node whose best chain has that block can tell.
+    pub fn answer(&mut self, as_of: KeelBlockId, outpoint: OutPoint, spender: Option<Mined>) {
+        self.answers.insert(as_of, outpoint, spender);
     }
 
     /// Checks what it can. If nothing is left in doubt, `state` becomes the checked one, so all
@@ -321,11 +324,15 @@ impl FactChecker {
             self.unchecked.pop_front();
             self.settled += 1;
         }
-        self.breach = self.breach.take().or_else(|| released_ejection(view, state));
-        if self.breach.is_none() && self.unchecked.is_empty() {
-            self.breach = self.hidden_spend(view, state);
+        if self.breach.is_some() {
+            return;
         }
-        if self.breach.is_none() && self.unchecked.is_empty() {
+        let hidden = || self.unchecked.is_empty().then(|| self.hidden_spend(view, state))?;
+        if let Some(breach) = released_ejection(view, state) {
+            self.accuse(view, [state.keelchain().buried, state.settled_block()], breach);
+        } else if let Some(breach) = hidden() {
+            self.accuse(view, [self.checked.keelchain().buried, state.settled_block()], breach);
+        } else if self.unchecked.is_empty() {
             self.checked = state.clone();
             self.gap.take_if(|_| self.is_vouched);
             self.forget_answers();
@@ -333,8 +340,8 @@ impl FactChecker {
     }
 
     /// Holds `breach` against Quay if the view has one of the blocks that Quay says lie above the
-    /// transaction. Otherwise its node may have yet to reach where a deep reorg put that. The fact
-    /// then stays in doubt, and nobody fronts on such a view.
+    /// transaction. Otherwise its node may be on a losing branch, or have yet to reach where a deep
+    /// reorg put that. The state then stays in doubt, and nobody fronts on such a view.
     fn accuse(&mut self, view: &View, above: [KeelBlockId; 2], breach: Breach) {
         if above.into_iter().any(|block| view.holds(block)) {
             self.breach = Some(breach);
@@ -412,7 +419,7 @@ impl FactChecker {
         let seen = match self.stake_output_of(claim) {
             Some(stake_output) => self.spender(view, (buried, claim.height), stake_output)?,
             None if claim.height < view.first() => {
-                return self.claims_mined.get(&claim.txid).copied();
+                return self.claims_mined.get(view, &claim.txid);
             }
             None => view.claims().map(|(_, mined)| mined).find(|it| it.txid == claim.txid),
         };
@@ -438,7 +445,7 @@ impl FactChecker {
         if seen == by || view.holds(buried) {
             return Some(seen == by);
         }
-        self.has_buried(view, seen.height).then_some(match *self.leeways.get(&by.txid)? {
+        self.has_buried(view, seen.height).then_some(match self.leeways.get(view, &by.txid)? {
             Leeway::Exact => false,
             Leeway::SameSideOf(due) => (seen.height <= due) == (by.height <= due),
             Leeway::Any => true,
@@ -453,7 +460,7 @@ impl FactChecker {
         outpoint: OutPoint,
     ) -> Option<Option<Mined>> {
         match view.spender(&outpoint) {
-            None if self.may_be_old(view, buried, height) => self.answers.get(&outpoint).copied(),
+            None if self.may_be_old(view, buried, height) => self.answers.get(view, &outpoint),
             seen => Some(seen),
         }
     }

@@ -1,19 +1,22 @@
 //! What an operator asks of its Keelchain node.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, hash_map::Entry},
     time::Duration,
 };
 
 use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid, constants::COINBASE_MATURITY};
-use keel_client::{Client, Error, Glance, MempoolEntry, Scan, Spender, Unspent};
+use cosigner::Feed;
+use keel_client::{
+    Branch, Client, Error, Glance, MempoolEntry, RpcBlockId, Scan, Spender, Unspent,
+};
 use node_runtime::{Monitor, retry};
 use params::KeelHeight;
-use quay_state::bridge::KeelBlockId;
+use quay_state::bridge::{KeelBlockId, Mined};
 use replica::Head;
 use tx_graph::ClaimTag;
 
-use crate::{Mempool, Operator, Rival, Spending};
+use crate::{FactChecker, Mempool, Operator, Rival, Spending};
 
 const RETRY: Duration = Duration::from_secs(1);
 const SCAN_RETRY: Duration = Duration::from_millis(100);
@@ -102,13 +105,54 @@ fn spendable(scan: Scan) -> Scanned {
     (KeelBlockId { height: KeelHeight(scan.tip.height), hash: scan.tip.hash }, unspents.collect())
 }
 
+fn branch_of(keelchain: &Client, block: KeelBlockId) -> Branch<'_> {
+    keelchain.branch_of(RpcBlockId { height: block.height.0, hash: block.hash })
+}
+
+/// Answers what `checker` can't tell from the view, as of the view's tip.
+pub(super) async fn old_facts(
+    keelchain: &Client,
+    feed: &Feed,
+    checker: &mut FactChecker,
+) -> Result<(), Error> {
+    let Some(tip) = feed.view().tip() else { return Ok(()) };
+    let branch = branch_of(keelchain, tip);
+    let claims = checker.old_claims(&feed.view());
+    for claim in claims {
+        let found = branch.transaction(claim).await?;
+        checker.answer_claim(tip, claim, found.is_some_and(|it| it.block.is_some()));
+    }
+    let questions = checker.questions(&feed.view());
+    let (spenders, mut heights) = (branch.spenders(&questions).await?, HashMap::new());
+    for (outpoint, spender) in questions.into_iter().zip(spenders) {
+        let mut by = None;
+        if let Some(Spender { txid, block: Some(block) }) = spender {
+            if let Entry::Vacant(entry) = heights.entry(block) {
+                entry.insert(branch.height_of(block).await?.map(KeelHeight));
+            }
+            by = heights[&block].map(|height| Mined { txid, height });
+        }
+        checker.answer(tip, outpoint, by.filter(|it| it.height <= tip.height));
+    }
+    let moved = checker.moved(&feed.view());
+    for (txid, buried) in moved {
+        let has_block = branch.height_of(buried.hash).await?.is_some();
+        if let Some(found) = branch.transaction(txid).await? {
+            checker.answer_moved(tip, &found.transaction, has_block);
+        }
+    }
+    Ok(())
+}
+
 /// The open Escape connectors of Quay's claims, if some could be older than a view of `head`.
 pub(super) async fn old_escapes(
     keelchain: Client,
+    feed: Feed,
     head: Head,
     monitor: Monitor,
 ) -> Vec<(ClaimTag, OutPoint)> {
-    if head.state().first_needed_block() <= head.state().keelchain().founded {
+    let first = head.state().first_needed_block();
+    if first <= head.state().keelchain().founded {
         return Vec::new();
     }
     let take_connectors =
@@ -118,7 +162,8 @@ pub(super) async fn old_escapes(
         let outpoints: Vec<_> =
             take_connectors.iter().map(|(_, take_connector)| *take_connector).collect();
         let look = || async {
-            let coins = keelchain.coins(&outpoints, false).await;
+            let tip = feed.view().tip().filter(|tip| tip.height >= first).ok_or(())?;
+            let coins = branch_of(&keelchain, tip).coins(&outpoints).await;
             monitor.note_round("looking for old Escapes", coins).ok_or(())
         };
         let coins = retry::until_ok(RETRY, look).await;
@@ -132,7 +177,6 @@ pub(super) async fn old_escapes(
 #[cfg(test)]
 mod tests {
     use bitcoin::{BlockHash, hashes::Hash};
-    use keel_client::RpcBlockId;
 
     use super::*;
 

@@ -552,10 +552,7 @@ fn a_captured_quay_cant_repay_a_claim_twice_by_naming_one_input_of_its_take() {
                 world.view.prune(facts.tip.height);
             }
             fact_checker.hear(facts);
-            for outpoint in fact_checker.questions(&world.view) {
-                fact_checker
-                    .answer(outpoint, crew::probe::mined_spender(&world.keelchain, &outpoint));
-            }
+            crew::probe::answer(&world.keelchain, &world.view, &mut fact_checker);
             fact_checker.check(&world.view, &world.state);
             let repaid = fact_checker.checked().balance(&By::Operator(3).key().id());
             assert!(repaid < coins(100), "it has the lot and {repaid}, without input {left_out:?}");
@@ -588,12 +585,7 @@ fn check_facts(world: &mut World, fact_checker: &mut FactChecker) {
     played
         .filter_map(|it| it.body.facts)
         .for_each(|it| fact_checker.hear(codec::decode(&it).unwrap()));
-    for outpoint in fact_checker.questions(&world.view) {
-        fact_checker.answer(outpoint, crew::probe::mined_spender(&world.keelchain, &outpoint));
-    }
-    for claim in fact_checker.old_claims(&world.view) {
-        fact_checker.answer_claim(claim, world.keelchain.chain().transaction(&claim).is_some());
-    }
+    crew::probe::answer(&world.keelchain, &world.view, fact_checker);
     fact_checker.check(&world.view, &world.state);
 }
 
