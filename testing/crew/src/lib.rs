@@ -10,6 +10,7 @@ pub mod probe;
 mod watch;
 
 use std::{
+    borrow::Cow,
     collections::BTreeMap,
     ops::{Deref, DerefMut},
 };
@@ -74,6 +75,8 @@ pub struct Crew {
     pub is_answering: bool,
     /// Turned off as if they had started while Quay was out of reach.
     pub is_caught_up: bool,
+    /// How far their views of Keelchain are behind. No reorg may come while this is set.
+    pub lag_blocks: u32,
     /// How many times they have asked about the mempool.
     pub looks: usize,
     answers: BTreeMap<u16, Mempool>,
@@ -126,6 +129,7 @@ impl Crew {
             takes_requests: true,
             is_answering: true,
             is_caught_up: true,
+            lag_blocks: 0,
             looks: 0,
             answers: BTreeMap::new(),
             decided: Vec::new(),
@@ -183,7 +187,9 @@ impl Crew {
     }
 
     fn decide(&mut self) {
-        let (keelchain, view) = (&self.world.keelchain, &self.world.view);
+        let mut view = Cow::Borrowed(&self.world.view);
+        (0..self.lag_blocks).for_each(|_| view.to_mut().disconnect());
+        let (keelchain, view) = (&self.world.keelchain, &*view);
         let state = self.stale.as_ref().unwrap_or(&self.world.state);
         let observation = Observation {
             state,

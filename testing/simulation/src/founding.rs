@@ -69,9 +69,10 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
     let lots = fund(&mut keelchain, lots.collect());
     let batons =
         fund(&mut keelchain, vec![context.baton().holding(settings.baton_value); scenario.lanes]);
-    let wallets = ids()
-        .chain(newcomers.keys().copied())
-        .map(|id| Ok(context.wallet(id)?.holding(scenario.wallet)));
+    let unit = scenario.wallet / scenario.wallet_shares.iter().sum::<u64>();
+    let wallets = ids().chain(newcomers.keys().copied()).flat_map(|id| {
+        scenario.wallet_shares.iter().map(move |it| Ok(context.wallet(id)?.holding(unit * *it)))
+    });
     fund(&mut keelchain, wallets.collect::<Result<_, tx_graph::Error>>()?);
     let depositors = KeyOutput::wallet(cast.user.x_only_public_key().0);
     let purses = scenario.deposits.iter().map(|it| depositors.holding(it.value + Amount::ONE_BTC));

@@ -28,6 +28,9 @@ struct Arguments {
     /// to a Keelchain block, 30-second turns and, in half of them, a full mempool.
     #[arg(long, conflicts_with_all = ["shifting", "replacing"])]
     production: bool,
+    /// Draws scenarios with small lots, poor or fragmented wallets, and fees that rise or stay high.
+    #[arg(long, conflicts_with_all = ["shifting", "replacing", "production"])]
+    hard_times: bool,
     /// Adds two lenders, and has every depositor ask for an advance.
     #[arg(long)]
     lending: bool,
@@ -38,8 +41,17 @@ struct Arguments {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, trace, shifting, replacing, production, lending, fingerprints } =
-        Arguments::parse();
+    let Arguments {
+        seeds,
+        threads,
+        trace,
+        shifting,
+        replacing,
+        production,
+        hard_times,
+        lending,
+        fingerprints,
+    } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     if trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
@@ -48,6 +60,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let run = |seed| {
         let scenario = match (shifting, replacing) {
             _ if production => Scenario::draw_production(seed),
+            _ if hard_times => Scenario::draw_hard_times(seed),
             (true, _) => Scenario::draw_shifting(seed),
             (_, true) => Scenario::draw_replacing(seed),
             _ => Scenario::draw(seed),

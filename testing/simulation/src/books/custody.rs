@@ -15,6 +15,8 @@ use crate::{Violation, stage::SimulationStage};
 /// The dearest that an honest bid gets: a Release at 128 times a tenfold fee. Only a Payout that
 /// the market forces higher may pass it, or a bump that a cheat does.
 const FEE_MAX: Amount = Amount::from_sat(10_000_000);
+/// What `docs/operating/operator.md` lets a payment to itself cost.
+const OWN_PAYMENT_FEE_MAX: Amount = Amount::from_sat(50_000_000);
 /// What `docs/operating/operator.md` lets a bump pay to save a lot: this part of it,
 const BUMP_PART: u64 = 10;
 /// or this much if that is more.
@@ -114,9 +116,30 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
             || is_stake_donation(output)
             || *output == anchor::output())
     });
-    let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it));
+    let to_itself = || {
+        let wallet = context.wallet(id).ok()?.script_pubkey();
+        let is_payment = it.prevouts.iter().all(|it| *it.script_pubkey == *wallet)
+            && it.body.output.iter().all(|it| is_own(&it.script_pubkey));
+        lasting_fee(stage, it).filter(|_| is_payment)
+    };
+    let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it)).or_else(to_itself);
     let is_dear = it.fee > FEE_MAX && forced().is_none_or(|most| it.fee > most);
     is_its && ClaimTag::read(&it.body).is_none() && (strays || is_dear)
+}
+
+/// What the market asks of a payment to an operator's own wallet: the rate that has lasted, or if
+/// that is high and a batch waits, the highest since.
+fn lasting_fee(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
+    let (state, quoted) = (stage.quay.state(), stage.keel.quoted.range(..stage.keel.tip()));
+    let rates = quoted.rev().take(LASTING_BLOCKS).map(|(_, rate)| *rate);
+    let lasting = rates.clone().min()?;
+    let is_pressed = lasting > scale(state.params().normal_fee_rate, BELIEVED_TIMES * 100)
+        && state
+            .batches
+            .iter()
+            .any(|(_, it)| it.mined.is_none_or(|by| by.height >= stage.keel.tip()));
+    let rate = if is_pressed { rates.max()? } else { lasting };
+    Some(fee_at(scale(rate, BID_PERCENT), it.body.vsize() as u64).min(OWN_PAYMENT_FEE_MAX))
 }
 
 /// If this is the child of a Challenge that a cheat bid against, the ceiling for its lot.

@@ -10,6 +10,9 @@ use tx_graph::{Claimant, OperatorId};
 use super::Books;
 use crate::{Violation, roles::Users, stage::SimulationStage};
 
+/// Over 10,000 times what a claim costs at the normal rate, which is the bar of operators' policy.
+const WORTH_ITS_FEES: Amount = Amount::from_int_btc(2);
+
 impl Books {
     /// Some work that is not over yet. A cheat's own claims may stay unfinished for ever.
     pub(crate) fn unfinished(&self, stage: &SimulationStage, users: &Users) -> Option<String> {
@@ -20,6 +23,7 @@ impl Books {
             .or_else(|| self.unchallenged_claim(stage))
             .or_else(|| self.waiting_exiting_operator(stage))
             .or_else(|| unmerged_receipt(stage))
+            .or_else(|| self.must_repay.then(|| unspent_credit(stage))?)
             .or_else(|| super::closed_lots::find_unmigrated(stage).filter(|_| self.is_liquid))
     }
 
@@ -122,6 +126,18 @@ fn unmerged_receipt(stage: &SimulationStage) -> Option<String> {
     let mut receipts = state.receipts.iter();
     let ((_, receipt), _) = receipts.find(|((id, _), it)| stage.is_honest(*id) && !it.is_free())?;
     Some(format!("receipt {receipt} is not merged or cashed"))
+}
+
+fn unspent_credit(stage: &SimulationStage) -> Option<String> {
+    let state = stage.quay.state();
+    state.sitting_operators().filter(|id| stage.is_honest(*id)).find_map(|id| {
+        let credit: Amount = state.receipts_of(id).map(|(_, it)| it.credit).sum();
+        let (lot, _) = state.lots.iter().find(|(_, lot)| {
+            lot.is_free_for(Claimant::Operator(id))
+                && (WORTH_ITS_FEES..=credit).contains(&lot.output.value)
+        })?;
+        Some(format!("operator {id} has a credit of {credit}, and has not claimed lot {lot}"))
+    })
 }
 
 /// Whether all that holds an exiting operator is the lots of Sweeps that a reorg left without a

@@ -34,6 +34,7 @@ pub(crate) struct Books {
     /// The height of the last Quay block entered.
     entered: usize,
     is_liquid: bool,
+    must_repay: bool,
 }
 
 impl Books {
@@ -47,6 +48,7 @@ impl Books {
             deadlines: Deadlines::new(scenario),
             entered: 0,
             is_liquid: scenario.is_liquid(),
+            must_repay: scenario.must_repay,
         }
     }
 

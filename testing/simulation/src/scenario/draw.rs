@@ -91,7 +91,7 @@ impl Scenario {
         self
     }
 
-    fn calm(seed: u64, dice: &mut Rng) -> Self {
+    pub(super) fn calm(seed: u64, dice: &mut Rng) -> Self {
         let settings = draw_settings(seed, dice);
         let lot_max = settings.params.lot_max;
         // A long storm also strikes Takes, Escapes and Refunds, which come 40 blocks and more in.
@@ -112,6 +112,8 @@ impl Scenario {
             wallet_coins: pick(dice, &[4, 8, 32]),
             turn_ticks: dice.u32(1..=4),
             wallet: lot_max * pick(dice, &[2, AMPLE_LOTS, AMPLE_LOTS, AMPLE_LOTS]),
+            wallet_shares: vec![1],
+            must_repay: false,
             payout_fee_max: operator::Policy::default().payout_fee_max,
             uncounted_coin_max: Amount::ZERO,
             lag_percent: pick(dice, &[0, 20, 50]),

@@ -6,6 +6,7 @@ mod cheats;
 mod dice;
 mod draw;
 mod faults;
+mod hard_times;
 mod production;
 mod seat;
 mod storm;
@@ -54,6 +55,11 @@ pub struct Scenario {
     pub wallet_coins: u64,
     /// What each operator starts with. If that is [ample](Self::is_liquid), it must never run short.
     pub wallet: Amount,
+    /// The proportions of the coins that it starts with.
+    pub wallet_shares: Vec<u64>,
+    /// Whether a run lasts until no credit covers a lot that is worth its fees. That holds of a
+    /// vault with no large lots to save up for.
+    pub must_repay: bool,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
     /// With the veto on or Takes unsealed, the books count no coin up to this as one that can fund a

@@ -187,3 +187,9 @@ fn seed_20044_one_reorg_makes_no_payout_late() {
 fn seed_2710335_an_operator_with_ample_coins_is_in_every_lot() {
     Scenario::draw_replacing(2_710_335).run().unwrap_or_else(|violation| panic!("{violation}"));
 }
+
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_with_poor_wallets_small_lots_and_high_fees() {
+    let coverage = run_all((0..40).map(Scenario::draw_hard_times));
+    assert_reached(&[coverage], &["buried: Take", "fault: fee spike"]);
+}

@@ -131,6 +131,12 @@ impl Contest {
         (least.max(self.market.floor) <= most).then_some(Bid { least, enough, offer })
     }
 
+    /// The going rate, less any spike that there is still time to wait out. `None` if that is over
+    /// the operator's ceiling.
+    pub(super) fn payable_going(&self) -> Option<FeeRate> {
+        Some(self.going()).filter(|going| *going <= self.most)
+    }
+
     fn going(&self) -> FeeRate {
         believed(self.market, self.age_blocks).max(self.believed_anyway)
     }

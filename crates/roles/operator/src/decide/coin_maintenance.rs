@@ -11,16 +11,17 @@ use tx_graph::{Coin, Payment};
 use super::{
     OpenBatch, Spending, Wallet,
     fees::{Climb, LEISURELY, rate_of, replacing},
-    funds::{climb_spend_max, emergency_reserve_value, fee_reserve_value, is_fee_reserve},
+    funds::{
+        FEE_RESERVE_COINS, climb_spend_max, emergency_reserve_value, fee_reserve_value,
+        is_fee_reserve,
+    },
     last_resort, pieces,
     selection::Need,
-    stake_outputs,
+    shortfall, stake_outputs,
     turn::{DecisionTurn, Outcome},
     upkeep,
 };
 
-/// How many fee-reserve coins are made at once, when half as many are left.
-const FEE_RESERVE_COINS: usize = 8;
 /// Small Payouts can leave change of fee-reserve size. Any such coins beyond this many are
 /// consolidated.
 const FEE_RESERVE_COINS_MAX: usize = 32;
@@ -31,6 +32,9 @@ const BALANCE_PER_RESERVE: u64 = 50;
 /// Float worth less than a full batch divided by this is a small coin. A Payout has room for only
 /// eight coins, and they must cover its fee as well.
 const BATCH_PER_SMALL_COIN: u64 = 7;
+/// A coin funds one Payout a block. With this many batches in each, and half of the coins that it
+/// aims for, an operator pays out its whole wallet within the 6 blocks that Quay counts on.
+const BATCHES_PER_COIN: u64 = 2;
 const SMALL_COINS: std::ops::RangeInclusive<usize> = 8..=64;
 const OUTPUT_VBYTES: u64 = 43;
 /// How long buying stake outputs waits for a payment that was made before a restart, and is still
@@ -150,6 +154,7 @@ impl CoinMaintenance {
             payment = plan(turn, outputs.clone(), &Vec::from_iter(float))?;
             if payment.is_none() {
                 self.unfunded = outputs;
+                payment = shortfall::gather(turn);
             }
         }
         let own = turn.context().wallet(turn.keys.id)?;
@@ -188,11 +193,12 @@ impl CoinMaintenance {
 }
 
 /// Raises a payment's fee to the going rate, and beyond if blocks pass it over, as far as its coins
-/// can pay. It waits out a rate that would cost more than a full stake.
+/// can pay. It waits out a rate that would cost more than a full stake, but gives up its outputs
+/// first if withdrawals wait for its coins.
 ///
 /// A reorg can leave it in the mempool with children, such as Payouts, whose fees it must replace too.
 fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) -> Outcome {
-    let (going, own) = (turn.leisurely_rate(), turn.context().wallet(turn.keys.id)?);
+    let (going, own) = (shortfall::going_rate(turn), turn.context().wallet(turn.keys.id)?);
     let draft = payment.draft(own)?;
     let spending = payment.funding.first().and_then(|it| turn.mempool.spendings.get(&it.outpoint));
     let entry_rate = match spending {
@@ -212,7 +218,9 @@ fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) 
     if payment.fee_rate < going.max(needed) {
         let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate)).max(needed);
         let raised = Payment { fee_rate, ..payment.clone() };
-        if raised.draft(own).is_ok_and(|it| it.fee() <= most) {
+        let bare = Payment { outputs: Vec::new(), ..raised.clone() };
+        let mut tried = [raised].into_iter().chain((going > turn.leisurely_rate()).then_some(bare));
+        if let Some(raised) = tried.find(|it| it.draft(own).is_ok_and(|it| it.fee() <= most)) {
             *payment = raised;
         }
     }
@@ -239,8 +247,9 @@ fn send(turn: &mut DecisionTurn, payment: &Payment) -> Outcome {
 /// can't use their value until they are spent. It replaces the earlier payment if that is stuck
 /// under the going rate.
 fn free_forgotten(turn: &DecisionTurn, aside: &[Coin]) -> Option<Payment> {
+    let going = shortfall::going_rate(turn);
     let is_stuck = |coin: &Coin| match turn.mempool.spendings.get(&coin.outpoint) {
-        Some(Spending::Waiting(earlier)) => earlier.mining_rate() < turn.leisurely_rate(),
+        Some(Spending::Waiting(earlier)) => earlier.mining_rate() < going,
         _ => false,
     };
     let stuck = Vec::from_iter(turn.wallet.coins().filter(is_stuck));
@@ -334,9 +343,12 @@ fn splits(turn: &DecisionTurn, idle_float: &[Coin], amount: Amount) -> Vec<(Coin
     // A rich operator may be left to pay the whole backlog, and each Payout needs a coin of its own.
     let most = state.waiting().withdrawal_max(state.settings());
     let for_lanes = most.to_sat() / state.settings().batch_max.to_sat();
-    let is_rich = state.lanes.len() > BLOCK_BATCHES && turn.wallet.balance() >= most;
-    let (wanted, at_once) = if is_rich {
+    let (is_wide, balance) = (state.lanes.len() > BLOCK_BATCHES, turn.wallet.balance());
+    let for_balance = balance.to_sat() / state.settings().batch_max.to_sat() / BATCHES_PER_COIN;
+    let (wanted, at_once) = if is_wide && balance >= most {
         (for_lanes.max(1), idle_float.len().div_ceil(2))
+    } else if is_wide && for_balance / 2 > turn.policy.coins {
+        (for_balance, idle_float.len().div_ceil(2))
     } else {
         (turn.policy.coins.max(1), 1)
     };

@@ -22,6 +22,8 @@ use super::{
 
 /// What one more of the wallet's coins adds to a transaction.
 pub(crate) const COIN_VBYTES: u64 = 58;
+/// How many fee-reserve coins are made at once, when half as many are left.
+pub(super) const FEE_RESERVE_COINS: usize = 8;
 /// A bump-reserve coin holds this many full stakes: enough to get the Challenge of a full lot in at
 /// over twice its own rate.
 const STAKES_PER_EMERGENCY_COIN: u64 = 4;

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::Amount;
+use quay_state::bridge::Batch;
 use tx_graph::{Coin, Payment};
 
 use super::{
@@ -45,7 +46,8 @@ pub(super) fn puts_off_refill(turn: &DecisionTurn, count: usize, price: Amount) 
     count >= COINS_KEPT && late_needs(turn).into_iter().any(is_tight)
 }
 
-/// What it would take to pay each late batch, of those for which the reserve may be fronted.
+/// What it would take to pay each late batch, and its smallest withdrawal that is in time, of those
+/// for which the reserve may be fronted.
 fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
     let (state, params) = (turn.observation.state, turn.context().params());
     let late = state.batches.iter().map(|(_, batch)| batch).filter(|batch| {
@@ -58,9 +60,15 @@ fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
     // Working out what is kept back is slow, so first leave out the batches that are nowhere near.
     let bump_reserve = emergency_reserve_value(params) * turn.policy.reserve_coins.min(64);
     let (float, near) = (float(turn), params.fee_coin_max() * 10 + bump_reserve);
-    let late = late.filter(|it| it.amount < float + near && float < it.amount + near);
-    let late = late.filter(|it| kept_back(turn, it) == Amount::ZERO);
-    late.map(|batch| batch.amount + overhead(turn, batch)).collect()
+    let of_batch = |batch: &Batch| {
+        let whole = batch.amount + overhead(turn, batch);
+        let in_time = batch.withdrawals.iter().filter(|id| state.is_in_time(id));
+        let least = in_time.filter_map(|id| Some(state.withdrawals.get(id)?.amount)).min();
+        let needs = [whole].into_iter().chain(least.map(|it| it + overhead(turn, batch)));
+        let needs = needs.filter(|need| *need < float + near && float < *need + near);
+        Vec::from_iter(needs.filter(|_| kept_back(turn, batch) == Amount::ZERO))
+    };
+    late.filter(|it| float < it.amount + near).flat_map(of_batch).collect()
 }
 
 fn float(turn: &DecisionTurn) -> Amount {

@@ -46,6 +46,8 @@ enum Merit {
     Inherited,
     /// Like those, but it can only be redeemed. A claim is the normal way.
     Redeemable,
+    /// It is worth its fees but not the credit that it ties up, and no better lot is to be waited for.
+    Middling,
     /// A small lot that is better than nothing to an operator that is short of coins, or a stuck
     /// lot that is worth little more than its fees.
     SmallCoin,
@@ -71,6 +73,7 @@ struct Bars {
     fees: Amount,
     stuck_lot: Amount,
     sound: Amount,
+    middling: Amount,
     small_coin: Option<Amount>,
     can_save: bool,
 }
@@ -85,11 +88,13 @@ impl Bars {
         // Claims come one after another, so very small lots are worth one only while there are
         // users to pay.
         let small_coin = if state.batches.is_empty() { share.max(in_need) } else { in_need };
+        let sound = if is_short { worth_fees } else { worth_fees.max(share) };
         Some(Self {
             reach,
             fees,
             stuck_lot: in_need,
-            sound: if is_short { worth_fees } else { worth_fees.max(share) },
+            sound,
+            middling: if has_only_middling(state, worth_fees, sound) { worth_fees } else { sound },
             small_coin: (is_short && reach >= worth_fees).then_some(small_coin),
             can_save: !is_short,
         })
@@ -105,12 +110,26 @@ impl Bars {
             Some(Merit::Redeemable)
         } else if value >= self.sound {
             Some(if kind.is_own { Merit::Sound } else { Merit::Inherited })
+        } else if value >= self.middling {
+            Some(Merit::Middling)
         } else {
             let tidies_up = kind.is_stuck_lot && value >= self.fees;
             let is_needed = kind.is_own && self.small_coin.is_some_and(|least| value >= least);
             (tidies_up || is_needed).then_some(Merit::SmallCoin)
         }
     }
+}
+
+/// Whether the vault has too few lots of `sound` value for each operator to save up for one, while
+/// its smaller ones of at least `least` add up to that.
+fn has_only_middling(state: &State, least: Amount, sound: Amount) -> bool {
+    let (vault, operators) = (state.vault(), state.sitting_operators().count());
+    let mut total = Amount::ZERO;
+    vault.free_worth(sound..=Amount::MAX).take(operators).count() < operators
+        && vault.free_worth(least..=sound).any(|(_, lot)| {
+            total += lot.output.value;
+            total >= sound
+        })
 }
 
 #[derive(Clone, Copy)]
@@ -151,7 +170,7 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
             is_prompt,
         })
     };
-    let least = bars.small_coin.map_or(bars.sound, |it| it.min(bars.sound));
+    let least = bars.small_coin.map_or(bars.middling, |it| it.min(bars.middling));
     let (vault, most) = (state.vault(), reach + keys.iter().map(|(_, held)| *held).max()?);
     let lots =
         BTreeMap::from_iter(vault.free_worth(least..=most).chain(stuck_lots.free_in(&vault)));

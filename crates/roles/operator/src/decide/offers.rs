@@ -18,7 +18,7 @@ use super::{
     funds::COIN_VBYTES,
     selection::Need,
     stake_outputs, triage,
-    turn::{DecisionTurn, Outcome},
+    turn::{DecisionTurn, Outcome, Unfunded},
 };
 
 /// Before splitting a batch, an operator keeps back the fee for a Payout of this size at
@@ -73,7 +73,7 @@ pub(super) fn make_offer(
     turn: &mut DecisionTurn,
     open: OpenBatch,
     vbytes: u64,
-    fee_rate: FeeRate,
+    (fee_rate, going): (FeeRate, Option<FeeRate>),
 ) -> Outcome {
     let is_offer = |it: &BridgeAction| matches!(it, Pay { batch, .. } | PayPart { batch, .. } if *batch == open.id);
     if turn.is_pending(is_offer) {
@@ -87,6 +87,8 @@ pub(super) fn make_offer(
             turn.request(PayPart { batch: open.id, offer, count });
         }
     } else {
+        let batch = turn.observation.state.payable_from(open.id, open.baton);
+        turn.unfunded.extend(batch.zip(going).map(|(batch, going)| Unfunded { batch, going }));
         turn.duties.extend(pass(turn.observation, turn.keys.id, open.id, open.batch));
     }
     Ok(())
@@ -171,13 +173,42 @@ fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount:
 }
 
 /// Asks Quay to split a batch that nobody has offered to pay, so that this operator's idle coins
-/// can pay a part. It picks the batch whose part has the most withdrawals that are still in time,
-/// or else an old one.
-pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
+/// can pay a part.
+pub(super) fn split(turn: &mut DecisionTurn, open: Vec<OpenBatch>) {
+    if let Some((action, _)) = best_split(turn, open) {
+        turn.request(action);
+    }
+}
+
+/// The same ahead of its Payouts, if a poor operator would otherwise give its coins to younger
+/// withdrawals. Returns whether it asked.
+pub(super) fn split_first(turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
+    let state = turn.observation.state;
+    let best = turn.is_short_of_coins().then(|| best_split(turn, open.to_vec()));
+    let Some((action, taken)) = best.flatten() else { return false };
+    let oldest_in_time = |ids: &[WithdrawalId]| ids.iter().copied().find(|id| state.is_in_time(id));
+    let is_first = oldest_in_time(&taken).is_some_and(|oldest| {
+        let older = open
+            .iter()
+            .filter(|it| oldest_in_time(&it.batch.withdrawals).is_some_and(|id| id <= oldest));
+        older.copied().all(|it| it.batch.amount > affordable(turn, it))
+    });
+    if is_first {
+        turn.request(action);
+    }
+    is_first
+}
+
+/// A request to split, and the withdrawals that it would get. It picks the batch whose part has the
+/// most withdrawals that are still in time, or else an old one.
+fn best_split(
+    turn: &DecisionTurn,
+    mut open: Vec<OpenBatch>,
+) -> Option<(BridgeAction, Vec<WithdrawalId>)> {
     let (state, me) = (turn.observation.state, turn.keys.id);
     open.retain(|it| state.is_unoffered(it.id, it.batch));
-    if open.is_empty() || turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
-        return;
+    if open.is_empty() || triage::is_splitting(turn) {
+        return None;
     }
     open.sort_by_key(|it| it.batch.withdrawals.first().copied());
     let most = affordable(turn, open[0]);
@@ -194,12 +225,10 @@ pub(super) fn split(turn: &mut DecisionTurn, mut open: Vec<OpenBatch>) {
     let tried = open.iter().cycle().nth(place).into_iter().chain(likeliest);
     let splits = tried.filter_map(|it| Some((it.id, state.split_of(me, it.id, most).ok()?)));
     let best = splits.min_by_key(|(_, ids)| Reverse(ids.iter().filter(in_time).count()));
-    let Some((batch, ids)) = best else { return };
+    let (batch, ids) = best?;
     let timely: Amount = ids.iter().filter(in_time).map(amount).sum();
     let most = timely.max(most - triage::wanted_in_time(turn, most));
-    if state.split_of(me, batch, most).is_ok() {
-        turn.request(BridgeAction::Split { batch, most });
-    }
+    Some((BridgeAction::Split { batch, most }, state.split_of(me, batch, most).ok()?))
 }
 
 /// The largest batch that [`make_offer`] could fund from uncommitted coins.

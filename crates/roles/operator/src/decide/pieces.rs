@@ -16,6 +16,9 @@ use super::{
     turn::DecisionTurn,
 };
 
+/// Twice what a batch in each block ties up behind a node that lags by two, and few enough to fund
+/// one Payout together.
+const EVEN_PIECES_MAX: u64 = FUNDING_COINS_MAX as u64 - 1;
 /// A batch this old has missed a block in which any operator could have paid it.
 const NEGLECTED_BLOCKS: u32 = 2;
 /// The fewest pieces worth a split, which keeps its coin out of Payouts for a block. A coin that
@@ -52,35 +55,54 @@ fn fit<'a>(turn: &DecisionTurn, batches: impl Iterator<Item = &'a Batch>) -> Fit
     fit
 }
 
-/// A payment that cuts the largest free coin into a piece for each neglected batch that lacks one.
-/// The rest of the coin stays whole, for large batches.
+/// A payment that cuts the largest free coin, if neglected batches lack coins of their own.
 pub(super) fn cut(
     turn: &DecisionTurn,
     open: &[OpenBatch],
 ) -> Result<Option<Payment>, tx_graph::Error> {
+    let tip = turn.observation.tip().max(turn.observation.state.tip());
     let mut neglected = Vec::from_iter(open.iter().filter(|it| {
-        turn.observation.tip().since(it.batch.made) >= NEGLECTED_BLOCKS
+        tip.since(it.batch.made) >= NEGLECTED_BLOCKS
             && turn.observation.may_pay(turn.keys.id, it.batch)
     }));
-    if neglected.len() < PIECES_MIN {
+    // A node that lags shows a Payout's change that much later.
+    let is_lagging = turn.observation.state.tip() > turn.observation.tip();
+    if neglected.len() < if is_lagging { 2 } else { PIECES_MIN } {
         return Ok(None);
     }
     neglected.sort_by_key(|it| it.id);
     let Some(coin) = turn.funds.to_cut().max_by_key(|coin| coin.value) else { return Ok(None) };
-    let mut lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
+    let lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
+    let spare = || evenly(turn, coin, &lacking).filter(|_| is_lagging);
+    let Some(values) = to_fit(turn, coin, lacking.clone()).or_else(spare) else { return Ok(None) };
+    let own = turn.context().wallet(turn.keys.id)?;
+    let outputs = values.into_iter().map(|value| own.holding(value)).collect();
+    let fee_rate = LEISURELY.bid(turn.leisurely_rate(), 0);
+    Ok(Some(Payment { funding: vec![coin], outputs, fee_rate }).filter(|it| it.draft(own).is_ok()))
+}
+
+/// A piece for each batch that is `lacking` one. The rest of the coin stays whole, for large batches.
+fn to_fit(turn: &DecisionTurn, coin: Coin, mut lacking: Vec<Amount>) -> Option<Vec<Amount>> {
     lacking.sort_unstable();
     // The margin keeps a piece's change from being so small that it counts as fee reserve, and
     // leaves the payment something for its own fee.
     let margin = fee_reserve_value(turn.context().params()) * 3;
-    let Some(mut left) = coin.value.checked_sub(margin) else { return Ok(None) };
-    let own = turn.context().wallet(turn.keys.id)?;
-    let outputs = Vec::from_iter(lacking.into_iter().map_while(|need| {
+    let mut left = coin.value.checked_sub(margin)?;
+    let values = Vec::from_iter(lacking.into_iter().map_while(|need| {
         left = left.checked_sub(need + margin)?;
-        Some(own.holding(need + margin))
+        Some(need + margin)
     }));
-    let fee_rate = LEISURELY.bid(turn.leisurely_rate(), 0);
-    let payment = Payment { funding: vec![coin], outputs, fee_rate };
-    Ok(Some(payment).filter(|it| it.outputs.len() >= PIECES_MIN && it.draft(own).is_ok()))
+    (values.len() >= PIECES_MIN).then_some(values)
+}
+
+/// Even pieces, less one for the change, if the coin is much of the wallet and a piece would do
+/// for a batch that is `lacking` one.
+fn evenly(turn: &DecisionTurn, coin: Coin, lacking: &[Amount]) -> Option<Vec<Amount>> {
+    let count = (coin.value * EVEN_PIECES_MAX).to_sat() / turn.wallet.balance().to_sat();
+    let piece = Coin { value: coin.value.checked_div(count)?, ..coin };
+    let is_of_use =
+        is_float(turn.context().params(), &piece) && lacking.iter().any(|it| *it <= piece.value);
+    (count >= 2 && is_of_use).then(|| vec![piece.value; count as usize - 1])
 }
 
 /// The coins that unpaid batches could use as they are. "Unpaid" is as Quay sees it, so a batch

@@ -1,29 +1,47 @@
 //! Keeping scarce coins for the withdrawals that can still be paid within their 2 hours.
 //!
-//! Only late withdrawals yield. Among those that are in time, coins go out as soon as they can.
-//! See `journal/splitting-a-batch.md`.
+//! Only late withdrawals yield, and those with no deadline. Among those that are in time, coins go
+//! out as soon as they can. See `journal/splitting-a-batch.md`.
 
 use bitcoin::Amount;
 use quay_state::State;
 use quay_state::bridge::{Batch, BridgeAction};
 use tx_graph::OperatorId;
 
-use super::{bidding::LATE_BLOCKS, turn::DecisionTurn};
+use super::{Duty, bidding::LATE_BLOCKS, turn::DecisionTurn};
 
-/// How much of `spare` a Payout of `batch` must leave for others. A split that is on its way was
-/// sized for all of it. Otherwise a batch is owed the coins if one of its own withdrawals is in time,
-/// or if it has none and so serves the lanes.
+/// How much of `spare` a Payout of `batch` must leave for others. A poor operator's split that is on
+/// its way was sized for all of it.
 pub(super) fn kept_from(turn: &DecisionTurn, batch: &Batch, spare: Amount) -> Amount {
-    let is_in_time = |id| turn.observation.state.is_in_time(id);
-    if !turn.is_short_of_coins() {
-        Amount::ZERO
-    } else if turn.is_pending(|it| matches!(it, BridgeAction::Split { .. })) {
+    if turn.is_short_of_coins() && is_splitting(turn) {
         spare
-    } else if batch.withdrawals.is_empty() || batch.withdrawals.iter().any(is_in_time) {
-        Amount::ZERO
-    } else {
+    } else if yields(turn, batch) {
         wanted_in_time(turn, spare)
+    } else {
+        Amount::ZERO
     }
+}
+
+/// Whether it has asked for a split, in this step or before, and has no answer yet.
+pub(super) fn is_splitting(turn: &DecisionTurn) -> bool {
+    turn.is_pending(|it| matches!(it, BridgeAction::Split { .. }))
+        || turn.duties.iter().any(|it| matches!(it, Duty::Request(BridgeAction::Split { .. })))
+}
+
+/// Whether a batch goes after those that are in time. One with no deadline always does. A late one
+/// does only if the wallet can't pay them all, or a stream of new ones could keep it out for good.
+pub(super) fn yields(turn: &DecisionTurn, batch: &Batch) -> bool {
+    let (state, ids) = (turn.observation.state, &batch.withdrawals);
+    let is_scarce = *turn.are_coins_scarce.get_or_init(|| {
+        let unmined = state.batches.iter().filter(|(_, it)| it.mined.is_none());
+        turn.is_short_of_coins() || turn.wallet.balance() < unmined.map(|(_, it)| it.amount).sum()
+    });
+    // An empty batch serves the lanes.
+    !ids.is_empty()
+        && ids.iter().rev().all(|id| match is_scarce {
+            true => !state.is_in_time(id),
+            false => state.without_deadline.contains(id),
+        })
 }
 
 /// Whether to leave time for splits before racing for another operator's batch. A poor operator has

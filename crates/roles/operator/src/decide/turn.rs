@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
 use params::{DUST_VALUE, KeelHeight, Market, fee_at};
-use quay_state::bridge::{Approval, BridgeAction};
+use quay_state::bridge::{Approval, Batch, BridgeAction};
 use tx_graph::{Bump, Coin, Context, Draft};
 
 use super::{
@@ -21,6 +21,13 @@ const CHILD_VBYTES: u64 = 111;
 /// hold. Either way the duty is skipped, and the others go on.
 pub(super) type Outcome = Result<(), tx_graph::Error>;
 
+/// A batch that lacks only coins.
+pub(super) struct Unfunded<'a> {
+    pub(super) batch: &'a Batch,
+    /// The going rate, as far as its Payout would have paid it.
+    pub(super) going: FeeRate,
+}
+
 pub(super) struct DecisionTurn<'a> {
     pub(super) keys: &'a Keys,
     pub(super) policy: &'a Policy,
@@ -35,6 +42,10 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) funds: Funds<'a>,
     /// The amounts that [`super::triage`] keeps coins for, smallest first.
     pub(super) unoffered_in_time: OnceCell<Vec<Amount>>,
+    /// Whether [`super::triage`] finds the wallet too small for all that waits.
+    pub(super) are_coins_scarce: OnceCell<bool>,
+    /// The batches that it would have offered for in this step, if it had found the coins.
+    pub(super) unfunded: Vec<Unfunded<'a>>,
     pub(super) duties: Vec<Duty>,
     pub(super) unbuilt: Vec<(&'static str, String)>,
 }
@@ -59,6 +70,8 @@ impl<'a> DecisionTurn<'a> {
             refused: None,
             funds,
             unoffered_in_time: OnceCell::new(),
+            are_coins_scarce: OnceCell::new(),
+            unfunded: Vec::new(),
             duties: Vec::new(),
             unbuilt: Vec::new(),
         }

@@ -148,19 +148,27 @@ fn poor_operators_each_pay_a_split_of_their_own_and_race_for_none() {
 }
 
 /// It holds a coin, of which 0.4 is its fee reserve.
-#[test]
-#[should_panic(expected = "it holds enough, but has not paid")] // Known issue N878.
-fn an_operator_that_is_down_to_its_last_coin_pays_a_withdrawal_of_less() {
+fn assert_its_last_coin_pays(amount: Amount) {
     let mut crew = thin();
     crew.keep_only(|id| id == 0);
     crew.batch(coins(19));
     crew.run(6);
     assert_eq!(crew.paid(), coins(19));
-    let amount = coins(3) / 4;
     crew.world.withdraw_together(&[coins(94), amount]);
     // Its credit is too little for any lot, so no coins come back.
     crew.run(12);
     assert_eq!(crew.paid(), coins(19) + amount, "it holds enough, but has not paid");
+}
+
+#[test]
+fn an_operator_that_is_down_to_its_last_coin_pays_a_withdrawal_of_less() {
+    assert_its_last_coin_pays(coins(3) / 4);
+}
+
+#[test]
+#[should_panic(expected = "it holds enough, but has not paid")] // Known issue N878.
+fn and_one_that_needs_its_last_coin_for_fees() {
+    assert_its_last_coin_pays(coins(96) / 100);
 }
 
 #[test]
@@ -233,13 +241,27 @@ fn a_cheat_can_split_only_a_late_batch_that_has_no_offer_and_only_once_a_block()
 /// Operator 4 is first to ask in each block. It makes any split that leaves the small withdrawal in a
 /// new batch with one that nobody can afford.
 #[test]
-#[should_panic(expected = "a cheat's splits kept it unpaid")] // Known issue N920.
 fn a_cheat_that_splits_first_cant_keep_a_small_withdrawal_beside_a_large_one() {
     let mut crew = thin();
     crew.keep_only(|id| id != 4);
     let ids = crew.world.withdraw_together(&[SMALL, coins(30), coins(94)]);
     for _ in 0..12 {
         let _may_be_refused = split(&mut crew, ids[2], coins(31));
+        crew.run(1);
+    }
+    let is_paid = crew.world.state.payout_of(ids[0], crew.world.status(ids[0])).is_some();
+    assert!(is_paid, "a cheat's splits kept it unpaid");
+}
+
+/// Its own small withdrawals go first, so each split leaves the victim with the large one.
+#[test]
+fn nor_can_one_that_splits_a_smaller_withdrawal_off_in_each_block() {
+    let mut crew = thin();
+    crew.keep_only(|id| id != 4);
+    let least = Amount::from_sat(10_000);
+    let ids = crew.world.withdraw_together(&[&[SMALL, coins(94)][..], &[least; 12]].concat());
+    for _ in 0..12 {
+        let _may_be_refused = split(&mut crew, ids[1], least);
         crew.run(1);
     }
     let is_paid = crew.world.state.payout_of(ids[0], crew.world.status(ids[0])).is_some();

@@ -1,0 +1,147 @@
+//! An operator that has the coins pays in time and is repaid, whatever its pieces, the lots and the fees.
+
+use bitcoin::Amount;
+use crew::Crew;
+use keelchain::Strangers;
+use quay_state::bridge::WithdrawalId;
+use testkit::{
+    Cast,
+    world::{Size, World, coins},
+};
+use tx_graph::OperatorId;
+
+/// Operator 0 alone is at work, with this `wallet`.
+fn lone(lots: Vec<Amount>, lanes: usize, wallet: Amount) -> Crew {
+    let size = Size { stake_outputs: lots.len() as u32 + 32, lots, lanes };
+    let mut crew = Crew::in_world(World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size));
+    top_up(&mut crew, &[wallet]);
+    crew.restart(0);
+    crew.run(10);
+    crew
+}
+
+fn with_wallet(wallet: Amount) -> Crew {
+    lone(vec![coins(500); 8], 32, wallet)
+}
+
+/// Mines these coins for operator 0, which has no turn meanwhile.
+fn top_up(crew: &mut Crew, values: &[Amount]) {
+    let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap();
+    let outputs = Vec::from_iter(values.iter().map(|it| wallet.holding(*it)));
+    crew.world.keelchain.faucet(&outputs).unwrap();
+    crew.world.mine(1);
+}
+
+fn crowd(crew: &mut Crew, fee_times: f64) {
+    crew.world.keelchain.set_strangers(Strangers::new(1.05, fee_times).unwrap());
+}
+
+fn is_paid(crew: &Crew, id: WithdrawalId) -> bool {
+    crew.world.state.payout_of(id, crew.world.status(id)).is_some()
+}
+
+#[test]
+fn rising_fees_hold_no_coins_in_a_split_while_a_withdrawal_needs_them() {
+    for restarts in [false, true] {
+        let mut crew = with_wallet(coins(10));
+        top_up(&mut crew, &[coins(2_000)]);
+        for block in 0..8 {
+            crowd(&mut crew, 30.0 * 1.05_f64.powi(block));
+            crew.run(1);
+            if block == 1 {
+                crew.world.withdraw(coins(50));
+                restarts.then(|| crew.restart(0));
+            }
+        }
+        assert_eq!(crew.paid(), coins(50), "with a restart: {restarts}");
+    }
+}
+
+#[test]
+fn a_wallet_in_more_pieces_than_a_payout_takes_pays_what_it_holds() {
+    let uneven = [[coins(36); 6], [coins(16); 6]].concat();
+    let crumbs = vec![coins(9) / 100; 100];
+    for (pieces, amount) in [(uneven, coins(250)), (crumbs, coins(14))] {
+        let mut crew = with_wallet(coins(8));
+        top_up(&mut crew, &pieces);
+        crew.batch(amount);
+        crew.run(6);
+        assert_eq!(crew.paid(), amount);
+    }
+}
+
+#[test]
+fn one_coin_and_a_node_that_lags_two_blocks_keep_up_with_a_batch_in_each_block() {
+    let mut crew = with_wallet(coins(200));
+    crew.world.mine(2);
+    crew.lag_blocks = 2;
+    let ids = Vec::from_iter((0..24).map(|_| crew.batch(coins(1))));
+    crew.run(24);
+    let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
+    assert!(waits.iter().all(|it| *it <= 10), "{waits:?}");
+}
+
+/// Quay leaves the other 6 blocks for a reorg.
+#[test]
+fn a_wallet_just_under_the_fullest_queue_pays_nearly_all_that_it_holds_in_six_blocks() {
+    let mut crew = lone(vec![coins(500); 140], 96, coins(70_000));
+    (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
+    crew.world.withdraw_together(&[coins(250); 276]);
+    crew.run(6);
+    assert_eq!(crew.paid(), coins(69_000));
+}
+
+#[test]
+fn new_coins_go_to_a_withdrawal_that_is_in_time_before_late_ones_and_those_with_no_deadline() {
+    for has_deadline in [false, true] {
+        let mut crew = with_wallet(coins(10));
+        match has_deadline {
+            true => crew.world.withdraw(coins(2_000)),
+            false => crew.world.withdraw_without_deadline(coins(2_000)),
+        };
+        crew.run(if has_deadline { 12 } else { 1 });
+        let id = crew.world.withdraw(coins(250));
+        top_up(&mut crew, &[coins(510)]);
+        crew.run(5);
+        assert!(is_paid(&crew, id), "the others have a deadline: {has_deadline}");
+        assert_eq!(crew.paid(), coins(500));
+    }
+}
+
+#[test]
+fn credit_is_repaid_from_lots_that_are_each_a_tenth_of_it() {
+    for large_lots in [0, 1] {
+        let lots = [vec![coins(20); 14], vec![coins(500); large_lots]].concat();
+        let mut crew = lone(lots, 12, coins(5_000));
+        crew.batch(coins(200));
+        crew.run(60);
+        assert!(crew.balance(0) > coins(4_810), "beside {large_lots} that it can't afford");
+    }
+}
+
+#[test]
+fn many_small_receipts_are_merged_and_repaid_while_fees_stay_high() {
+    let mut crew = lone(vec![coins(60); 3], 12, coins(5_000));
+    crowd(&mut crew, 30.0);
+    (0..20).for_each(|_| _ = crew.batch(coins(4)));
+    crew.run(70);
+    assert_eq!(crew.paid(), coins(80));
+    assert!(crew.balance(0) > coins(4_950), "it has {}", crew.balance(0));
+}
+
+/// It has missed some blocks, so a young batch is open whenever its one coin comes back.
+#[test]
+fn a_trickle_of_young_batches_does_not_keep_one_coin_from_splitting_an_old_one() {
+    for missed_blocks in 1..=3 {
+        let mut crew = with_wallet(coins(60));
+        let id = crew.world.withdraw_together(&[coins(200), coins(1)])[1];
+        for block in 0..8 {
+            crew.world.withdraw(coins(1) / 10);
+            if block < missed_blocks { crew.world.mine(1) } else { crew.run(1) }
+        }
+        assert!(
+            is_paid(&crew, id),
+            "younger ones took its coin, after {missed_blocks} blocks away"
+        );
+    }
+}
