@@ -15,7 +15,7 @@ use crate::operating::site::{FERRY, PATIENCE, Site, first, run, until};
 
 const COIN: i64 = 100_000_000;
 
-fn command(site: &Site, node: NodeId, line: &str) -> Command {
+pub fn command(site: &Site, node: NodeId, line: &str) -> Command {
     let mut command = Command::new(FERRY);
     command.arg(node.role).args(line.split_whitespace()).arg("--config").arg(site.config(node));
     command
@@ -129,7 +129,7 @@ async fn an_operator_reads_its_books_takes_profit_and_sees_what_holds_up_its_exi
 }
 
 /// Runs a command whose output can't be written, so that it pays and ends before it has said so.
-async fn interrupt(mut command: Command) {
+pub async fn interrupt(mut command: Command) {
     let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
     assert!(!command.stdout(full).status().await.unwrap().success());
 }

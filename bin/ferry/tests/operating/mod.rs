@@ -8,6 +8,7 @@ pub mod doctor;
 mod ejected;
 mod lending;
 mod monitoring;
+mod own_coins;
 pub mod site;
 pub mod status;
 mod stopping;

@@ -2,12 +2,11 @@
 
 use std::path::Path;
 
-use anyhow::Context;
 use bitcoin::{Amount, Denomination};
-use books::{Console, Reading};
+use books::{Console, Reading, pay_once};
 use node_runtime::{Secret, Unreported};
 use params::coins;
-use quay_state::{AccountAddress, AccountKey, Action, Outcome, Request};
+use quay_state::{AccountAddress, AccountKey, Action};
 
 use crate::{Config, Lender, account_key};
 
@@ -46,16 +45,8 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     if let Command::Send { amount, account } = command {
         let action = Action::transfer(account.on(&network)?, amount);
         let unreported = Unreported::of(&config.data_dir, &format!("send {amount} {account}"));
-        let fresh = quay.signer(key).sign(network.fee, action);
-        let submit = async |request: &Request| quay.submit(request.clone()).await;
-        let has_expired = |sent: &_| matches!(sent, Err(quay_client::Error::Expired(_)));
-        let (_, sent, _running) = unreported.send(fresh, submit, has_expired).await?;
-        if let Outcome::Refused(refusal) = sent.with_context(|| unreported.advice())?.value {
-            unreported.forget()?;
-            anyhow::bail!("the payment {refusal}");
-        }
-        println!("Sent {} to {account}.", coins(amount));
-        unreported.forget()?;
+        let report = |_| println!("Sent {} to {account}.", coins(amount));
+        pay_once((&quay, &quay.signer(key)), &unreported, async || Ok(action), report).await?;
     }
     let balance = quay.account(&own).await?.value.balance;
     println!("{} holds {}.", AccountAddress::new(own, network.devnet), coins(balance));

@@ -35,7 +35,7 @@ impl Unreported {
     }
 
     /// What an earlier run kept, or else `fresh`, which is then kept. With it comes its [`Self::hold`].
-    fn read_or_keep<T: Serialize + DeserializeOwned>(
+    pub fn read_or_keep<T: Serialize + DeserializeOwned>(
         &self,
         fresh: T,
     ) -> anyhow::Result<(T, std::fs::File)> {
@@ -46,25 +46,6 @@ impl Unreported {
         let running = self.hold()?;
         eprintln!("An earlier run began this payment. This one finishes it, and makes no other.");
         Ok((earlier, running))
-    }
-
-    /// Sends what an earlier run kept, or else `fresh`, and returns that with its answer and its
-    /// [`Self::hold`]. An earlier one that `is_dead`, as proven by its answer, gives way to `fresh`.
-    pub async fn send<T: Serialize + DeserializeOwned + Clone + PartialEq, A>(
-        &self,
-        fresh: T,
-        send: impl AsyncFn(&T) -> A,
-        is_dead: impl Fn(&A) -> bool,
-    ) -> anyhow::Result<(T, A, std::fs::File)> {
-        loop {
-            let (kept, running) = self.read_or_keep(fresh.clone())?;
-            let answer = send(&kept).await;
-            if kept == fresh || !is_dead(&answer) {
-                return Ok((kept, answer, running));
-            }
-            eprintln!("That run's request expired without being executed, so it is signed anew.");
-            self.forget()?;
-        }
     }
 
     /// Keeps other runs from taking what is kept for their own, while the result lives.

@@ -1,4 +1,4 @@
-//! Moving an operator's own coins, on either ledger.
+//! Moving an operator's own coins, on Keelchain.
 
 use std::{
     cmp::Reverse,
@@ -7,11 +7,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, Script, ScriptBuf, Transaction, Txid, address::NetworkUnchecked};
-use node_runtime::Unreported;
 use params::{KeelHeight, fee_at};
 use quay_state::{
-    AccountId, Outcome,
-    bridge::{BridgeAction, Hold, OperatorStatus, Traffic},
+    AccountId,
+    bridge::{Hold, OperatorStatus},
     keys,
 };
 use tx_graph::{
@@ -42,47 +41,6 @@ struct Drain {
 }
 
 impl OperatorClient {
-    pub(super) async fn withdraw(
-        &self,
-        amount: Amount,
-        address: Option<Address<NetworkUnchecked>>,
-    ) -> anyhow::Result<()> {
-        let own = KeyOutput::wallet(self.key());
-        let script = address.map_or_else(|| Ok(own.script_pubkey().into()), script_of)?;
-        let fee_rate = self.row(&keys::keelchain(&())).await?.fee_rate;
-        let cap = self.settings.quote(fee_rate, Traffic::default(), &script, amount);
-        let cap = cap.map_err(|refusal| anyhow::anyhow!("the withdrawal {refusal}"))?;
-        let unreported =
-            Unreported::of(&self.config.data_dir, &format!("withdraw {amount} {script}"));
-        let (network, action) =
-            (self.quay.network(), BridgeAction::Withdraw { script, amount, fee_max: cap });
-        let fresh = self.signer.sign(network.fee, action.into());
-        let submit = async |kept: &(quay_state::Request, _)| self.quay.submit(kept.0.clone()).await;
-        let has_expired = |sent: &_| matches!(sent, Err(quay_client::Error::Expired(_)));
-        let ((first, mut fee_max), mut sent, _running) =
-            unreported.send((fresh.clone(), cap), submit, has_expired).await?;
-        if matches!(sent, Err(quay_client::Error::Rejected(_))) && fee_max != cap {
-            // An earlier run's cap may be too low by now. With one nonce and one expiry, only one of
-            // the two can land, and the proof that the first never did holds for both.
-            let slot = (first.nonce, first.expiry_s);
-            let second = self.account.sign_until(network.id, slot, fresh.fee, fresh.action);
-            (sent, fee_max) = (self.quay.submit(second).await, cap);
-        }
-        let id = match sent.with_context(|| unreported.advice())?.value {
-            Outcome::Accepted { number } => number.context("Quay gave no number")?,
-            Outcome::Refused(refusal) => {
-                unreported.forget()?;
-                anyhow::bail!("Quay refused the request: it {refusal}")
-            }
-        };
-        println!(
-            "Withdrawal {id} pays {}, for a fee of at most {}.",
-            coins(amount),
-            coins(fee_max)
-        );
-        unreported.forget()
-    }
-
     /// The confirmed coins of one of this key's scripts.
     pub(super) async fn coins_of(&self, output: &KeyOutput) -> anyhow::Result<Vec<Coin>> {
         let keelchain = keel_client::Client::new(&self.config.keelchain);
@@ -198,17 +156,20 @@ impl OperatorClient {
     /// A coin that a waiting transaction spends is left to it, unless that is stuck under the going
     /// rate. One that spends a receipt with credit, as a Cash does, is never replaced.
     async fn sign_drain(&self, script: &Script) -> anyhow::Result<Drain> {
-        let ((id, operator), key) = (self.seat().await?, self.key());
-        ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
-        let mut outputs = vec![KeyOutput::wallet(key)];
-        outputs.extend((!operator.is_serving()).then(|| KeyOutput::stake_output(key)));
-        // An ejected operator may have a receipt whose Payout is yet to be buried and credited.
-        if operator.operator_status == OperatorStatus::Gone {
-            outputs.push(KeyOutput::receipt(key));
+        let (seat, key) = (self.seat_if_any().await?, self.key());
+        let (mut receipts, mut is_serving, mut is_gone) = (Vec::new(), false, true);
+        if let Some((id, operator)) = seat {
+            ensure!(!operator.is_sitting(), "operator {id} still sits, and needs its coins");
+            receipts = self.receipts(id).await?;
+            is_serving = operator.is_serving();
+            is_gone = operator.operator_status == OperatorStatus::Gone;
         }
-        let receipts = self.receipts(id).await?;
+        let mut outputs = vec![KeyOutput::wallet(key)];
+        outputs.extend((!is_serving).then(|| KeyOutput::stake_output(key)));
+        // An ejected operator may have a receipt whose Payout is yet to be buried and credited.
+        outputs.extend(is_gone.then(|| KeyOutput::receipt(key)));
         let has_fees_to_pay =
-            operator.is_serving() || receipts.iter().any(|(_, it)| it.hold != Some(Hold::Frozen));
+            is_serving || receipts.iter().any(|(_, it)| it.hold != Some(Hold::Frozen));
         let is_kept = |output: &KeyOutput, coin: &Coin| {
             let is_wallet = output.script_pubkey() == KeyOutput::wallet(key).script_pubkey();
             receipts.iter().any(|(receipt, _)| receipt == coin)
@@ -232,7 +193,7 @@ impl OperatorClient {
             }
             inputs.extend(found.into_iter().map(|(coin, _)| (coin.value, output.spend(coin))));
         }
-        let (refunds, has_young_fees) = self.migration_fees(operator.account).await?;
+        let (refunds, has_young_fees) = self.migration_fees(self.signer.id()).await?;
         inputs.extend(refunds);
         let mut transactions = Vec::new();
         // Anyone can pay these scripts dust, which must neither be paid for nor hold up the rest.

@@ -7,6 +7,7 @@ mod coins;
 mod operator_client;
 mod profit;
 mod seat;
+mod withdrawals;
 
 use std::path::{Path, PathBuf};
 
@@ -82,7 +83,15 @@ pub enum Command {
         /// Where to [default: this operator's wallet]
         address: Option<Address<NetworkUnchecked>>,
     },
-    /// Send away the coins, stake outputs and receipts of a key that has given up its seat.
+    /// Get back this operator's withdrawals that nobody has paid in time.
+    Reclaim {
+        /// Have them paid on Keelchain out of the vault, instead of returned to the account.
+        #[arg(long)]
+        from_vault: bool,
+    },
+    /// Take back this operator's withdrawals that are in no batch yet.
+    Cancel,
+    /// Send away the coins, stake outputs and receipts of a key that has given up its seat, or never had one.
     Drain {
         /// Where to.
         address: Address<NetworkUnchecked>,
@@ -119,6 +128,8 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         }
         Command::Cash { no_wait } => open().await?.cash(!no_wait).await,
         Command::Withdraw { coins, address } => open().await?.withdraw(coins, address).await,
+        Command::Reclaim { from_vault } => open().await?.reclaim(from_vault).await,
+        Command::Cancel => open().await?.cancel().await,
         Command::Drain { address, no_wait } => open().await?.drain(address, !no_wait).await,
     }
 }

@@ -85,9 +85,15 @@ impl OperatorClient {
 
     /// This key's id and row.
     pub(super) async fn seat(&self) -> anyhow::Result<(OperatorId, Operator)> {
-        let id = self.roster_version().await?.operator_with(self.key());
-        let id = id.context("this key has no seat; see `ferryd operator join`")?;
-        Ok((id, self.row(&keys::operators(&id)).await?))
+        self.seat_if_any().await?.context("this key has no seat; see `ferryd operator join`")
+    }
+
+    /// The same, or `None` if this key has never had a seat.
+    pub(super) async fn seat_if_any(&self) -> anyhow::Result<Option<(OperatorId, Operator)>> {
+        let Some(id) = self.roster_version().await?.operator_with(self.key()) else {
+            return Ok(None);
+        };
+        Ok(Some((id, self.row(&keys::operators(&id)).await?)))
     }
 
     /// This operator's account on Quay, as a wallet takes it.

@@ -1,9 +1,9 @@
 //! Reading the books, and taking profit without leaving.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{Address, Amount, Transaction, TxOut, address::NetworkUnchecked};
+use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut, address::NetworkUnchecked};
 use books::Statement;
 use node_runtime::Unreported;
 use quay_state::{bridge::BridgeAction, keys};
@@ -34,14 +34,14 @@ impl OperatorClient {
 
     /// Pays `amount` out of the float. Spending a coin that funds one of its Payouts would get the
     /// operator barred, so this signs only once Quay has set the coins aside and shows no funding
-    /// lock on them.
+    /// lock on them. A key that has never had a seat has no Payouts.
     pub(super) async fn send(
         &self,
         amount: Amount,
         address: Address<NetworkUnchecked>,
         waits: bool,
     ) -> anyhow::Result<()> {
-        let ((id, _), own) = (self.seat().await?, KeyOutput::wallet(self.key()));
+        let (id, own) = (self.seat_if_any().await?.map(|it| it.0), KeyOutput::wallet(self.key()));
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outputs = vec![TxOut { value: amount, script_pubkey: script_of(address)? }];
         let name = format!("send {amount} {}", outputs[0].script_pubkey);
@@ -68,12 +68,14 @@ impl OperatorClient {
         for _ in 0..TRIES {
             let mut float = self.coins_of(&own).await?;
             float.retain(|coin| is_float(&self.settings.params, coin));
-            let aside = self.quay.read(&keys::coins_aside(&id)).await?.value.unwrap_or_default();
+            let aside = self.coins_aside(id).await?;
             float.retain(|coin| !aside.contains(&coin.outpoint));
             let payment = Payment { funding: Vec::new(), outputs: outputs.clone(), fee_rate };
             let payment = fund(payment, self.idle(id, float).await?, &own)?;
             let outpoints = payment.funding.iter().map(|it| it.outpoint).collect();
-            self.ask(Amount::ZERO, BridgeAction::SetAside(outpoints)).await?;
+            if id.is_some() {
+                self.ask(Amount::ZERO, BridgeAction::SetAside(outpoints)).await?;
+            }
             if self.idle(id, payment.funding.clone()).await? == payment.funding {
                 let draft = payment.draft(&own)?;
                 let (txid, fee) = (draft.txid(), coins(draft.fee()));
@@ -91,7 +93,11 @@ impl OperatorClient {
 
     /// Waits until `payment` is buried, and sends it again whenever Keelchain has dropped it. It
     /// fails if the node takes the coins back first.
-    async fn see_buried(&self, id: OperatorId, payment: &Transaction) -> anyhow::Result<()> {
+    async fn see_buried(
+        &self,
+        id: Option<OperatorId>,
+        payment: &Transaction,
+    ) -> anyhow::Result<()> {
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let (txid, burial_blocks) = (payment.compute_txid(), self.settings.params.burial_blocks);
         println!("Waiting until {txid} is {burial_blocks} blocks deep.");
@@ -116,7 +122,11 @@ impl OperatorClient {
 
     /// Sends a payment that an earlier run signed, unless Keelchain has it. Returns false if
     /// another spend of its coins is buried, so that not even a reorg can mine it.
-    async fn finish_sending(&self, id: OperatorId, payment: &Transaction) -> anyhow::Result<bool> {
+    async fn finish_sending(
+        &self,
+        id: Option<OperatorId>,
+        payment: &Transaction,
+    ) -> anyhow::Result<bool> {
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outpoints = Vec::from_iter(payment.input.iter().map(|it| it.previous_output));
         if let Some(spender) = keelchain.spenders(&outpoints).await?.into_iter().flatten().next() {
@@ -131,22 +141,31 @@ impl OperatorClient {
             );
             return Ok(false);
         }
-        let aside = self.quay.read(&keys::coins_aside(&id)).await?.value.unwrap_or_default();
+        let aside = self.coins_aside(id).await?;
         let coins = outpoints.iter().map(|&outpoint| Coin { outpoint, value: Amount::ZERO });
         let is_idle = self.idle(id, coins.collect()).await?.len() == outpoints.len();
-        let is_aside = outpoints.iter().all(|it| aside.contains(it));
+        let is_aside = id.is_none() || outpoints.iter().all(|it| aside.contains(it));
         ensure!(is_aside && is_idle, "an earlier run's coins are no longer set aside");
         keelchain.send(payment).await?;
         Ok(true)
     }
 
+    async fn coins_aside(&self, id: Option<OperatorId>) -> anyhow::Result<Arc<[OutPoint]>> {
+        let Some(id) = id else { return Ok(Arc::default()) };
+        Ok(self.quay.read(&keys::coins_aside(&id)).await?.value.unwrap_or_default())
+    }
+
     /// Those of `coins` that fund no Payout, and that nothing in the mempool spends.
-    async fn idle(&self, id: OperatorId, coins: Vec<Coin>) -> anyhow::Result<Vec<Coin>> {
+    async fn idle(&self, id: Option<OperatorId>, coins: Vec<Coin>) -> anyhow::Result<Vec<Coin>> {
         let (keelchain, mut idle) = (keel_client::Client::new(&self.config.keelchain), Vec::new());
         for coins in coins.chunks(COINS_MAX) {
             let outpoints = Vec::from_iter(coins.iter().map(|it| it.outpoint));
-            let rows = Vec::from_iter(outpoints.iter().map(|it| keys::funding_locks(&(id, *it))));
-            let funding_locks = self.quay.read_many(&rows).await?.value;
+            let rows =
+                |id| Vec::from_iter(outpoints.iter().map(|it| keys::funding_locks(&(id, *it))));
+            let funding_locks = match id {
+                Some(id) => self.quay.read_many(&rows(id)).await?.value,
+                None => vec![None; coins.len()],
+            };
             let calls = funding_locks.into_iter().zip(keelchain.spenders(&outpoints).await?);
             let free = coins.iter().zip(calls).filter(|(_, it)| matches!(it, (None, None)));
             idle.extend(free.map(|(coin, _)| *coin));
