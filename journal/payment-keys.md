@@ -31,3 +31,26 @@ So `paid` and `failed` are each one Merkle proof, and a client needs no lock, no
 - A keyed payment pays twice Quay's least fee, and is charged half a transfer more of a block's work. That charge is a guess.
 - A failure costs two least fees, and needs Quay and a key that can sign. An account with no coins at all can't close a key, so its payout stays `pending` until it has some.
 - Whoever guesses a key's name can see whether the account has paid it. A thief with the hot key can use up names that it guesses, within the daily limit. It can't make one look paid without paying it.
+
+## The wallet service
+
+- **A payout fails only by closing its key.** A cancel sends the close at once, and races the payment. A rejection still gets its 15 s first, so that a node that lags behind a top-up fails nothing.
+- **A file's row isn't closed,** since its id names an invoice that is still owed. It gets a state of its own, `stopped`, which isn't final. A backup could still have it as pending, so the service sends no file's row by itself: only a run of the file does, or a call that repeats the row.
+  Numbering each key's tries on Quay would have let it be closed and reopened, for a second concept in the rules.
+- **Nonces stay in the database,** though safety no longer needs them. Four runs of one file would otherwise each sign their own requests, and the losers' gaps would fill the account's runs. Each start jumps to a random nonce, away from other copies.
+- **A call reads its new keys' rows before it records them,** for up to a second, so that another body gets 409 after a restore too. If Quay is down the payout is taken, and becomes `unknown` if its key turns out to have paid something else.
+- **The feed reads the rows of pending payouts when it meets a debit that it doesn't know.** Else a restored feed could outrun the sender, and list a debit with no key for good.
+
+### What version 1 of the database left
+
+Its requests had no keys, so nothing on Quay names them. A pending one is judged by its nonce as before, is never sent again, and gets a keyed request once it is proven dead.
+Deleting the check of nonces outright was the plan, but a lost database and a back end that sends every order again would then have paid all the old ones twice, which the release refused.
+So the check stays, once in each database's life, with `--forget-old-keys` for an owner who has no copy left.
+
+Publishing the old keys was weighed and dropped. It would spend two fees a key unasked, and a row that says "paid earlier" on a hot key's word is no proof.
+So two copies that had already diverged under version 1 are as unsafe for those old keys as they were.
+
+## The command line
+
+An `--id` of a `send` or a `withdraw` is its key. The wallet's file still keeps what each id printed, and the ids from before keys.
+At first a repeat that found its key paid skipped the check for a command that is still running. An existing test of three at once showed two of them waiting for each other's locks.

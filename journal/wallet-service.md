@@ -18,6 +18,8 @@ Each step of a payout is a pure function of its stored row, applied under SQLite
 
 ## Paying once
 
+This was the first design. Restores and failovers paid twice under it, and [payment keys](payment-keys.md) replaced it.
+
 [Expiry](expiry.md) lets Quay prove that a request was never executed, and only then does a payout get a new one. The choice was in its nonce.
 
 | nonce | |

@@ -3,11 +3,13 @@
 import json
 import socket
 import subprocess
+import threading
 import urllib.request
 from collections.abc import Iterator
 from dataclasses import fields
 from datetime import date
 from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import get_args
 
@@ -78,6 +80,21 @@ def test_a_refusal_is_told_from_no_answer(client: Client, about: dict[str, str])
     with socket.socket() as closed, pytest.raises(Unavailable):
         closed.bind(("127.0.0.1", 0))
         Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "token", patience_s=0).status()
+
+
+def test_a_refusal_after_an_attempt_with_no_answer_leaves_the_payout_in_doubt() -> None:
+    statuses = [503, 401]
+
+    class Restarting(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(statuses.pop(0))
+
+    with HTTPServer(("127.0.0.1", 0), Restarting) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(Unavailable, match="401"):
+            Client(f"http://127.0.0.1:{server.server_port}", "token").pay("a", Order("payee", 1))
+        server.shutdown()
 
 
 def test_amounts_are_exact() -> None:

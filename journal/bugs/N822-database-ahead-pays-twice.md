@@ -16,3 +16,5 @@ The count that it asked for was a distance between nonces, and so was a million 
 
 It lists the nonces that it left unused, and refuses if the highest spent one is among them. It counts spent nonces.
 Two databases that take the same keys in the same moment can still both pay, before Quay shows either anything.
+
+[Payment keys](../payment-keys.md) later replaced this check, and cured that too.

@@ -1,7 +1,7 @@
 # N961: An `--id` pays twice beside a database of ids from another history
 
 Status: fixed
-Tests: `a_database_from_another_history_is_not_taken_for_the_wallets_own`
+Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`
 
 ## How it showed
 
@@ -18,3 +18,5 @@ The database holds 48 bits of that hash in place of the count, so a renamed one 
 
 That costs a copy of the file once in 1,000 ids. The earlier database is then deleted, so a backup of the wallet's file that is restored without its own database refuses every `--id`.
 One database with a row for each addition's hash would need no copy, and would serve such a backup. It needs another stored layout.
+
+The database was deleted before any release had it: see [TB1](TB1-released-wallet-is-damaged.md).

@@ -5,9 +5,10 @@ use futures::future::join_all;
 use quay_client::wire::{Call, Code, Lookup, Problem, Submit, SubmitNews, decode_call, frames};
 use quay_state::{Amount, Rejection};
 use serde_json::{Value, json};
+use tokio::sync::mpsc::unbounded_channel;
 
 use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
-use super::liar::{Answer, liar};
+use super::liar::{Answer, gate, liar};
 
 /// The amounts that have left the firm, less their fees, smallest first.
 async fn paid(firm: &Firm) -> Vec<i64> {
@@ -127,20 +128,60 @@ async fn a_database_whose_last_payout_failed_notices_that_another_has_paid() {
     server.api.payout_when("too much", |it| it["state"] == "failed").await;
     server.process.kill().await.unwrap();
 
-    let batch = |id, coins| {
+    let batch = |name, id, coins| {
         let rows = format!("id,address,coins\n{id},{},{coins}", payee(0));
-        format!("pay-batch {}", firm.write(id, rows))
+        format!("pay-batch {}", firm.write(name, rows))
     };
-    let (first, second) = (batch("a", "0.01"), batch("b", "0.02"));
-    let elsewhere = format!("{first} --database {}", firm.user.file("other.sqlite"));
-    firm.user.run(&elsewhere).await;
-    let refusal = firm.user.fail(&first).await;
-    assert!(refusal.ends_with("--lost-payouts 1"), "{refusal}");
-    firm.user.run(&format!("{second} --lost-payouts 1 --dry-run")).await;
+    let (first, second) = (batch("1", "a", "0.01"), batch("2", "b", "0.02"));
+    let elsewhere = |it| format!("{it} --database {}", firm.user.file("other.sqlite"));
+    firm.user.run(&elsewhere(&first)).await;
+    assert!(firm.user.fail(&batch("3", "a", "0.03")).await.contains("belongs to another payout"));
+    assert_eq!(firm.user.run(&first).await["plan"]["seen_before"], 1);
     firm.user.run(&second).await;
-    let refusal = firm.user.fail(&elsewhere).await;
-    assert!(refusal.ends_with("--lost-payouts 1"), "{refusal}");
+    assert_eq!(firm.user.run(&elsewhere(&second)).await["rows"], json!({ "paid": 1 }));
     assert_eq!(paid(&firm).await, [1_000_000, 2_000_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_repeats_a_row_of_a_file_and_its_failure_is_final() {
+    let firm = Firm::start().await;
+    let hot = firm.town.key_for("hot", &firm.user).await;
+    let keys = format!("--owner {} --hot-key {}", key_of(&firm.user), key_of(&hot));
+    firm.user.run(&format!("policy set --threshold 1 {keys} --daily-limit 0.015")).await;
+    let rows = format!("id,address,coins\nw,{ADDRESS},0.01\nt,{},0.02", payee(0));
+    let database = format!("--database {}", firm.user.file("firm.sqlite"));
+    let command = format!("pay-batch {} {database}", firm.write("rows.csv", rows));
+    hot.fail(&command).await;
+    let server = Server::start(&hot, &database).await;
+    for _ in 0..2 {
+        let again = server.api.pay("w", &json!({ "to": ADDRESS, "amount": 1_000_000 })).await;
+        assert_eq!(again.unwrap()["key"], "w");
+    }
+    server.api.pay("t", &json!({ "to": payee(0), "amount": 2_000_000 })).await.unwrap();
+    server.api.payout_when("t", |it| it["state"] == "failed").await;
+    assert!(firm.user.fail(&command).await.contains("1 failed"));
+    assert_eq!(paid(&firm).await, [1_000_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_ends_once_its_key_is_replaced() {
+    let firm = Firm::start().await;
+    let (heir, (tried, mut tries)) =
+        (firm.town.key_for("heir", &firm.user).await, unbounded_channel());
+    let honest = &firm.town.bridge.public.quay_urls;
+    let hold_up = move |path: &str| path == Submit::PATH && tried.send(()).is_ok();
+    firm.edit_network_file(|it| {
+        it.quay_urls = honest.iter().map(|url| gate(url.clone(), hold_up.clone())).collect()
+    });
+    let file = firm.write("rows.csv", format!("id,address,coins\na,{},0.01", payee(0)));
+    let rotate = async {
+        tries.recv().await;
+        firm.edit_network_file(|it| it.quay_urls.clone_from(honest));
+        firm.user.run(&format!("rotate {}", key_of(&heir))).await
+    };
+    let command = format!("pay-batch {file}");
+    let (error, _) = tokio::join!(firm.user.fail(&command), rotate);
+    assert!(error.contains("rotated out") && error.contains("1 pending"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -153,7 +194,7 @@ async fn a_row_that_failed_is_paid_once_when_the_file_is_run_again() {
     let (file, database) = (firm.write("rows.csv", rows), firm.user.file("firm.sqlite"));
     let command = format!("pay-batch {file} --database {database}");
     let summary = hot.fail(&command).await;
-    assert!(summary.contains("1 paid, 1 failed"), "{summary}");
+    assert!(summary.contains("1 paid, 1 stopped"), "{summary}");
     for seen_before in [1, 2] {
         assert_eq!(firm.user.run(&command).await["plan"]["seen_before"], seen_before);
     }

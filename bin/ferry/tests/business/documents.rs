@@ -80,3 +80,17 @@ async fn reserves_are_proven_only_by_enough_of_the_accounts_owners() {
     partner.run(&format!("reserves {file} --cosign")).await;
     assert_eq!(auditor.run(&format!("verify {file}")).await["balance"], firm.balance().await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_key_cannot_answer_a_new_challenge_over_an_old_block() {
+    let firm = Firm::start().await;
+    let (user, file) = (&firm.user, firm.user.file("reserves.json"));
+    user.run(&format!("reserves {file} --challenge audit-1")).await;
+    user.run(&format!("rotate {}", key_of(&firm.town.key_for("heir", user).await))).await;
+    firm.write(
+        "reserves.json",
+        std::fs::read_to_string(&file).unwrap().replace("audit-1", "audit-2"),
+    );
+    user.run(&format!("reserves {file} --cosign")).await;
+    assert!(user.fail(&format!("verify {file}")).await.contains("since been replaced"));
+}

@@ -4,7 +4,7 @@ use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use harness::playground::RELAY_NODE;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, Server, payee};
+use super::firm::{FUNDS, Firm, Server, payee, until};
 use super::liar::liar;
 use crate::wallet::user::PATIENCE;
 
@@ -99,4 +99,145 @@ async fn an_indexer_answers_many_calls_for_proofs_at_once() {
     let calls = (0..200).map(|_| http.get(format!("{url}/v1/history/request/{id}/proof")).send());
     let answers = futures::future::try_join_all(calls).await.unwrap();
     assert!(answers.iter().all(|it| it.status().is_success()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_of_nothing_has_no_number_in_any_copy_of_the_feed() {
+    let firm = Firm::start().await;
+    firm.receive(0, "nothing").await;
+    firm.receive(500, "ann").await;
+    let statement = firm.user.run("statement").await;
+    assert_eq!(
+        (&statement["entries"][1]["number"], &statement["entries"][1]["memo"]),
+        (&json!(2), &json!("ann"))
+    );
+    firm.user.run(&format!("verify {}", firm.write("all.json", statement))).await;
+}
+
+/// An indexer that is `url`, but for what `edit` does to each page of an account's list.
+fn editing(url: &str, edit: impl Fn(&mut Value) + Clone + Send + Sync + 'static) -> String {
+    liar(url.into(), move |path, _, (status, body)| {
+        if path.starts_with("/v1/history/account/") && status.is_success() {
+            let mut page = serde_json::from_slice(body).unwrap();
+            edit(&mut page);
+            *body = page.to_string().into();
+        }
+    })
+}
+
+/// The entries of a statement that the database `name` makes from these indexers.
+async fn entries_by(firm: &Firm, name: &str, urls: &[&String]) -> Result<Vec<Value>, String> {
+    firm.edit_network_file(|it| it.index_urls = urls.iter().copied().cloned().collect());
+    let made =
+        firm.user.attempt(&format!("statement --database {}", firm.user.file(name)), "").await;
+    made.map(|it| it["entries"].as_array().unwrap().clone()).map_err(|it| it.to_string())
+}
+
+/// A firm whose second and third changes cancel out.
+async fn paid_in_and_out() -> Firm {
+    let firm = Firm::start().await;
+    firm.receive(1_000 + firm.town.quay_fee_units(), "ann").await;
+    firm.user.run(&format!("send 0.00001 {}", payee(0))).await;
+    firm
+}
+
+fn keep_first(page: &mut Value) {
+    page["items"].as_array_mut().unwrap().truncate(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_stops_the_feed_only_if_it_hides_something() {
+    let firm = paid_in_and_out().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    let add_gap =
+        |page: &mut Value| page["gaps"] = json!([{ "first_height": 1, "last_height": 1 }]);
+    assert_eq!(entries_by(&firm, "a", &[&editing(&honest, add_gap)]).await.unwrap().len(), 3);
+    let hiding = editing(&editing(&honest, keep_first), add_gap);
+    assert!(entries_by(&firm, "b", &[&hiding]).await.unwrap_err().contains("lacks blocks 1 to 1"));
+    let liar = editing(&honest, keep_first);
+    assert_eq!(entries_by(&firm, "c", &[&liar, &honest]).await.unwrap().len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "two payments are hidden")] // Known issue U12.
+async fn the_only_indexer_cannot_hide_two_payments_that_cancel_out() {
+    let firm = paid_in_and_out().await;
+    let liar = editing(&firm.town.bridge.cluster.url(RELAY_NODE), keep_first);
+    let count = entries_by(&firm, "a", &[&liar]).await.map(|it| it.len());
+    assert!(count != Ok(1), "two payments are hidden");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement() {
+    let firm = Firm::start().await;
+    let earlier = firm.write(
+        "earlier.json",
+        firm.user.run(&format!("statement --database {}", firm.user.file("a"))).await,
+    );
+    firm.receive(500, "ann").await;
+    let rebuilt = liar(firm.town.bridge.cluster.url(RELAY_NODE), |path, _, answer| {
+        if path.ends_with("/proof") {
+            let problem = json!({ "code": "not_found", "message": "" });
+            *answer = (axum::http::StatusCode::NOT_FOUND, problem.to_string().into());
+        }
+    });
+    let last = entries_by(&firm, "a", &[&rebuilt]).await.unwrap().remove(1);
+    assert_eq!(
+        [&last["change"], &last["proven"], &last["memo"]],
+        [&json!(500), &json!(false), &Value::Null]
+    );
+    assert_eq!(firm.user.run(&format!("verify {earlier}")).await["unproven_entries"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_lists_an_old_deposit_again_gives_way_to_an_honest_one() {
+    let firm = Firm::start().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    pay_on_keelchain(&firm, &firm.user.run("deposit").await["address"], 1_000_000).await;
+    until(async || (firm.balance().await > FUNDS).then_some(())).await;
+    assert_eq!(entries_by(&firm, "a", &[&honest]).await.unwrap().len(), 2);
+    let list = format!("{honest}/v1/history/account/{}?order=oldest", firm.user.account());
+    let old: Value =
+        tls::client().build().unwrap().get(list).send().await.unwrap().json().await.unwrap();
+    let liar = editing(&honest, move |page| {
+        let items = page["items"].as_array_mut().unwrap();
+        let Some(new) = items.first().cloned() else { return };
+        let (mint, request) = (old["items"][1].clone(), "07".repeat(32));
+        let change = -mint["change"].as_i64().unwrap();
+        let fee =
+            json!({ "kind": "request", "cause": "fee", "request": request, "change": change });
+        for (nth, mut item) in [(90, mint), (91, fee)] {
+            item["cursor"] = format!("{}-{nth}", new["height"]).into();
+            (item["height"], item["time_ms"]) = (new["height"].clone(), new["time_ms"].clone());
+            items.push(item);
+        }
+    });
+    firm.receive(500, "ann").await;
+    assert_eq!(entries_by(&firm, "a", &[&liar, &honest]).await.unwrap().len(), 3);
+}
+
+async fn pay_on_keelchain(firm: &Firm, address: &Value, units: u64) {
+    let address: Address<NetworkUnchecked> = serde_json::from_value(address.clone()).unwrap();
+    let script_pubkey = address.assume_checked_ref().script_pubkey();
+    let output = TxOut { value: Amount::from_sat(units), script_pubkey };
+    firm.town.bridge.controls.fund(&[output]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_fails_is_not_asked_for_each_proof() {
+    let firm = paid_in_and_out().await;
+    let (honest, (call, calls)) =
+        (firm.town.bridge.cluster.url(RELAY_NODE), std::sync::mpsc::channel());
+    let down = super::liar::gate(honest.clone(), move |path| call.send(path.to_owned()).is_ok());
+    assert_eq!(entries_by(&firm, "a", &[&down, &honest]).await.unwrap().len(), 3);
+    assert!(calls.try_iter().all(|it| !it.ends_with("/proof")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_wallet_of_the_descriptor_refunds_a_customers_deposit() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    pay_on_keelchain(&firm, &server.api.addresses(json!(["ann", "bob"])).await[1], 90_000).await;
+    firm.user.until("refund", |it| it["refunds"] != json!([])).await;
+    firm.user.until("balance", |it| it["keelchain"].as_u64() > Some(0)).await;
 }

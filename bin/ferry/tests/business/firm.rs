@@ -118,6 +118,20 @@ impl Server {
         let token = std::fs::read_to_string(about["token_file"].as_str().unwrap()).unwrap();
         Self { process, api: Api { url, token, http: tls::client().build().unwrap() }, about }
     }
+
+    /// Stops it as a service manager does, and returns the path of its database.
+    pub async fn stop(mut self) -> String {
+        self.signal("TERM");
+        assert!(self.process.wait().await.unwrap().success());
+        self.about["database"].as_str().unwrap().to_owned()
+    }
+
+    pub fn signal(&self, name: &str) {
+        let command = format!("kill -{name} {}", self.process.id().unwrap());
+        assert!(
+            std::process::Command::new("sh").args(["-c", &command]).status().unwrap().success()
+        );
+    }
 }
 
 impl Api {
@@ -158,4 +172,11 @@ impl Api {
 
 async fn answer(call: RequestBuilder) -> Option<Value> {
     call.send().await.ok()?.json().await.ok()
+}
+
+/// Runs statements on a database, which it makes if need be.
+pub async fn run_sql(file: &str, statements: String) {
+    let pool = sqlx::SqlitePool::connect(&format!("sqlite://{file}?mode=rwc")).await.unwrap();
+    sqlx::raw_sql(sqlx::AssertSqlSafe(statements)).execute(&pool).await.unwrap();
+    pool.close().await;
 }

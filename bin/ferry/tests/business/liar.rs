@@ -12,8 +12,24 @@ pub fn liar(
     url: String,
     lie: impl Fn(&str, &[u8], &mut Answer) + Clone + Send + Sync + 'static,
 ) -> String {
+    proxy(url, |_| false, lie)
+}
+
+/// The same, but it tells no lie, and passes on no call to a path that `is_shut`.
+pub fn gate(url: String, is_shut: impl Fn(&str) -> bool + Clone + Send + Sync + 'static) -> String {
+    proxy(url, is_shut, |_, _, _| {})
+}
+
+fn proxy(
+    url: String,
+    is_shut: impl Fn(&str) -> bool + Clone + Send + Sync + 'static,
+    lie: impl Fn(&str, &[u8], &mut Answer) + Clone + Send + Sync + 'static,
+) -> String {
     let http = tls::client().build().unwrap();
     let pass = async move |method: Method, uri: Uri, body: Bytes| {
+        if is_shut(uri.path()) {
+            return (StatusCode::BAD_GATEWAY, Bytes::new());
+        }
         let call = http
             .request(method, format!("{url}{}", uri.path_and_query().unwrap()))
             .body(body.clone());

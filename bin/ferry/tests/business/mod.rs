@@ -2,7 +2,10 @@
 
 mod batches;
 mod documents;
+mod faults;
 mod feed;
 mod firm;
 mod liar;
 mod payouts;
+mod restores;
+mod version_1;

@@ -129,7 +129,7 @@ async fn a_payout_waits_out_a_rotation_and_its_requests_expiry() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer() {
     let firm = Firm::start().await;
-    let mut first = Server::start(&firm.user, "").await;
+    let first = Server::start(&firm.user, "").await;
     let given = first.api.addresses(json!(["ann", "bob", "ann"])).await;
     assert!(given[0] == given[2] && given[0] != given[1]);
     let order = json!({ "to": payee(0), "amount": 1_000 });
@@ -139,14 +139,17 @@ async fn a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer() {
     }
 
     let empty = format!("--database {}", firm.user.file("empty.sqlite"));
-    let refusal = firm.user.fail(&format!("serve --listen 127.0.0.1:0 {empty}")).await;
-    assert!(refusal.ends_with("--lost-payouts 2"), "{refusal}");
-    let second = Server::start(&firm.user, &format!("{empty} --lost-payouts 2")).await;
+    let second = Server::start(&firm.user, &empty).await;
     let fresh = second.api.addresses(json!(["cat"])).await;
     assert!(!given.as_array().unwrap().contains(&fresh[0]));
-    second.api.pay("c", &order).await.unwrap();
-    second.api.payout_when("c", |it| it["state"] == "paid").await;
-    assert!(!first.process.wait().await.unwrap().success(), "it lacks the key c");
+    assert_eq!(second.api.get("/v1/payouts/a").await["code"], "key_reused");
+    let changed = json!({ "to": payee(0), "amount": 1_001 });
+    until(async || second.api.pay("a", &changed).await.filter(|it| it["code"] == "key_reused"))
+        .await;
+    for (server, key) in [(&second, "a"), (&second, "c"), (&first, "c")] {
+        server.api.pay(key, &order).await.unwrap();
+        server.api.payout_when(key, |it| it["state"] == "paid").await;
+    }
     assert_eq!(firm.balance_of(payee(0)).await, 3_000);
 }
 

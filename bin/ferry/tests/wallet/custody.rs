@@ -185,6 +185,12 @@ async fn a_queued_withdrawal_is_cancelled_and_a_batched_one_says_why_not() {
     assert_eq!(states(&alice.run("cancel 1").await["withdrawals"]), ["reclaimed"]);
     assert_eq!(on_quay(&alice).await, before - town.quay_fee_units());
     assert!(alice.fail("cancel 1").await.contains("back on Quay"));
+
+    alice.run("withdraw 1 --no-wait --id rent").await;
+    alice.run("cancel 2").await;
+    for wallet in [&town.restore("restored", &alice).await, &alice] {
+        assert!(wallet.fail("withdraw 1 --no-wait --id rent").await.contains("is not paid"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

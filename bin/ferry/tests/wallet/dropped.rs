@@ -424,3 +424,14 @@ async fn a_payment_that_an_older_wallet_gave_up_is_neither_sent_nor_forgotten() 
     town.bridge.controls.mine(6).await.unwrap();
     assert_eq!((news(&alice).await, coins_of(&bob).await), (vec!["never_made".into()], 0.0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_deposit_is_no_news_once_its_end_is_buried_and_told() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    alice.interrupt("deposit 2", "unreported").await;
+    alice.run("cancel").await;
+    town.bridge.controls.mine(7).await.unwrap();
+    assert_eq!(news(&alice).await, ["never_made"]);
+    assert_eq!(news(&alice).await, [""; 0]);
+}

@@ -215,3 +215,15 @@ async fn again_makes_no_id_pay_twice() {
     assert_eq!(alice.run("deposit 2 --no-wait --id second").await["resumed"], true);
     assert_eq!(states(&alice.run("status").await["deposits"]).len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_id_does_not_take_an_interrupted_payment_that_had_none() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
+    town.bridge.controls.fund(&[gift]).await.unwrap();
+    alice.interrupt("deposit 2", "unreported").await;
+    assert!(alice.fail("deposit 2 --no-wait --id new").await.contains("with no --id"));
+    assert!(alice.run("deposit 2 --no-wait --id new --again").await["resumed"].is_null());
+    assert_eq!(alice.run("deposit 2 --no-wait").await["resumed"], true);
+}

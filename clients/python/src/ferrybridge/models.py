@@ -4,7 +4,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any, Literal
 
 Json = dict[str, Any]
-PayoutState = Literal["pending", "accepted", "paid", "failed", "returned", "partly_returned", "unknown"]
+PayoutState = Literal["pending", "accepted", "paid", "failed", "returned", "partly_returned", "unknown", "stopped"]
 Cause = Literal["transfer", "advance", "mint", "withdrawal", "reclaim", "fee", "adjustment"]
 
 

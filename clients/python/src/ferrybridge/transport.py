@@ -32,12 +32,20 @@ class Transport:
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{self._url.path.rstrip('/')}{path}?{urlencode(given)}"
         deadline, pause_s = time.monotonic() + self._patience_s, _PAUSE_MIN_S
+        may_have_arrived = False
         while True:
             try:
                 return self._attempt(target, body)
             except Unavailable:
                 if time.monotonic() + pause_s > deadline:
                     raise
+                may_have_arrived = body is not None
+            except ServiceError as refusal:
+                # These two judge the call itself, so an earlier attempt would have had the same answer.
+                if may_have_arrived and refusal.code not in ("invalid", "key_reused"):
+                    message = f"an attempt had no answer, and the next was refused: {refusal}"
+                    raise Unavailable(refusal.code, message) from refusal
+                raise
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, _PAUSE_MAX_S)
 

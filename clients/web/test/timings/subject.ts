@@ -136,9 +136,9 @@ export class Subject {
    */
   #inventIds(count: number): void {
     const file = JSON.parse(readFileSync(this.file("subject.json"), "utf8"));
-    const { recent } = file.networks[this.bridge.network.id].named;
-    const [first] = Object.values(recent);
-    while (count-- > 0) recent[randomBytes(32).toString("hex")] = first;
+    const { named } = file.networks[this.bridge.network.id];
+    const [first] = Object.values(named);
+    while (count-- > 0) named[randomBytes(32).toString("hex")] = first;
     writeFileSync(this.file("subject.json"), JSON.stringify(file));
   }
 

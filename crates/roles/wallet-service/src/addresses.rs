@@ -17,7 +17,7 @@ use crate::{
     feed::terms_id,
 };
 
-/// The most references in one call, and so the most keys in a row that a crash leaves unopened.
+/// The most references in one call.
 pub(crate) const REFERENCES_MAX: u32 = 1_000;
 
 pub(crate) struct AddressBook {
@@ -58,7 +58,7 @@ impl AddressBook {
         let rosters = 0..=self.bridge.current_roster().await?.0;
         loop {
             let next = self.next_number().await?;
-            let terms = self.terms(Vec::from_iter(next..=next + REFERENCES_MAX)).await?;
+            let terms = self.terms(Vec::from_iter(next..=next + Customers::GAP_MAX)).await?;
             let mut last_open = None;
             for roster in rosters.clone().map(RosterId) {
                 let rows = terms.iter().map(|it| keys::addresses(&AddressId::of(roster, it)));
@@ -76,7 +76,20 @@ impl AddressBook {
     /// Each reference's address to pay now. Quay is looking out for all of them when this returns.
     pub async fn give(&self, references: &[String]) -> anyhow::Result<Vec<DepositAddress>> {
         let roster = self.bridge.roster_to_pay().await?;
-        self.open_under(roster, self.numbers_of(references).await?).await
+        // Another database may have given addresses since this one started.
+        let next = self.next_number().await?;
+        let ahead = [next, next.next_multiple_of(Customers::GAP_MAX)];
+        if self.bridge.is_any_open(&self.customers, &ahead).await? {
+            self.skip_opened().await?;
+        }
+        let numbers = self.numbers_of(references).await?;
+        // Calls that fail leave keys unopened, and a search for given ones must not end among those.
+        let last = numbers.iter().copied().max().unwrap_or(0);
+        let steps = (0..last).step_by(Customers::GAP_MAX as usize).skip(1);
+        if last > Customers::GAP_MAX {
+            self.open_under(roster, steps.collect()).await?;
+        }
+        self.open_under(roster, numbers).await
     }
 
     /// Keeps every customer's address under `roster` open, and reopens older ones that were paid.

@@ -4,16 +4,16 @@
 
 use std::{fs::File, os::unix::fs::OpenOptionsExt, path::Path, time::Duration};
 
-use anyhow::{Context, bail, ensure};
-use quay_state::{AccountId, NetworkId};
+use anyhow::{Context, ensure};
+use quay_state::{AccountId, NetworkId, Nonce};
 use serde::{Serialize, de::DeserializeOwned};
 use sqlx::{
     ConnectOptions, Executor, Sqlite, SqlitePool, Transaction,
     sqlite::{SqliteConnectOptions, SqliteJournalMode, SqlitePoolOptions, SqliteSynchronous},
 };
 
-/// As `schema.sql` sets it.
-const VERSION: i64 = 1;
+/// As `schema_2.sql` sets it.
+const VERSION: i64 = 2;
 const READERS: u32 = 4;
 /// Indexes by id are touched at random, and SQLite's own 2 MiB holds little of one.
 const READER_CACHE_KIB: u32 = 16 << 10;
@@ -47,6 +47,7 @@ impl Database {
                 .filename(path)
                 .journal_mode(SqliteJournalMode::Wal)
                 .synchronous(SqliteSynchronous::Full)
+                .pragma("temp_store", "MEMORY")
                 .row_buffer_size(ROWS_READ_AHEAD)
                 .busy_timeout(LOCK_PATIENCE)
                 .disable_statement_logging();
@@ -66,22 +67,34 @@ impl Database {
 
     async fn claim(&self, owner: (String, String)) -> anyhow::Result<()> {
         let mut write = self.write().await?;
-        match sqlx::query_scalar("PRAGMA user_version").fetch_one(&mut *write).await? {
-            0 => {
-                write.execute(include_str!("schema.sql")).await?;
-                let insert = sqlx::query("INSERT INTO account (network, account) VALUES (?, ?)");
-                insert.bind(&owner.0).bind(&owner.1).execute(&mut *write).await?;
-            }
-            VERSION => {}
-            found => bail!("it is of version {found}, so it needs a newer release"),
+        let version: i64 = sqlx::query_scalar("PRAGMA user_version").fetch_one(&mut *write).await?;
+        ensure!(version <= VERSION, "it is of version {version}, so it needs a newer release");
+        if version < 1 {
+            write.execute(include_str!("schema.sql")).await?;
+            let insert = sqlx::query("INSERT INTO account (network, account) VALUES (?, ?)");
+            insert.bind(&owner.0).bind(&owner.1).execute(&mut *write).await?;
         }
+        if version < 2 {
+            write.execute(include_str!("schema_2.sql")).await?;
+        }
+        // Another copy of this file may have gone on from the stored nonce.
+        let count = sqlx::query("UPDATE account SET next_nonce = ?");
+        count.bind(Nonce::first(rand::random()).0.cast_signed()).execute(&mut *write).await?;
         let select = sqlx::query_as::<_, (String, String)>("SELECT network, account FROM account");
         let found = select.fetch_one(&mut *write).await?;
         ensure!(
             found == owner,
-            "it is that of another account or network; name a new one with --database, in which no key counts as paid"
+            "it is that of another account or network; name a new one with --database"
         );
         Ok(write.commit().await?)
+    }
+
+    /// Moves all that is in SQLite's log into the file itself, so that the file alone can be copied.
+    pub async fn close(&self) -> anyhow::Result<()> {
+        self.readers.close().await;
+        let moved = self.writer.execute("PRAGMA wal_checkpoint(PASSIVE)").await;
+        self.writer.close().await;
+        moved.map(drop).context("can't close the database; keep its -wal file with it")
     }
 
     /// Begins a transaction that no other, in any process, writes beside. Its commit is synced.

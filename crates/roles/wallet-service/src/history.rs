@@ -7,11 +7,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use backon::{ExponentialBuilder, Retryable};
 use bitcoin::OutPoint;
 use futures::{StreamExt, TryStreamExt, stream};
 use indexer::history::Position;
+use parking_lot::Mutex;
 use quay_client::{
     Client,
     wire::{Code, Problem, Search},
@@ -31,8 +32,10 @@ use tokio::{
 
 /// A node gives one caller this many jobs at once.
 pub(crate) const CALLS_AT_ONCE: usize = 8;
-const ROWS_A_READ: usize = 500;
+pub(crate) const ROWS_A_READ: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long an indexer that has failed is asked last.
+const PASSED_OVER: Duration = Duration::from_secs(120);
 const LAG_POLL: Duration = Duration::from_millis(50);
 /// Bounds the memory that an indexer can fill with one list.
 const CHANGES_MAX: usize = 2_000_000;
@@ -95,10 +98,10 @@ struct Page {
     gaps: Vec<Gap>,
 }
 
-#[derive(Deserialize)]
-struct Gap {
-    first_height: u64,
-    last_height: u64,
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct Gap {
+    pub first_height: u64,
+    pub last_height: u64,
 }
 
 /// The positions of a list that one series of calls has yet to read.
@@ -146,7 +149,9 @@ pub(crate) type BlockOutcomes = (Header, HashMap<RequestId, Outcome>);
 #[derive(Clone)]
 pub(crate) struct History {
     pub quay: Client,
-    pub urls: Arc<[String]>,
+    urls: Arc<[String]>,
+    /// When each last gave no answer.
+    failures: Arc<Mutex<HashMap<String, Instant>>>,
     http: reqwest::Client,
     archive: Option<Client>,
 }
@@ -155,37 +160,61 @@ impl History {
     pub fn new(quay: Client, urls: &[String]) -> anyhow::Result<Self> {
         let archive = Client::new(quay.network().clone(), urls).ok();
         let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Ok(Self { quay, urls, http: tls::client().timeout(PATIENCE).build()?, archive })
+        Ok(Self {
+            quay,
+            urls,
+            failures: Arc::default(),
+            http: tls::client().timeout(PATIENCE).build()?,
+            archive,
+        })
+    }
+
+    /// The indexers in the network file's order, but with those last that lately gave no answer.
+    pub fn urls(&self) -> Vec<&str> {
+        let (mut urls, failures) =
+            (Vec::from_iter(self.urls.iter().map(String::as_str)), self.failures.lock());
+        urls.sort_by_key(|url| failures.get(*url).copied().filter(|at| at.elapsed() < PASSED_OVER));
+        urls
+    }
+
+    fn pass_over(&self, url: &str) {
+        self.failures.lock().insert(url.to_owned(), Instant::now());
     }
 
     pub fn address_of(&self, account: AccountId) -> AccountAddress {
         self.quay.network().address_of(account)
     }
 
-    /// What one indexer says that these blocks did to a balance, oldest first.
+    /// What one indexer says that these blocks did to a balance, oldest first, and any of them that
+    /// it lacks.
     pub async fn changes(
         &self,
         url: &str,
         account: AccountId,
         heights: RangeInclusive<u64>,
-    ) -> anyhow::Result<Vec<Change>> {
+    ) -> anyhow::Result<(Vec<Change>, Option<Gap>)> {
         let (after, last) = Position::of_blocks(heights.clone()).into_inner();
         let (mut unread, mut calls) = (vec![Stretch { after, last }], JoinSet::new());
-        let (mut pages, mut count) = (BTreeMap::new(), 0);
+        let (mut pages, mut count, mut lacking) = (BTreeMap::new(), 0, None);
         loop {
             for stretch in unread.drain(..) {
                 let (own, url, heights) = (self.clone(), url.to_owned(), heights.clone());
                 calls.spawn(async move {
-                    let page = own.page(&url, account, stretch.after, heights).await?;
-                    anyhow::Ok((stretch.after, stretch.read(page)?))
+                    let page = own.page(&url, account, stretch.after, *heights.end()).await;
+                    let page = page.inspect_err(|_| own.pass_over(&url))?;
+                    let gap = page.gaps.iter().copied().find(|it| {
+                        it.last_height >= *heights.start() && it.first_height <= *heights.end()
+                    });
+                    anyhow::Ok((stretch.after, gap, stretch.read(page)?))
                 });
             }
             let Some(answer) = calls.join_next().await else {
                 let mut all = Vec::with_capacity(count);
                 all.extend(pages.into_values().flatten());
-                return Ok(all);
+                return Ok((all, lacking));
             };
-            let (after, (changes, rest)) = answer??;
+            let (after, gap, (changes, rest)) = answer??;
+            lacking = lacking.or(gap);
             count += changes.len();
             ensure!(count <= CHANGES_MAX, "it lists over {CHANGES_MAX} changes");
             pages.extend((!changes.is_empty()).then_some((after, changes)));
@@ -199,25 +228,22 @@ impl History {
         }
     }
 
-    /// The changes after `cursor`, from an indexer that has all of these blocks.
+    /// The changes after `cursor`, from an indexer that has reached `height`.
     async fn page(
         &self,
         url: &str,
         account: AccountId,
         cursor: Position,
-        heights: RangeInclusive<u64>,
+        height: u64,
     ) -> anyhow::Result<Page> {
         let (account, began) = (self.address_of(account), Instant::now());
         let list = format!("account/{account}?order=oldest&limit=100&cursor={cursor}");
         loop {
             let page: Page = self.get(url, &list).await?.context("it is not an indexer")?;
-            if page.height < *heights.end() {
+            if page.height < height {
                 ensure!(began.elapsed() < PATIENCE, "it is behind, at block {}", page.height);
                 sleep(LAG_POLL).await;
                 continue;
-            }
-            if let Some(gap) = page.gaps.iter().find(|it| it.last_height >= *heights.start()) {
-                bail!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
             }
             return Ok(page);
         }
@@ -226,11 +252,14 @@ impl History {
     /// The outcomes of the block that holds a request, unless nobody can prove them.
     pub async fn block_of(&self, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
         let mut answer = Ok(None);
-        for url in self.urls.iter() {
+        for url in self.urls() {
             match self.block_at(url, id).await {
                 Ok(None) => {}
                 Ok(found) => return Ok(found),
-                failure => answer = failure,
+                failure => {
+                    self.pass_over(url);
+                    answer = failure;
+                }
             }
         }
         answer

@@ -41,6 +41,8 @@ pub(crate) struct Findings {
     pub height: u64,
     pub time_ms: u64,
     pub balance: Amount,
+    pub balance_now: Amount,
+    /// How many of its present owners have signed.
     pub owners_signed: usize,
     pub owners_needed: usize,
     /// What Quay owes and what the vault holds, by the verifier's own count.
@@ -99,12 +101,18 @@ impl Reserves {
         let are_own = signers.iter().all(|key| policy.has_key(*key));
         ensure!(are_own, "it is signed by a key that was not the account's");
         let now = follower::download(&bridge.quay).await?;
+        // Nothing dates a signature, so a replaced key could sign a new challenge over an old block.
+        let present = bridge.quay.read_encoded(keys_of(self.account.id())).await?;
+        let (balance_now, policy) = self.decode(present.value)?;
+        let are_own = signers.iter().any(|key| policy.has_key(*key));
+        ensure!(are_own, "the keys that signed it have since been replaced; ask for a new proof");
         let header = &self.rows.head.header;
         Ok(Findings {
             account: self.account,
             height: header.height.0,
             time_ms: header.time_ms,
             balance,
+            balance_now,
             owners_signed: policy.owners.iter().filter(|it| signers.contains(it)).count(),
             owners_needed: policy.threshold.into(),
             vault: Sample::take_within(KEELCHAIN_PATIENCE, now.state(), &bridge.keelchain).await?,

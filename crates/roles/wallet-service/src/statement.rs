@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
+use indexer::history::Cause;
 use quay_state::AccountAddress;
 use serde::{Deserialize, Serialize};
 use time::{
@@ -41,6 +42,14 @@ pub(crate) struct Statement {
     pub before: Checkpoint,
     /// The first after it.
     pub after: Checkpoint,
+}
+
+/// What of a verified statement is on an indexer's word.
+pub(crate) struct Unproven {
+    /// Entries other than fees that have no proof of their own.
+    pub entries: usize,
+    /// The account's requests that no entry explains.
+    pub requests: u64,
 }
 
 /// The time from the start of `from` to the end of `to`. Each is a day in UTC, or a moment.
@@ -103,7 +112,7 @@ impl Statement {
     }
 
     /// Checks both certificates, proves the entries between them afresh, and compares every figure.
-    pub async fn verify(&self, bridge: &Bridge, history: &History) -> anyhow::Result<()> {
+    pub async fn verify(&self, bridge: &Bridge, history: &History) -> anyhow::Result<Unproven> {
         let (account, from, to) =
             (self.account.on(bridge.quay.network())?, &self.before, &self.after);
         from.verify(history, account).and_then(|()| to.verify(history, account))?;
@@ -111,20 +120,33 @@ impl Statement {
             && self.from_ms < self.to_ms
             && self.to_ms <= to.time_ms;
         ensure!(is_enclosed, "its certified balances don't enclose its period");
-        let all = Span { bridge, history, account, from, to, journal: None }.entries().await?;
+        let span = Span { bridge, history, account, from, to, journal: None };
+        let all = span.entries(None).await?;
         let [start, end] =
             [self.from_ms, self.to_ms].map(|at| all.partition_point(|it| it.time_ms < at));
         let balance_at = |place: usize| all[..place].last().map_or(from.balance, |it| it.balance);
-        let (stated, proven) = (self.entries.iter(), all[start..end].iter());
-        ensure!(
-            stated.map(Entry::public).eq(proven.map(Entry::public)),
-            "its entries are not Quay's"
-        );
+        ensure!(is_listed(&self.entries, &all[start..end]), "its entries are not Quay's");
         let figures = (self.opening_balance, (self.credits, self.debits), self.closing_balance);
         let proven = (balance_at(start), totals(&self.entries), balance_at(end));
         ensure!(figures == proven, "its balances or totals are not those of its entries");
-        Ok(())
+        let payments = all[start..end].iter().filter(|it| it.change != 0 && it.cause != Cause::Fee);
+        let entries = payments.filter(|it| !it.proven).count();
+        Ok(Unproven { entries, requests: span.doubt_of(&all).unlisted_requests })
     }
+}
+
+/// Whether `stated` is what `listed` has. It may leave out changes of nothing, and either side may have
+/// had a proof that the other lacks.
+fn is_listed(stated: &[Entry], listed: &[Entry]) -> bool {
+    let mut stated = stated.iter().map(Entry::public).peekable();
+    let is_whole = listed.iter().all(|listed| {
+        let has_details = listed.address.is_some();
+        let is_same = |it: &Entry| {
+            *it == Entry { proven: it.proven && has_details, ..listed.public() }.without_hearsay()
+        };
+        stated.next_if(is_same).is_some() || listed.change == 0
+    });
+    is_whole && stated.next().is_none()
 }
 
 fn totals(entries: &[Entry]) -> (u64, u64) {
@@ -135,6 +157,30 @@ fn totals(entries: &[Entry]) -> (u64, u64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn transfer(change: i64) -> Entry {
+        let entry = serde_json::json!({
+            "number": 0, "height": 1, "time_ms": 1, "cause": "transfer", "change": change,
+            "balance": 9, "fee": 0, "address": "a", "memo": "m", "proven": true,
+        });
+        serde_json::from_value(entry).unwrap()
+    }
+
+    #[test]
+    fn a_statement_may_leave_out_a_change_of_nothing_and_no_other() {
+        let [nothing, some] = [0, 5].map(|it| [transfer(it)]);
+        let both = [nothing.clone(), some.clone()].concat();
+        assert!(is_listed(&both, &both) && is_listed(&some, &both));
+        assert!(!is_listed(&nothing, &both) && !is_listed(&both, &some));
+    }
+
+    #[test]
+    fn a_statement_outlasts_the_proof_of_a_transfer_and_still_cannot_alter_it() {
+        let listed = [Entry { proven: false, ..transfer(5) }];
+        assert!(is_listed(&[transfer(5)], &listed));
+        assert!(is_listed(&[listed[0].clone().without_hearsay()], &[transfer(5)]));
+        assert!(!is_listed(&[Entry { memo: None, ..transfer(5) }], &listed));
+    }
 
     #[test]
     fn a_period_takes_in_the_whole_of_its_last_day() {

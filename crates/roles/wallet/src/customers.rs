@@ -41,6 +41,8 @@ pub struct StrayPayment {
 impl Customers {
     /// Customers' numbers are below this, as are those of a descriptor's keys.
     pub const INDEX_END: u32 = 1 << 31;
+    /// The wallet service keeps open each multiple of this that is below a number it has given.
+    pub const GAP_MAX: u32 = 1_000;
 
     /// The wallet that `descriptor` describes has the refund keys.
     pub fn new(account: AccountId, descriptor: Descriptor) -> Result<Self, Error> {
@@ -119,6 +121,30 @@ impl Bridge {
             .buffer_unordered(BATCHES_IN_FLIGHT)
             .try_fold(0, |sum, it| async move { Ok(sum + it) })
             .await
+    }
+
+    /// Whether any of these customers has an open address, under any roster.
+    pub async fn is_any_open(&self, customers: &Customers, indexes: &[u32]) -> Result<bool, Error> {
+        for roster in (0..=self.current_roster().await?.0).map(RosterId) {
+            let id = |index| quay_state::bridge::AddressId::of(roster, &customers.terms(index));
+            let keys = Vec::from_iter(indexes.iter().map(|it| keys::addresses(&id(*it))));
+            if self.quay.read_many(&keys).await?.value.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A number above those of all the customers that a wallet service has given an address.
+    pub async fn customers_end(&self, customers: &Customers) -> Result<u32, Error> {
+        let mut end = 1u32;
+        loop {
+            let next = (end + 1).next_multiple_of(Customers::GAP_MAX);
+            if !self.is_any_open(customers, &[end, next]).await? {
+                return Ok(end);
+            }
+            end = next;
+        }
     }
 
     /// Opening more would close the first of them.

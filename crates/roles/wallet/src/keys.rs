@@ -3,7 +3,7 @@
 use bip39::Mnemonic;
 use bitcoin::{
     Address, ScriptBuf,
-    bip32::{DerivationPath, Xpriv, Xpub},
+    bip32::{ChildNumber, DerivationPath, Xpriv, Xpub},
     key::{Keypair, Secp256k1},
     secp256k1::rand,
 };
@@ -29,6 +29,8 @@ pub struct Keys {
     pub descriptor: Descriptor,
     /// Missing if an outside wallet has it.
     keypair: Option<Keypair>,
+    /// The parent of that key and of customers' refund keys.
+    chain: Option<Xpriv>,
 }
 
 impl Keys {
@@ -53,17 +55,25 @@ impl Keys {
             account: AccountKey::from_seed(derive(QUAY_PATH).private_key.secret_bytes()),
             descriptor: descriptor.parse().expect("it has the form that is asked for"),
             keypair: Some(derive(&format!("{KEELCHAIN_ACCOUNT}/0/0")).to_keypair(&secp)),
+            chain: Some(derive(&format!("{KEELCHAIN_ACCOUNT}/0"))),
         }
     }
 
     /// The same Quay account, with an outside wallet's key on Keelchain.
     pub fn with_signer(self, descriptor: Descriptor) -> Self {
-        Self { descriptor, keypair: None, ..self }
+        Self { descriptor, keypair: None, chain: None, ..self }
     }
 
     /// The Keelchain key, unless an outside wallet has it.
     pub fn keypair(&self) -> Result<&Keypair, Error> {
         self.keypair.as_ref().ok_or(Error::OutsideSigner)
+    }
+
+    /// The refund key of the customer with this number.
+    pub fn keypair_at(&self, index: u32) -> Result<Keypair, Error> {
+        let (secp, chain) = (Secp256k1::signing_only(), self.chain.ok_or(Error::OutsideSigner)?);
+        let key = chain.derive_priv(&secp, &[ChildNumber::from(index)]);
+        Ok(key.expect("a hash is a valid key but once in 2^127 tries").to_keypair(&secp))
     }
 
     /// What this user's deposit addresses commit to.

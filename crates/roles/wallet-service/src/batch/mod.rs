@@ -1,6 +1,7 @@
 //! Spreadsheets: reading one of payouts, and writing those of results and statements.
 
 mod amounts;
+mod dates;
 mod exports;
 mod plan;
 mod sheet;

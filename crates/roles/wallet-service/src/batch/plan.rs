@@ -9,7 +9,10 @@ use quay_client::wall_clock_ms;
 use serde::Serialize;
 
 use super::sheet::{Row, refuse_lines};
-use crate::{account::Account, payouts::Outlook};
+use crate::{
+    account::Account,
+    payouts::{KeyRows, Outlook},
+};
 
 /// How many earlier payouts a new row is compared with.
 const PAYOUTS_COMPARED: u32 = 100_000;
@@ -49,6 +52,7 @@ impl Plan {
         rows: &mut [Row],
         account: &Account,
         outlook: &Outlook,
+        used: &KeyRows,
     ) -> anyhow::Result<Self> {
         let orders = rows.iter().map(|row| (row.key.clone(), row.order.clone())).collect();
         // In this order, a row that another run records meanwhile isn't taken for a repeat of itself.
@@ -63,6 +67,12 @@ impl Plan {
                 let (amount, to) = (coins(Amount::from_sat(payout.order.amount)), &payout.order.to);
                 let fault = || format!("its id belongs to another payout, of {amount} to {to}");
                 faults.extend((!is_repeated).then(|| (*line, fault())));
+                plan.seen_before += 1;
+                continue;
+            }
+            if used.get(key).is_some() {
+                let is_taken = used.is_taken(key, order, account.bridge.quay.network());
+                faults.extend(is_taken.then(|| (*line, "its id belongs to another payout".into())));
                 plan.seen_before += 1;
                 continue;
             }

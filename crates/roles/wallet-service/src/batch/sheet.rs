@@ -5,14 +5,12 @@ use std::{collections::HashMap, fs::File, io::Read, path::Path};
 use anyhow::{Context, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 
-use super::amounts::coins_in;
+use super::{amounts::coins_in, dates::is_like_a_date};
 use crate::payouts::{Order, canonical_key, check_name};
 
 const BYTES_MAX: u64 = 64 << 20;
 const ROWS_MAX: usize = 100_000;
 const DELIMITERS: [u8; 3] = *b",;\t";
-const MONTHS: [&str; 12] =
-    ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
 /// A spreadsheet keeps this many digits of a number.
 const DIGITS_KEPT: usize = 15;
 
@@ -129,8 +127,11 @@ impl Columns {
     }
 
     fn order_in(&self, record: &StringRecord) -> anyhow::Result<Order> {
+        // The comma in an amount with no quotes adds a cell, and the one that it pushes out may be empty.
+        let is_split = record.len() > self.count
+            && record[self.coins + 1].starts_with(|it: char| it.is_ascii_digit());
         ensure!(
-            record.iter().skip(self.count).all(str::is_empty),
+            !is_split && record.iter().skip(self.count).all(str::is_empty),
             "it has more cells than the first line; a cell with a comma in it needs quotes"
         );
         // A quote that is never closed takes every later row into its cell.
@@ -165,11 +166,9 @@ fn key_of(id: &str) -> anyhow::Result<String> {
         return Ok(digits);
     }
     let is_number = id.replace(',', ".").parse::<f64>().is_ok() && id.contains(['.', ',', '+']);
-    let is_day = |(day, month)| is_digits(day) && MONTHS.contains(&month);
-    let is_date = id.split('/').all(is_digits)
-        || id
-            .split_once('-')
-            .is_some_and(|(one, other)| is_day((one, other)) || is_day((other, one)));
-    ensure!(!is_number && !is_date, "a spreadsheet may have rewritten the id {id}; {AS_TEXT}");
+    ensure!(
+        !is_number && !is_like_a_date(id),
+        "a spreadsheet may have rewritten the id {id}; {AS_TEXT}"
+    );
     Ok(id.to_owned())
 }

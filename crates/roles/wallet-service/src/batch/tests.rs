@@ -61,6 +61,7 @@ fn a_file_that_could_be_misread_is_refused_with_its_cause() {
         (&b""[..], "no rows"),
         (b"id,address,coins\n,,\n", "no rows"),
         (b"id,address,coins,Coins\na,x,0.01,0.5", "two columns named coins"),
+        (b"id,address,coins,memo\na,x,2,500,", "needs quotes"),
         (b"id,address,amount\na,x,1", "no column named coins"),
         (b"id,address,coins,note\na,x,1,\"open\nb,y,2,\n", "close its quotes"),
         (b"\xff\xfei\0d\0", "CSV UTF-8"),
@@ -79,5 +80,17 @@ fn an_amount_is_exact_or_refused() {
     assert_eq!(units("0,125", b';'), Some(12_500_000));
     for cell in ["1.500", "1,500", "1,000.5", "1 000", "-1", "1E-09", "1E400", "$5", "5%", "all"] {
         assert_eq!(units(cell, b';'), None, "{cell}");
+    }
+}
+
+#[test]
+fn an_id_that_is_a_date_in_any_language_is_refused() {
+    let with_id = |id| read(format!("id;address;coins\n{id};x;1"));
+    let dates = "2027-01-05,05.01.2027,6-1-2027,2027-1-7,1-2,10-2027,01. Feb,Okt 27,03-janv,04-ene";
+    for id in dates.split(',') {
+        assert!(with_id(id).unwrap_err().contains("a spreadsheet"), "{id}");
+    }
+    for id in ["INV-8", "2027-001", "2027-45", "D2027-01-05", "1-2-3-4", "march-order-7"] {
+        assert!(with_id(id).is_ok(), "{id}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::Context as _;
@@ -13,9 +13,9 @@ use wallet::{Bridge, Keys, Public, cli::WalletFile};
 
 use crate::{
     account::Account,
-    database::json,
+    database::{Database, json},
     history::History,
-    payouts::{Outlook, Sender},
+    payouts::{Outlook, Sender, check_unkeyed_payouts},
 };
 
 const UNREACHABLE: &str = "can't reach Quay; is the bridge running?";
@@ -27,6 +27,8 @@ pub(super) struct Context {
     pub json: bool,
     pub yes: bool,
     pub again: u8,
+    /// The one that the command has opened, to be closed as it ends.
+    pub database: OnceLock<Database>,
 }
 
 impl Context {
@@ -65,7 +67,7 @@ pub(super) struct Place {
 impl Place {
     /// Opens the account, and says where its database is. The name leaves out the wallet's, so that a
     /// rotated key finds the same one, and the network's, so that a refounded bridge is refused and
-    /// doesn't quietly start with no keys.
+    /// doesn't quietly start with no references.
     pub async fn open(
         &self,
         context: &Context,
@@ -77,6 +79,7 @@ impl Place {
         let wallet = context.wallet.canonicalize().unwrap_or(context.wallet.clone());
         let file = self.database.clone().unwrap_or(wallet.with_file_name(name));
         let account = Account::open(public, id, &file).await?;
+        context.database.get_or_init(|| account.database.clone());
         account.bridge.quay.refresh().await.context(UNREACHABLE)?;
         Ok((account, file))
     }
@@ -86,10 +89,10 @@ impl Place {
 pub(super) struct Paying {
     #[command(flatten)]
     pub place: Place,
-    /// Go on although the database lacks this many of the account's payouts. Their keys will count as
-    /// new ones.
-    #[arg(long, value_name = "COUNT")]
-    lost_payouts: Option<u64>,
+    /// Go on although the database lacks payouts from before version 4 of Quay's rules. Quay doesn't
+    /// have their keys, so each would be paid again if it were sent.
+    #[arg(long)]
+    forget_old_keys: bool,
 }
 
 impl Paying {
@@ -99,8 +102,8 @@ impl Paying {
         account: &Account,
         keys: &Keys,
     ) -> anyhow::Result<(Arc<Sender>, Outlook)> {
-        let Account { bridge, history, journal, address, .. } = account.clone();
-        journal.check_current(&bridge.quay, address.id(), self.lost_payouts).await??;
+        let Account { bridge, history, journal, address, database, .. } = account.clone();
+        check_unkeyed_payouts(&database, &bridge.quay, address.id(), self.forget_old_keys).await?;
         let outlook = Outlook::read(&bridge.quay, address.id()).await?;
         outlook.check_key(keys.account.public_key())?;
         Ok((Sender::new(keys.account.clone(), bridge, history, journal), outlook))

@@ -52,7 +52,7 @@ pub async fn run(arguments: Arguments<Command>) -> anyhow::Result<()> {
             return wallet::cli::run(arguments).await;
         }
     };
-    let context = Context { wallet, network, json, yes, again };
+    let context = Context { wallet, network, json, yes, again, database: <_>::default() };
     let done = async {
         anyhow::ensure!(
             id.is_none() && unsigned.unsigned.is_none(),
@@ -66,5 +66,9 @@ pub async fn run(arguments: Arguments<Command>) -> anyhow::Result<()> {
             Business::Verify(it) => it.run(&context).await,
         }
     };
-    done.await.inspect_err(|error| context.print_json(&json!({ "error": format!("{error:#}") })))
+    let mut done = done.await;
+    if let Some(database) = context.database.get() {
+        done = done.and(database.close().await);
+    }
+    done.inspect_err(|error| context.print_json(&json!({ "error": format!("{error:#}") })))
 }

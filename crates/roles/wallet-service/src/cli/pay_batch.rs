@@ -10,7 +10,7 @@ use wallet::cli::{confirm, parse_coins};
 use super::context::{Context, Paying};
 use crate::{
     batch::{Plan, read_rows, write_results},
-    payouts::{Conflict, Order, Origin, PayoutState, Sender, track},
+    payouts::{Conflict, KeyRows, Order, Origin, PayoutState, Sender, track},
 };
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
@@ -43,7 +43,12 @@ impl PayBatch {
         let keys = context.keys()?;
         let (account, _) = self.paying.place.open(context, public, keys.account.id()).await?;
         let (sender, outlook) = self.paying.sender(&account, &keys).await?;
-        let plan = Plan::of(&mut rows, &account, &outlook).await.with_context(unpaid)?;
+        let (journal, keys) =
+            (&account.journal, Vec::from_iter(rows.iter().map(|it| it.key.clone())));
+        let used = KeyRows::read(&account.bridge, account.address.id(), &keys)
+            .await
+            .with_context(unpaid)?;
+        let plan = Plan::of(&mut rows, &account, &outlook, &used).await.with_context(unpaid)?;
         if self.dry_run {
             context.print(&plan.to_string(), &plan);
             return Ok(());
@@ -56,11 +61,10 @@ impl PayBatch {
         let orders = rows.iter().map(|row| (row.id.clone(), row.order.clone())).collect();
         let taken =
             |Conflict(ids)| anyhow!("other payouts have just taken the ids {}", ids.join(", "));
-        let (journal, keys) =
-            (&account.journal, Vec::from_iter(rows.iter().map(|it| it.key.clone())));
         journal.accept(orders, Origin::File).await?.map_err(taken).with_context(unpaid)?;
+        used.settle(journal, &account.bridge).await?;
         sender.send(keys.clone()).await?;
-        show_progress(&sender, &keys).await;
+        let sent = show_progress(&sender, &keys).await;
 
         let is_unknown =
             journal.payouts(&keys).await?.iter().any(|it| it.state == PayoutState::Unknown);
@@ -76,7 +80,8 @@ impl PayBatch {
         let summary =
             format!("{}; each row's result is in {}", tally.join(", "), results.display());
         let is_made = |it: &PayoutState| matches!(it, PayoutState::Accepted | PayoutState::Paid);
-        ensure!(counts.keys().all(is_made), "not every row was paid: {summary}");
+        let why = sent.err().map(|it| format!(", since {it}")).unwrap_or_default();
+        ensure!(counts.keys().all(is_made), "not every row was paid{why}: {summary}");
         context.print(&summary, &json!({ "plan": plan, "rows": counts, "results": results }));
         Ok(())
     }
@@ -100,8 +105,8 @@ fn agree_to(plan: &Plan, context: &Context) -> anyhow::Result<()> {
     if plan.pays_anything() && !context.yes { confirm() } else { Ok(()) }
 }
 
-/// Returns once Quay has answered for every row.
-async fn show_progress(sender: &Sender, keys: &[String]) {
+/// Returns once Quay has answered for every row, or the rest can't be sent.
+async fn show_progress(sender: &Sender, keys: &[String]) -> anyhow::Result<()> {
     let mut shown = String::new();
     while tokio::time::timeout(PROGRESS_EVERY, sender.wait_for(keys)).await.is_err() {
         let (left, trouble) = sender.progress();
@@ -111,5 +116,7 @@ async fn show_progress(sender: &Sender, keys: &[String]) {
             eprintln!("{line}");
             shown = line;
         }
+        sender.check_key().await?;
     }
+    Ok(())
 }

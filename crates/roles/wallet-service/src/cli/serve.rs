@@ -93,7 +93,7 @@ impl Serve {
         let serving =
             tokio::spawn(node_runtime::serve_with(listener, certificate, routes, shutdown));
         tokio::select! {
-            error = service.work() => Err(error),
+            never = service.work() => match never {},
             stopped = serving => Ok(stopped?),
         }
     }

@@ -34,18 +34,29 @@ impl Arguments {
 
 async fn statement(statement: Statement, context: &Context) -> anyhow::Result<()> {
     let (bridge, history) = context.connect().await?;
-    statement.verify(&bridge, &history).await?;
+    let unproven = statement.verify(&bridge, &history).await?;
+    let mut doubts = String::new();
+    if let count @ 1.. = unproven.entries {
+        doubts +=
+            &format!("\n{count} of them have no proof of their own, and are on an indexer's word.");
+    }
+    if let count @ 1.. = unproven.requests {
+        doubts += &format!(
+            "\nNo entry shows {count} of the account's requests. That they moved nothing is on an indexer's word."
+        );
+    }
     let Statement { account, from_ms, to_ms, opening_balance, closing_balance, .. } = statement;
     let [opening, closing] = [opening_balance, closing_balance].map(Amount::from_sat).map(coins);
     let (from, to, entries) = (date_of(from_ms), date_of(to_ms), statement.entries.len());
     context.print(
         &format!(
             "Verified: {account} went from {opening} at {from} to {closing} at {to}, by {entries} \
-             entries.\nTheir references and keys are on its owner's word."
+             entries.\nTheir numbers, references and keys are on its owner's word.{doubts}"
         ),
         &json!({
             "account": account, "from_ms": from_ms, "to_ms": to_ms, "entries": entries,
             "opening_balance": opening_balance, "closing_balance": closing_balance,
+            "unproven_entries": unproven.entries, "unlisted_requests": unproven.requests,
         }),
     );
     Ok(())
@@ -68,7 +79,7 @@ async fn reserves(proof: Reserves, context: &Context) -> anyhow::Result<()> {
         "Quay owes {owed}, and the vault holds only {held}"
     );
     let text = format!(
-        "Verified: {} held {} at {}, after Quay's block {}.\n\
+        "Verified: {} held {} at {}, after Quay's block {}. It now holds {}.\n\
          Its owners signed the challenge {:?}.\n\
          The vault now holds {held} on Keelchain, for the {owed} that Quay owes. It still has {} of the \
          {} outputs that the proof lists.",
@@ -76,6 +87,7 @@ async fn reserves(proof: Reserves, context: &Context) -> anyhow::Result<()> {
         coins(it.balance),
         date_of(it.time_ms),
         it.height,
+        coins(it.balance_now),
         it.challenge,
         it.outputs_still_held,
         it.outputs_listed,

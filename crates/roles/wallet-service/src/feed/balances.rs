@@ -21,6 +21,22 @@ pub(super) fn bring_forward_old_credit(changes: &mut [Change]) {
     }
 }
 
+/// An indexer lists a block's changes by kind, so a debit may come before the credit that paid for it.
+/// Such a block's credits go first here. Any other keeps its order, and so its entries' numbers.
+pub(super) fn put_needed_credits_first(opening: u64, changes: &mut [Change]) {
+    let mut balance = i128::from(opening);
+    for block in changes.chunk_by_mut(|one, other| one.height == other.height) {
+        let mut is_overdrawn = false;
+        for change in &*block {
+            balance += i128::from(change.change);
+            is_overdrawn |= balance < 0;
+        }
+        if is_overdrawn {
+            block.sort_by_key(|it| it.change < 0);
+        }
+    }
+}
+
 /// The balance after each change. It fails unless they lead from one checkpoint to the other, in
 /// order of time, with none listed twice.
 pub(super) fn running_balances(
@@ -50,6 +66,22 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_debit_follows_the_credit_in_its_block_only_if_it_needs_that() {
+        let balances_from = |balance| {
+            let listed = [-3, 3].map(|change| {
+                json!({ "cursor": "2-1", "height": 2, "time_ms": 0, "change": change,
+                        "cause": "adjustment", "kind": "adjustment" })
+            });
+            let mut changes: Vec<Change> = serde_json::from_value(json!(listed)).unwrap();
+            let mut ends = Checkpoint::default();
+            ends.balance = balance;
+            put_needed_credits_first(balance, &mut changes);
+            running_balances(&ends, &changes, &ends).unwrap()
+        };
+        assert_eq!([2, 3].map(balances_from), [[5, 2], [0, 3]]);
+    }
 
     #[test]
     fn a_balance_from_before_the_upgrade_is_credited_before_it_is_spent() {

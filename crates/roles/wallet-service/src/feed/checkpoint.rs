@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use quay_proof::ProvenRead;
-use quay_state::{Account, AccountId, keys};
+use quay_state::{Account, AccountId, codec, keys};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -38,6 +38,15 @@ impl Checkpoint {
         let shown = self.proof.clone().map(|proof| Self::shown_by(proof, history, account));
         ensure!(shown.transpose()?.unwrap_or_default() == *self, "a balance is not the proven one");
         Ok(())
+    }
+
+    /// How many nonces the account has spent since `earlier`, at least.
+    pub(super) fn requests_since(&self, earlier: &Self) -> u64 {
+        let spent = |it: &Self| {
+            let row = it.proof.as_ref()?.values.first()?.value.as_ref()?;
+            Some(codec::decode::<Account>(row).ok()?.nonces.count())
+        };
+        spent(self).unwrap_or(0).saturating_sub(spent(earlier).unwrap_or(0))
     }
 
     /// Whether the balance and the spent nonces are the same. Nothing has then been paid out, and so

@@ -45,10 +45,18 @@ pub(crate) struct Entry {
     pub proven: bool,
     /// Of a deposit's address, for finding its reference.
     #[serde(skip)]
-    pub(super) terms: Option<Digest>,
+    pub terms: Option<Digest>,
 }
 
 impl Entry {
+    /// It without what only a proof would show, if it has none.
+    pub fn without_hearsay(self) -> Self {
+        if self.proven || self.cause == Cause::Fee {
+            return self;
+        }
+        Self { fee: 0, address: None, memo: None, reference: None, payout: None, ..self }
+    }
+
     /// What of it Quay and its indexers can confirm.
     pub fn public(&self) -> Self {
         Self { number: 0, reference: None, payout: None, terms: None, ..self.clone() }

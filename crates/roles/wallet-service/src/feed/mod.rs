@@ -1,11 +1,12 @@
 //! The append-only list of an account's credits and debits.
 //!
 //! It grows from one *checkpoint*, a balance under the sequencers' certificate, to the next. An indexer
-//! lists the changes in between. They are added only if each payment has a proof, and together they
-//! make up the difference to the unit.
+//! lists the changes in between. They are added only if together they make up the difference to the
+//! unit, and each payment has a proof unless no indexer keeps one.
 
 mod balances;
 mod checkpoint;
+mod doubt;
 mod entry;
 mod proving;
 mod stored;

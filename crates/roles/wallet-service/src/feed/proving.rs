@@ -10,16 +10,19 @@ use quay_state::{
     AccountAddress, AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
     bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
 };
+use sqlx::query_scalar;
 use wallet::Bridge;
 
 use super::{
-    balances::{bring_forward_old_credit, running_balances},
+    balances::{bring_forward_old_credit, put_needed_credits_first, running_balances},
     checkpoint::Checkpoint,
+    doubt::Doubt,
     entry::{Entry, terms_id},
 };
 use crate::{
+    database::{Database, json},
     history::{CALLS_AT_ONCE, Change, History, Subject, Transfer},
-    payouts::{Journal, Payout, PayoutState},
+    payouts::{Journal, KeyRows, Payout, PayoutState},
 };
 
 /// The blocks after one checkpoint, up to and with another.
@@ -45,29 +48,49 @@ struct Evidence {
 }
 
 impl Span<'_> {
-    /// Its entries, not yet numbered. An indexer could pass a payment off as an adjustment, so the list
-    /// with the least unproven credit is taken.
-    pub async fn entries(&self) -> anyhow::Result<Vec<Entry>> {
-        let unproven = |entries: &[Entry]| -> i128 {
-            entries.iter().filter(|it| !it.proven).map(|it| i128::from(it.change.max(0))).sum()
-        };
+    /// Its entries, not yet numbered. An indexer could pass a payment off as an adjustment, or hide two
+    /// that cancel out, so the list that leaves least in doubt is taken. It must repeat nothing in `feed`.
+    pub async fn entries(&self, feed: Option<&Database>) -> anyhow::Result<Vec<Entry>> {
         let mut best = Err(anyhow!("the network file names no indexer"));
-        for url in self.history.urls.iter() {
-            let listed = self.listed_by(url).await;
-            best = match (best, listed.with_context(|| format!("can't use the indexer {url}"))) {
-                (_, Ok(new)) if unproven(&new) == 0 => return Ok(new),
-                (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| unproven(it))),
+        for url in self.history.urls() {
+            let listed = async {
+                let entries = self.listed_by(url).await?;
+                if let Some(feed) = feed {
+                    check_new(feed, self.from.height, &entries).await?;
+                }
+                anyhow::Ok((self.doubt_of(&entries), entries))
+            };
+            best = match (
+                best,
+                listed.await.with_context(|| format!("can't use the indexer {url}")),
+            ) {
+                (_, Ok((doubt, new))) if doubt == Doubt::default() => return Ok(new),
+                (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| it.0)),
                 (Ok(old), Err(_)) => Ok(old),
                 (Err(_), new) => new,
             };
         }
-        best
+        best.map(|(_, entries)| entries)
+    }
+
+    pub fn doubt_of(&self, entries: &[Entry]) -> Doubt {
+        Doubt::of(entries, self.to.requests_since(self.from))
     }
 
     async fn listed_by(&self, url: &str) -> anyhow::Result<Vec<Entry>> {
         let heights = self.from.height + 1..=self.to.height;
-        let mut changes = self.history.changes(url, self.account, heights).await?;
+        let (changes, gap) = self.history.changes(url, self.account, heights).await?;
+        let Some(gap) = gap else { return self.prove_all(changes).await };
+        // Blocks that it lacks don't matter if its list explains the balance and the spent nonces.
+        let lacks = || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
+        let entries = self.prove_all(changes).await.with_context(lacks)?;
+        ensure!(self.doubt_of(&entries).unlisted_requests == 0, lacks());
+        Ok(entries)
+    }
+
+    async fn prove_all(&self, mut changes: Vec<Change>) -> anyhow::Result<Vec<Entry>> {
         bring_forward_old_credit(&mut changes);
+        put_needed_credits_first(self.from.balance, &mut changes);
         let balances = running_balances(self.from, &changes, self.to)?;
         let evidence = &self.gather(&changes).await?;
         let mut entries = Vec::with_capacity(changes.len());
@@ -96,7 +119,7 @@ impl Span<'_> {
         let (deposits, withdrawals) =
             tokio::try_join!(self.history.deposits(&outpoints), self.history.withdrawals(&ids))?;
         let payouts = match self.journal {
-            Some(journal) => journal.by_request(&requests).await?,
+            Some(journal) => self.payouts_of(journal, changes, &requests).await?,
             None => HashMap::new(),
         };
         Ok(Evidence {
@@ -106,6 +129,24 @@ impl Span<'_> {
             transfers: self.accepted_transfers(changes, &payouts).await?,
             payouts,
         })
+    }
+
+    /// A debit that the journal doesn't know may be one of its payouts that another copy has made.
+    async fn payouts_of(
+        &self,
+        journal: &Journal,
+        changes: &[Change],
+        requests: &[RequestId],
+    ) -> anyhow::Result<HashMap<RequestId, Payout>> {
+        let payouts = journal.by_request(requests).await?;
+        let debits = changes.iter().filter(|it| it.change < 0 && it.cause != Cause::Fee);
+        if debits.filter_map(|it| it.subject.names().1).all(|id| payouts.contains_key(&id)) {
+            return Ok(payouts);
+        }
+        let rows =
+            KeyRows::read(self.bridge, self.account, &journal.unsettled_keys().await?).await?;
+        rows.settle(journal, self.bridge).await?;
+        journal.by_request(requests).await
     }
 
     async fn accepted_transfers(
@@ -185,8 +226,10 @@ impl Span<'_> {
             _ => anyhow::bail!("its cause doesn't fit its kind"),
         }
         // Proofs from before the feed began may be gone for good, as are those of retired sequencers.
+        // So may a transfer's, which the archive doesn't have.
         let believed_from = self.history.quay.succession().believed_from().0;
-        ensure!(entry.proven || self.from.height < believed_from.max(1), "nobody proves it");
+        let may_be_gone = cause == Cause::Transfer || self.from.height < believed_from.max(1);
+        ensure!(entry.proven || may_be_gone, "nobody proves it");
         if let Some(payout) = payout.filter(|it| entry.address.as_ref() == Some(&it.order.to)) {
             entry.payout = Some(payout.key.clone());
             entry.reference.clone_from(&payout.order.reference);
@@ -220,8 +263,9 @@ impl Span<'_> {
             return Ok(());
         }
         ensure!(request.id() == transfer.request, "that transfer is not what its request says");
-        if !is_paid_at(evidence.payouts.get(&transfer.request), entry.height) {
-            let Some(made) = evidence.transfers.get(&transfer.request) else { return Ok(()) };
+        entry.proven = is_paid_at(evidence.payouts.get(&transfer.request), entry.height);
+        if let Some(made) = evidence.transfers.get(&transfer.request) {
+            entry.proven = true;
             ensure!(
                 *made == (entry.height, entry.time_ms),
                 "that transfer was made at another time"
@@ -232,7 +276,7 @@ impl Span<'_> {
         let moved = units(amount) * (i64::from(is_in) - i64::from(is_out));
         ensure!((is_in || is_out) && entry.change == moved - entry.fee, OTHER_AMOUNT);
         let other = self.history.address_of(if is_out { to } else { from });
-        (entry.address, entry.proven) = (Some(other.to_string()), true);
+        entry.address = Some(other.to_string());
         entry.memo = Some(memo.clone()).filter(|it| !it.is_empty());
         Ok(())
     }
@@ -282,6 +326,20 @@ impl Span<'_> {
         (entry.address, entry.proven) = (Some(address.to_string()), true);
         Ok(())
     }
+}
+
+/// Fails if the feed had any of these by `height`. A true proof can be shown twice.
+async fn check_new(feed: &Database, height: u64, entries: &[Entry]) -> anyhow::Result<()> {
+    let select = "SELECT entries.id FROM json_each(?) AS listed \
+            CROSS JOIN entries ON cause = listed.value ->> 0 AND entries.id = listed.value ->> 1 \
+        WHERE body ->> 'height' <= ?";
+    let names = json(&Vec::from_iter(entries.iter().map(|it| (it.cause, &it.id))));
+    let known: Option<String> = query_scalar(select)
+        .bind(names)
+        .bind(height.cast_signed())
+        .fetch_optional(&feed.readers)
+        .await?;
+    known.map_or(Ok(()), |id| Err(anyhow::anyhow!("it lists {id} a second time")))
 }
 
 const OTHER_AMOUNT: &str = "Quay proves another amount";

@@ -57,7 +57,13 @@ impl Feed {
                 return self.settle_unknown_payouts().await;
             }
             let span = Span { bridge, history, account, from, to, journal: Some(journal) };
-            let entries = if to.has_row_of(from) { Vec::new() } else { span.entries().await? };
+            let listed = match to.has_row_of(from) {
+                true => Vec::new(),
+                false => span.entries(Some(&self.database)).await?,
+            };
+            // A change of nothing leaves the row as it was, so only some copies would ever see it.
+            let changes = listed.into_iter().filter(|it| it.change != 0);
+            let entries = changes.map(Entry::without_hearsay).collect();
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
@@ -220,7 +226,9 @@ async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow
         let mut insert = QueryBuilder::new("INSERT OR FAIL INTO entries ");
         insert.push_values(entries, |mut row, it| {
             row.push_bind(clamped(it.number)).push_bind(clamped(it.time_ms));
-            row.push_bind(json(&it.cause).trim_matches('"').to_owned()).push_bind(&it.id);
+            row.push_bind(json(&it.cause).trim_matches('"').to_owned());
+            // An id that is on an indexer's word must not keep out a later entry that proves it.
+            row.push_bind(it.id.as_ref().filter(|_| it.proven));
             row.push_bind(it.request.map(|id| id.to_string())).push_bind(&it.reference);
             row.push_bind(json(it));
         });

@@ -1,5 +1,7 @@
 //! Making payouts, and looking them up.
 
+use std::{collections::HashSet, time::Duration};
+
 use axum::{Extension, Json, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -9,7 +11,12 @@ use super::{
     problem::{Answer, Body, Code, Path, Problem, Query, at_most},
     service::{ITEMS_MAX, Service, Shared, page_size, patience},
 };
-use crate::payouts::{Conflict, Order, Origin, Payout, PayoutState, check_name};
+use crate::payouts::{
+    Conflict, KeyRows, Order, Origin, Payout, PayoutState, canonical_key, check_name,
+};
+
+/// How long a call waits for Quay to say whether its keys are new.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -99,10 +106,18 @@ async fn make(
     };
     let (keys, patience) =
         (Vec::from_iter(orders.iter().map(|it| it.key.clone())), patience(waiting.wait_s)?);
-    let orders = orders.into_iter().map(check).collect::<Result<_, _>>()?;
-    let payouts = journal.accept(orders, Origin::Api).await?.map_err(|Conflict(keys)| {
+    let orders: Vec<_> = orders.into_iter().map(check).collect::<Result<_, _>>()?;
+    let reused = |keys: Vec<String>| {
         Problem::new(Code::KeyReused, format!("these keys name other payouts: {}", keys.join(", ")))
-    })?;
+    };
+    let rows = rows_of_new(service, &keys).await?;
+    let taken = orders.iter().filter(|(key, it)| rows.is_taken(key, it, bridge.quay.network()));
+    let taken = Vec::from_iter(taken.map(|(key, _)| key.clone()));
+    if !taken.is_empty() {
+        return Err(reused(taken));
+    }
+    let payouts = journal.accept(orders, Origin::Api).await?.map_err(|Conflict(it)| reused(it))?;
+    rows.settle(journal, bridge).await?;
     if payouts.iter().all(|it| it.state != PayoutState::Pending) {
         return Ok(payouts);
     }
@@ -111,7 +126,25 @@ async fn make(
     Ok(journal.payouts(&keys).await?)
 }
 
+/// The rows of those keys that the database knows nothing sure of. Payouts are taken while Quay is
+/// down too, and the sender then reads their rows.
+async fn rows_of_new(service: &Service, keys: &[String]) -> anyhow::Result<KeyRows> {
+    let account = &service.account;
+    let known = account.journal.payouts(keys).await?.into_iter();
+    let known = known.filter(|it| !matches!(it.state, PayoutState::Unknown | PayoutState::Stopped));
+    let known: HashSet<_> = known.map(|it| canonical_key(&it.key)).collect();
+    let new = Vec::from_iter(keys.iter().filter(|it| !known.contains(&canonical_key(it))).cloned());
+    let rows = KeyRows::read(&account.bridge, account.address.id(), &new);
+    Ok(tokio::time::timeout(LOOK_PATIENCE, rows)
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .unwrap_or_default())
+}
+
 /// One payout, by its idempotency key.
+///
+/// A key that only Quay has, as after a restore, gets 409.
 #[utoipa::path(
     get,
     path = "/v1/payouts/{key}",
@@ -119,13 +152,22 @@ async fn make(
     responses((status = 200, body = Payout), (status = "default", body = Problem)),
 )]
 pub(super) async fn payout(service: Shared, Path(key): Path<String>) -> Answer<Payout> {
-    let found = service.account.journal.payouts(&[key]).await?.pop();
-    found.map(Json).ok_or_else(|| Problem::new(Code::NotFound, "no payout has that key"))
+    let (account, keys) = (&service.account, [key]);
+    if let Some(found) = account.journal.payouts(&keys).await?.pop() {
+        return Ok(Json(found));
+    }
+    Err(match KeyRows::read(&account.bridge, account.address.id(), &keys).await?.get(&keys[0]) {
+        None => Problem::new(Code::NotFound, "no payout has that key"),
+        Some(_) => Problem::new(
+            Code::KeyReused,
+            "Quay has settled that key, and this database lacks its order; send the order again",
+        ),
+    })
 }
 
-/// Stops sending a `pending` payout, and does nothing to any other.
+/// Closes the key of a `pending` or `stopped` payout on Quay, and does nothing to any other.
 ///
-/// It becomes `failed` once its request has expired, within 2 minutes. Until then it may still be paid.
+/// It becomes `failed` once Quay has done so, unless a request that was on its way is quicker.
 #[utoipa::path(
     post,
     path = "/v1/payouts/{key}/cancel",

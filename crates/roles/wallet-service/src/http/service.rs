@@ -1,9 +1,9 @@
 //! What the routes share, and the work that goes on between calls.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::problem::{Problem, at_most};
 use crate::{
@@ -13,6 +13,8 @@ use crate::{
 };
 
 const DUTY_PAUSE: Duration = Duration::from_millis(500);
+/// A duty that takes longer than this counts as a problem until it ends.
+const DUTY_PATIENCE: Duration = Duration::from_secs(60);
 const RENEWAL_EVERY: Duration = Duration::from_secs(3_600);
 const PAYOUTS: &str = "payouts";
 const WAIT_S_MAX: u64 = 30;
@@ -40,9 +42,9 @@ impl Service {
         duties.into_iter().chain(held_up).map(|(duty, why)| format!("{duty}: {why}")).collect()
     }
 
-    /// Does its duties. It ends only if another database has begun to pay from the account.
-    pub async fn work(&self) -> anyhow::Error {
-        let Account { bridge, history, journal, feed, address, .. } = &self.account;
+    /// Does its duties.
+    pub async fn work(&self) -> Infallible {
+        let Account { bridge, history, journal, feed, .. } = &self.account;
         let (mut tracked_at, mut renewed) = (None, None);
         let follow = self.keep_doing("feed", async || feed.catch_up().await);
         let send = self.keep_doing(PAYOUTS, async || match &self.sender {
@@ -71,21 +73,7 @@ impl Service {
             }
             Ok(())
         });
-        let fence = async {
-            loop {
-                if self.sender.is_some()
-                    && let Ok(Err(behind)) =
-                        journal.check_current(&bridge.quay, address.id(), None).await
-                {
-                    return behind;
-                }
-                sleep(DUTY_PAUSE).await;
-            }
-        };
-        tokio::select! {
-            behind = fence => behind,
-            (never, ..) = async { tokio::join!(follow, send, track, renew) } => match never {},
-        }
+        tokio::join!(follow, send, track, renew).0
     }
 
     async fn keep_doing(
@@ -94,7 +82,17 @@ impl Service {
         mut duty: impl AsyncFnMut() -> anyhow::Result<()>,
     ) -> Infallible {
         loop {
-            match duty().await.map_err(|error| format!("{error:#}")) {
+            let mut doing = pin!(duty());
+            let done = match timeout(DUTY_PATIENCE, &mut doing).await {
+                Ok(done) => done,
+                Err(_) => {
+                    let why = format!("it has been busy for over {} s", DUTY_PATIENCE.as_secs());
+                    tracing::warn!(duty = name, "{why}");
+                    self.problems.lock().entry(name).or_insert(why);
+                    doing.await
+                }
+            };
+            match done.map_err(|error| format!("{error:#}")) {
                 Ok(()) if self.problems.lock().remove(name).is_some() => {
                     tracing::info!(duty = name, "it works again");
                 }

@@ -1,28 +1,20 @@
 //! The payouts on disk. Changes that come close together share a transaction, and so one sync.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    iter::successors,
-};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, anyhow};
-use quay_client::{Client, wall_clock_ms};
-use quay_state::{AccountId, Nonce, RequestId};
+use quay_client::wall_clock_ms;
+use quay_state::{Nonce, RequestId};
 use sqlx::{SqliteExecutor, query, query_as, query_scalar};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
     order::{Order, canonical_key},
-    record::{Origin, Payout, PayoutState, Record},
+    payout::{Payout, PayoutState},
+    record::{Origin, Record},
 };
 use crate::database::{BODIES_A_ROW, Database, json, parse_all, parse_joined};
 
-/// Every journal counts its nonces up from here, above where other clients start and below
-/// [`Nonce::OWNERS`]. So Quay's row for the account shows whether some other journal has gone further.
-const FIRST_NONCE: u64 = 5 << 50;
-const NONCES_END: Nonce = Nonce(FIRST_NONCE + (1 << 32));
-/// More than a lost journal can have had on their way.
-const NONCES_SKIPPED: u64 = 1 << 20;
 const CHANGES_A_COMMIT_MAX: usize = 4_096;
 
 /// Keys that already name other payouts.
@@ -85,14 +77,18 @@ impl Journal {
             let (mut payouts, mut taken) = (Vec::new(), Vec::new());
             for (key, order) in orders {
                 let name = canonical_key(&key);
-                let record = match records.get(&name).filter(|it| !it.gives_way_to(origin)) {
-                    Some(known) => known,
-                    None => added.entry(name).or_insert_with(|| {
+                let record = added.entry(name).or_insert_with_key(|name| {
+                    let known = records.get(name).filter(|it| !it.gives_way_to(&order, origin));
+                    known.cloned().unwrap_or_else(|| {
                         let nonce = take_nonce(&mut next);
                         Record::new(key.clone(), order.clone(), origin, nonce, wall_clock_ms())
-                    }),
-                };
-                taken.extend((!record.is_repeated_by(&order, origin)).then_some(key));
+                    })
+                });
+                if !record.is_repeated_by(&order, origin) {
+                    taken.push(key);
+                } else if origin == Origin::Api {
+                    record.adopt(order.fee_max);
+                }
                 payouts.push(record.payout.clone());
             }
             if !taken.is_empty() {
@@ -140,46 +136,6 @@ impl Journal {
         Ok(result.await?)
     }
 
-    /// Fails if Quay has executed payouts that this database lacks, unless the user has said that as
-    /// many are `lost`. Their keys would count as new, and be paid again. The outer error says that
-    /// it couldn't tell.
-    pub async fn check_current(
-        &self,
-        quay: &Client,
-        account: AccountId,
-        lost: Option<u64>,
-    ) -> anyhow::Result<anyhow::Result<()>> {
-        // Quay is read first, so whatever it shows of this journal's was recorded before the next read.
-        let nonces = quay.account(&account).await?.value.nonces;
-        let after_highest = nonces.highest_below(NONCES_END).map_or(0, |it| it.0 + 1);
-        let readers = &self.database.readers;
-        // A journal whose last payouts failed is ahead of Quay, so another can pay without passing it.
-        let select = "SELECT nonce FROM unused_nonces \
-            WHERE EXISTS (SELECT 1 FROM unused_nonces WHERE nonce = ? - 1)";
-        let unused = query_scalar(select).bind(after_highest.cast_signed()).fetch_all(readers);
-        let taken = unused.await?.into_iter().filter(|it| nonces.is_spent(Nonce(*it))).count();
-        let next = next_nonce(readers).await?;
-        let spent = successors(nonces.highest_below(NONCES_END), |it| nonces.highest_below(*it));
-        let lacking = (taken + spent.take_while(|it| it.0 >= next).count()) as u64;
-        if lacking == 0 {
-            return Ok(Ok(()));
-        }
-        if lost != Some(lacking) {
-            return Ok(Err(anyhow!(
-                "this account has made payouts that the database lacks, so it is new, or an old copy, and \
-             their keys would be paid again. Name the right one with --database. If that is lost, check \
-             what was paid with `ferry wallet statement`, and then add --lost-payouts {lacking}"
-            )));
-        }
-        let next = after_highest + NONCES_SKIPPED;
-        self.change(Vec::new(), move |rows| rows.next_nonce = rows.next_nonce.max(next)).await?;
-        let mut write = self.database.write().await?;
-        let forget = query("DELETE FROM unused_nonces WHERE nonce < ?");
-        forget.bind(after_highest.cast_signed()).execute(&mut *write).await?;
-        write.commit().await?;
-        Ok(Ok(()))
-    }
-
     pub(super) async fn records(&self, keys: &[String]) -> anyhow::Result<Vec<Record>> {
         read(&self.database.readers, keys).await
     }
@@ -195,10 +151,10 @@ impl Journal {
         rows: &HashMap<String, Order>,
     ) -> anyhow::Result<HashMap<String, (Payout, bool)>> {
         let records = self.records(&Vec::from_iter(rows.keys().cloned())).await?;
-        let standing = records.into_iter().filter(|it| !it.gives_way_to(Origin::File)).map(|it| {
+        let standing = records.into_iter().filter_map(|it| {
             let key = canonical_key(&it.payout.key);
             let is_repeated = it.is_repeated_by(&rows[&key], Origin::File);
-            (key, (it.payout, is_repeated))
+            (!it.gives_way_to(&rows[&key], Origin::File)).then_some((key, (it.payout, is_repeated)))
         });
         Ok(standing.collect())
     }
@@ -233,14 +189,22 @@ impl Journal {
         payouts_in(select.fetch_all(&self.database.readers).await?)
     }
 
-    pub async fn pending_keys(&self) -> anyhow::Result<Vec<String>> {
-        let select = "SELECT key FROM payouts WHERE state = 'pending' ORDER BY number";
+    /// The keys that Quay may have settled without this database's knowing.
+    pub async fn unsettled_keys(&self) -> anyhow::Result<Vec<String>> {
+        let select = "SELECT key FROM payouts WHERE state IN ('pending', 'stopped')";
         Ok(query_scalar(select).fetch_all(&self.database.readers).await?)
     }
 
-    /// The newest `count` payouts, but for those that failed.
+    /// The keys that the service has to carry out.
+    pub async fn pending_keys(&self) -> anyhow::Result<Vec<String>> {
+        let select = "SELECT key FROM payouts WHERE state = 'pending' \
+            AND body ->> 'origin' = 'api' ORDER BY number";
+        Ok(query_scalar(select).fetch_all(&self.database.readers).await?)
+    }
+
+    /// The newest `count` payouts, but for those that failed or stopped.
     pub async fn newest(&self, count: u32) -> anyhow::Result<Vec<Payout>> {
-        let select = "SELECT body FROM payouts WHERE state != 'failed' \
+        let select = "SELECT body FROM payouts WHERE state NOT IN ('failed', 'stopped') \
             ORDER BY number DESC LIMIT ?";
         payouts_in(query_scalar(select).bind(count).fetch_all(&self.database.readers).await?)
     }
@@ -266,11 +230,6 @@ async fn read(from: impl SqliteExecutor<'_>, keys: &[String]) -> anyhow::Result<
     parse_all(query_scalar(select).bind(json(&keys)).fetch_all(from).await?)
 }
 
-async fn next_nonce(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
-    let stored: u64 = query_scalar("SELECT next_nonce FROM account").fetch_one(from).await?;
-    Ok(stored.max(FIRST_NONCE))
-}
-
 async fn commit(
     database: &Database,
     keys: &[String],
@@ -279,7 +238,8 @@ async fn commit(
     let mut write = database.write().await?;
     let before = read(&mut *write, keys).await?.into_iter();
     let before = HashMap::from_iter(before.map(|it| (canonical_key(&it.payout.key), it)));
-    let mut rows = Rows { records: before.clone(), next_nonce: next_nonce(&mut *write).await? };
+    let next_nonce = query_scalar("SELECT next_nonce FROM account").fetch_one(&mut *write).await?;
+    let mut rows = Rows { records: before.clone(), next_nonce };
     apply(&mut rows);
     let changed = rows.records.iter().filter(|(key, it)| before.get(*key) != Some(it));
     let mut changed = Vec::from_iter(changed);
@@ -289,9 +249,6 @@ async fn commit(
         FROM json_each(?) WHERE true ON CONFLICT (key) \
         DO UPDATE SET state = excluded.state, request = excluded.request, body = excluded.body";
     query(upsert).bind(json(&changed)).execute(&mut *write).await?;
-    let unused = Vec::from_iter(changed.iter().filter_map(|(_, it)| it.unused_nonce()));
-    let insert = query("INSERT OR IGNORE INTO unused_nonces SELECT value FROM json_each(?)");
-    insert.bind(json(&unused)).execute(&mut *write).await?;
     let count = query("UPDATE account SET next_nonce = ?").bind(rows.next_nonce.cast_signed());
     count.execute(&mut *write).await?;
     Ok(write.commit().await?)

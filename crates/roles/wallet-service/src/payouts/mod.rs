@@ -1,20 +1,25 @@
 //! Paying each idempotency key once.
 //!
-//! A payout is given a nonce in the transaction that records its key. The terms of its request are on
-//! disk before it is signed, and get a new expiry only once Quay proves that the old ones were never
-//! executed. Each step is taken from the stored row, under the database's lock, so a crash or a second
-//! process can only send the same request again.
+//! Every request carries its payout's key, which Quay accepts once, and a payout fails only by closing
+//! its key there. So the database is a list of work and a copy of Quay's answers: an old copy, or a
+//! second one, can't pay a key twice. See `journal/payment-keys.md`.
 
 mod journal;
+mod key_rows;
 mod order;
 mod outlook;
+mod payout;
 mod record;
 mod sender;
 mod tracking;
+mod unkeyed;
 
 pub(crate) use journal::{Conflict, Journal};
+pub(crate) use key_rows::KeyRows;
 pub(crate) use order::{Order, canonical_key, check_name};
 pub(crate) use outlook::Outlook;
-pub(crate) use record::{Origin, Payout, PayoutState};
+pub(crate) use payout::{Payout, PayoutState};
+pub(crate) use record::Origin;
 pub(crate) use sender::Sender;
 pub(crate) use tracking::track;
+pub(crate) use unkeyed::check_unkeyed_payouts;

@@ -3,8 +3,8 @@
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, FeeRate};
 use quay_state::{
-    AccountAddress, AccountId, BadAccount, MAX_MEMO_BYTES, Network,
-    bridge::{Settings, Traffic},
+    AccountAddress, AccountId, Action, BadAccount, MAX_MEMO_BYTES, Network, PaymentTerms,
+    bridge::{BridgeAction, Settings, Traffic},
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -76,6 +76,21 @@ impl Order {
 
     pub fn payee(&self, network: &Network) -> anyhow::Result<Payee> {
         Payee::parse(&self.to, network).context("a payout's payee is damaged")
+    }
+
+    /// What pays it, with no key. Only a withdrawal has a `fee_max`.
+    pub fn action(&self, network: &Network, fee_max: Amount) -> anyhow::Result<Action> {
+        let (amount, memo) = (Amount::from_sat(self.amount), self.memo.clone().unwrap_or_default());
+        Ok(match self.payee(network)? {
+            Payee::Account(to) => Action::Transfer { to, amount, memo },
+            Payee::Address(to) => {
+                BridgeAction::Withdraw { script: to.script_pubkey(), amount, fee_max }.into()
+            }
+        })
+    }
+
+    pub fn terms(&self, network: &Network) -> Option<PaymentTerms> {
+        self.action(network, Amount::ZERO).ok()?.terms()
     }
 }
 

@@ -1,11 +1,13 @@
 //! One proven read of Quay that prices, dates and judges any number of payouts.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, FeeRate};
 use quay_client::{Client, Proven};
 use quay_state::{
     Account, AccountId, Action, Blob, Expiry, Fate, Key, Policy, Request, bridge::Traffic, codec,
-    keys, transfer_fee,
+    key_fee, keys, transfer_fee,
 };
 use serde::de::DeserializeOwned;
 use wallet::Bridge;
@@ -70,13 +72,19 @@ impl Outlook {
         self.account.as_ref().map_or(Amount::ZERO, |it| it.balance)
     }
 
+    /// This machine's clock may be far ahead, and a request that is dated too early is only made again.
+    pub fn expiry_after(&self, lifetime: Duration) -> Expiry {
+        Expiry::after(self.time_ms, lifetime)
+    }
+
     pub fn fate_of(&self, request: &Request) -> Fate {
         request.fate(self.time_ms, self.account.as_ref(), self.deleted)
     }
 
     pub fn fees_of(&self, order: &Order, bridge: &Bridge) -> anyhow::Result<Fees> {
         let network = bridge.quay.network();
-        let quay = transfer_fee(network.fee, order.memo.as_deref().unwrap_or_default());
+        let quay = transfer_fee(network.fee, order.memo.as_deref().unwrap_or_default())
+            + key_fee(network.fee);
         let Payee::Address(address) = order.payee(network)? else {
             return Ok(Fees { quay, operator: Amount::ZERO, operator_max: Amount::ZERO });
         };
@@ -89,4 +97,17 @@ impl Outlook {
 
 fn decode<V: DeserializeOwned>(_: &Key<V>, row: &Option<Blob>) -> anyhow::Result<Option<V>> {
     row.as_deref().map(codec::decode).transpose().context("Quay is of another release")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_is_dated_by_quays_clock_alone() {
+        let (policy, fee_rate) = (Policy::of_one_key(AccountId([1; 32])), FeeRate::ZERO);
+        let (account, deleted, traffic) = <_>::default();
+        let outlook = Outlook { time_ms: 5_000, account, deleted, policy, fee_rate, traffic };
+        assert_eq!(outlook.expiry_after(Duration::from_secs(15)), Expiry(20));
+    }
 }

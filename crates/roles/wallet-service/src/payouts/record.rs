@@ -1,69 +1,24 @@
 //! One payout's row, and each step that it can take. No I/O.
 
-use bitcoin::{Amount, Txid};
+use std::ops::Range;
+
+use bitcoin::Amount;
 use quay_state::{
-    Expiry, Nonce, Outcome, Refusal, Rejection, RequestId,
-    bridge::{BridgeRefusal, Withdrawal, WithdrawalStatus},
+    Expiry, KeyUse, Nonce, Outcome, PaymentTerms, Refusal, Rejection, RequestId,
+    bridge::BridgeRefusal,
 };
 use serde::{Deserialize, Serialize};
-use strum::Display;
-use utoipa::ToSchema;
 
-use super::order::Order;
+use super::{
+    order::Order,
+    payout::{Payout, PayoutState},
+};
 
-/// A payment, and how far it has come.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub(crate) struct Payout {
-    /// Its idempotency key, as it was first given.
-    pub key: String,
-    pub order: Order,
-    pub state: PayoutState,
-    /// Why it waits or has failed, for people.
-    #[schema(required)]
-    pub reason: Option<String>,
-    /// When it was first asked for, in milliseconds of Unix time.
-    pub created_ms: u64,
-    /// The id of its latest request to Quay.
-    #[schema(value_type = Option<String>, required)]
-    pub request: Option<RequestId>,
-    /// The block of Quay that holds that request.
-    #[schema(required)]
-    pub height: Option<u64>,
-    /// Its withdrawals. A large one is paid in several parts, and a transfer has none.
-    pub parts: Vec<Part>,
-}
+/// The nonces of version 1 of the database, whose requests had no key.
+pub(super) const UNKEYED_NONCES: Range<u64> = 5 << 50..(5 << 50) + (1 << 32);
 
-/// `pending` is not yet in a block of Quay. `accepted` is a withdrawal that waits for Keelchain.
-/// `paid`, `failed` (proven never to be paid), `returned` (reclaimed or cancelled) and
-/// `partly_returned` are final. `unknown` may have been paid, and is never sent again.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, Display,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub(crate) enum PayoutState {
-    Pending,
-    Accepted,
-    Paid,
-    Failed,
-    Returned,
-    PartlyReturned,
-    Unknown,
-}
-
-/// One withdrawal.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub(crate) struct Part {
-    /// Its id on Quay.
-    pub withdrawal: u64,
-    /// `accepted`, `paid` or `returned`.
-    pub state: PayoutState,
-    /// The buried transaction that paid it.
-    #[schema(value_type = Option<String>, required)]
-    pub txid: Option<Txid>,
-}
-
-/// How a payout was asked for.
+/// How a payout was asked for. The service carries out a call's by itself. A file's row is sent only
+/// by a run of a file that has it, so no restored database pays one that its payer has given up.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Origin {
@@ -78,18 +33,25 @@ pub(super) struct Record {
     pub nonce: Nonce,
     /// The request that may be on its way.
     pub attempt: Option<Attempt>,
-    /// Whether its caller has asked that it be sent no more.
-    pub is_cancelled: bool,
+    /// Whether its key is to be closed unpaid: it was cancelled, or Quay won't take it.
+    #[serde(alias = "is_cancelled")]
+    pub is_given_up: bool,
+    /// Whether Quay has its key as used for something else.
+    #[serde(default)]
+    pub is_taken: bool,
 }
 
-/// With the order and the nonce, these make a request. A request's id leaves out its signature, so
-/// none is stored, and a new key can sign the very same request.
+/// With the order and the nonce, these make a request. Processes that share a database send the same
+/// one, which keeps gaps out of the account's nonces.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Attempt {
     pub expiry_s: Expiry,
     pub fee_max: Amount,
     /// Whether nodes last rejected it for a reason that only the payer can mend.
     pub fails_at_expiry: bool,
+    /// Whether it closes the key, and pays nothing.
+    #[serde(default)]
+    pub closes: bool,
 }
 
 /// What was learnt of a request.
@@ -113,115 +75,146 @@ impl Record {
             height: None,
             parts: Vec::new(),
         };
-        Self { payout, origin, nonce, attempt: None, is_cancelled: false }
+        Self { payout, origin, nonce, attempt: None, is_given_up: false, is_taken: false }
     }
 
-    /// Whether a file's row may take this one's key. A row's id names an invoice, which is still owed
-    /// after a failure. An API's caller may have acted on `failed`, so that stands for good.
-    pub fn gives_way_to(&self, origin: Origin) -> bool {
-        (self.origin, origin, self.payout.state)
-            == (Origin::File, Origin::File, PayoutState::Failed)
+    /// Whether a request with no key may have paid it, which only its nonce would show.
+    pub fn is_unkeyed(&self) -> bool {
+        UNKEYED_NONCES.contains(&self.nonce.0)
+    }
+
+    /// Whether `order` begins afresh under this one's key.
+    pub fn gives_way_to(&self, order: &Order, origin: Origin) -> bool {
+        match self.payout.state {
+            PayoutState::Stopped => origin == Origin::File || self.is_repeated_by(order, origin),
+            _ => self.is_taken && !self.is_repeated_by(order, origin),
+        }
     }
 
     /// Whether `order` asks for this payout again. A file's caps follow the quote, so they don't count.
     pub fn is_repeated_by(&self, order: &Order, origin: Origin) -> bool {
         let own = &self.payout.order;
-        match origin {
-            Origin::Api => own == order,
-            Origin::File => {
-                (&own.to, own.amount, &own.memo) == (&order.to, order.amount, &order.memo)
-            }
-        }
+        (&own.to, own.amount, &own.memo) == (&order.to, order.amount, &order.memo)
+            && (origin == Origin::File || own.reference == order.reference)
+            && ([origin, self.origin].contains(&Origin::File) || own.fee_max == order.fee_max)
     }
 
-    /// Its nonce, if it has failed without spending that.
-    pub fn unused_nonce(&self) -> Option<Nonce> {
-        let Payout { state, height, .. } = self.payout;
-        (state == PayoutState::Failed && height.is_none()).then_some(self.nonce)
+    /// Makes it the payout of a call that has repeated it.
+    pub fn adopt(&mut self, fee_max: Option<u64>) {
+        (self.origin, self.payout.order.fee_max) = (Origin::Api, fee_max);
     }
 
-    /// Adopts a request, unless another process was quicker.
+    /// Whether it has no request on its way that does what is wanted.
+    pub fn needs_a_request(&self) -> bool {
+        self.payout.state == PayoutState::Pending
+            && !self.is_unkeyed()
+            && self.attempt.is_none_or(|it| it.closes != self.is_given_up)
+    }
+
+    /// Takes up a request, unless another process was quicker.
     pub fn begin(&mut self, nonce: Nonce, attempt: Attempt, id: RequestId) {
-        if self.payout.state == PayoutState::Pending
-            && self.attempt.is_none()
-            && self.nonce == nonce
-        {
+        if self.needs_a_request() && (self.nonce, self.is_given_up) == (nonce, attempt.closes) {
             (self.attempt, self.payout.request) = (Some(attempt), Some(id));
         }
     }
 
-    /// Stops a pending payout. A request that is on its way can still land until it expires.
+    /// Asks for its key to be closed. A request that is on its way may be quicker.
     pub fn cancel(&mut self) {
-        if self.payout.state == PayoutState::Pending {
-            (self.is_cancelled, self.payout.reason) = (true, Some("it was cancelled".into()));
-            if self.attempt.is_none() {
-                self.payout.state = PayoutState::Failed;
+        if matches!(self.payout.state, PayoutState::Pending | PayoutState::Stopped) {
+            (self.payout.state, self.origin) = (PayoutState::Pending, Origin::Api);
+            (self.is_given_up, self.payout.reason) = (true, Some("it was cancelled".into()));
+        }
+    }
+
+    /// A row's id names an invoice, which is still owed, so its key is left free.
+    fn give_up(&mut self) {
+        match self.origin {
+            Origin::File if !self.is_given_up => self.payout.state = PayoutState::Stopped,
+            _ => self.is_given_up = true,
+        }
+    }
+
+    /// Takes in the proven row of its key. Its order has `own` terms, and makes so many `parts`.
+    pub fn learn(&mut self, row: KeyUse, own: Option<PaymentTerms>, parts: u64) {
+        use PayoutState::*;
+        // A closed key says nothing of a request that had none.
+        if !matches!(self.payout.state, Pending | Stopped)
+            || self.is_unkeyed() && row == KeyUse::Closed
+        {
+            return;
+        }
+        let payout = &mut self.payout;
+        match row {
+            KeyUse::Paid { terms, request, height, withdrawal } if Some(terms) == own => {
+                payout.request = Some(request);
+                payout.accept(height.0, withdrawal, parts);
+            }
+            KeyUse::Closed => {
+                payout.state = Failed;
+                if !self.is_given_up {
+                    payout.reason = Some("its key was closed unpaid".into());
+                }
+            }
+            KeyUse::Paid { .. } => {
+                (payout.state, payout.request, self.is_taken) = (Unknown, None, true);
+                payout.reason = Some("Quay has paid another order under its key".into());
+            }
+            KeyUse::Inherited => {
+                payout.state = Unknown;
+                payout.reason = Some("the bridge that this one replaces accepted its key".into());
             }
         }
     }
 
     /// Takes in news of the request `id`, unless the payout has moved on from that.
-    pub fn hear(&mut self, id: RequestId, news: News, new_nonce: impl FnOnce() -> Nonce) {
+    pub fn hear(&mut self, id: Option<RequestId>, news: News, new_nonce: impl FnOnce() -> Nonce) {
         use PayoutState::*;
-        let payout = &mut self.payout;
         let is_open =
-            matches!((payout.state, &news), (Pending, _) | (Unknown, News::Landed { .. }));
-        let Some(attempt) = self.attempt.as_mut().filter(|_| is_open && payout.request == Some(id))
-        else {
+            matches!((self.payout.state, &news), (Pending, _) | (Unknown, News::Landed { .. }));
+        if !is_open || self.payout.request != id || self.attempt.is_none() && !self.is_unkeyed() {
             return;
-        };
+        }
         match news {
             News::Landed { outcome: Outcome::Accepted { number }, height, parts } => {
-                let ids = number.into_iter().flat_map(|first| first..first + parts);
-                let part = |withdrawal| Part { withdrawal, state: Accepted, txid: None };
-                payout.parts = ids.map(part).collect();
-                payout.state = if number.is_some() { Accepted } else { Paid };
-                (payout.height, payout.reason) = (Some(height), None);
+                match self.attempt.is_some_and(|it| it.closes) {
+                    true => (self.payout.state, self.payout.height) = (Failed, Some(height)),
+                    false => self.payout.accept(height, number, parts),
+                }
             }
-            News::Landed { outcome: Outcome::Refused(why), height, .. } => {
-                payout.reason = Some(format!("the request {why}"));
-                if passes_by_itself(&why, &payout.order) {
-                    (payout.state, self.attempt, self.nonce) = (Pending, None, new_nonce());
-                } else {
-                    (payout.state, payout.height) = (Failed, Some(height));
+            News::Landed { outcome: Outcome::Refused(why), .. } => {
+                self.explain(format!("the request {why}"));
+                (self.attempt, self.nonce) = (None, new_nonce());
+                if !passes_by_itself(&why, &self.payout.order) {
+                    self.give_up();
                 }
             }
             News::Rejected(why) => {
-                attempt.fails_at_expiry = needs_the_payer(&why, &payout.order);
-                payout.reason = Some(why.to_string());
+                if let Some(attempt) = &mut self.attempt {
+                    attempt.fails_at_expiry = needs_the_payer(&why, &self.payout.order);
+                }
+                self.explain(why.to_string());
             }
-            News::NeverExecuted if attempt.fails_at_expiry => payout.state = Failed,
-            News::NeverExecuted => self.attempt = None,
-            News::Undetermined => {
-                payout.state = Unknown;
-                payout.reason = Some("it may have landed, and no node has its outcome".into());
+            News::NeverExecuted => {
+                if self.attempt.take().is_some_and(|it| it.fails_at_expiry) {
+                    self.give_up();
+                }
+                if self.is_unkeyed() {
+                    self.nonce = new_nonce();
+                }
             }
-        }
-        if self.is_cancelled {
-            self.cancel();
+            News::Undetermined if self.is_unkeyed() => {
+                self.payout.state = Unknown;
+                self.payout.reason = Some("it may have landed, and no node has its outcome".into());
+            }
+            News::Undetermined => (self.attempt, self.nonce) = (None, new_nonce()),
         }
     }
-}
 
-impl Payout {
-    /// Takes in the proven row of one of its withdrawals.
-    pub(super) fn see(&mut self, withdrawal: u64, row: &Withdrawal) {
-        use PayoutState::*;
-        let Some(part) = self.parts.iter_mut().find(|it| it.withdrawal == withdrawal) else {
-            return;
-        };
-        match row.status {
-            WithdrawalStatus::Paid(by) => (part.state, part.txid) = (Paid, Some(by.txid)),
-            WithdrawalStatus::Reclaimed(_) => part.state = Returned,
-            _ => {}
+    /// One that is given up keeps the reason for that.
+    fn explain(&mut self, reason: String) {
+        if !self.is_given_up {
+            self.payout.reason = Some(reason);
         }
-        let has = |state| self.parts.iter().any(|part| part.state == state);
-        self.state = match (has(Accepted), has(Paid), has(Returned)) {
-            (true, ..) => Accepted,
-            (false, true, true) => PartlyReturned,
-            (false, true, false) => Paid,
-            (false, false, _) => Returned,
-        };
     }
 }
 
@@ -236,26 +229,36 @@ fn passes_by_itself(why: &Refusal, order: &Order) -> bool {
 fn needs_the_payer(why: &Rejection, order: &Order) -> bool {
     match why {
         Rejection::WouldBeRefused(why) => !passes_by_itself(why, order),
-        Rejection::Overloaded { .. } | Rejection::TooManyNonceRuns => false,
+        Rejection::Overloaded { .. } | Rejection::TooManyNonceRuns | Rejection::KeyUsed => false,
         _ => true,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use quay_state::{Digest, QuayHeight};
+
     use super::{PayoutState::*, *};
 
     const FIRST: RequestId = RequestId([1; 32]);
     const SECOND: RequestId = RequestId([2; 32]);
-    const ATTEMPT: Attempt =
-        Attempt { expiry_s: Expiry(9), fee_max: Amount::ZERO, fails_at_expiry: false };
+    const ATTEMPT: Attempt = Attempt {
+        expiry_s: Expiry(9),
+        fee_max: Amount::ZERO,
+        fails_at_expiry: false,
+        closes: false,
+    };
+    const CLOSING: Attempt = Attempt { closes: true, ..ATTEMPT };
     const OVERDRAFT: Refusal =
         Refusal::Overdraft { balance: Amount::ZERO, amount: Amount::ONE_SAT };
+    const TERMS: PaymentTerms = PaymentTerms { payee: Digest([3; 32]), amount: Amount::ONE_SAT };
+    const PAID: KeyUse =
+        KeyUse::Paid { terms: TERMS, request: SECOND, height: QuayHeight(4), withdrawal: None };
 
     fn after(news: impl IntoIterator<Item = News>) -> Record {
         let mut record = Record::new("k".into(), Order::default(), Origin::Api, Nonce(1), 0);
         record.begin(Nonce(1), ATTEMPT, FIRST);
-        news.into_iter().for_each(|news| record.hear(FIRST, news, || Nonce(2)));
+        news.into_iter().for_each(|news| record.hear(Some(FIRST), news, || Nonce(2)));
         record
     }
 
@@ -264,41 +267,67 @@ mod tests {
     }
 
     #[test]
-    fn a_rejection_is_final_only_once_the_request_is_proven_dead() {
+    fn a_payout_fails_only_once_its_key_is_closed() {
         let rejected = || News::Rejected(Rejection::WouldBeRefused(OVERDRAFT));
-        assert_eq!(after([rejected()]).payout.state, Pending);
-        assert_eq!(after([rejected(), News::NeverExecuted]).payout.state, Failed);
-        let denied_and_passed_on = [rejected(), landed(Outcome::Accepted { number: None })];
-        assert_eq!(after(denied_and_passed_on).payout.state, Paid);
-    }
-
-    #[test]
-    fn a_second_request_is_made_only_after_the_first_is_proven_to_have_paid_nothing() {
-        let overloaded = || News::Rejected(Rejection::Overloaded { retry_seconds: 1 });
-        let no_room = landed(Outcome::Refused(BridgeRefusal::NoRoom.into()));
-        for (news, request, nonce) in [
-            (vec![], FIRST, 1),
-            (vec![overloaded()], FIRST, 1),
-            (vec![News::Undetermined, News::NeverExecuted], FIRST, 1),
-            (vec![landed(Outcome::Refused(OVERDRAFT))], FIRST, 1),
-            (vec![overloaded(), News::NeverExecuted], SECOND, 1),
-            (vec![no_room], SECOND, 2),
-        ] {
-            let mut record = after(news);
+        let accepted = || landed(Outcome::Accepted { number: None });
+        assert!(!after([rejected()]).is_given_up);
+        assert_eq!(after([rejected(), accepted()]).payout.state, Paid);
+        let mut cancelled = after([]);
+        cancelled.cancel();
+        let refused = after([landed(Outcome::Refused(OVERDRAFT))]);
+        for mut record in [after([rejected(), News::NeverExecuted]), refused, cancelled] {
             record.begin(record.nonce, ATTEMPT, SECOND);
-            assert_eq!((record.payout.request, record.nonce), (Some(request), Nonce(nonce)));
+            assert_eq!((record.payout.state, record.payout.request), (Pending, Some(FIRST)));
+            record.begin(record.nonce, CLOSING, SECOND);
+            let mut overtaken = record.clone();
+            overtaken.learn(PAID, Some(TERMS), 1);
+            record.hear(Some(SECOND), accepted(), || Nonce(3));
+            assert_eq!((record.payout.state, overtaken.payout.state), (Failed, Paid));
         }
     }
 
     #[test]
-    fn a_cancelled_payout_fails_only_if_its_request_never_lands() {
-        let paid = landed(Outcome::Accepted { number: None });
-        for (news, state) in [(News::NeverExecuted, Failed), (paid, Paid)] {
+    fn the_row_of_its_key_settles_a_payout() {
+        let other = PaymentTerms { amount: Amount::ONE_BTC, ..TERMS };
+        for (row, own, state) in [
+            (PAID, TERMS, Paid),
+            (PAID, other, Unknown),
+            (KeyUse::Closed, TERMS, Failed),
+            (KeyUse::Inherited, TERMS, Unknown),
+        ] {
             let mut record = after([]);
-            record.cancel();
-            assert_eq!(record.payout.state, Pending);
-            record.hear(FIRST, news, || Nonce(2));
-            assert_eq!(record.payout.state, state);
+            record.learn(row, Some(own), 1);
+            assert_eq!((record.payout.state, record.needs_a_request()), (state, false));
+        }
+    }
+
+    #[test]
+    fn a_row_that_quay_refuses_is_not_called_failed() {
+        let mut record = Record { origin: Origin::File, ..after([]) };
+        record.payout.order.fee_max = Some(7);
+        record.hear(Some(FIRST), landed(Outcome::Refused(OVERDRAFT)), || Nonce(2));
+        assert_eq!(record.payout.state, Stopped);
+        assert!(record.gives_way_to(&Order::default(), Origin::Api));
+        record.learn(KeyUse::Closed, None, 1);
+        assert!(!record.gives_way_to(&Order::default(), Origin::File));
+    }
+
+    #[test]
+    fn a_request_with_no_key_is_followed_only_once_it_is_proven_to_have_paid_nothing() {
+        let no_room = landed(Outcome::Refused(BridgeRefusal::NoRoom.into()));
+        for (news, is_sent) in [
+            (vec![], false),
+            (vec![News::Undetermined, News::NeverExecuted], false),
+            (vec![News::NeverExecuted], true),
+            (vec![no_room], true),
+        ] {
+            for attempt in [None, Some(ATTEMPT)] {
+                let mut record =
+                    Record { nonce: Nonce(UNKEYED_NONCES.start), attempt, ..after([]) };
+                record.learn(KeyUse::Closed, None, 1);
+                news.iter().for_each(|it| record.hear(Some(FIRST), it.clone(), || Nonce(2)));
+                assert_eq!(record.needs_a_request(), is_sent, "{news:?}");
+            }
         }
     }
 
@@ -307,14 +336,15 @@ mod tests {
         let mut record = after([News::NeverExecuted]);
         record.begin(Nonce(1), ATTEMPT, SECOND);
         let before = record.clone();
-        record.hear(FIRST, News::NeverExecuted, || Nonce(2));
+        record.hear(Some(FIRST), News::NeverExecuted, || Nonce(2));
         assert_eq!(record, before);
     }
 
     #[test]
     fn a_payout_is_paid_only_once_each_of_its_parts_is() {
-        use bitcoin::hashes::Hash;
+        use bitcoin::{Txid, hashes::Hash};
         use params::KeelHeight;
+        use quay_state::bridge::{Withdrawal, WithdrawalStatus};
         let row = |status| Withdrawal {
             account: quay_state::AccountId([0; 32]),
             script: <_>::default(),

@@ -2,12 +2,12 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::Amount;
 use parking_lot::Mutex;
-use quay_client::{Error, wall_clock_ms};
+use quay_client::Error;
 use quay_state::{
-    AccountKey, Action, Expiry, Fate, Rejection, Request, USUAL_LIFETIME, bridge::BridgeAction,
+    AccountKey, Action, Fate, Rejection, Request, USUAL_LIFETIME, key_fee, transfer_fee,
 };
 use tokio::{
     sync::{Semaphore, watch},
@@ -17,19 +17,23 @@ use wallet::Bridge;
 
 use super::{
     journal::Journal,
-    order::{Payee, canonical_key},
+    key_rows::{KeyRows, on_quay},
+    order::canonical_key,
     outlook::Outlook,
-    record::{Attempt, News, PayoutState, Record},
+    payout::PayoutState,
+    record::{Attempt, News, Record},
+    unkeyed,
 };
 use crate::history::History;
 
 const IN_FLIGHT_MAX: usize = 2_048;
-/// A rejected payout has failed only once its request has expired, so the first one lives briefly.
+/// A rejected payout is given up only once its request has expired, so the first one lives briefly.
 /// Later ones have the usual lifetime, in case Quay is slow.
 const FIRST_LIFETIME: Duration = Duration::from_secs(15);
 const OUTLOOK_LIFETIME: Duration = Duration::from_millis(500);
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
+const ROTATED_OUT: &str = "this key has been rotated out; start again with the new one";
 
 type Sighting = (Instant, Result<Arc<Outlook>, String>);
 
@@ -85,6 +89,7 @@ impl Sender {
     async fn finish(self: Arc<Self>, mut record: Record) {
         let mut pause = PAUSE_MIN;
         loop {
+            let was_given_up = record.is_given_up;
             let place = self.places.acquire().await;
             let stepped = Box::pin(self.step(&mut record)).await;
             drop(place);
@@ -93,6 +98,9 @@ impl Sender {
             }
             let error = stepped.err().map(|error| format!("{error:#}"));
             *self.trouble.lock() = error.or(record.payout.reason.clone());
+            if record.is_given_up != was_given_up {
+                pause = PAUSE_MIN;
+            }
             sleep(pause).await;
             pause = PAUSE_MAX.min(2 * pause);
         }
@@ -103,29 +111,59 @@ impl Sender {
     /// Sends the payout's request once, and records the answer.
     async fn step(&self, record: &mut Record) -> anyhow::Result<()> {
         let (outlook, keys) = (self.outlook().await?, vec![record.payout.key.clone()]);
-        if record.attempt.is_none() {
+        if record.is_unkeyed() {
+            let clients = (&self.bridge, &self.history);
+            let news = unkeyed::news_of(record, self.key.id(), &outlook, clients).await?;
+            self.hear(record, news).await?;
+        }
+        if record.needs_a_request() {
             let lifetime = record.payout.request.map_or(FIRST_LIFETIME, |_| USUAL_LIFETIME);
+            let fees = || outlook.fees_of(&record.payout.order, &self.bridge);
             let attempt = Attempt {
-                expiry_s: Expiry::after(wall_clock_ms().max(outlook.time_ms), lifetime),
-                fee_max: outlook.fees_of(&record.payout.order, &self.bridge)?.operator_max,
+                expiry_s: outlook.expiry_after(lifetime),
+                fee_max: if record.is_given_up { Amount::ZERO } else { fees()?.operator_max },
                 fails_at_expiry: false,
+                closes: record.is_given_up,
             };
             let (nonce, id) = (record.nonce, self.sign(record, attempt)?.id());
             let begun =
                 self.journal.update(keys.clone(), move |it, _| it.begin(nonce, attempt, id));
             *record = begun.await?.remove(0);
         }
-        let is_pending = record.payout.state == PayoutState::Pending;
-        let Some(attempt) = record.attempt.filter(|_| is_pending) else { return Ok(()) };
+        let is_ready = record.payout.state == PayoutState::Pending
+            && !record.is_unkeyed()
+            && !record.needs_a_request();
+        let Some(attempt) = record.attempt.filter(|_| is_ready) else { return Ok(()) };
         let request = self.sign(record, attempt)?;
-        let id = request.id();
-        ensure!(record.payout.request == Some(id), "the payout {} is damaged", record.payout.key);
+        let is_whole = record.payout.request == Some(request.id());
+        ensure!(is_whole, "the payout {} is damaged", record.payout.key);
         let news = match outlook.fate_of(&request) {
-            Fate::NeverExecuted => News::NeverExecuted,
-            Fate::Open if record.is_cancelled => return Ok(()),
-            _ => self.submit(request, record, &outlook).await?,
+            Fate::NeverExecuted => Ok(News::NeverExecuted),
+            Fate::NonceSpent | Fate::Forgotten => Ok(News::Undetermined),
+            Fate::Open => self.submit(request, record, &outlook).await,
         };
-        let heard = self.journal.update(keys, move |it, nonce| it.hear(id, news.clone(), nonce));
+        if !matches!(&news, Ok(News::Landed { outcome, .. }) if outcome.is_accepted()) {
+            let rows = KeyRows::read(&self.bridge, self.key.id(), &keys).await?;
+            if let Some(settled) = rows.settled(&self.journal, &self.bridge).await?.pop() {
+                *record = settled;
+                return Ok(());
+            }
+        }
+        self.hear(record, news.as_ref().ok().cloned()).await?;
+        match news? {
+            News::Rejected(why) if attempt.closes => bail!("can't close a payout's key: {why}"),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stores news of the record's request, and reads what others have done to it meanwhile.
+    async fn hear(&self, record: &mut Record, news: Option<News>) -> anyhow::Result<()> {
+        let (id, keys) = (record.payout.request, vec![record.payout.key.clone()]);
+        let heard = self.journal.update(keys, move |it, nonce| {
+            if let Some(news) = &news {
+                it.hear(id, news.clone(), nonce);
+            }
+        });
         *record = heard.await?.remove(0);
         Ok(())
     }
@@ -137,36 +175,32 @@ impl Sender {
         outlook: &Outlook,
     ) -> anyhow::Result<News> {
         let parts = self.bridge.settings().part_count(Amount::from_sat(record.payout.order.amount));
-        let (id, landed) =
-            (request.id(), |outcome, height| News::Landed { outcome, height, parts });
         let is_forbidden = outlook.forbids(self.key.public_key(), &request.action);
         Ok(match self.bridge.quay.submit(request).await {
-            Ok(proven) => landed(proven.value, proven.evidence.height.0),
-            Err(Error::Rejected(Rejection::Unauthorized)) if !is_forbidden => {
-                bail!("this key has been rotated out; start again with the new one")
-            }
+            Ok(it) => News::Landed { outcome: it.value, height: it.evidence.height.0, parts },
+            Err(Error::Rejected(Rejection::Unauthorized)) if !is_forbidden => bail!(ROTATED_OUT),
             Err(Error::Rejected(why)) => News::Rejected(why),
             Err(Error::Expired(_)) => News::NeverExecuted,
-            Err(Error::Undetermined(_)) => match self.history.block_of(id).await? {
-                Some((header, outcomes)) => landed(outcomes[&id].clone(), header.height.0),
-                None => News::Undetermined,
-            },
+            Err(Error::Undetermined(_)) => News::Undetermined,
             Err(error) => return Err(error.into()),
         })
     }
 
     fn sign(&self, record: &Record, attempt: Attempt) -> anyhow::Result<Request> {
         let (network, order) = (self.bridge.quay.network(), &record.payout.order);
-        let (amount, memo) =
-            (Amount::from_sat(order.amount), order.memo.clone().unwrap_or_default());
-        let (fee, fee_max) = (quay_state::transfer_fee(network.fee, &memo), attempt.fee_max);
-        let action = match order.payee(network)? {
-            Payee::Account(to) => Action::Transfer { to, amount, memo },
-            Payee::Address(to) => {
-                BridgeAction::Withdraw { script: to.script_pubkey(), amount, fee_max }.into()
-            }
+        let key = on_quay(self.key.id(), &record.payout.key);
+        let (action, memo) = match attempt.closes {
+            true => (Action::CloseKey { key }, None),
+            false => (order.action(network, attempt.fee_max)?.under(key), order.memo.as_deref()),
         };
+        let fee = transfer_fee(network.fee, memo.unwrap_or_default()) + key_fee(network.fee);
         Ok(self.key.sign_until(network.id, (record.nonce, attempt.expiry_s), fee, action))
+    }
+
+    /// Fails if Quay proves that its key can't pay from the account.
+    pub async fn check_key(&self) -> anyhow::Result<()> {
+        let Ok(outlook) = self.outlook().await else { return Ok(()) };
+        outlook.check_key(self.key.public_key()).ok().context(ROTATED_OUT)
     }
 
     /// A recent outlook. An old one is safe, since what it proves never executed stays so. A failure

@@ -9,7 +9,8 @@ use quay_state::{
 
 use super::{
     journal::Journal,
-    record::{News, Payout, PayoutState},
+    payout::{Payout, PayoutState},
+    record::News,
 };
 use crate::history::History;
 
@@ -59,6 +60,8 @@ impl Journal {
         let news =
             News::Landed { outcome: Outcome::Accepted { number: withdrawal }, height, parts };
         let keys = vec![payout.key.clone()];
-        self.update(keys, move |it, nonce| it.hear(request, news.clone(), nonce)).await.map(drop)
+        self.update(keys, move |it, nonce| it.hear(Some(request), news.clone(), nonce))
+            .await
+            .map(drop)
     }
 }

@@ -119,6 +119,10 @@ pub enum Command {
         /// before a deposit address is shown.
         #[arg(long, conflicts_with = "fee_rate")]
         trial: bool,
+        /// Refund these customers' deposits too, such as 1..10000. By default they are those whose
+        /// addresses Quay shows that a wallet service has made from this wallet's descriptor.
+        #[arg(long, value_parser = super::customers::parse_range, conflicts_with_all = ["psbt", "trial"])]
+        range: Option<std::ops::Range<u32>>,
     },
     /// Get back every withdrawal that nobody paid in time. It needs no operator.
     Reclaim {

@@ -242,17 +242,28 @@ impl Session {
         let to = to.unwrap_or(self.keys.address());
         let script = to.script_pubkey();
         let payment = |amount| Payment::Withdrawal { script: script.clone(), amount };
+        let (amount, fee_max) = <_>::default();
+        let action =
+            quay_state::bridge::BridgeAction::Withdraw { script: script.clone(), amount, fee_max };
+        let accepted = self.accepted_under_id(size, &action.into()).await?;
+        let size = accepted.map_or(size, |it| Size::Coins(it.amount));
         let size = if asked.quote { size } else { self.size_to_finish(size, payment) };
         let (amount, fee_of_all) = match size {
             Size::Coins(amount) => (amount, None),
             Size::All => {
-                let budget = self.spendable_on_quay(self.bridge.quay.network().fee).await?;
+                let budget = self
+                    .spendable_on_quay(self.bridge.quay.network().fee + self.fee_of_id())
+                    .await?;
                 let (amount, fee) = self.bridge.quote_within(&script, budget).await?;
                 (amount, Some(fee))
             }
         };
         let payment = payment(amount);
-        let first = match (!asked.quote).then(|| self.resume(payment)).transpose()?.flatten() {
+        let first = match (!asked.quote)
+            .then(|| self.made_before(payment, accepted))
+            .transpose()?
+            .flatten()
+        {
             Some(Made::OnQuay(_, number)) => number,
             _ => {
                 let (fee, has_deadline) =
@@ -283,12 +294,15 @@ impl Session {
                 } else {
                     self.bridge.withdrawal_without_deadline(&self.signer, script, amount, fee_max)
                 };
-                self.pay_on_quay(request).await?.1
+                self.pay_under_id(request).await?.1
             }
         };
         let first = first.context("Quay gave the withdrawal no number")?;
         self.say_how_to_leave();
         let parts = self.bridge.settings().part_count(amount);
+        if self.key.is_some() && self.is_resumed {
+            self.check_not_returned((first..first + parts).collect()).await?;
+        }
         let is_done = |progress: &_| {
             !matches!(
                 progress,

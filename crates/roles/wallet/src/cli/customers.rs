@@ -110,7 +110,7 @@ async fn refund(
     Ok(report)
 }
 
-fn parse_range(text: &str) -> anyhow::Result<Range<u32>> {
+pub(super) fn parse_range(text: &str) -> anyhow::Result<Range<u32>> {
     let ends = text.split_once("..");
     let range = ends.and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     let range = range.context("give two whole numbers, such as 0..10000")?;

@@ -1,6 +1,11 @@
 //! A wallet on disk. Only the mnemonic, its account and an outside signer's descriptor can't be replaced.
 
-use std::{collections::BTreeMap, fs::File, io::Write, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use bip39::Mnemonic;
@@ -10,10 +15,7 @@ use quay_state::{AccountId, NetworkId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::{
-    memory::Memory,
-    paths::{folder_of, resolved},
-};
+use super::memory::Memory;
 use crate::{Descriptor, Keys};
 
 /// The file's contents. Only its owner can read it.
@@ -150,7 +152,12 @@ impl WalletFile {
     }
 
     fn lock_name(path: &Path) -> anyhow::Result<Option<File>> {
-        let Ok(lock) = File::create(path.with_added_extension("lock")) else { return Ok(None) };
+        let path = path.with_added_extension("lock");
+        // Another user's file can't be written, but it can be locked.
+        let lock = match File::create(&path).or_else(|_| File::open(&path)) {
+            Err(_) if path.symlink_metadata().is_err() => return Ok(None),
+            lock => lock.with_context(|| format!("can't open {}", path.display()))?,
+        };
         if lock.try_lock().is_err() {
             eprintln!("Waiting for another command that is using this wallet.");
             lock.lock()?;
@@ -182,10 +189,34 @@ impl WalletFile {
     }
 }
 
+/// The file that a symbolic link names. Saving over the link would leave that file as it was.
+pub(super) fn resolved(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into())
+}
+
 fn unwritable(path: &Path) -> String {
     format!("can't write the wallet {}", path.display())
 }
 
 fn damaged(path: &Path) -> String {
     format!("{} is damaged; use `ferry wallet restore`", path.display())
+}
+
+pub(super) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_that_cannot_be_written_is_still_held() {
+        let folder = tempfile::tempdir().unwrap();
+        // Not even root can open a folder for writing.
+        let lock = folder.path().join("wallet.lock");
+        std::fs::create_dir(&lock).unwrap();
+        let _held = WalletFile::lock_name(&folder.path().join("wallet")).unwrap();
+        assert!(File::open(lock).unwrap().try_lock().is_err());
+    }
 }

@@ -8,13 +8,13 @@ mod crossings;
 mod customers;
 mod estimates;
 mod file;
+mod keyed;
 mod memory;
 mod named;
 mod old_requests;
 mod on_keelchain;
 mod outside;
 mod overview;
-mod paths;
 mod payments;
 mod policies;
 mod policy_arguments;
@@ -154,7 +154,9 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         }
         Command::Cancel(replace) => session.replace(Aim::Cancel, replace).await,
         Command::Refund { trial: true, .. } => session.export_trial(),
-        Command::Refund { fee_rate, psbt, .. } => session.refund(fee_rate, psbt).await,
+        Command::Refund { fee_rate, psbt, range, .. } => {
+            session.refund(fee_rate, psbt, range).await
+        }
         Command::Reclaim { from_vault, fee_rate } => {
             session.online().await?.reclaim(from_vault, fee_rate).await
         }

@@ -13,7 +13,9 @@ use bitcoin::{
     Amount,
     hashes::{Hash, sha256},
 };
-use quay_state::{AccountAddress, Action, Fate, Rejection, Request, RequestId, transfer_fee};
+use quay_state::{
+    AccountAddress, Action, Fate, PaymentKey, Rejection, Request, RequestId, transfer_fee,
+};
 use serde_json::json;
 
 use super::{
@@ -39,11 +41,13 @@ const IN_DOUBT: &str = "nothing was sent, because an earlier request for this pa
                         after all; look at `ferry wallet balance` and `status`, and add one more --again to pay";
 const HAS_LANDED: &str = "nothing was sent, because the last request, which had no proven outcome, may have \
                           landed after all; look at `ferry wallet balance` and `status` before you try again";
-const IS_RUNNING: &str = "nothing was sent, because a command that is still running has made the same \
+pub(super) const IS_RUNNING: &str = "nothing was sent, because a command that is still running has made the same \
                           payment; wait for it to end, or add one more --again to make another";
 const LONG_AGO: &str = "nothing was sent, because a run of this command made the same payment over a \
                         day ago and was interrupted; `ferry wallet status` and `balance` show what \
                         came of it, and one more --again makes another";
+const HAD_NO_ID: &str = "nothing was sent, because a command with no --id made the same payment and was \
+                         interrupted; run that one again to finish it, or add one more --again to make another";
 /// After this long, an equal command is as likely to mean a new payment as the old one.
 const RESUMED_WITHIN_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -59,14 +63,18 @@ impl Session {
         memo: String,
     ) -> anyhow::Result<Report> {
         let network = self.bridge.quay.network();
-        let (key, fee) = (to.on(network)?, transfer_fee(network.fee, &memo));
+        let (key, plain_fee) = (to.on(network)?, transfer_fee(network.fee, &memo));
+        let fee = plain_fee + self.fee_of_id();
+        let action = |amount| Action::Transfer { to: key, amount, memo: memo.clone() };
+        let accepted = self.accepted_under_id(size, &action(Amount::ZERO)).await?;
+        let size = accepted.map_or(size, |it| Size::Coins(it.amount));
         let payment = |amount| Payment::Send { to: key, amount, memo: memo.clone() };
         let amount = match self.size_to_finish(size, payment) {
             Size::Coins(amount) => amount,
             Size::All => self.spendable_on_quay(fee).await?,
         };
         ensure!(amount > Amount::ZERO, "the amount must be more than nothing");
-        let id = match self.resume(payment(amount))? {
+        let id = match self.made_before(payment(amount), accepted)? {
             Some(Made::OnQuay(id, _)) => id,
             _ => {
                 self.confirm(&format!(
@@ -74,9 +82,7 @@ impl Session {
                     coins(amount),
                     coins(fee)
                 ))?;
-                self.pay_on_quay(self.signer.sign(fee, Action::Transfer { to: key, amount, memo }))
-                    .await?
-                    .0
+                self.pay_under_id(self.signer.sign(plain_fee, action(amount))).await?.0
             }
         };
         Ok(Report {
@@ -135,12 +141,14 @@ impl Session {
         let Some(record) = own.min_by_key(|it| it.asked.again) else { return Ok(None) };
         let (made, began_ms) = (record.made.clone(), record.began_ms);
         ensure!(!Running::is_marked(&path, began_ms), IS_RUNNING);
+        ensure!(asked.id.is_none() || record.asked.id.is_some(), HAD_NO_ID);
         let is_named = asked.id.is_some() && asked.id == record.asked.id;
         if made.is_none() || !is_named && now_ms().saturating_sub(began_ms) >= RESUMED_WITHIN_MS {
             record.is_given_up = true;
             self.save()?;
             bail!(if made.is_none() { IN_DOUBT } else { LONG_AGO });
         }
+        record.is_settled = false;
         eprintln!("{RESUMED}");
         (self.began_ms, self.is_resumed) = (Some(began_ms), true);
         Ok(made)
@@ -154,8 +162,9 @@ impl Session {
             _ => None,
         };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
-            if let Some(named) = self.named(id)? {
-                self.memory().named.set(id, &Named { result: Some(result.clone()), txid, ..named });
+            let all = &mut self.memory().named;
+            if let Some(named) = all.get(id)? {
+                all.set(id, &Named { result: Some(result.clone()), txid, ..named });
             }
         }
         self.keep_until_buried(record);
@@ -172,39 +181,28 @@ impl Session {
     /// Ties this command's `--id` to its `order` for good.
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
-        if let Some(Named { order: first, .. }) = self.named(hash)? {
-            ensure!(
+        self.key = Some(PaymentKey::named(self.signer.id(), id));
+        ensure!(
+            self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),
+            "nothing was sent: this wallet has used that --id on another network, such as one that \
+             this one replaces. If the payment doesn't count here, give it another --id"
+        );
+        let all = &mut self.memory().named;
+        match all.get(hash)? {
+            Some(Named { order: first, .. }) => ensure!(
                 first == order,
                 "nothing was sent: that --id belongs to another payment, `{first}`"
-            );
-            return self.save();
+            ),
+            None => all.set(hash, &Named { order, ..<_>::default() }),
         }
-        for memory in self.other_memories() {
-            ensure!(
-                memory.named.get(&self.path, hash)?.is_none(),
-                "nothing was sent: this wallet has used that --id on another network, such as one \
-                 that this one replaces. If the payment doesn't count here, give it another --id"
-            );
-        }
-        let open = Vec::from_iter(self.open_payments().map(|(versions, _)| versions.id()));
-        let path = self.path.clone();
-        let all = &mut self.memory().named;
-        let replaced = all.make_room(&path, &open)?;
-        all.set(hash, &Named { order, ..<_>::default() });
-        self.save()?;
-        let _is_harmless_if_left = replaced.map(std::fs::remove_file);
-        Ok(())
-    }
-
-    fn named(&self, id: sha256::Hash) -> anyhow::Result<Option<Named>> {
-        self.remembered().map_or(Ok(None), |it| it.named.get(&self.path, id))
+        self.save()
     }
 
     /// What an earlier run with this command's `--id` printed. It fails if Keelchain has since lost
-    /// that payment.
+    /// that payment, or its withdrawal has come back.
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
         let Some(id) = self.asked.id else { return Ok(None) };
-        let named = self.named(id)?;
+        let named = self.memory().named.get(id)?;
         let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
             return Ok(None);
         };
@@ -213,6 +211,13 @@ impl Session {
         }
         if let Some(failure) = failure {
             bail!("nothing was sent, and that --id is not paid. {failure}");
+        }
+        let withdrawals = result.json["withdrawals"].as_array().into_iter().flatten();
+        let open = withdrawals.filter(|it| it["state"] != "paid");
+        let open = Vec::from_iter(open.filter_map(|it| it["withdrawal"].as_u64()));
+        if !open.is_empty() {
+            self.bridge.quay.refresh().await.context("can't check that --id's payment")?;
+            self.check_not_returned(open).await?;
         }
         eprintln!("{IS_NAMED}");
         self.is_resumed = true;
@@ -302,6 +307,7 @@ impl Session {
         for earlier in rejections.iter().filter(|_| may_resume) {
             if Payment::of(&earlier.action) == self.payment
                 && !asked.passes_over(self.memory().asked_for(earlier))
+                && (asked.id.is_none() || self.memory().asked_for(earlier).id.is_some())
                 && self.bridge.quay.outcome(earlier.id()).await?.is_some()
             {
                 eprintln!("{LANDED}");

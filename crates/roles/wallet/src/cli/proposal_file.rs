@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::{asking, paths::folder_of, report::Report, wording::Wording};
+use super::{asking, file::folder_of, report::Report, wording::Wording};
 
 /// Far more than the largest policy with every owner's signature.
 const FILE_BYTES_MAX: u64 = 65_536;

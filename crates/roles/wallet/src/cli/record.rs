@@ -18,11 +18,14 @@ pub(super) struct Record {
     /// Whether its command has failed, saying that it can't finish this and that `--again` goes on.
     #[serde(default)]
     pub(super) is_given_up: bool,
+    /// Whether `status` has seen a spend of its coins buried. It is then kept only for its command.
+    #[serde(default)]
+    pub(super) is_settled: bool,
 }
 
 impl Record {
     pub(super) fn new(payment: Payment, made: Option<Made>, began_ms: u64, asked: Asked) -> Self {
-        Self { payment, made, began_ms, asked, is_given_up: false }
+        Self { payment, made, began_ms, asked, is_given_up: false, is_settled: false }
     }
 
     /// Whether a command that `asked` for `payment` means this one. `all` may come to any amount.
@@ -93,7 +96,7 @@ impl Payment {
     }
 
     pub(super) fn of(action: &Action) -> Option<Self> {
-        match action.clone() {
+        match action.plain().clone() {
             Action::Transfer { to, amount, memo } => Some(Self::Send { to, amount, memo }),
             Action::Bridge(
                 BridgeAction::Withdraw { script, amount, .. }

@@ -33,5 +33,5 @@ impl Drop for Running {
 }
 
 fn path_of(wallet: &Path, began_ms: u64) -> PathBuf {
-    super::paths::resolved(wallet).with_added_extension(format!("{began_ms}.lock"))
+    super::file::resolved(wallet).with_added_extension(format!("{began_ms}.lock"))
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use quay_state::{Signer, bridge::Delays, keys};
+use quay_state::{PaymentKey, Signer, bridge::Delays, keys};
 use tx_graph::RosterId;
 
 use super::{
@@ -35,6 +35,8 @@ pub(super) struct Session {
     pub(super) began_ms: Option<u64>,
     /// How the user has asked for it.
     pub(super) asked: Asked,
+    /// What Quay knows its `--id` by.
+    pub(super) key: Option<PaymentKey>,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
     /// What the user has been warned of.
@@ -63,6 +65,7 @@ impl Session {
             payment: None,
             began_ms: None,
             asked: Asked::default(),
+            key: None,
             is_resumed: false,
             warnings: Vec::new(),
             waits,
@@ -219,13 +222,12 @@ impl Session {
         self.file.networks.entry(self.bridge.quay.network().id).or_default()
     }
 
-    /// What the wallet remembers of every other network.
-    pub(super) fn other_memories(&self) -> impl Iterator<Item = &Memory> {
-        let own = self.bridge.quay.network().id;
-        self.file.networks.iter().filter(move |(id, _)| **id != own).map(|(_, memory)| memory)
+    /// What the wallet remembers of every network.
+    pub(super) fn memories(&self) -> impl Iterator<Item = &Memory> {
+        self.file.networks.values()
     }
 
-    pub(super) fn remembered(&self) -> Option<&Memory> {
+    fn remembered(&self) -> Option<&Memory> {
         self.file.networks.get(&self.bridge.quay.network().id)
     }
 

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ops::Range,
     time::Duration,
 };
 
@@ -12,11 +13,11 @@ use keel_client::Client;
 use params::{KeelHeight, fee_at};
 use quay_state::bridge::{ReclaimForm, WithdrawalId};
 use serde_json::json;
-use tx_graph::{Coin, Refund, RosterAnnouncement};
+use tx_graph::{Coin, DepositTerms, Refund, RosterAnnouncement};
 
 use super::{Report, Session};
 use crate::{
-    DepositProgress, Warning, WithdrawalProgress,
+    Customers, DepositProgress, Warning, WithdrawalProgress,
     bumps::{Added, Bumper, Purse},
     coins,
     deposits::SCRIPTS_A_SCAN,
@@ -35,17 +36,32 @@ impl Session {
         &mut self,
         units_a_vbyte: Option<u32>,
         as_psbt: bool,
+        customers: Option<Range<u32>>,
     ) -> anyhow::Result<Report> {
         let (roster_announcements, posted) = self.roster_announcements().await;
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
-        let keypair = (!as_psbt).then(|| keys.keypair()).transpose()?;
-        let (params, terms) = (&self.bridge.settings().params, keys.terms());
+        let params = &self.bridge.settings().params;
+        let mut owners =
+            vec![(keys.terms(), (!as_psbt).then(|| keys.keypair().copied()).transpose()?)];
+        if !as_psbt {
+            for index in self.customers_to_refund(customers).await {
+                let keypair = keys.keypair_at(index)?;
+                let terms =
+                    DepositTerms { refund_key: keypair.x_only_public_key().0, ..keys.terms() };
+                owners.push((terms, Some(keypair)));
+            }
+        }
+        let roster_announcements = BTreeMap::from_iter(owners.iter().flat_map(|owner| {
+            roster_announcements
+                .values()
+                .map(move |it| (it.address(params, &owner.0), (*it, owner)))
+        }));
         let refund_blocks = params.refund_blocks;
         let (mut lines, mut next, mut failed) = (Vec::new(), None::<KeelHeight>, Vec::new());
         for scripts in Vec::from_iter(roster_announcements.keys().cloned()).chunks(SCRIPTS_A_SCAN) {
             let scan = keelchain.scan(scripts).await?;
             for unspent in scan.unspents {
-                let Some(&roster_announcement) =
+                let Some(&(roster_announcement, &(terms, ref keypair))) =
                     roster_announcements.get(&unspent.output.script_pubkey)
                 else {
                     continue;
@@ -102,6 +118,19 @@ impl Session {
             report.json["not_refunded"] = json!(failed);
         }
         Ok(report)
+    }
+
+    /// The customers that were `named`, or else those that Quay shows.
+    async fn customers_to_refund(&self, named: Option<Range<u32>>) -> Range<u32> {
+        let customers = Customers::new(self.signer.id(), self.keys.descriptor.clone());
+        let (None, Ok(customers)) = (&named, customers) else { return named.unwrap_or_default() };
+        match tokio::time::timeout(QUAY_PATIENCE, self.bridge.customers_end(&customers)).await {
+            Ok(Ok(end)) => 1..end,
+            _ => {
+                eprintln!("Without Quay, customers' deposits are refunded only with --range.");
+                Range::default()
+            }
+        }
     }
 
     /// The script of each address that the wallet may have had, and whether the announcements could

@@ -40,7 +40,9 @@ impl Session {
     /// Every payment that could still be mined or undone, with its record if its command isn't over.
     pub(super) fn open_payments(&self) -> impl Iterator<Item = (&Versions, Option<&Record>)> {
         let unreported = self.unreported().iter().filter_map(|record| match &record.made {
-            Some(Made::OnKeelchain(versions)) => Some((versions, Some(record))),
+            Some(Made::OnKeelchain(versions)) if !record.is_settled => {
+                Some((versions, Some(record)))
+            }
             _ => None,
         });
         self.unburied().iter().map(|it| (it, None)).chain(unreported)
@@ -151,6 +153,11 @@ impl Session {
         let is_settled = |it: &Versions| {
             matches!(standings[&it.id()], Standing::Spent { depth: Depth::Buried, .. })
         };
+        let path = self.path.clone();
+        for record in self.memory().unreported.iter_mut().filter(|it| !it.is_settled) {
+            record.is_settled = matches!(&record.made, Some(Made::OnKeelchain(it)) if is_settled(it))
+                && !Running::is_marked(&path, record.began_ms);
+        }
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
             if let Standing::Spent { txid, pays: false, .. } = standings[&versions.id()] {
                 let line = self.line_of(&versions, News::NeverMade(txid));

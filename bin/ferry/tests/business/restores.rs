@@ -1,0 +1,95 @@
+//! Old copies of a database or a wallet pay nothing twice, and take back no final answer.
+
+use std::fs::copy;
+
+use quay_client::wire::{Call, Submit};
+use serde_json::json;
+
+use super::firm::{ADDRESS, FUNDS, Firm, Server, payee};
+use super::liar::gate;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled() {
+    let firm = Firm::start().await;
+    let honest = &firm.town.bridge.public.quay_urls;
+    firm.edit_network_file(|it| {
+        it.quay_urls = honest.iter().map(|url| gate(url.clone(), |it| it == Submit::PATH)).collect()
+    });
+    let server = Server::start(&firm.user, "").await;
+    let keys = [("paid", 1_000), ("failed", FUNDS)];
+    for (key, amount) in keys {
+        server.api.pay(key, &json!({ "to": payee(0), "amount": amount })).await.unwrap();
+    }
+    // Only the file is copied, and not SQLite's log.
+    let backup = firm.user.file("backup.sqlite");
+    copy(server.stop().await, &backup).unwrap();
+    firm.edit_network_file(|it| it.quay_urls.clone_from(honest));
+
+    let server = Server::start(&firm.user, "").await;
+    server.api.post("/v1/payouts/failed/cancel", json!({})).await;
+    for (key, _) in keys {
+        server.api.payout_when(key, |it| it["state"] == key).await;
+    }
+    firm.receive(FUNDS, "enough for both").await;
+    let feed = server.api.feed_of(4).await;
+    server.stop().await;
+
+    let restored = Server::start(&firm.user, &format!("--database {backup}")).await;
+    for (key, _) in keys {
+        assert_eq!(
+            restored.api.payout_when(key, |it| it["state"] != "pending").await["state"],
+            key
+        );
+    }
+    assert_eq!(restored.api.feed_of(4).await, feed);
+    assert_eq!(firm.balance_of(payee(0)).await, 1_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_that_is_restored_from_its_words_pays_no_id_again() {
+    let firm = Firm::start().await;
+    let (restored, shop) = (firm.town.restore("restored", &firm.user).await, payee(0));
+    for (command, field) in [
+        (format!("send 0.1 {shop} --id a"), "/request"),
+        (format!("withdraw 0.1 {ADDRESS} --no-wait --id b"), "/withdrawals/0/withdrawal"),
+        (format!("send all {shop} --id c"), "/amount"),
+    ] {
+        let (first, balance) = (firm.user.run(&command).await, firm.balance().await);
+        let again = restored.run(&command).await;
+        assert_eq!(again.pointer(field).unwrap(), first.pointer(field).unwrap());
+        assert_eq!((&again["resumed"], firm.balance().await), (&json!(true), balance));
+    }
+    let third = firm.town.restore("third", &firm.user).await;
+    assert!(third.fail(&format!("send 0.2 {shop} --id a")).await.contains("another payment"));
+    assert_eq!(firm.balance().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restored wallet paid again")] // Known issue U4.
+async fn a_restored_wallet_pays_no_id_on_keelchain_again() {
+    let town = crate::wallet::user::Town::with_no_blocks().await;
+    let (alice, command) =
+        (town.funded_user("alice").await, format!("pay 1 {ADDRESS} --no-wait --id a"));
+    let first = alice.run(&command).await;
+    town.bridge.controls.mine(1).await.unwrap();
+    let again = town.restore("restored", &alice).await.run(&command).await;
+    assert!(again["txid"] == first["txid"], "the restored wallet paid again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases() {
+    let firm = Firm::start().await;
+    let first = Server::start(&firm.user, "").await;
+    let second = Server::start(&firm.user, &format!("--database {}", firm.user.file("2"))).await;
+    first.api.addresses(json!(["zoe"])).await;
+    // As two calls for 1,000 addresses leave it, if they fail.
+    let file = first.about["database"].as_str().unwrap();
+    super::firm::run_sql(file, "UPDATE account SET next_address = 2002".into()).await;
+    let ann = first.api.addresses(json!(["ann"])).await;
+    for call in 0..3 {
+        let references = Vec::from_iter((0..1_000).map(|nth| format!("{call}-{nth}")));
+        assert!(
+            !second.api.addresses(json!(references)).await.as_array().unwrap().contains(&ann[0])
+        );
+    }
+}

@@ -1,0 +1,34 @@
+//! How much of a list of changes rests on its indexer's word. No I/O.
+
+use std::collections::HashSet;
+
+use indexer::history::Cause;
+
+use super::entry::Entry;
+
+/// Less is better, and the first field counts most.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Doubt {
+    /// The account's requests that no entry explains. Each was free, or is a hidden debit.
+    pub unlisted_requests: u64,
+    unproven_credit: u128,
+    unproven_debit: u128,
+}
+
+impl Doubt {
+    /// The account has spent the nonces of so many `requests` meanwhile.
+    pub(super) fn of(entries: &[Entry], requests: u64) -> Self {
+        let debits = entries.iter().filter(|it| it.change < 0);
+        let paying: HashSet<_> = debits.filter_map(|it| it.request).collect();
+        let reclaims = entries.iter().filter(|it| it.cause == Cause::Reclaim).count();
+        let unproven = |side: fn(i64) -> i64| {
+            let unproven = entries.iter().filter(|it| !it.proven);
+            unproven.map(|it| u128::from(side(it.change).unsigned_abs())).sum()
+        };
+        Self {
+            unlisted_requests: requests.saturating_sub((paying.len() + reclaims) as u64),
+            unproven_credit: unproven(|it| it.max(0)),
+            unproven_debit: unproven(|it| it.min(0)),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What Quay proves of the `--id` of a `send` or a `withdraw`.
+//!
+//! The id is the payment's key on Quay, so it is paid once whatever the wallet's file remembers.
+
+use anyhow::{Context, bail, ensure};
+use bitcoin::Amount;
+use quay_state::{
+    Action, KeyUse, Rejection, Request, RequestId,
+    bridge::{WithdrawalId, WithdrawalStatus},
+    key_fee,
+};
+
+use super::{
+    Session, Size,
+    payments::IS_RUNNING,
+    record::{Made, Payment},
+    running::Running,
+};
+use crate::Error;
+
+const IS_PAID: &str = "Quay has accepted this payment under that --id already, so nothing is sent.";
+
+/// A payment that Quay has accepted under this command's `--id`.
+#[derive(Clone, Copy)]
+pub(super) struct Accepted {
+    pub(super) amount: Amount,
+    request: RequestId,
+    withdrawal: Option<u64>,
+}
+
+impl Session {
+    /// What this command's `--id` adds to its request's fee.
+    pub(super) fn fee_of_id(&self) -> Amount {
+        self.key.map_or(Amount::ZERO, |_| key_fee(self.bridge.quay.network().fee))
+    }
+
+    /// It fails if the `--id` was used for anything but a payment of `size` to the payee of `action`.
+    pub(super) async fn accepted_under_id(
+        &self,
+        size: Size,
+        action: &Action,
+    ) -> anyhow::Result<Option<Accepted>> {
+        let Some(key) = self.key else { return Ok(None) };
+        match self.bridge.quay.read(&key.row(self.signer.id())).await?.value {
+            None => Ok(None),
+            Some(KeyUse::Paid { terms, request, withdrawal, .. }) => {
+                ensure!(
+                    action.terms().is_some_and(|it| it.payee == terms.payee)
+                        && [Size::All, Size::Coins(terms.amount)].contains(&size),
+                    "nothing was sent: that --id belongs to another payment, in the request {request}"
+                );
+                Ok(Some(Accepted { amount: terms.amount, request, withdrawal }))
+            }
+            Some(KeyUse::Closed) => {
+                bail!(
+                    "nothing was sent: that --id was closed unpaid. To pay anew, use another --id"
+                )
+            }
+            Some(KeyUse::Inherited) => {
+                bail!(
+                    "nothing was sent: that --id made a withdrawal on the network that this one replaces"
+                )
+            }
+        }
+    }
+
+    /// How `payment` was made, if Quay has `accepted` it or the wallet's file has it as interrupted.
+    pub(super) fn made_before(
+        &mut self,
+        payment: Payment,
+        accepted: Option<Accepted>,
+    ) -> anyhow::Result<Option<Made>> {
+        let Some(accepted) = accepted else { return self.resume(payment) };
+        let (made, id) = (Made::OnQuay(accepted.request, accepted.withdrawal), self.asked.id);
+        let own = self.unreported().iter().find(|it| it.asked.id == id);
+        ensure!(own.is_none_or(|it| !Running::is_marked(&self.path, it.began_ms)), IS_RUNNING);
+        (self.began_ms, self.is_resumed) = (own.map(|it| it.began_ms), true);
+        eprintln!("{IS_PAID}");
+        Ok(Some(made))
+    }
+
+    /// Pays under the `--id`, if there is one. Returns the id of the request that landed, and the
+    /// number of what it made.
+    pub(super) async fn pay_under_id(
+        &mut self,
+        request: Request,
+    ) -> anyhow::Result<(RequestId, Option<u64>)> {
+        use quay_client::Error::{Rejected, Undetermined};
+        let Some((key, terms)) = self.key.zip(request.action.terms()) else {
+            return self.pay_on_quay(request).await;
+        };
+        let Request { nonce, expiry_s, fee, action, .. } = request;
+        let (network, fee) = (self.bridge.quay.network().id, fee + self.fee_of_id());
+        let keyed = action.clone().under(key);
+        let request = self.keys.account.sign_until(network, (nonce, expiry_s), fee, keyed);
+        let paid = self.pay_on_quay(request).await;
+        // Another copy of the wallet may have been quicker.
+        if let Err(error) = &paid
+            && let Some(Error::Quay(Rejected(Rejection::KeyUsed) | Undetermined(_))) =
+                error.downcast_ref()
+            && let Some(it) = self.accepted_under_id(Size::Coins(terms.amount), &action).await?
+        {
+            self.is_resumed = true;
+            return Ok((it.request, it.withdrawal));
+        }
+        paid
+    }
+
+    /// Fails if any of the withdrawals that an `--id` made has come back, or may have.
+    pub(super) async fn check_not_returned(&self, ids: Vec<u64>) -> anyhow::Result<()> {
+        for id in ids {
+            let row = self.bridge.read_withdrawal(WithdrawalId(id)).await?;
+            let row = row.with_context(|| {
+                format!("nothing was sent; no indexer says whether that --id's withdrawal {id} was paid or came back")
+            })?;
+            ensure!(
+                !matches!(row.status, WithdrawalStatus::Reclaimed(_)),
+                "nothing was sent, and that --id is not paid in full: its withdrawal {id} is back on \
+                 Quay. To pay anew, use another --id"
+            );
+        }
+        Ok(())
+    }
+}

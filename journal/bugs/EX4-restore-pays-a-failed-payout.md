@@ -1,0 +1,17 @@
+# EX4: A restore pays a payout that was cancelled
+
+Status: fixed
+Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`, `a_payout_fails_only_once_its_key_is_closed`
+
+## How it showed
+
+An independent test backed up a pending payout, cancelled it, saw it `failed`, and restored the backup. It was paid within a second.
+
+## Cause
+
+A failure left no trace on Quay.
+
+## Fix
+
+A payout fails only by closing its key there, which costs two least fees. See [Payment keys](../payment-keys.md).
+The first case checks in its set-up that nothing has left the account, so it was rerun with those fees allowed.

@@ -1,0 +1,17 @@
+# EX9: One transfer with no proof stops the feed for good
+
+Status: fixed
+Tests: `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement`
+
+## How it showed
+
+An independent test rebuilt the only index from another, while the service was down and a transfer came in. No later deposit was credited, and earlier statements failed `verify`.
+
+## Cause
+
+A copied index has no proofs of transfers, and the feed allowed an unproven payment only in its first stretch.
+
+## Fix
+
+If every indexer says that it has no proof, the transfer is entered with `proven: false`, and so with no sender or memo, for good. That gives a liar nothing: it could already call a transfer an adjustment.
+A deposit still waits for its proof, since the archive has one, and without it the customer's reference would be lost.

@@ -1,0 +1,17 @@
+# R9: One nonce blinds the check of databases for good
+
+Status: fixed
+Tests: `a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer`
+
+## How it showed
+
+A review found it by reading, and an independent test showed it. A leaked key spent the last nonce of the service's range. A later backup then passed as current, and paid keys twice.
+
+## Cause
+
+`--lost-payouts` moved the count beyond the range that was checked.
+
+## Fix
+
+[Payment keys](../payment-keys.md). The first case was rerun with `--forget-old-keys` in place of the deleted option.
+A thief who spends a nonce in that range can still make a new database ask for that option once. It blinds nothing.

@@ -1,0 +1,17 @@
+# U2: A restored database pays a pending or forgotten key again
+
+Status: fixed
+Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`, `a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer`, `its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing`
+
+## How it showed
+
+[An independent review](../runs/review-of-business.md) found it, and the reference gave steps by hand in place of a fix.
+
+## Cause
+
+The database was the only record of its keys.
+
+## Fix
+
+[Payment keys](../payment-keys.md). Keys that version 1 of the database paid are still recorded only there, and a copy that lacks them refuses to pay.
+Customers' references are still only in the database. They are private, so they can't go on Quay.
