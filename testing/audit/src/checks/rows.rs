@@ -57,7 +57,7 @@ fn check_deposit(
 ) -> Result<(), &'static str> {
     let chain = books.chain;
     let advance = books.advances.get(id).filter(|advance| advance.at <= at);
-    if row.advance.map(|it| (it.lender, it.paid)) != advance.map(|it| (it.lender, it.paid_by(at))) {
+    if row.advance.map(|it| (it.lender, it.paid)) != advance.map(|it| (it.lender, it.paid)) {
         return Err("shows the wrong advance");
     }
     match (row.status, books.mints.get(id).filter(|mint| mint.at <= at)) {

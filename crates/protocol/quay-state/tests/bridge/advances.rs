@@ -429,8 +429,8 @@ fn a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_bu
     world.mine(6);
 
     let minted = minted(&world, deposit);
-    assert!(coins(2) - minted < deducted && paid(&world, deposit) > advanced);
-    assert_eq!(paid(&world, deposit), minted - earned);
+    assert!(coins(2) - minted < deducted && minted - earned > advanced);
+    assert_eq!(paid(&world, deposit), advanced, "an advance is final");
     assert_eq!(
         balances(&world),
         [user + minted - earned, lender + earned - world.state.rules().fee]

@@ -168,6 +168,10 @@ async fn what_a_lender_returns_at_the_mint_has_a_row_of_its_own() {
     let [.., advance, returned] = &poller.rows[..] else { panic!("{:?}", poller.rows) };
     assert_eq!([&advance[3], &returned[3]], ["minted", "fee_returned"]);
     assert_eq!([&advance[7], &returned[7]], [&advance[11], &returned[11]]);
+    let advance = &poller.items[poller.items.len() - 2];
+    assert_eq!(advance["advanced"], advance["change"], "an advance is final");
+    let proven = served.get(&format!("deposits/{}", deposit.outpoint)).await;
+    assert_eq!(proven["item"]["advanced"], advance["change"]);
 }
 
 async fn a_transfer_is_proven_from_the_index_alone(engine: Engine) {

@@ -258,7 +258,7 @@ pub struct Adjustment {
 /// `genesis` is a balance that the account began with, and `fees` is a sequencer's share of its block's.
 /// `membership` is the sum of one block's bonds, bounties, credit that was cashed in, and key rotations.
 /// `fee_returned` goes from a lender to a depositor at the mint, if the Sweep cost less than the advance
-/// deducted. The deposit's `advanced` then rises by as much. `before_upgrade` is the sum of all these in the
+/// deducted. It comes on top of the deposit's `advanced`. `before_upgrade` is the sum of all these in the
 /// blocks that the earlier release indexed.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -413,8 +413,12 @@ impl Record {
     /// Takes from an earlier entry what a later block could no longer tell.
     pub(super) fn inherit(&mut self, earlier: &Self) {
         match (self, earlier) {
-            (Self::Deposit(it), Self::Deposit(old)) if it.address.is_none() => {
-                it.address.clone_from(&old.address);
+            (Self::Deposit(it), Self::Deposit(old)) => {
+                it.address = it.address.take().or_else(|| old.address.clone());
+                // A mint under rules 3 has its returned fee in `advanced` too.
+                if old.state == DepositStep::Advanced && it.lender == old.lender {
+                    it.advanced = old.advanced;
+                }
             }
             (Self::Withdrawal(it), Self::Withdrawal(old)) => {
                 it.request = it.request.or(old.request);

@@ -220,10 +220,6 @@ impl Step<'_> {
         let due = self.advance_fees.get(&deposit).map(|fee| paid + *fee);
         let returned = due.and_then(|due| minted.checked_sub(due)).unwrap_or_default();
         if returned > Amount::ZERO {
-            let advance = Some(Advance { paid: paid + returned, ..advance });
-            self.change_deposit(deposit, |it| {
-                it.deposits.update(&deposit, |row| row.advance = advance)
-            });
             self.add_to_tally(lender, Tallied::Advanced, returned);
         }
         self.add_to_tally(lender, Tallied::AdvancesRepaid, paid + returned);
