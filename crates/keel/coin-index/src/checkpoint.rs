@@ -9,7 +9,7 @@ use bitcoin::hashes::{Hash, HashEngine, sha256};
 use crate::coins::Coins;
 
 /// It is under the checksum, so a file in another layout reads as a damaged one.
-const LAYOUT: &[u8] = b"ferrybridge/coins/1";
+const LAYOUT: &[u8] = b"ferrybridge/coins/2";
 
 fn checksum(body: &[u8]) -> [u8; 32] {
     let mut engine = sha256::Hash::engine();

@@ -120,7 +120,9 @@ impl Coins {
     /// Takes back the newest block, and returns whether it could.
     pub(crate) fn disconnect(&mut self) -> bool {
         let Some(undo) = self.undo.pop_front() else { return false };
-        undo.into_iter().rev().for_each(|(outpoint, row)| _ = self.set(outpoint, row));
+        for (outpoint, row) in undo.into_iter().rev() {
+            self.set(outpoint, row.filter(|it| it.height.is_some()));
+        }
         self.blocks.pop();
         true
     }
@@ -140,7 +142,8 @@ impl Coins {
             self.spenders.insert(*spent, txid);
             self.touched.extend(self.rows.get(spent).map(|it| it.script));
         }
-        rows_of(transaction, None).for_each(|(outpoint, row)| _ = self.set(outpoint, Some(row)));
+        rows_of(transaction, None)
+            .for_each(|(outpoint, row)| self.set_waiting(outpoint, Some(row)));
         self.waiting.insert(txid, Waiting { inputs, outputs: transaction.output.len() as u32 });
     }
 
@@ -150,7 +153,14 @@ impl Coins {
             self.spenders.remove(spent);
             self.touched.extend(self.rows.get(spent).map(|it| it.script));
         }
-        (0..outputs).for_each(|vout| _ = self.set(OutPoint::new(txid, vout), None));
+        (0..outputs).for_each(|vout| self.set_waiting(OutPoint::new(txid, vout), None));
+    }
+
+    /// Only blocks change a mined row. The mempool may be that of a spare node, which lacks the block.
+    fn set_waiting(&mut self, outpoint: OutPoint, row: Option<Row>) {
+        if self.rows.get(&outpoint).is_none_or(|it| it.height.is_none()) {
+            self.set(outpoint, row);
+        }
     }
 
     /// Returns the row that was there.

@@ -134,3 +134,17 @@ async fn a_restart_goes_on_from_the_checkpoint_through_a_reorg_and_takes_no_dama
     std::fs::write(rig.file(), bytes).unwrap();
     assert!(checkpoint::load(&rig.file()).is_none());
 }
+
+#[test]
+fn a_lagging_nodes_mempool_neither_unmines_a_coin_nor_takes_it_away() {
+    let (purse, mut coins) = (Purse::new("test"), Coins::default());
+    let spent = OutPoint::new("11".repeat(32).parse().unwrap(), 0);
+    let payment = purse.pay(&[(Amount::ONE_BTC, spent)], Vec::new(), 1).unwrap();
+    coins.connect("22".repeat(32).parse().unwrap(), std::slice::from_ref(&payment));
+    let mined = Vec::from_iter(coins.of(purse.script()));
+    assert_eq!(mined.len(), 1);
+    coins.add_waiting(&payment);
+    assert_eq!(Vec::from_iter(coins.of(purse.script())), mined);
+    coins.compare_mempool(Vec::new());
+    assert_eq!(Vec::from_iter(coins.of(purse.script())), mined);
+}
