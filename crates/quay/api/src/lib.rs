@@ -6,6 +6,7 @@
 mod binary;
 mod bridge;
 mod error;
+mod framing;
 mod gauges;
 mod invariants;
 mod json;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 pub use bridge::{DepositState, DepositView, WithdrawalState, WithdrawalView};
+pub use framing::framed_export;
 pub use json::{docs, openapi};
 use node_runtime::Monitor;
 use quay_client::wire::{Code, MAX_CALL_BYTES};

@@ -10,7 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::error::Failure;
 use crate::shared::Core;
-use crate::wire::{Code, CopyHistory, FillGap, ListDeposits, Problem, Search};
+use crate::wire::{
+    Code, CopyHistory, FillGap, GapEnds, ListDeposits, ListGapEnds, Problem, Search,
+};
 use crate::{Client, Error};
 
 /// What indexers have proved of finished crossings.
@@ -114,6 +116,15 @@ impl Client {
             }
         };
         self.core.race_to_read(ask).await
+    }
+
+    /// Where the gaps of each node that answers end.
+    pub async fn gap_ends(&self) -> Vec<GapEnds> {
+        let core = &self.core;
+        let call = async |node| core.transport.call(node, &ListGapEnds).await?.only().await;
+        let ask = |node| tokio::time::timeout(core.options.timeout, call(node));
+        let answers = futures::future::join_all((0..core.transport.nodes()).map(ask)).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     /// Some of the history after `cursor`, on the word of the first node that has it.

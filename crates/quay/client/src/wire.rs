@@ -7,7 +7,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
-use quay_state::bridge::{Approval, Archived, CrossingId, Cursor, Finished, Stretch};
+use quay_state::bridge::{Approval, Archive, Archived, CrossingId, Cursor, Finished, Stretch};
 use quay_state::{AccountId, Blob, QuayHeight, Rejection, Request, RequestId, codec, keys};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -320,6 +320,31 @@ impl Call for CopyHistory {
     const PATH: &'static str = "/v1/binary/copy-history";
     /// The indexer's own encoding of them.
     type Frame = Blob;
+}
+
+/// Asks an indexer where its own gaps end, so that another can copy what lies between them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListGapEnds;
+
+impl Call for ListGapEnds {
+    const PATH: &'static str = "/v1/binary/gap-ends";
+    type Frame = GapEnds;
+}
+
+/// Where an indexer goes on after its newest gaps. Nothing proves it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct GapEnds {
+    /// The first block after each gap in its history.
+    #[serde(deserialize_with = "codec::at_most::<{ GapEnds::MAX }, _, _>")]
+    pub heights: Vec<u64>,
+    /// The archive as it stood at the end of each gap in its leaves.
+    #[serde(deserialize_with = "codec::at_most::<{ GapEnds::MAX }, _, _>")]
+    pub archives: Vec<Archive>,
+}
+
+impl GapEnds {
+    /// The most of each kind.
+    pub const MAX: usize = 256;
 }
 
 /// The keys of a read, as JSON has them.

@@ -14,8 +14,11 @@ use node_runtime::{Alarm, Monitor, OUTAGE_MAX};
 use quay_client::wire::Code;
 use quay_client::{Blocks, Client};
 use quay_proof::Run;
+use quay_state::bridge::Archive;
 use quay_state::{Digest, Genesis, Header, Network, QuayHeight, codec};
 use replica::{Flush, Replica};
+use serde_json::{Value, json};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::copy;
@@ -48,11 +51,11 @@ pub struct Sources {
 pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monitor: Monitor) {
     let (pruned, reached, unfilled) = <_>::default();
     let (mut watchdog, mut place) = (monitor.watchdog(Alarm::IndexIncomplete, PATIENCE), None);
+    let (may_begin_late, last_pass) = (sources.may_begin_late, watch::Sender::new(Ok(())));
     let mut mender = Mender {
         index: index.clone(),
         replica: replica.clone(),
         sources,
-        monitor,
         pruned,
         reached,
         unfilled,
@@ -68,7 +71,16 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
             let scrubbed = index.scrub_archive(head.state().archive(), leaf).await;
             let scrubbed = scrubbed.map(|next| leaf = next).map_err(Into::into);
             let mended = history.and(filled).and(scrubbed);
-            watchdog.note(&mended.and(index.check_writes().map_err(anyhow::Error::msg)));
+            _ = last_pass.send_replace(mended.map_err(|why| format!("{why:#}")));
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    };
+    // A pass doesn't end while it makes progress, and the index is incomplete all that time.
+    let watching = async {
+        loop {
+            let whole = check_whole(&index, &replica, &monitor, may_begin_late).await;
+            let mended = last_pass.borrow().clone().map_err(anyhow::Error::msg);
+            watchdog.note(&mended.and(index.check_writes().map_err(anyhow::Error::msg)).and(whole));
             tokio::time::sleep(PATIENCE / 10).await;
         }
     };
@@ -94,14 +106,41 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
             tokio::time::sleep(PATIENCE / 10).await;
         }
     };
-    tokio::join!(mending, saving, packing);
+    tokio::join!(mending, watching, saving, packing);
+}
+
+/// Shows the index's gaps in `/health`, and fails if it has any that it shouldn't.
+async fn check_whole(
+    index: &Index,
+    replica: &Replica,
+    monitor: &Monitor,
+    may_begin_late: bool,
+) -> anyhow::Result<()> {
+    let head = replica.head();
+    if !index.covers(head.state().archive()).await? {
+        index.absorb(head.state()).await?;
+    }
+    let (blocks, leaves) = (index.coverage().await?.gaps, index.archive_gaps().await?);
+    let bounds =
+        |(from, to): &(Archive, Archive)| json!({ "first": from.leaves, "last": to.leaves - 1 });
+    monitor.show("archive_gaps", Value::from_iter(leaves.iter().map(bounds)));
+    monitor.show("history_gaps", json!(blocks));
+    let is_excused = |is_at_start: bool| may_begin_late && is_at_start;
+    ensure!(
+        blocks.iter().all(|it| is_excused(it.first_height == 1)),
+        "it lacks blocks, and is fetching them"
+    );
+    ensure!(
+        leaves.iter().all(|it| is_excused(it.0.leaves == 0)),
+        "it lacks crossings, and is fetching them"
+    );
+    Ok(())
 }
 
 struct Mender {
     index: Index,
     replica: Replica,
     sources: Sources,
-    monitor: Monitor,
     /// For each node that has said so, a height whose next block it no longer keeps.
     pruned: BTreeMap<String, QuayHeight>,
     /// How far the index's copy of Quay was found to reach, by the first block that was wanted.
@@ -168,9 +207,7 @@ impl Mender {
     }
 
     async fn gaps(&self) -> anyhow::Result<Vec<Gap>> {
-        let gaps = self.index.coverage().await?.gaps;
-        self.monitor.show("history_gaps", serde_json::to_value(&gaps)?);
-        Ok(gaps)
+        Ok(self.index.coverage().await?.gaps)
     }
 
     /// Executes the blocks of `gap` again in a replica of its own. That starts from the index's copy of
@@ -216,8 +253,22 @@ impl Mender {
         Ok(std::fs::remove_dir_all(folder)?)
     }
 
+    /// Copies all that the trusted indexers have of `gap`. They may have gaps of their own.
     async fn copy(&self, gap: Gap) -> anyhow::Result<()> {
         let others = self.sources.history.as_ref().context("`trusted_indexers` is empty")?;
+        let Err(why) = self.copy_start_of(others, gap).await else { return Ok(()) };
+        for ends in others.gap_ends().await {
+            for first_height in ends.heights {
+                if (gap.first_height + 1..=gap.last_height).contains(&first_height) {
+                    _ = self.copy_start_of(others, Gap { first_height, ..gap }).await;
+                }
+            }
+        }
+        Err(why)
+    }
+
+    /// It fails at the first block that none of `others` has.
+    async fn copy_start_of(&self, others: &Client, gap: Gap) -> anyhow::Result<()> {
         let (mut held, mut entries) = (gap.first_height.saturating_sub(1), Vec::new());
         let mut place = *Position::of_blocks(0..=held).end();
         while held < gap.last_height {
@@ -239,16 +290,39 @@ impl Mender {
 
     async fn mend_archive(&self) -> anyhow::Result<()> {
         self.index.absorb(self.replica.head().state()).await?;
-        while let Some((prefix, whole)) = self.index.first_gap().await? {
-            if self.sources.may_begin_late && prefix.leaves == 0 {
-                break;
+        loop {
+            let (gaps, mut trouble) = (self.index.archive_gaps().await?, Ok(()));
+            for (prefix, whole) in &gaps {
+                if !(self.sources.may_begin_late && prefix.leaves == 0) {
+                    let lack =
+                        || format!("it lacks crossings {} to {}", prefix.leaves, whole.leaves - 1);
+                    trouble =
+                        trouble.and(self.fetch_leaves(prefix, whole).await.with_context(lack));
+                }
             }
-            let lack = || format!("it lacks crossings {} to {}", prefix.leaves, whole.leaves - 1);
-            let others = self.sources.archive.as_ref();
-            let others = others.context("`other_indexers` is empty").with_context(lack)?;
-            self.index.fill(others.stretch(&prefix, &whole).await.with_context(lack)?).await?;
+            if self.index.archive_gaps().await? == gaps {
+                return trouble;
+            }
         }
-        Ok(())
+    }
+
+    /// Fetches the first leaves of a gap, or else the first that another indexer has after a gap of its own.
+    async fn fetch_leaves(&self, prefix: &Archive, whole: &Archive) -> anyhow::Result<()> {
+        let others = self.sources.archive.as_ref().context("`other_indexers` is empty")?;
+        let why = match others.stretch(prefix, whole).await {
+            Ok(stretch) => return Ok(self.index.fill(prefix, stretch).await?),
+            Err(why) => why,
+        };
+        for ends in others.gap_ends().await {
+            // One try for each indexer, so that a liar's list wastes little time.
+            let within = prefix.leaves + 1..whole.leaves;
+            if let Some(end) = ends.archives.iter().find(|it| within.contains(&it.leaves))
+                && let Ok(stretch) = others.stretch(end, whole).await
+            {
+                return Ok(self.index.fill(end, stretch).await?);
+            }
+        }
+        Err(why.into())
     }
 }
 

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
 
 use crate::database::numbers;
+use crate::history::note_gap_to;
 use crate::{Error, Index};
 
 /// The least that the blocks grow between checkpoints. They must also grow by the state's own size,
@@ -85,6 +86,8 @@ impl Index {
                 .execute(&mut *write)
                 .await?;
             if part == 0 {
+                // After a failover the database may lack blocks, and nothing has noted that yet.
+                note_gap_to(&mut write, height).await?;
                 prune(&mut write, signed(height)).await?;
             }
             Ok(write.commit().await?)

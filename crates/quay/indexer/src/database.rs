@@ -46,6 +46,8 @@ const POSTGRES_ROWS_MAX: usize = 512;
 /// cache, and leaves checkpoints to [`Index::settle`], which copies each page once for many writes.
 const SQLITE_WRITER: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768; PRAGMA journal_size_limit = 268435456";
+/// Every connection's settings on SQLite. A container may have no temporary folder.
+const SQLITE_CONNECTION: &str = "PRAGMA temp_store = MEMORY";
 /// SQLite starts its log afresh only at a moment when nobody is reading from it, which a flood of
 /// calls never allows. Past this size the writer waits for such a moment, and new readers keep off the log.
 const SQLITE_LOG_BYTES_MAX: u64 = 256 << 20;
@@ -78,8 +80,16 @@ impl Index {
         sqlx::any::install_default_drivers();
         let options = url.parse::<AnyConnectOptions>()?.disable_statement_logging();
         let is_sqlite = options.database_url.scheme() == "sqlite";
-        let pool = |most| {
+        let pool = |most, settings: &'static [&'static str]| {
             let pool = AnyPoolOptions::new().max_connections(most).acquire_timeout(PATIENCE);
+            let pool = pool.after_connect(move |it, _| {
+                Box::pin(async move {
+                    for setting in settings {
+                        it.execute(*setting).await?;
+                    }
+                    Ok(())
+                })
+            });
             if is_sqlite {
                 return pool.test_before_acquire(false);
             }
@@ -90,11 +100,11 @@ impl Index {
                 })
             })
         };
-        let set_up = if is_sqlite { SQLITE_WRITER } else { POSTGRES_WRITER };
-        let writer = pool(1).after_connect(move |it, _| {
-            Box::pin(async move { it.execute(set_up).await.map(drop) })
-        });
-        let writer = writer.connect_with(options.clone()).await?;
+        let (for_writer, for_readers): (&[_], &[_]) = match is_sqlite {
+            true => (&[SQLITE_CONNECTION, SQLITE_WRITER], &[SQLITE_CONNECTION]),
+            false => (&[POSTGRES_WRITER], &[]),
+        };
+        let writer = pool(1, for_writer).connect_with(options.clone()).await?;
         migrator(is_sqlite).run(&writer).await?;
         let first = "INSERT INTO archive (network, leaves, sealed_leaves, sealed_height) \
             SELECT $1, 0, $2, $3 WHERE NOT EXISTS (SELECT 1 FROM archive)";
@@ -110,7 +120,7 @@ impl Index {
             let name: String = sqlx::query_scalar(name).fetch_one(&writer).await?;
             log_file = Some(Path::new(&name).into());
         }
-        let readers = pool(READERS).connect_lazy_with(options);
+        let readers = pool(READERS, for_readers).connect_lazy_with(options);
         let (damaged, refusal, lasting_gaps) = <_>::default();
         let index = Self { readers, writer, log_file, damaged, refusal, lasting_gaps };
         index.convert_entries().await?;
@@ -239,4 +249,28 @@ pub(crate) fn numbers(values: impl IntoIterator<Item = i64>) -> String {
 
 fn list(items: impl Iterator<Item = String>) -> String {
     Vec::from_iter(items).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// SQLite unlinks a temporary file as it opens it.
+    fn temporary_files() -> usize {
+        let open = std::fs::read_dir("/proc/self/fd").unwrap();
+        let paths = open.filter_map(|it| it.ok()?.path().read_link().ok());
+        paths.filter(|it| it.to_string_lossy().ends_with("(deleted)")).count()
+    }
+
+    #[tokio::test]
+    async fn sqlite_needs_no_temporary_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = Index::open(&folder.path().join("index"), NetworkId([0; 32])).await.unwrap();
+        let before = temporary_files();
+        for pool in [&index.writer, &index.readers] {
+            let spill = "CREATE TEMP TABLE t AS SELECT randomblob(32 << 20)";
+            pool.execute(spill).await.unwrap();
+            assert_eq!(temporary_files(), before);
+        }
+    }
 }

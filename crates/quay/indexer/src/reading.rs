@@ -91,14 +91,17 @@ impl Index {
         .await
     }
 
-    /// The range before the oldest leaves that it lacks, and the range with them.
-    pub async fn first_gap(&self) -> Result<Option<(Archive, Archive)>, Error> {
+    /// For each run of leaves that it lacks, oldest first: the range before them, and the range with them.
+    pub async fn archive_gaps(&self) -> Result<Vec<(Archive, Archive)>, Error> {
         self.in_time(0, async {
-            let gap = query_as("SELECT first_leaf, end_leaf FROM gaps ORDER BY first_leaf LIMIT 1");
-            let gap: Option<(i64, i64)> = gap.fetch_optional(&self.readers).await?;
-            let Some((first, end)) = gap else { return Ok(None) };
+            let rows = query_as("SELECT first_leaf, end_leaf FROM gaps ORDER BY first_leaf");
+            let (rows, mut gaps): (Vec<(i64, i64)>, _) =
+                (rows.fetch_all(&self.readers).await?, Vec::new());
             let peaks = |leaves: i64| peaks_at(&self.readers, leaves as u64);
-            Ok(Some((peaks(first).await?, peaks(end).await?)))
+            for (first, end) in rows {
+                gaps.push((peaks(first).await?, peaks(end).await?));
+            }
+            Ok(gaps)
         })
         .await
     }

@@ -37,12 +37,22 @@ impl Index {
         self.noted(writing.await)
     }
 
-    /// Stores another indexer's leaves, if they are the first of the first gap.
-    pub async fn fill(&self, stretch: Stretch) -> Result<(), Error> {
+    /// Stores another indexer's leaves, if they follow `prefix` within a gap. They prove its peaks too,
+    /// so the gap may go on being one up to there.
+    pub async fn fill(&self, prefix: &Archive, stretch: Stretch) -> Result<(), Error> {
         self.in_time(0, async {
-            let gap = self.first_gap().await?.filter(|(from, to)| stretch.lies_between(from, to));
-            let (prefix, _) = gap.ok_or(Error::FalseLeaves)?;
             let mut write = self.begin().await?;
+            let gap = "DELETE FROM gaps WHERE first_leaf <= $1 AND $1 < end_leaf RETURNING first_leaf, end_leaf";
+            let gap = query_as::<_, (i64, i64)>(gap).bind(prefix.leaves as i64);
+            let (first, end) = gap.fetch_optional(&mut *write).await?.ok_or(Error::FalseLeaves)?;
+            let (first, end) = (first as u64, end as u64);
+            if !stretch.lies_between(prefix, &peaks_at(&mut *write, end).await?) {
+                return Err(Error::FalseLeaves);
+            }
+            if first < prefix.leaves {
+                skip(&mut write, first, prefix).await?;
+            }
+            insert_gap(&mut write, prefix.leaves, end).await?;
             let leaves = [stretch.entries, vec![stretch.last.entry]].concat();
             fill(&mut write, prefix.leaves, &leaves).await?;
             Ok(write.commit().await?)
@@ -76,12 +86,17 @@ async fn absorb(write: &mut AnyConnection, state: &State) -> Result<u64, Error> 
     if let Some(leaves) = state.finished_since(held) {
         extend(write, held, &leaves, target).await?;
     } else {
-        let peaks = Archive::peak_positions(target.leaves).into_iter();
-        insert_nodes(write, &Vec::from_iter(peaks.zip(target.peaks.clone()))).await?;
-        insert_gap(write, held, target.leaves).await?;
+        skip(write, held, target).await?;
         set_count(write, target).await?;
     }
     Ok(target.leaves)
+}
+
+/// Notes a gap from the leaf `first` to the end of `range`, and keeps the peaks to go on from.
+async fn skip(write: &mut AnyConnection, first: u64, range: &Archive) -> Result<(), Error> {
+    let peaks = Archive::peak_positions(range.leaves).into_iter();
+    insert_nodes(write, &Vec::from_iter(peaks.zip(range.peaks.clone()))).await?;
+    insert_gap(write, first, range.leaves).await
 }
 
 async fn extend(

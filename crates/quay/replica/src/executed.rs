@@ -49,6 +49,13 @@ pub fn prove_outcome(outcomes: &[(RequestId, Outcome)], id: RequestId) -> Option
     Some(ProvenOutcome { id, outcome, proof: outcome_tree(outcomes).prove(&id.0) })
 }
 
+/// As [`prove_outcome`] for each of `ids` that the block has. The outcomes are hashed once.
+pub fn prove_outcomes(outcomes: &[(RequestId, Outcome)], ids: &[RequestId]) -> Vec<ProvenOutcome> {
+    let tree = outcome_tree(outcomes);
+    let wanted = outcomes.iter().filter(|(id, _)| ids.contains(id)).cloned();
+    wanted.map(|(id, outcome)| ProvenOutcome { id, outcome, proof: tree.prove(&id.0) }).collect()
+}
+
 fn outcome_tree(outcomes: &[(RequestId, Outcome)]) -> Tree {
     let mut writes = Writes::default();
     outcomes.iter().for_each(|(id, outcome)| writes.push(&id.0, Some(outcome)));

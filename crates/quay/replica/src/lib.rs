@@ -35,7 +35,7 @@ mod writer;
 
 pub use confirm::Recorder;
 pub use error::{ConfirmError, HistoryError, InvalidBlock, SnapshotError, StoreError};
-pub use executed::{Applied, Built, Executed, Head, prove_outcome};
+pub use executed::{Applied, Built, Executed, Head, prove_outcome, prove_outcomes};
 pub use final_state::{FINAL_STATE_FILE, FinalState};
 pub use handle::Replica;
 pub use options::{Flush, Options};

@@ -47,6 +47,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SECRET_LENGTH_MIN: usize = 32;
 /// Ends the id of an event that a webhook gets only for a transfer's sender or a deposit's lender.
 const AS_PAYER: &str = "-1";
+/// Begins the id of a `gap` event.
+const GAP: &str = "gap-";
 
 /// One receiver.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -232,7 +234,7 @@ impl Hook {
             self.index.is_lasting(gap) && self.monitor.is_raised(Alarm::IndexIncomplete);
         if is_lasting {
             let now = date_of(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
-            let id = format!("gap-{}-{}", gap.first_height, gap.last_height);
+            let id = format!("{GAP}{}-{}", gap.first_height, gap.last_height);
             self.post(&id, json!({ "type": "gap", "timestamp": now, "data": gap })).await?;
             self.unless_replayed(replays, self.index.step_over(&self.reader, place, gap)).await?;
         }
@@ -273,13 +275,20 @@ impl Hook {
         let status = answer.status();
         if !status.is_success() {
             let asked = answer.headers().get(header::RETRY_AFTER);
-            let seconds = asked.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
-            let retry_after = Duration::from_secs(seconds).min(RETRY_AFTER_MAX);
+            let asked = asked.and_then(|it| wait_in(it.to_str().ok()?));
+            let retry_after = asked.unwrap_or_default().min(RETRY_AFTER_MAX);
             return Err(Declined { id: id.to_owned(), status, retry_after }.into());
         }
         *self.failure.lock() = None;
         Ok(())
     }
+}
+
+/// A `Retry-After` is a number of seconds, or a date.
+fn wait_in(retry_after: &str) -> Option<Duration> {
+    let until =
+        || httpdate::parse_http_date(retry_after).ok()?.duration_since(SystemTime::now()).ok();
+    retry_after.parse().ok().map(Duration::from_secs).or_else(until)
 }
 
 fn body_of(entry: &Entry) -> Value {
@@ -294,10 +303,18 @@ fn body_of(entry: &Entry) -> Value {
 struct Replay {
     /// An event's id, or `0-0` for the beginning.
     after: String,
+    /// Whether to give up the events up to there that the receiver has not taken.
+    #[serde(default)]
+    skip: bool,
 }
 
 impl Replay {
     fn place(&self) -> Option<Position> {
+        // A gap's event comes before whatever is later found in the gap.
+        if let Some(gap) = self.after.strip_prefix(GAP) {
+            let first_height: u64 = gap.split_once('-')?.0.parse().ok()?;
+            return Some(*Position::of_blocks(0..=first_height.checked_sub(1)?).end());
+        }
         self.after.parse().ok().or_else(|| self.after.strip_suffix(AS_PAYER)?.parse().ok())
     }
 }
@@ -322,13 +339,17 @@ async fn replay(
             "no webhook of that name has that secret",
         );
     };
-    let place = serde_json::from_slice(&body).ok().and_then(|it: Replay| it.place());
-    let Some(place) = place else {
+    let asked = serde_json::from_slice::<Replay>(&body).ok();
+    let Some((place, skip)) = asked.and_then(|it| Some((it.place()?, it.skip))) else {
         return problem(StatusCode::BAD_REQUEST, "malformed", r#"send {"after": an event's id}"#);
     };
     let mut replays = hook.replays.lock().await;
     *replays += 1;
-    match hook.index.replay(&hook.reader, place).await {
+    let moved = match skip {
+        true => hook.index.move_reader(&hook.reader, place).await,
+        false => hook.index.replay(&hook.reader, place).await,
+    };
+    match moved {
         Ok(()) => {
             hook.replayed.notify_one();
             StatusCode::NO_CONTENT.into_response()

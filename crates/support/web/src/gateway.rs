@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{Method, StatusCode, Uri, header};
+use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use bytes::Bytes;
@@ -18,6 +18,9 @@ use crate::overview;
 /// Longer than a node holds a request for its outcome.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBLEM_BYTES_MAX: usize = 16 << 10;
+/// In which a stream that resumes names its cursor.
+const LAST_EVENT_ID: &str = "last-event-id";
+const CSV: &str = "text/csv; charset=utf-8";
 
 struct Nodes {
     http: reqwest::Client,
@@ -50,22 +53,33 @@ pub(crate) fn to_each(urls: &[String]) -> (Router, Vec<String>) {
     (paths.iter().zip(urls).fold(Router::new(), add), paths)
 }
 
-async fn pass(State(nodes): State<Arc<Nodes>>, method: Method, uri: Uri, body: Bytes) -> Response {
-    let first = nodes.favourite.load(Ordering::Relaxed);
+async fn pass(State(nodes): State<Arc<Nodes>>, call: Parts, body: Bytes) -> Response {
+    let (first, mut busy) = (nodes.favourite.load(Ordering::Relaxed), None);
     for (index, url) in nodes.urls.iter().enumerate().cycle().skip(first).take(nodes.urls.len()) {
-        let path = uri.path_and_query().map_or("/", |path| path.as_str());
-        let request = nodes.http.request(method.clone(), format!("{url}{path}"));
-        let request = request.header(header::CONTENT_TYPE, "application/json").body(body.clone());
-        if let Ok(Ok(answer)) = tokio::time::timeout(ANSWER_TIMEOUT, request.send()).await
-            && !answer.status().is_server_error()
-            && answer.status() != StatusCode::TOO_MANY_REQUESTS
+        let path = call.uri.path_and_query().map_or("/", |path| path.as_str());
+        let mut request = (nodes.http.request(call.method.clone(), format!("{url}{path}")))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(body.clone());
+        if let Some(cursor) = call.headers.get(LAST_EVENT_ID) {
+            request = request.header(LAST_EVENT_ID, cursor);
+        }
+        let Ok(Ok(answer)) = tokio::time::timeout(ANSWER_TIMEOUT, request.send()).await else {
+            continue;
+        };
+        if answer.status() == StatusCode::TOO_MANY_REQUESTS {
+            busy = Some(as_data(answer));
+        } else if !answer.status().is_server_error()
             && let Some(answer) = unless_a_strangers(as_data(answer)).await
         {
             nodes.favourite.store(index, Ordering::Relaxed);
-            return answer;
+            return match answer.headers()[header::CONTENT_TYPE] == CSV {
+                true => quay_api::framed_export(call.version, call.extensions.get(), answer).await,
+                false => answer,
+            };
         }
     }
-    problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "no node of Quay answers")
+    let silence = || problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "no node of Quay answers");
+    busy.unwrap_or_else(silence)
 }
 
 /// A 404 without the API's own code comes from a proxy, or from another server at the node's address.
@@ -83,7 +97,7 @@ async fn unless_a_strangers(answer: Response) -> Option<Response> {
 /// The node is not trusted, and this origin holds keys: whatever it sends must never run as a page
 /// or a script here.
 fn as_data(answer: reqwest::Response) -> Response {
-    const HARMLESS: [&str; 2] = ["text/event-stream", "text/csv; charset=utf-8"];
+    const HARMLESS: [&str; 2] = ["text/event-stream", CSV];
     let told = answer.headers().get(header::CONTENT_TYPE);
     let kind = HARMLESS.into_iter().find(|kind| told.is_some_and(|it| it == kind));
     let headers = [
@@ -91,5 +105,7 @@ fn as_data(answer: reqwest::Response) -> Response {
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::CACHE_CONTROL, "no-store"),
     ];
-    (answer.status(), headers, Body::from_stream(answer.bytes_stream())).into_response()
+    let wait = answer.headers().get(header::RETRY_AFTER).cloned();
+    let wait = wait.map(|it| [(header::RETRY_AFTER, it)]);
+    (answer.status(), headers, wait, Body::from_stream(answer.bytes_stream())).into_response()
 }

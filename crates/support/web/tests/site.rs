@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 async fn serve(routes: Router) -> String {
@@ -290,4 +290,32 @@ async fn a_proxys_404_is_not_passed_on_as_a_nodes_answer() {
         let answer = http().get(format!("{url}/v1/{path}")).send().await.unwrap();
         assert_eq!(answer.status(), expected);
     }
+}
+
+#[tokio::test]
+async fn a_gateway_passes_on_the_cursor_of_a_stream_that_resumes() {
+    let echo = async |headers: header::HeaderMap| format!("{:?}", headers.get("last-event-id"));
+    let url = serve(web::gateway(vec![serve(Router::new().fallback(echo)).await])).await;
+    let call = http().get(url + "/v1/wallets/a/updates").header("last-event-id", "7-1");
+    assert_eq!(call.send().await.unwrap().text().await.unwrap(), r#"Some("7-1")"#);
+}
+
+#[tokio::test]
+async fn a_gateway_says_that_its_nodes_are_busy_and_for_how_long() {
+    let busy = async || (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "40")]);
+    let nodes = vec![serve(Router::new().fallback(busy)).await, serve(Router::new()).await];
+    let answer = http().get(serve(web::gateway(nodes)).await + "/v1/head").send().await.unwrap();
+    assert_eq!(answer.status(), StatusCode::TOO_MANY_REQUESTS);
+    assert_eq!(answer.headers()[header::RETRY_AFTER], "40");
+}
+
+#[tokio::test]
+async fn a_gateway_gives_an_export_its_length_in_http_1_0() {
+    let export = async || ([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], "a,b\n");
+    let url = serve(web::gateway(vec![serve(Router::new().fallback(export)).await])).await;
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(b"GET /v1/history/account/a/csv HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains("content-length: 4\r\n") && answer.ends_with("a,b\n"), "{answer}");
 }

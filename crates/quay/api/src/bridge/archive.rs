@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use indexer::Index;
-use quay_client::wire::{Code, CopyHistory, FillGap, ListDeposits, ProvenFinished, Search};
+use quay_client::wire::{
+    Code, CopyHistory, FillGap, GapEnds, ListDeposits, ListGapEnds, ProvenFinished, Search,
+};
 use quay_proof::ProvenRead;
 use quay_state::bridge::{Archive, Archived, Cursor, Stretch};
 use quay_state::{Blob, QuayHeight, codec, keys};
@@ -111,6 +113,15 @@ impl Service {
         let place = call.cursor.parse().map_err(|why| ApiError::new(Code::Malformed, why))?;
         let (index, _seat) = (self.index()?, self.history_worker.sit(&self.replica).await);
         Ok(codec::encode(&index.portion_after(place).await?.ok_or_else(lacking)?).into())
+    }
+
+    pub(crate) async fn gap_ends(self: Arc<Self>, _: ListGapEnds) -> Result<GapEnds, ApiError> {
+        let (index, _seat) = (self.index()?, self.history_worker.sit(&self.replica).await);
+        let (blocks, leaves) = (index.coverage().await?.gaps, index.archive_gaps().await?);
+        Ok(GapEnds {
+            heights: blocks.iter().rev().take(GapEnds::MAX).map(|it| it.last_height + 1).collect(),
+            archives: leaves.into_iter().rev().take(GapEnds::MAX).map(|(_, end)| end).collect(),
+        })
     }
 
     pub(crate) fn index(&self) -> Result<&Index, ApiError> {

@@ -22,6 +22,7 @@ on_both!(
     an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped,
     a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from_a_liar,
     crossings_from_before_a_gap_that_nobody_can_fill_are_still_listed_and_proven,
+    an_empty_index_gets_all_that_an_indexer_which_began_late_has,
     an_index_refuses_another_network_and_another_forks_leaves,
     a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for,
     an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged,
@@ -163,6 +164,8 @@ async fn a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from
     served.world.earn(1, coins(1));
     served.catch_up().await;
     late.absorb(&served.world.state).await.unwrap();
+    // Its history is whole, so the alarm is the archive's alone.
+    late.copy(1..=served.replica.head().height().0, Vec::new()).await.unwrap();
     assert_eq!(contents(&served, &late).await.len(), 1, "it proves what ended after the gap");
     assert!(!late.covers(served.world.state.archive()).await.unwrap());
 
@@ -178,10 +181,11 @@ async fn a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from
     assert!(!client(&served, &[serve(router)]).finished(&search).await.unwrap().is_whole);
 
     let mut lie = whole.stretch(0..10, 4).await.unwrap().unwrap();
-    late.fill(whole.stretch(0..10, 1).await.unwrap().unwrap()).await.unwrap();
+    late.fill(&<_>::default(), whole.stretch(0..10, 1).await.unwrap().unwrap()).await.unwrap();
     lie.entries.remove(0);
     lie.entries.swap(0, 1);
-    assert!(matches!(late.fill(lie.clone()).await, Err(indexer::Error::FalseLeaves)));
+    let (prefix, _) = &late.archive_gaps().await.unwrap()[0];
+    assert!(matches!(late.fill(prefix, lie.clone()).await, Err(indexer::Error::FalseLeaves)));
     let frames = wire::frames(&[lie]);
     let liar = serve(axum::Router::new().route(FillGap::PATH, post(async || frames)));
 
@@ -201,6 +205,51 @@ async fn a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from
         tokio::select! { () = mending => unreachable!(), () = alarm_follows => {} }
         assert_eq!(contents(&served, &late).await == contents(&served, &whole).await, is_whole);
     }
+}
+
+async fn an_empty_index_gets_all_that_an_indexer_which_began_late_has(engine: Engine) {
+    let mut served = busy(Engine::Sqlite).await.indexed(Engine::Sqlite).await;
+    let (source, database) = (served.index.clone().unwrap(), Database::new(engine));
+    source.skip_to(served.replica.head().height()).await.unwrap();
+    served.world.earn(1, coins(1));
+    served.catch_up().await;
+    let empty = open(&served, &database).await;
+    empty.skip_to(served.replica.head().height()).await.unwrap();
+
+    let (others, monitor) =
+        (client(&served, &[serve(served.router.clone())]), Monitor::new("test"));
+    let (history, archive) = (Some(others.clone()), Some(others));
+    let sources = follower::Sources { history, archive, ..<_>::default() };
+    let mending = follower::keep_whole(empty.clone(), served.replica.clone(), sources, monitor);
+    let held = async |it: &Index| (it.coverage().await.unwrap().gaps, contents(&served, it).await);
+    let wanted = held(&source).await;
+    assert_eq!((wanted.0.len(), wanted.1.len()), (1, 1));
+    let copied = async {
+        while held(&empty).await != wanted {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    let copied = tokio::time::timeout(std::time::Duration::from_secs(60), copied);
+    tokio::select! { () = mending => unreachable!(), done = copied => done.unwrap() }
+}
+
+#[tokio::test]
+async fn an_index_says_that_it_lacks_crossings_while_it_is_still_fetching_them() {
+    let (served, database) = (busy(Engine::Sqlite).await, Database::new(Engine::Sqlite));
+    let (index, monitor) = (open(&served, &database).await, Monitor::new("test"));
+    index.copy(1..=served.replica.head().height().0, Vec::new()).await.unwrap();
+    let slow = [serve(axum::Router::new().fallback(std::future::pending::<()>))];
+    let options = Options { timeout: std::time::Duration::from_secs(600), ..Options::default() };
+    let archive = Client::with_options(served.replica.network().clone(), &slow, options).ok();
+    let sources = follower::Sources { archive, ..<_>::default() };
+    tokio::spawn(follower::keep_whole(index, served.replica.clone(), sources, monitor.clone()));
+    let raised = async {
+        while !monitor.is_raised(Alarm::IndexIncomplete) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), raised).await.unwrap();
+    assert_eq!(serde_json::json!(monitor.health())["archive_gaps"][0]["first"], 0);
 }
 
 /// An indexer that was away while six more withdrawals ended, and then found only a snapshot.

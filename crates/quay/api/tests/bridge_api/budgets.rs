@@ -62,6 +62,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
         Search::PATH => Some(codec::encode(&Search::One(CrossingId::Withdrawal(WithdrawalId(0))))),
         ListDeposits::PATH => Some(codec::encode(&ListDeposits { account: user.id(), min_height })),
         FillGap::PATH => Some(codec::encode(&FillGap { first: 0, end: 1 })),
+        ListGapEnds::PATH => Some(codec::encode(&ListGapEnds)),
         CopyHistory::PATH => {
             Some(codec::encode(&CopyHistory { network: network.id, cursor: "0-0".into() }))
         }

@@ -897,3 +897,30 @@ async fn an_event_is_signed_with_each_secret_and_comes_again_no_sooner_than_it_w
     assert_eq!(calls[0].1, [true; 2]);
     assert!(calls[1].0 - calls[0].0 >= Duration::from_secs(2));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_event_comes_again_no_sooner_than_the_date_that_its_receiver_named() {
+    let (mut rig, calls) = (Rig::new(Engine::Sqlite).await, Arc::<Mutex<Vec<_>>>::default());
+    let noted = calls.clone();
+    let decline = async move || {
+        noted.lock().unwrap().push(std::time::Instant::now());
+        let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(3));
+        (StatusCode::TOO_MANY_REQUESTS, [("retry-after", date)])
+    };
+    rig.receiver_url = serve(Router::new().route("/", post(decline)));
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    until("a second try", async || calls.lock().unwrap().len() > 1).await;
+    let calls = calls.lock().unwrap();
+    assert!(calls[1] - calls[0] >= Duration::from_secs(2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replay_after_a_gaps_event_begins_where_the_gap_did() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    rig.ends_whole().await;
+    rig.taken.lock().unwrap().clear();
+    let id = format!("gap-1-{}", rig.served.replica.head().height().0);
+    assert_eq!(rig.replay(SECRET, &id).await, StatusCode::NO_CONTENT);
+    rig.ends_whole().await;
+}

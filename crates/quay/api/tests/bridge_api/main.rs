@@ -21,3 +21,4 @@ mod stored;
 mod stories;
 mod vectors;
 mod waits;
+mod wholeness;

@@ -1,6 +1,7 @@
 //! A wallet's one stream.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::body::BodyDataStream;
 use futures::StreamExt;
@@ -9,9 +10,10 @@ use quay_state::{Action, Amount};
 use serde_json::{Value, json};
 use testkit::world::{By, World, coins};
 
+use crate::archive::serve;
 use crate::databases::Engine;
 use crate::pages::address;
-use crate::served::Served;
+use crate::served::{Closed, Served};
 
 struct Stream {
     body: BodyDataStream,
@@ -166,4 +168,23 @@ async fn a_node_that_is_full_of_listeners_keeps_them_and_answers_other_calls() {
     for (stream, _) in &mut crowd[..LISTENERS.into()] {
         while !stream.chunk().await.unwrap().unwrap().starts_with(b"event: crossings") {}
     }
+}
+
+#[tokio::test]
+async fn a_payment_is_proven_after_its_block_is_dropped() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let cursor = Stream::open(&mut served, None).await.cursor;
+    (1..=2).for_each(|units| pay(&mut served, units));
+    let proofs = Stream::open(&mut served, Some(&cursor)).await.all("payments", "proofs");
+    assert_eq!(proofs.len(), 2);
+
+    let (folder, network) = (tempfile::tempdir().unwrap(), served.replica.network().clone());
+    let late =
+        replica::Replica::open(folder.path(), &served.world.genesis, <_>::default()).unwrap();
+    let source = quay_client::Client::new(network, &[serve(served.router.clone())]).unwrap();
+    late.install(follower::download(&source).await.unwrap()).unwrap();
+    let (sink, monitor) = (Arc::new(Closed), node_runtime::Monitor::new("test"));
+    served.router =
+        quay_api::router_with(late, sink, &monitor, served.index.clone(), <_>::default());
+    assert_eq!(Stream::open(&mut served, Some(&cursor)).await.all("payments", "proofs"), proofs);
 }

@@ -67,8 +67,19 @@ impl Index {
         .await
     }
 
-    /// Has a reader go on from just after `place`, or from now if that is still to come.
+    /// Has a reader go back to just after `place`, if it is past that.
     pub async fn replay(&self, reader: &str, place: Position) -> Result<(), Error> {
+        self.in_time(0, async {
+            let mut write = self.begin().await?;
+            let reached = Counter::Reader(reader).get(&mut write).await?;
+            Counter::Reader(reader).set(&mut write, place.0.min(reached)).await?;
+            Ok(write.commit().await?)
+        })
+        .await
+    }
+
+    /// Has a reader go on from just after `place`, or from now if that is still to come.
+    pub async fn move_reader(&self, reader: &str, place: Position) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
             let now = *Position::of_blocks(0..=coverage(&mut write).await?.height).end();

@@ -38,4 +38,5 @@ pub use packing::Packing;
 pub use proofs::{CertifiedOutcomes, RunHeaders};
 pub use records::*;
 pub use stats::{Bucket, Period};
+pub(crate) use store::note_gap_to;
 pub use terms::Term;

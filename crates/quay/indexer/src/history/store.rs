@@ -80,6 +80,11 @@ pub(super) async fn coverage(from: &mut AnyConnection) -> Result<Coverage, Error
     Ok(Coverage { height: height as u64, gaps })
 }
 
+/// Notes a gap if the history lacks blocks up to `height`.
+pub(crate) async fn note_gap_to(write: &mut AnyConnection, height: u64) -> Result<(), Error> {
+    store_blocks(write, height + 1..=height, Vec::new()).await.map(drop)
+}
+
 /// Returns the gaps that these blocks were in, counting all above the height as one.
 async fn store_blocks(
     write: &mut AnyConnection,

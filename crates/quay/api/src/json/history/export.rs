@@ -3,21 +3,24 @@
 use async_stream::try_stream;
 use axum::Extension;
 use axum::body::Body;
+use axum::http::Version;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use indexer::history::{Cause, Direction, Item, Order, Paging, Record, Term, as_cell, date_of};
 use node_runtime::Caller;
 use quay_client::wire::{Code, Problem};
-use quay_state::{AccountAddress, AccountId};
+use quay_state::{AccountAddress, AccountId, QuayHeight};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     ApiError, Path, Query, Shared,
     filters::{cursor_of, lists_of},
+    floor::check_reaches,
     rejected,
 };
+use crate::framing::framed_export;
 
 const HEADER: &str = "cursor,time,kind,state,id,from,to,amount,fee,txid,memo,change\n";
 const ROWS_AT_ONCE: usize = 200;
@@ -38,6 +41,9 @@ pub(super) struct Export {
     /// Whether to answer although the indexer lacks some blocks.
     #[serde(default)]
     allow_gaps: bool,
+    /// The answer is drawn from this height or a later one, or there is none.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<QuayHeight>,
 }
 
 /// Each change of an account's balance as CSV, oldest first.
@@ -59,11 +65,13 @@ pub(super) struct Export {
 )]
 pub(super) async fn csv(
     service: Shared,
+    version: Version,
     caller: Option<Extension<Caller>>,
     Path(address): Path<AccountAddress>,
     Query(export): Query<Export>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (index, account) = (service.index()?.clone(), address.on(service.replica.network())?);
+    let account = address.on(service.replica.network())?;
+    let index = service.index_from(export.min_height).await?.clone();
     let terms = lists_of(account, export.kind.as_deref(), export.direction, Term::movements)?;
     let mut cursor = cursor_of(export.cursor.as_deref())?;
     let since = cursor.unwrap_or_default().height();
@@ -74,7 +82,8 @@ pub(super) async fn csv(
             Err(rejected(format!("this indexer lacks blocks {first} to {last}: see `allow_gaps`")))
         })
     };
-    check(&index.coverage().await?.gaps)?;
+    let at_first = index.coverage().await?;
+    check(&at_first.gaps)?;
     let place = service.history_worker.open_stream(caller.as_deref()).await?;
     // An error cuts the answer short, which a client sees as a broken transfer.
     let text = try_stream! {
@@ -84,6 +93,7 @@ pub(super) async fn csv(
             let turn = node_runtime::worker_place().await;
             let page = index.changes(&terms, Paging { cursor, limit: ROWS_AT_ONCE, order: Order::Oldest }).await?;
             drop(turn);
+            check_reaches(&page.coverage, at_first.height)?;
             check(&page.coverage.gaps)?;
             yield rows(&page.items, account).map_err(|error| ApiError::new(Code::Internal, error))?;
             let Some(next) = page.next_cursor else { break };
@@ -93,7 +103,8 @@ pub(super) async fn csv(
     let name = format!("attachment; filename=\"{address}.csv\"");
     let headers =
         [(CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()), (CONTENT_DISPOSITION, name)];
-    Ok((headers, Body::from_stream(TryStreamExt::map_err::<_, fn(ApiError) -> _>(text, |it| it.0))))
+    let body = Body::from_stream(TryStreamExt::map_err::<_, fn(ApiError) -> _>(text, |it| it.0));
+    Ok(framed_export(version, caller.as_deref(), (headers, body).into_response()).await)
 }
 
 fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
@@ -102,7 +113,6 @@ fn rows(items: &[Item], account: AccountId) -> csv::Result<Vec<u8>> {
         let (kind, state): (&str, _) = (item.record.kind().into(), item.record.state());
         let start = (item.cursor.to_string(), date_of(item.time_ms), kind);
         let none = None::<()>;
-        // A deposit's `advanced` can rise later, and that has a row of its own.
         let moved = item.change.map(i64::unsigned_abs).filter(|units| *units > 0);
         // Each row's columns from `state` to `memo` have types of their own.
         macro_rules! row {

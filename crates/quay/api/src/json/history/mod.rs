@@ -2,6 +2,7 @@
 
 mod export;
 mod filters;
+mod floor;
 mod proofs;
 mod search;
 mod timeouts;
@@ -14,6 +15,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use indexer::history::{Bucket, Coverage, Direction, Order, Page, Paging, Period, Term};
 use quay_client::wire::{Code, Problem};
+use quay_state::QuayHeight;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -72,6 +74,9 @@ struct Listing {
     /// For an account: only what came in, or only what went out.
     #[param(inline)]
     direction: Option<Direction>,
+    /// The answer is drawn from this height or a later one, or there is none.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<QuayHeight>,
 }
 
 impl Listing {
@@ -93,7 +98,8 @@ async fn items(service: Shared, Query(listing): Query<Listing>) -> Answer<Page> 
     if listing.direction.is_some() {
         return Err(rejected("only an account's page has a `direction`"));
     }
-    Ok(with_timeouts(&service, service.index()?.page(&terms, listing.paging()?).await?))
+    let index = service.index_from(listing.min_height).await?;
+    Ok(with_timeouts(&service, index.page(&terms, listing.paging()?).await?))
 }
 
 /// All that concerns one account, address, transaction, request, block or crossing.
@@ -122,7 +128,7 @@ async fn page(
     Path((page_type, id)): Path<(PageType, String)>,
     Query(listing): Query<Listing>,
 ) -> Answer<Page> {
-    let (index, paging) = (service.index()?, listing.paging()?);
+    let (index, paging) = (service.index_from(listing.min_height).await?, listing.paging()?);
     let name = Name::parse(page_type, &id, service.replica.network())?;
     let (terms, subject) = match name {
         Name::Account(it) => {
@@ -167,6 +173,9 @@ struct Span {
     limit: Option<usize>,
     /// None that began after this is given.
     until_ms: Option<u64>,
+    /// The answer is drawn from this height or a later one, or there is none.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<QuayHeight>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -185,7 +194,8 @@ struct Stats {
     responses((status = 200, body = Stats), (status = "default", body = Problem)),
 )]
 async fn stats(service: Shared, Query(span): Query<Span>) -> Answer<Stats> {
-    let (index, limit) = (service.index()?, span.limit.unwrap_or(BUCKETS_DEFAULT));
+    let index = service.index_from(span.min_height).await?;
+    let limit = span.limit.unwrap_or(BUCKETS_DEFAULT);
     if !(1..=BUCKETS_MAX).contains(&limit) {
         return Err(ApiError::new(Code::Malformed, format!("limit must be 1 to {BUCKETS_MAX}")));
     }

@@ -5,7 +5,7 @@ use bitcoin::{OutPoint, Txid};
 use indexer::Index;
 use indexer::history::{Address, Coverage, Record, Term};
 use quay_client::wire::Problem;
-use quay_state::{AccountAddress, BadAccount, Digest, Network, RequestId};
+use quay_state::{AccountAddress, BadAccount, Digest, Network, QuayHeight, RequestId};
 use serde::{Deserialize, Serialize};
 use strum::{EnumDiscriminants, EnumIter, IntoEnumIterator};
 use utoipa::{IntoParams, ToSchema};
@@ -86,6 +86,9 @@ pub(super) struct Asked {
     /// or hash of a block of either chain.
     #[param(example = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080")]
     q: String,
+    /// The answer is drawn from this height or a later one, or there is none.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<QuayHeight>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -116,8 +119,9 @@ struct Match {
         (status = "default", body = Problem),
     ),
 )]
-pub(super) async fn search(service: Shared, Query(Asked { q }): Query<Asked>) -> Answer<Matches> {
-    let (index, network, text) = (service.index()?, service.replica.network(), q.trim());
+pub(super) async fn search(service: Shared, Query(asked): Query<Asked>) -> Answer<Matches> {
+    let index = service.index_from(asked.min_height).await?;
+    let (network, text) = (service.replica.network(), asked.q.trim());
     if let Some(mistake) = account(text, network).err().filter(|it| *it != BadAccount::NoPrefix) {
         return Err(rejected(mistake));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::{ScriptBuf, WScriptHash};
 use bytes::Bytes;
 use coin_index::Coins;
-use indexer::history::{Order, Paging, Record, Term};
+use indexer::history::{Order, Paging, Term};
 use node_runtime::{Caller, Share, Subscription};
 use quay_state::{AccountId, OutputKey, keys};
 use tokio::time::{Instant, sleep_until};
@@ -16,6 +16,7 @@ use super::crossings::{Shown, ids_in, tell_archived};
 use super::cursor::{Cursor, Endings, end_of};
 use super::events::{CoinView, Events, News};
 use super::hub::{Hub, Topic};
+use super::proofs::proofs_of;
 use crate::error::ApiError;
 use crate::json::bridge::PAGE_MAX;
 use crate::json::history::lists_of;
@@ -236,13 +237,9 @@ impl Listener {
         items.retain(|it| it.cursor <= reached);
         items.shrink_to_fit();
         if !items.is_empty() {
-            let ids = items.iter().filter_map(|item| match &item.record {
-                Record::Transfer(transfer) => Some(transfer.request),
-                _ => None,
-            });
             let size_bytes = items.len() * PAYMENT_BYTES + WAITING_EVENTS_BYTES;
             let _waiting = charge(self.caller.as_ref(), size_bytes).await?;
-            let proofs = self.service.outcomes(ids.collect()).await?;
+            let proofs = proofs_of(&self.service, &items).await?;
             events.push(&News::Payments { items, proofs });
         }
         let pause = if next.is_some() { Duration::ZERO } else { INDEX_GAP };

@@ -5,6 +5,7 @@ mod cursor;
 mod events;
 mod hub;
 mod listener;
+mod proofs;
 
 use std::sync::Arc;
 use std::time::Duration;

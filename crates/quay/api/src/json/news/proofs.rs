@@ -1,0 +1,44 @@
+//! Proving the payments that a stream tells of.
+
+use std::collections::BTreeSet;
+
+use indexer::history::{CertifiedOutcomes, Item, Record};
+use quay_proof::ProvenOutcomes;
+use quay_state::RequestId;
+
+use crate::error::ApiError;
+use crate::service::Service;
+
+/// From the blocks that the replica keeps, and for older ones from the index. `items` are oldest first.
+pub(super) async fn proofs_of(
+    service: &Service,
+    items: &[Item],
+) -> Result<Vec<ProvenOutcomes>, ApiError> {
+    let kept = service.outcomes(requests_of(items).collect()).await?;
+    let proven = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.outcomes).map(|it| it.id));
+    // No client takes the word of sequencers that have retired.
+    let believed_from = service.replica.succession().believed_from().0;
+    let (blocks, mut proofs) =
+        (Vec::from_iter(items.chunk_by(|one, next| one.height == next.height)), Vec::new());
+    for block in blocks {
+        let ids = Vec::from_iter(requests_of(block).filter(|id| !proven.contains(id)));
+        if ids.is_empty() || block[0].height < believed_from {
+            continue;
+        }
+        // The seat comes first, so that streams which wait for it hold no block.
+        let seat = service.history_worker.sit(&service.replica).await;
+        let Some(stored) = service.index()?.outcomes_at(block[0].height).await? else { continue };
+        let CertifiedOutcomes { ancestors, head, outcomes } = stored;
+        let outcomes = seat.work(move |_, _| replica::prove_outcomes(&outcomes, &ids)).await?;
+        proofs.push(ProvenOutcomes { ancestors, head, outcomes });
+    }
+    proofs.extend(kept);
+    Ok(proofs)
+}
+
+fn requests_of(items: &[Item]) -> impl Iterator<Item = RequestId> {
+    items.iter().filter_map(|item| match &item.record {
+        Record::Transfer(transfer) => Some(transfer.request),
+        _ => None,
+    })
+}

@@ -1,0 +1,62 @@
+//! An indexer gives a whole answer, or says that it can't.
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::http::{Request, Version};
+use indexer::history::{Gap, Position};
+use tower::ServiceExt;
+
+use crate::databases::{Engine, on_both};
+use crate::history::{SHOP, Story};
+use crate::pages::address;
+use crate::served::Served;
+
+on_both!(a_database_that_fell_behind_keeps_the_checkpoint_that_mends_it);
+
+#[tokio::test]
+async fn the_history_answers_from_min_height_or_not_at_all() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let height = served.get("/v1/history/items").await["height"].as_u64().unwrap();
+    let [page, export] = ["", "/csv"].map(|end| format!("account/{}{end}?", address(SHOP)));
+    for path in [&page, &export, "items?", "stats?", "search?q=1&"] {
+        for (floor, status) in [(height, 200), (height + 1, 503)] {
+            let answer = served.call(&format!("/v1/history/{path}min_height={floor}")).await;
+            assert_eq!(answer.status(), status, "{path}");
+        }
+    }
+}
+
+/// There, a connection that is cut looks like the end of an answer that has no length.
+#[tokio::test]
+async fn an_export_has_its_length_in_http_1_0() {
+    let mut served = Story::told(Engine::Sqlite).await.served;
+    let path = format!("/v1/history/account/{}/csv", address(SHOP));
+    let whole = to_bytes(served.call(&path).await.into_body(), usize::MAX).await.unwrap();
+    let call = Request::get(path).version(Version::HTTP_10).body(Body::empty()).unwrap();
+    let body = served.router.clone().oneshot(call).await.unwrap().into_body();
+    assert_eq!(body.size_hint().exact(), Some(whole.len() as u64));
+    assert_eq!(to_bytes(body, usize::MAX).await.unwrap(), whole);
+}
+
+async fn a_database_that_fell_behind_keeps_the_checkpoint_that_mends_it(engine: Engine) {
+    let mut served = Served::new().indexed(engine).await;
+    served.catch_up().await;
+    let (index, held) = (served.index.clone().unwrap(), served.replica.head().height().0);
+    for height in [held, held + 5] {
+        index.save_checkpoint_part(height, 0, vec![1]).await.unwrap();
+    }
+    assert_eq!(index.checkpoint_below(held + 1).await.unwrap(), held);
+    let gap = Gap { first_height: held + 1, last_height: held + 5 };
+    assert_eq!(index.coverage().await.unwrap().gaps, [gap]);
+}
+
+#[tokio::test]
+async fn a_replay_passes_no_event_that_is_still_to_be_sent() {
+    let story = Story::told(Engine::Sqlite).await;
+    let index = story.served.index.as_ref().unwrap();
+    let [early, reached, late] = [2, 5, 9].map(|height| Position::new(height, 0));
+    index.advance("shop", Position::default(), reached).await.unwrap();
+    for (after, place) in [(late, reached), (early, early)] {
+        index.replay("shop", after).await.unwrap();
+        assert_eq!(index.next_for("shop").await.unwrap().0, place);
+    }
+}
