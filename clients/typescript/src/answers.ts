@@ -140,9 +140,9 @@ const GROUPS = /^(subject|deposits|withdrawals|transfers|wait_blocks)$/;
 const NUMBERS =
   /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|expiry_s|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
 const TEXTS =
-  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|timeout|reason|direction)$/;
+  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|timeout|reason|direction|key)$/;
 const OPTIONAL =
-  /^(subject|wait(ed)?_blocks|next_cursor|address|(mined|txid)_height|(spend_)?txid|minted|advanced|lender|request|refusal|operator|value|bond|reporter)$/;
+  /^(subject|wait(ed)?_blocks|next_cursor|address|(mined|txid)_height|(spend_)?txid|minted|advanced|lender|request|refusal|operator|value|bond|reporter|key)$/;
 
 /** In an indexer's history a field has one type wherever it is, so its name says which. */
 export function checkHistory(answer: unknown): void {

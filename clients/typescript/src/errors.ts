@@ -1,3 +1,5 @@
+import type { Hex } from "./types.ts";
+
 /** Every error that this client throws on purpose. */
 export class FerryError extends Error {}
 
@@ -35,6 +37,8 @@ export class ExpiredError extends FerryError {
  */
 export class MayHaveLandedError extends FerryError {
   override name = "MayHaveLandedError";
+  /** The id of the request in doubt, if the call was about that one. */
+  request?: Hex;
 
   /** Call `dismiss` once a person has been told, or the balance has been checked. */
   constructor(
@@ -96,6 +100,23 @@ export class UnreachableError extends FerryError {
  */
 export class VersionError extends FerryError {
   override name = "VersionError";
+}
+
+/** Nothing was paid, and nothing ever will be under this key: it is closed, or it made another payment. */
+export class KeyUsedError extends FerryError {
+  override name = "KeyUsedError";
+}
+
+/**
+ * An indexer that was away proves payments which the others left out, and which the cursor has passed.
+ * Go on from this `cursor`, and skip each payment whose `request` you have credited.
+ */
+export class MissedPaymentsError extends FerryError {
+  override name = "MissedPaymentsError";
+
+  constructor(readonly cursor: string) {
+    super(`an indexer hid payments: list again from ${cursor}, and skip those that you have`);
+  }
 }
 
 /** The Keelchain node is down, or refused a call. */

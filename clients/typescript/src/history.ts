@@ -3,17 +3,11 @@
 import { hex } from "@scure/base";
 import { accountBytes } from "./accounts.ts";
 import { checkHistory } from "./answers.ts";
-import {
-  demand,
-  ForkError,
-  messageOf,
-  RefusedError,
-  RejectedError,
-  UnreachableError,
-} from "./errors.ts";
-import { checkGoesOn, paymentsAfter, placeOf } from "./payments.ts";
+import { demand, messageOf, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
+import { cursorIn } from "./payment-cursors.ts";
+import { checkGoesOn, paymentsAfter } from "./payments.ts";
 import type { Quay, Status } from "./quay/client.ts";
-import { Node } from "./quay/nodes.ts";
+import { Behind, Node } from "./quay/nodes.ts";
 import { requestId } from "./quay/requests.ts";
 import { WholeBlocks } from "./quay/whole-blocks.ts";
 import type { Hex, Network } from "./types.ts";
@@ -22,6 +16,8 @@ import type { Hex, Network } from "./types.ts";
 type Given = { node: Node; status: Status };
 
 const PATIENCE_MS = 5_000;
+const RETRY_MS = 250;
+const PAGE_SIZE = 25;
 /** How many proven transfers are remembered, for a caller that asks for the newest again and again. */
 const PROVEN_KEPT = 1_024;
 
@@ -100,6 +96,8 @@ export interface TransferItem extends Listed<"transfer"> {
   amount: number;
   /** Any text that the sender chose. */
   memo: string;
+  /** The digest of the key that its sender gave it. */
+  key?: Hex | null;
   /** The nonce in full, if it is too large for a number. */
   exact_nonce?: string;
   fee: number;
@@ -219,6 +217,18 @@ export type WebhookEvent = {
   | { type: "gap"; data: Gap }
 );
 
+/** A list may lack transfers, so it shows nothing about one that isn't among those `known`. */
+export class IncompleteError extends UnreachableError {
+  override name = "IncompleteError";
+
+  constructor(
+    why: string,
+    readonly known: TransferItem[],
+  ) {
+    super(`transfers may be missing: ${why}`);
+  }
+}
+
 function checkPage<T>(page: HistoryPage<T>): void {
   demand(page.items && page.next_cursor !== undefined, "that is no page");
 }
@@ -235,7 +245,7 @@ export class History {
     private readonly network: Network,
     private readonly quay: Quay,
   ) {
-    this.#urls = urls.map((url) => url.replace(/\/+$/, ""));
+    this.#urls = urls;
     this.#wholeBlocks = new WholeBlocks(quay);
   }
 
@@ -266,7 +276,8 @@ export class History {
    * The transfers to `account` so far, oldest block first. Each is proven, and comes once if you keep
    * the last one's `cursor` for the next call. Every indexer is asked, so one that hides a payment is
    * made up for by any that has it. It throws rather than pass a block that no indexer has, or a
-   * payment that none can prove.
+   * payment that none can prove. If the one that has it was away, a later call throws a
+   * `MissedPaymentsError`.
    *
    * With `trustIndexers` nothing is proven. That saves the calls for proofs, and lists those whose
    * proofs are gone. It is off by default because an indexer could then make payments up. Turn it on
@@ -277,15 +288,18 @@ export class History {
     cursor?: string | null,
     { trustIndexers = false } = {},
   ): AsyncGenerator<TransferItem> {
-    const [path, start] = [`account/${encodeURIComponent(account)}`, placeOf(cursor || "0-0")];
+    const [path, start] = [`account/${encodeURIComponent(account)}`, cursorIn(cursor || "0-0")];
     const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100 };
+    const { floor } = this.quay;
     const sourceAt = (url: string) => ({
-      page: (cursor: string) => {
+      url,
+      isTrusted: trustIndexers,
+      page: (cursor: string, reached: number) => {
         const check = (page: HistoryPage<TransferItem>) => (
           checkPage(page),
           checkGoesOn(page, cursor)
         );
-        return this.#ask(path, { ...listing, cursor }, check, [url]);
+        return this.#ask(path, { ...listing, cursor }, check, [url], Math.max(floor, reached));
       },
       check: async (payment: TransferItem) => {
         const { to, height, request, amount, change = amount } = payment;
@@ -303,26 +317,38 @@ export class History {
     yield* paymentsAfter(this.#urls.map(sourceAt), start);
   }
 
-  /** The newest transfers from and to `account`, each once. Any that can't be proven is left out. */
+  /**
+   * The newest `limit` transfers from and to `account`, each once and proven. If an indexer's gap could
+   * hold another, or one can't be proven, it throws an {@link IncompleteError} with the rest.
+   */
   async transfers(
     account: string,
-    { limit, direction }: Pick<Listing, "limit" | "direction"> = {},
+    { limit = PAGE_SIZE, direction }: Pick<Listing, "limit" | "direction"> = {},
   ): Promise<TransferItem[]> {
     const page = await this.page("account", account, { kind: ["transfer"], limit, direction });
     const [own, proven] = [account.toLowerCase(), new Map<Hex, TransferItem>()];
-    for (const item of page.items.slice(0, 100)) {
+    const items = page.items.slice(0, limit);
+    const since = items[limit - 1]?.height ?? 0;
+    const gap = page.gaps.find((it) => it.last_height >= since);
+    let doubt = gap && `the indexer lacks blocks ${gap.first_height} to ${gap.last_height}`;
+    if (items.length < limit && page.next_cursor !== null) doubt = "the page is cut short";
+    for (const item of items) {
       demand(item.kind === "transfer", "the indexer lists what is no transfer");
       const isOwn =
         (item.to === own && direction !== "out") || (item.from === own && direction !== "in");
       demand(isOwn, "the indexer lists another account's transfer");
       if (await this.prove(item)) proven.set(item.request, item);
+      else doubt = `nobody proves ${item.request}`;
     }
+    if (doubt) throw new IncompleteError(doubt, [...proven.values()]);
     return [...proven.values()];
   }
 
   /** Where an account's history is, as CSV. */
   csvUrl(account: string, only: Pick<Listing, "kind" | "direction"> = {}): string {
-    const given = Object.entries(only).filter(([, value]) => value !== undefined);
+    const given = Object.entries({ ...only, min_height: this.quay.floor || undefined }).filter(
+      ([, value]) => value !== undefined,
+    );
     const query = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
     return `${this.#urls[0] ?? ""}/v1/history/account/${encodeURIComponent(account)}/csv?${query}`;
   }
@@ -336,13 +362,14 @@ export class History {
   }
 
   async #prove(transfer: TransferItem, firstUrl?: string, given?: Given): Promise<boolean> {
-    const { request, from, to, amount, memo, fee, salt, expiry_s, exact_nonce } = transfer;
+    const { request, from, to, amount, memo, fee, salt, expiry_s, exact_nonce, key } = transfer;
     // The id covers the sender's key, and not how its account is spelt.
     demand(transfer.kind === "transfer" && from === from.toLowerCase(), "the transfer is misspelt");
     // The encoding takes either kind of number.
     const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
     const keyOf = (account: string) => hex.encode(accountBytes(account, this.network));
-    const action = { transfer: { to: keyOf(to), amount, memo } };
+    const plain = { transfer: { to: keyOf(to), amount, memo } };
+    const action = key ? { keyed: { key, action: plain } } : plain;
     const id = requestId({
       account: keyOf(from),
       nonce,
@@ -370,41 +397,49 @@ export class History {
 
   /** From an indexer, which keeps it for good, or else from a node that still has the block. */
   async #outcome(id: Hex, firstUrl?: string) {
-    for (const url of new Set(firstUrl ? [firstUrl, ...this.#urls] : this.#urls)) {
-      try {
-        const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
-        const proof = await node.call(`/v1/history/request/${id}/proof`);
-        if (proof !== null) return await this.quay.checkOutcome(node, id, proof);
-      } catch (error) {
-        if (error instanceof ForkError) throw error;
-      }
-    }
-    return this.quay.outcome(id);
+    return (await this.quay.indexedOutcome(id, firstUrl)) ?? this.quay.outcome(id);
   }
 
-  /** The first answer with no gaps, or else the first answer. */
+  /** Of the answers from `floor` or later, the first with no gaps, or else the first. */
   async #ask<T extends Coverage>(
     path: string,
     query: Record<string, unknown>,
     check: (answer: T) => void,
     urls = this.#urls,
+    floor = this.quay.floor,
   ): Promise<T> {
     let partial: T | undefined;
     let trouble = "none is known";
-    for (const url of urls) {
-      try {
-        const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
-        const answer: T | null = await node.call(`/v1/history/${path}`, query);
-        if (answer !== null) (checkHistory(answer), check(answer));
-        if (answer?.gaps.length === 0) return answer;
-        partial ??= answer ?? undefined;
-        trouble = "the node is no indexer";
-      } catch (error) {
-        if (error instanceof RejectedError) throw error;
-        trouble = messageOf(error);
+    for (const deadline = performance.now() + PATIENCE_MS; ;) {
+      const behind: string[] = [];
+      for (const url of urls) {
+        try {
+          const node = new Node(url, AbortSignal.timeout(PATIENCE_MS));
+          const answer: T | null = await node.call(`/v1/history/${path}`, {
+            ...query,
+            min_height: floor,
+          });
+          demand(answer, "the node is no indexer");
+          checkHistory(answer);
+          check(answer);
+          demand(
+            answer.height >= floor,
+            `the answer is from block ${answer.height}, before ${floor}`,
+          );
+          if (answer.gaps.length === 0) return answer;
+          partial ??= answer;
+        } catch (error) {
+          if (error instanceof RejectedError) throw error;
+          if (error instanceof Behind) behind.push(url);
+          trouble = messageOf(error);
+        }
       }
+      if (partial) return partial;
+      if (behind.length === 0 || performance.now() > deadline) {
+        throw new UnreachableError(`no indexer answers: ${trouble}`);
+      }
+      urls = behind;
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
-    if (partial) return partial;
-    throw new UnreachableError(`no indexer answers: ${trouble}`);
   }
 }

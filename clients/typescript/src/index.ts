@@ -27,6 +27,7 @@ export { Keys, newMnemonic } from "./keys.ts";
 export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";
 export type { Fate } from "./quay/fate.ts";
+export type { KeyStanding } from "./quay/payment-keys.ts";
 export {
   requestId,
   transferFee,
@@ -36,5 +37,5 @@ export {
 } from "./quay/requests.ts";
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
-export { type Listening, type Paying, Wallet, type Withdrawing } from "./wallet.ts";
+export { type Keyed, type Listening, type Paying, Wallet, type Withdrawing } from "./wallet.ts";
 export { mnemonicIn } from "./words.ts";

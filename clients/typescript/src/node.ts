@@ -2,12 +2,12 @@
 
 import fs from "node:fs";
 import { join } from "node:path";
-import lockfile from "proper-lockfile";
+import { setTimeout as sleep } from "node:timers/promises";
+import { tryLock } from "fs-native-extensions";
 import { FerryError } from "./errors.ts";
-import type { Storage } from "./storage.ts";
+import { flush, type Storage } from "./storage.ts";
 
-/** A program that was killed leaves its lock, which counts for this long. */
-const STALE_MS = 10_000;
+const WAIT_MS = 20_000;
 const RETRY_MS = 250;
 
 function sync(path: string): void {
@@ -19,6 +19,21 @@ function sync(path: string): void {
   }
 }
 
+/** The kernel holds the lock until this file is closed, however long its program is paused. */
+async function lock(folder: string, waitMs: number): Promise<number> {
+  const file = fs.openSync(join(folder, "holder"), "a");
+  try {
+    for (let waitedMs = 0; !tryLock(file); waitedMs += RETRY_MS) {
+      if (waitedMs >= waitMs) throw new FerryError(`another program is using ${folder}`);
+      await sleep(RETRY_MS);
+    }
+    return file;
+  } catch (error) {
+    fs.closeSync(file);
+    throw error;
+  }
+}
+
 /**
  * Storage in a folder, which this program holds until it ends or calls `close`. Two programs that
  * paid from one storage at once could spend one coin twice, or lose each other's records. So this
@@ -26,22 +41,27 @@ function sync(path: string): void {
  */
 export async function folderStorage(
   folder: string,
-  waitMs = 2 * STALE_MS,
+  waitMs = WAIT_MS,
 ): Promise<Storage & { close(): Promise<void> }> {
   fs.mkdirSync(folder, { recursive: true, mode: 0o700 });
-  const lockfilePath = join(folder, "lock");
-  const retries = { retries: Math.floor(waitMs / RETRY_MS), factor: 1, minTimeout: RETRY_MS };
-  const close = await lockfile
-    .lock(folder, { lockfilePath, stale: STALE_MS, retries })
-    .catch((cause) => {
-      if (cause.code !== "ELOCKED") throw cause;
-      throw new FerryError(`another program is using ${folder}`, { cause });
-    });
+  const holder = await lock(folder, waitMs);
+  let isHeld = true;
+  // A program that fails may not have noted the outcomes that it was just given.
+  const atExit = (code: number) => code === 0 && flush(storage);
+  process.on("exit", atExit);
+  const close = async () => {
+    if (!isHeld) return;
+    flush(storage);
+    isHeld = false;
+    process.off("exit", atExit);
+    fs.closeSync(holder);
+  };
   const pathOf = (key: string) => join(folder, encodeURIComponent(key));
-  return {
+  const storage: Storage & { close(): Promise<void> } = {
     close,
     getItem: (key) => (fs.existsSync(pathOf(key)) ? fs.readFileSync(pathOf(key), "utf8") : null),
     setItem(key, value) {
+      if (!isHeld) throw new FerryError(`the storage in ${folder} is closed`);
       const draft = join(folder, "draft");
       fs.writeFileSync(draft, value);
       sync(draft);
@@ -49,4 +69,5 @@ export async function folderStorage(
       sync(folder);
     },
   };
+  return storage;
 }

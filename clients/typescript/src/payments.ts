@@ -1,16 +1,23 @@
 // One list of an account's payments, from indexers that may forge, repeat or hide them.
 //
-// A proof gives a payment's block, but not its place in that block. So a block's payments are put in
-// the order of their requests' ids, and a cursor names the block and the last id. No indexer can then
-// move a payment to after a cursor that has passed it.
+// The list moves only over blocks that some indexer says it has. Nothing proves that an indexer's list
+// is whole, so one that was away is asked, when it returns, whether it has more than was given meanwhile.
 
 import { isWhole } from "./answers.ts";
-import { demand, FerryError, ForkError, UnreachableError } from "./errors.ts";
+import { demand, ForkError, MissedPaymentsError, UnreachableError } from "./errors.ts";
+import {
+  type Absence,
+  type Cursor,
+  cursorText,
+  type Place,
+  placeIn,
+  placeText,
+  tagOf,
+} from "./payment-cursors.ts";
 import type { Hex } from "./types.ts";
 
 /** More transfers than fit in a block. */
 const BLOCK_PAYMENTS_MAX = 65_536;
-const CURSOR = /^(0|[1-9]\d{0,14})-(0|[1-9]\d{0,7})(?:-([0-9a-f]{64}))?$/;
 
 interface Payment {
   request: Hex;
@@ -21,33 +28,31 @@ interface Payment {
 interface Page<T> {
   items: T[];
   next_cursor: string | null;
+  height: number;
   gaps: { first_height: number; last_height: number }[];
 }
 
 export interface Source<T> {
-  /** The payments after one of the indexer's own cursors, oldest first. */
-  page(cursor: string): Promise<Page<T>>;
+  url: string;
+  /** Whether it is known to hide nothing. */
+  isTrusted: boolean;
+  /** The payments after one of the indexer's own cursors, oldest first, as of block `reached` or later. */
+  page(cursor: string, reached: number): Promise<Page<T>>;
   /** Throws unless the payment may be credited. */
   check(payment: T): Promise<void>;
 }
 
-/** Past an indexer's entry `number` in a block, and then past the payments up to `request` in it. */
-interface Place {
-  height: number;
-  number: number;
-  request: Hex;
-}
-
-export function placeOf(cursor: string): Place {
-  const [, height, number, request = ""] = CURSOR.exec(cursor) ?? [];
-  if (!height) throw new FerryError(`no list gave the cursor ${JSON.stringify(cursor)}`);
-  return { height: Number(height), number: Number(number), request };
+/** Blocks that a source has whole. It lists no payment in any but the `last`. */
+interface Span<T> {
+  first: number;
+  last: number;
+  payments: T[];
 }
 
 /** A page, oldest first, that went back or stood still would give a payment twice, or never end. */
 export function checkGoesOn(page: Page<Payment>, asked: string): void {
   const rankOf = (cursor: string) => {
-    const { height, number, request } = placeOf(cursor);
+    const { height, number, request } = placeIn(cursor);
     demand(request === "", "a cursor is misspelt");
     return [height, number].map((part) => String(part).padStart(16, "0")).join();
   };
@@ -61,64 +66,120 @@ export function checkGoesOn(page: Page<Payment>, asked: string): void {
   demand(goesOn && (page.items.length > 0 || !page.next_cursor), "the next page would repeat this");
 }
 
-/** One source's checked payments after `start`, a whole block at a time. */
-async function* blocksOf<T extends Payment>(source: Source<T>, start: Place): AsyncGenerator<T[]> {
-  let [block, listed] = [[] as T[], new Set<Hex>()];
-  let height = start.height;
-  for (let cursor: string | null = `${start.height}-${start.number}`; cursor !== null;) {
-    const page: Page<T> = await source.page(cursor);
-    const gap = page.gaps.find((gap) => gap.last_height >= parseInt(cursor!));
+function lacks(first: number, last: number): UnreachableError {
+  return new UnreachableError(`the indexer lacks blocks ${first} to ${last}`);
+}
+
+/** The parts of blocks `first` to `last` that are in none of the page's gaps. */
+function* around<T>({ gaps }: Page<T>, first: number, last: number): Generator<Span<T>> {
+  for (const gap of gaps.toSorted((one, other) => one.first_height - other.first_height)) {
+    if (gap.first_height > last) break;
+    if (gap.first_height > first) yield { first, last: gap.first_height - 1, payments: [] };
+    first = Math.max(first, gap.last_height + 1, gap.first_height);
+  }
+  if (first <= last) yield { first, last, payments: [] };
+}
+
+/**
+ * One source's checked payments after `start`. Behind one URL each page may be another indexer's, so
+ * a page speaks only for the blocks that it says it has.
+ */
+async function* spansOf<T extends Payment>(
+  source: Source<T>,
+  start: Place,
+): AsyncGenerator<Span<T>> {
+  let [payments, listed] = [[] as T[], new Set<Hex>()];
+  // The block in hand, and whether every page that it runs over has had it.
+  let [height, isCovered] = [Math.max(start.height, 1), true];
+  for (let cursor = `${start.height}-${start.number}`; ;) {
+    const page = await source.page(cursor, height);
+    const isInGap = (at: number) =>
+      page.gaps.some((it) => it.first_height <= at && at <= it.last_height);
+    const moveTo = function* (next: number) {
+      if (next <= height) return;
+      if (isCovered) yield { first: height, last: height, payments };
+      yield* around(page, height + 1, next - 1);
+      [payments, listed, height, isCovered] = [[], new Set(), next, !isInGap(next)];
+    };
+    isCovered &&= !isInGap(height);
     for (const payment of page.items) {
-      if (gap && payment.height >= gap.first_height) break;
-      if (payment.height !== height) {
-        if (block.length > 0) yield block;
-        [block, listed, height] = [[], new Set(), payment.height];
-      }
+      yield* moveTo(payment.height);
       demand(!listed.has(payment.request), `the indexer lists ${payment.request} twice`);
       demand(listed.add(payment.request).size <= BLOCK_PAYMENTS_MAX, "no block holds so many");
       if (height === start.height && payment.request <= start.request) continue;
       await source.check(payment);
-      block.push(payment);
+      payments.push(payment);
+    }
+    if (page.next_cursor === null) {
+      yield* moveTo(page.height + 1);
+      const gap = page.gaps.find((it) => it.last_height >= page.height);
+      if (gap) throw lacks(gap.first_height, gap.last_height);
+      return;
     }
     cursor = page.next_cursor;
-    if (gap && (cursor === null || parseInt(cursor) >= gap.first_height)) {
-      if (block.length > 0) yield block;
-      const blocks = `${gap.first_height} to ${gap.last_height}`;
-      throw new UnreachableError(`the indexer lacks blocks ${blocks}`);
-    }
+    yield* moveTo(parseInt(cursor));
   }
-  if (block.length > 0) yield block;
+}
+
+/** Throws a {@link MissedPaymentsError} if the source proves more payments up to `end` than were given. */
+async function review<T extends Payment>(source: Source<T>, { since, given }: Absence, end: Place) {
+  let found = 0;
+  for await (const { last, payments } of spansOf(source, since)) {
+    const isPassed = (it: T) =>
+      last < end.height || (last === end.height && it.request <= end.request);
+    found += payments.filter(isPassed).length;
+    if (found > given) throw new MissedPaymentsError(placeText(since));
+    if (last >= end.height) return;
+  }
+  throw lacks(since.height, end.height);
 }
 
 /**
  * Each payment after `start` that any source has, once, with a cursor to go on from. A source that
  * fails is dropped, and the last to fail throws unless another has reached its end.
  */
-export async function* paymentsAfter<T extends Payment>(sources: Source<T>[], start: Place) {
+export async function* paymentsAfter<T extends Payment>(sources: Source<T>[], start: Cursor) {
+  const tags = new Set(sources.filter((it) => !it.isTrusted).map((it) => tagOf(it.url)));
+  const absences = new Map([...start.absences].filter(([tag]) => tags.has(tag)));
   let trouble: unknown = new UnreachableError("no indexer answers: none is known");
   let hasEnded = false;
-  const advance = async (blocks: AsyncGenerator<T[]>) => {
+  async function* reviewed(source: Source<T>, tag: string) {
+    const absence = absences.get(tag);
+    if (absence) await review(source, absence, start);
+    absences.delete(tag);
+    yield* spansOf(source, start);
+  }
+  const advance = async (tag: string, spans: AsyncGenerator<Span<T>>) => {
     try {
-      const next = await blocks.next();
+      const next = await spans.next();
       hasEnded ||= next.done === true;
-      return next.done ? [] : [{ blocks, block: next.value, height: next.value[0]!.height }];
+      return next.done ? [] : [{ tag, spans, ...next.value }];
     } catch (error) {
-      if (error instanceof ForkError) throw error;
+      if (error instanceof ForkError || error instanceof MissedPaymentsError) throw error;
       trouble = error;
       return [];
     }
   };
-  let heads = (await Promise.all(sources.map((it) => advance(blocksOf(it, start))))).flat();
+  const begin = (source: Source<T>, tag = tagOf(source.url)) => advance(tag, reviewed(source, tag));
+  let heads = (await Promise.all(sources.map((it) => begin(it)))).flat();
+  let [place, next]: [Place, number] = [start, Math.max(start.height, 1)];
   while (heads.length > 0) {
-    const height = Math.min(...heads.map((head) => head.height));
-    const due = heads.filter((head) => head.height === height);
-    const payments = new Map(due.flatMap((head) => head.block).map((it) => [it.request, it]));
-    const number = height === start.height ? start.number : 0;
+    const first = Math.min(...heads.map((head) => head.first));
+    if (first > next) throw lacks(next, first - 1);
+    const height = Math.min(...heads.map((head) => head.last));
+    const due = heads.filter((head) => head.last === height);
+    const payments = new Map(due.flatMap((head) => head.payments).map((it) => [it.request, it]));
+    const absent = [...tags].filter((tag) => !heads.some((head) => head.tag === tag));
     for (const request of [...payments.keys()].sort()) {
-      yield { ...payments.get(request)!, cursor: `${height}-${number}-${request}` };
+      for (const tag of absent) {
+        const { since, given } = absences.get(tag) ?? { since: place, given: 0 };
+        absences.set(tag, { since, given: given + 1 });
+      }
+      place = { height, number: height === start.height ? start.number : 0, request };
+      yield { ...payments.get(request)!, cursor: cursorText(place, absences) };
     }
-    const next = await Promise.all(due.map((head) => advance(head.blocks)));
-    heads = [...heads.filter((head) => !due.includes(head)), ...next.flat()];
+    const later = await Promise.all(due.map((head) => advance(head.tag, head.spans)));
+    [heads, next] = [[...heads.filter((head) => !due.includes(head)), ...later.flat()], height + 1];
   }
   if (!hasEnded) throw trouble;
 }

@@ -79,15 +79,13 @@ export class Reader {
     const { storage = memoryStorage(), timeoutMs = 30_000, followsSeats = true } = options;
     checkNetworkFile(published);
     checkStorage(storage);
-    this.quay = new Quay(published.network, published.quay_urls, {
-      storage,
-      timeoutMs,
-      followsSeats,
-    });
-    this.#indexers = new Indexers(published.index_urls ?? []);
     const { index_urls = [], quay_urls, network } = published;
-    const indexers = index_urls.length > 0 ? index_urls : quay_urls.slice(0, 1);
-    this.history = new History(indexers, network, this.quay);
+    const indexUrls = (index_urls.length > 0 ? index_urls : quay_urls.slice(0, 1)).map((url) =>
+      url.replace(/\/+$/, ""),
+    );
+    this.quay = new Quay(network, quay_urls, { storage, timeoutMs, followsSeats, indexUrls });
+    this.#indexers = new Indexers(index_urls);
+    this.history = new History(indexUrls, network, this.quay);
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
     this.announcementReader = new AnnouncementReader(this.keelchain, published);

@@ -26,3 +26,25 @@ export class Kept<T> {
     this.storage.setItem(`ferrybridge/${this.key}`, JSON.stringify(value));
   }
 }
+
+/** By storage, the writes that {@link writeLater} has put off. */
+const putOff = new WeakMap<Storage, Set<() => void>>();
+
+/** Calls `write` once the code that is running, and all that awaits it, has had its turn. */
+export function writeLater(storage: Storage, write: () => void): void {
+  putOff.set(storage, (putOff.get(storage) ?? new Set()).add(write));
+  setTimeout(() => flush(storage));
+}
+
+/** Makes those writes now. */
+export function flush(storage: Storage): void {
+  const writes = putOff.get(storage) ?? [];
+  putOff.delete(storage);
+  for (const write of writes) {
+    try {
+      write();
+    } catch {
+      // No call is left to hear of it, and a crash could have lost this write just the same.
+    }
+  }
+}

@@ -36,23 +36,27 @@ import type { Keys } from "./keys.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
 import type { Confirmed } from "./quay/client.ts";
+import { type KeyStanding, PaymentKey } from "./quay/payment-keys.ts";
+import { Pending } from "./quay/pending.ts";
 import { Rejections } from "./quay/rejections.ts";
 import {
   type Action,
+  feeFor,
   firstNonce,
   payeeOf,
   type SignedRequest,
   signRequest,
-  transferFee,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { Reopener, rostersToReopen } from "./reopening.ts";
-import { Kept } from "./storage.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { updates } from "./updates.ts";
 
 const QUOTE_ROUNDS = 6;
 const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
+
+/** Nodes take no expiry that is over 30 days ahead, and this leaves an hour for clocks. */
+const LIFETIME_S_MAX = 30 * 86_400 - 3_600;
 
 /** A stream follows the deposit addresses of this many of the newest rosters. */
 const ROSTERS_FOLLOWED = 63;
@@ -70,7 +74,15 @@ export interface Paying {
   feeMax?: number;
 }
 
-export interface Withdrawing {
+export interface Keyed {
+  /**
+   * Your own name for the payment, such as its invoice. Quay pays each key of an account once, so the
+   * same call can be made again after any failure, from anywhere. It costs Quay's least fee once more.
+   */
+  key?: string;
+}
+
+export interface Withdrawing extends Keyed {
   address: string;
   amount: number;
   /** The most to pay on top. The fee is Quay's price when the request lands, not this. */
@@ -86,7 +98,7 @@ export interface Withdrawing {
 export class Wallet {
   /** The user's Quay account, to give to whoever pays it. */
   readonly account: string;
-  readonly #pending: Kept<SignedRequest[]>;
+  readonly #pending: Pending;
   /** The signatures of the pending requests that a call is waiting for. */
   readonly #awaited = new Set<Hex>();
   readonly #rejections: Rejections;
@@ -101,7 +113,7 @@ export class Wallet {
     readonly keys: Keys,
   ) {
     this.account = accountOf(keys.accountKey, bridge.network);
-    this.#pending = new Kept(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`, []);
+    this.#pending = new Pending(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`);
     this.#payer = new Payer(bridge, {
       keys,
       isAdvanced: (payment) => this.#isAdvanced(payment),
@@ -308,16 +320,43 @@ export class Wallet {
   }
 
   /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
-  async send(account: string, amount: number, memo = ""): Promise<Confirmed> {
-    return this.#spend({ transfer: { to: keyOf(account, this.bridge.network), amount, memo } });
+  async send(account: string, amount: number, memo = "", { key }: Keyed = {}): Promise<Confirmed> {
+    return this.#spend(
+      { transfer: { to: keyOf(account, this.bridge.network), amount, memo } },
+      key,
+    );
   }
 
   /** Returns the id of each part. */
   async withdraw(withdrawing: Withdrawing): Promise<number[]> {
-    const { number: first } = await this.#spend(withdrawalAction(withdrawing));
+    const { number: first } = await this.#spend(withdrawalAction(withdrawing), withdrawing.key);
     demand(first !== null, "an accepted withdrawal has no number");
     const parts = Math.ceil(withdrawing.amount / this.bridge.published.settings.batch_max);
     return Array.from({ length: parts }, (_, part) => first + part);
+  }
+
+  /** What Quay proves of the payment with this key. */
+  async keyStanding(key: string): Promise<KeyStanding> {
+    await this.bridge.quay.refresh();
+    return this.#keyOf(key).standing();
+  }
+
+  /** Sees to it that a key which is unpaid stays so, and returns its final standing. */
+  async closeKey(key: string): Promise<KeyStanding> {
+    const [{ quay }, { digest }] = [this.bridge, this.#keyOf(key)];
+    const request = this.sign(
+      { close_key: { key: digest } },
+      undefined,
+      await quay.boundedExpiry(),
+    );
+    try {
+      await quay.submit(request);
+      return { is: "closed" };
+    } catch (error) {
+      const standing = await this.keyStanding(key);
+      if (standing.is === "unpaid") throw error;
+      return standing;
+    }
   }
 
   /** The largest withdrawal that the balance covers with its fees and Quay has room for, on one node's word. */
@@ -459,11 +498,8 @@ export class Wallet {
     if (!Number.isInteger(expiry_s) || expiry_s <= 0 || expiry_s >= 2 ** 32) {
       throw new FerryError("an expiry must be whole seconds of Unix time");
     }
-    const isFree = payeeOf(action) === null;
-    const { id } = this.bridge.network;
-    const memo = "transfer" in action ? action.transfer.memo : "";
-    const fee = transferFee(this.bridge.network.fee, memo);
-    return signRequest(this.keys, id, { nonce, expiry_s, fee: isFree ? 0 : fee, action });
+    const { id, fee } = this.bridge.network;
+    return signRequest(this.keys, id, { nonce, expiry_s, fee: feeFor(action, fee), action });
   }
 
   signWithdrawal(withdrawing: Withdrawing, nonce?: number, expiry_s?: number): SignedRequest {
@@ -472,11 +508,11 @@ export class Wallet {
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
   async submit(request: SignedRequest): Promise<Confirmed> {
-    this.#pending.set([...this.#pendingBut(request), request]);
+    this.#pending.add(request);
     this.#awaited.add(request.signature);
     try {
       const confirmed = await this.resend(request);
-      this.dismiss(request);
+      this.#handOver(request);
       return confirmed;
     } finally {
       this.#awaited.delete(request.signature);
@@ -485,7 +521,7 @@ export class Wallet {
 
   /** The requests that were sent, and whose outcome nobody has been given yet. */
   get pending(): SignedRequest[] {
-    return this.#pending.get();
+    return this.#pending.all;
   }
 
   /** Those of them that no call is waiting for. Their payees can't be paid meanwhile. */
@@ -499,7 +535,7 @@ export class Wallet {
     const outcomes = await Promise.all(
       requests.map((it) => this.resend(it).catch((error) => error)),
     );
-    requests.forEach((it, nth) => outcomes[nth] instanceof Error || this.dismiss(it));
+    requests.forEach((it, nth) => outcomes[nth] instanceof Error || this.#handOver(it));
     return outcomes;
   }
 
@@ -531,7 +567,7 @@ export class Wallet {
 
   /** Forgets a request, now that whoever asked for it knows its outcome. */
   dismiss(request: SignedRequest): void {
-    if (!this.#isAbandoned) this.#pending.set(this.#pendingBut(request));
+    if (!this.#isAbandoned) this.#pending.erase(request);
   }
 
   /**
@@ -543,26 +579,61 @@ export class Wallet {
     this.#isAbandoned = true;
   }
 
-  #pendingBut({ signature }: SignedRequest): SignedRequest[] {
-    return this.pending.filter((it) => it.signature !== signature);
+  #handOver(request: SignedRequest): void {
+    if (!this.#isAbandoned) this.#pending.handOver(request);
+  }
+
+  #keyOf(name: string): PaymentKey {
+    return new PaymentKey(this.bridge.quay, this.keys.accountKey, name);
+  }
+
+  async #spend(action: Action, keyName: string | undefined): Promise<Confirmed> {
+    if (keyName === undefined) return this.#signPayment(action, (it) => this.submit(it));
+    const [key, { quay }] = [this.#keyOf(keyName), this.bridge];
+    const earlier = await key.confirmationOf(action);
+    if (earlier) return earlier;
+    // What became of this one request says nothing of the key, which another may have paid.
+    const byTheKey = async (error: unknown) => {
+      const answers = [RejectedError, RefusedError, ExpiredError, MayHaveLandedError];
+      if (!answers.some((it) => error instanceof it)) throw error;
+      const confirmed = await key.confirmationOf(action);
+      if (confirmed) return confirmed;
+      throw error instanceof MayHaveLandedError ? new RefusedError("its key is unpaid") : error;
+    };
+    const keyed = { key: key.digest, action };
+    return this.#signPayment({ keyed }, (it) => quay.submit(it).catch(byTheKey));
   }
 
   /**
    * Pays nobody whose last payment may have been made unawares. It signs with the nonce of a rejected
    * request that hasn't expired, if there is one, so that only one can land.
    */
-  async #spend(action: Action): Promise<Confirmed> {
+  async #signPayment(
+    action: Action,
+    send: (request: SignedRequest) => Promise<Confirmed>,
+  ): Promise<Confirmed> {
     const [payee, { quay }] = [payeeOf(action)!, this.bridge];
+    const checkAnswered = () => {
+      if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
+    };
+    checkAnswered();
     // Other calls change things while this one waits, so each wait is followed by a new look.
     for (let open: number | undefined; ;) {
-      if (this.unanswered.some((it) => payeeOf(it.action) === payee)) throw new UnansweredError();
-      const earlier = this.#rejections.toReplace(action, this.pending);
-      if (!earlier) return this.submit(this.sign(action));
-      if (earlier.isSpent)
-        throw new MayHaveLandedError(this.#onceRead(() => this.#rejections.dismiss(earlier)));
+      const usual = await quay.boundedExpiry();
+      checkAnswered();
+      const { earlier, mustWait } = this.#rejections.inTheWayOf(action, this.pending);
+      if (!earlier) return send(this.sign(action, undefined, usual));
+      const dismiss = this.#onceRead(() => this.#rejections.dismiss(earlier));
+      const expiry = Math.max(usual, this.#rejections.latestExpiry(earlier.nonce));
+      const isMisdated = expiry > usual + LIFETIME_S_MAX;
+      if (earlier.isSpent) throw new MayHaveLandedError(dismiss, isMisdated ? MISDATED : undefined);
+      if (isMisdated) {
+        this.#rejections.markSpent(earlier.nonce);
+        continue;
+      }
       if (earlier.nonce === open) {
-        const expiry = Math.max(quay.usualExpiry(), this.#rejections.latestExpiry(open));
-        return this.submit(this.sign(action, open, expiry));
+        if (mustWait) throw new RejectedError(STILL_OPEN);
+        return send(this.sign(action, open, expiry));
       }
       const fate = await quay.fate({ account: this.keys.accountKey, ...earlier });
       if (fate === "open") open = earlier.nonce;
@@ -609,6 +680,13 @@ export class Wallet {
     return { deposits: new Deposits(keelchain, outputs, params), announcementError };
   }
 }
+
+const MISDATED =
+  "an earlier request to that payee is dated too far ahead to be replaced, and could land near " +
+  "that date, so nothing was signed";
+const STILL_OPEN =
+  "an earlier request to that payee could still land beside this one, so nothing was signed. " +
+  "Try again once it has expired";
 
 async function signedAs(txid: Hex, psbt: string | Uint8Array, start?: StartWorker) {
   const { transaction } = await finalized(psbt, start);

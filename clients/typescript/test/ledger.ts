@@ -7,7 +7,7 @@ import { accountOf, Bridge, type TransferItem } from "../src/index.ts";
 import { join, raw32 } from "../src/quay/codec.ts";
 import { requestId } from "../src/quay/requests.ts";
 import { pathOf } from "../src/quay/trie.ts";
-import { byTheFounders, serve } from "./liar.ts";
+import { byTheFounders, forward, serve } from "./liar.ts";
 import { vectors } from "./vectors.ts";
 
 const { network } = vectors.parameters;
@@ -16,12 +16,23 @@ const ACCEPTED = Uint8Array.of(0, 0);
 export const SHOP = accountOf(SHOP_KEY, network);
 
 /** A transfer to the shop that is true to its id, at an indexer's `cursor`. */
-export function transfer(cursor: string, amount: number, nonce = BigInt(amount)): TransferItem {
+export function transfer(
+  cursor: string,
+  amount: number,
+  nonce = BigInt(amount),
+  to = SHOP_KEY,
+): TransferItem {
   const terms = { fee: 100, nonce: nonce as unknown as number, salt: 0, expiry_s: 1_800_000_000 };
-  const action = { transfer: { to: SHOP_KEY, amount, memo: "" } };
+  const action = { transfer: { to, amount, memo: "" } };
   return {
     ...{ kind: "transfer", cursor, height: parseInt(cursor), time_ms: 0, timeline: [] },
-    ...{ from: accountOf(PAYER_KEY, network), to: SHOP, amount, memo: "", ...terms },
+    ...{
+      from: accountOf(PAYER_KEY, network),
+      to: accountOf(to, network),
+      amount,
+      memo: "",
+      ...terms,
+    },
     ...{ nonce: Number(nonce), exact_nonce: nonce > 2n ** 53n ? String(nonce) : undefined },
     request: requestId({ account: PAYER_KEY, action, ...terms }),
   };
@@ -60,6 +71,7 @@ export function indexer(
   listed: TransferItem[],
   landed = listed,
   gaps: unknown[] = [],
+  height = 99,
 ) {
   const rank = (cursor: string) => cursor.split("-").reduce((sum, it) => sum * 1e6 + Number(it), 0);
   return serve(context, async ({ url }) => {
@@ -69,7 +81,15 @@ export function indexer(
     const rest = listed.filter((it) => !cursor || rank(it.cursor) > rank(cursor));
     const items = cursor ? rest.slice(0, 2) : rest;
     const next_cursor = rest.length > items.length ? items.at(-1)!.cursor : null;
-    return { status: 200, json: { items, next_cursor, height: 99, gaps } };
+    return { status: 200, json: { items, next_cursor, height, gaps } };
+  });
+}
+
+/** One URL, which passes each call on to the indexer that `pick` names, or drops it. */
+export function balancer(context: TestContext, pick: (url: URL) => string | null) {
+  return serve(context, async (call) => {
+    const url = pick(call.url);
+    return url === null ? null : forward(url, call);
   });
 }
 

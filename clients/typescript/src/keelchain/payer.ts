@@ -26,7 +26,14 @@ import {
   total,
   txidOf,
 } from "./transactions.ts";
-import { type SentPayment, sentPaymentOf, type Standing, Unburied } from "./unburied.ts";
+import {
+  areVersions,
+  newestOf,
+  type SentPayment,
+  sentPaymentOf,
+  type Standing,
+  Unburied,
+} from "./unburied.ts";
 
 /** A payment is signed with its `feeMax` until the going fee is this many times that. */
 const FEE_RISE_MAX = 1.25;
@@ -123,12 +130,16 @@ export class Payer {
   }
 
   async dropped(): Promise<SentPayment[]> {
-    return this.#unburied.has((it) => !it.isGivenUp) ? (await this.#unburied.look()).dropped : [];
+    return this.#unburied.has((it) => !it.isGivenUp)
+      ? newestOf((await this.#unburied.look()).dropped)
+      : [];
   }
 
   async givenUp(): Promise<SentPayment[]> {
     const isListed = (it: SentPayment) => !!it.isGivenUp && !it.isExcused && it.transaction !== "";
-    return this.#unburied.has(isListed) ? (await this.#unburied.look()).lost.filter(isListed) : [];
+    return this.#unburied.has(isListed)
+      ? newestOf((await this.#unburied.look()).lost.filter(isListed))
+      : [];
   }
 
   /** A payment that waits in the mempool, from the same coins and at the going rate. */
@@ -166,8 +177,9 @@ export class Payer {
 
   /** Returns the {@link cancellation}, which is yet to be sent. */
   async giveUp(sent: SentPayment, feeMax?: number): Promise<Draft | null> {
+    const versions = (await this.#unburied.look()).dropped.filter((it) => areVersions(it, sent));
     const draft = await this.cancellation(sent, feeMax);
-    this.#unburied.mark([sent], { isGivenUp: true });
+    this.#unburied.mark([sent, ...versions], { isGivenUp: true, isCancelled: true });
     return draft;
   }
 
@@ -204,7 +216,7 @@ export class Payer {
   }
 
   /**
-   * Throws unless `payee` may be paid. Returns the earlier payments to it that the new one must
+   * Throws unless `payee` may be paid. Returns the earlier payments that the new one must
    * conflict with, and the coins that it may not spend.
    */
   async #check(payee: Hex) {
@@ -221,7 +233,19 @@ export class Payer {
         "an earlier payment to that address has landed after all, so nothing was signed",
       );
     }
-    const replaced = earlier.filter((it) => it.isGivenUp && isOpen(it));
+    // Nothing says whether another address is the same payee's.
+    const cancelled = standing.payments.filter(
+      (it) =>
+        it.isGivenUp && it.isCancelled && ![payee, hex.encode(this.#script)].includes(it.payee),
+    );
+    const revived = cancelled.find((it) => standing.isPresent(it));
+    if (revived) {
+      throw new MayHaveLandedError(
+        () => this.#ifHeard(() => this.#unburied.mark([revived], { isCancelled: false })),
+        `the payment ${revived.txid}, which was given up, has landed after all, so nothing was signed`,
+      );
+    }
+    const replaced = [...earlier, ...cancelled].filter((it) => it.isGivenUp && isOpen(it));
     return { standing, reserved, replaced };
   }
 
@@ -241,13 +265,13 @@ export class Payer {
   #noConflict(sent: SentPayment, standing: Standing): FerryError {
     if (standing.rivalsOf(sent).length > 0) {
       return new FerryError(
-        "a reorg could still bring back an earlier payment to that address, so nothing was " +
+        "a reorg could still bring back an earlier payment, so nothing was " +
           `signed. Pay once what replaced it is ${this.bridge.params.burial_blocks + 1} blocks deep`,
       );
     }
     return new MayHaveLandedError(
       () => this.#ifHeard(() => this.#unburied.mark([sent], { isExcused: true })),
-      "an earlier payment to that address spends coins that a reorg has undone. If they come " +
+      "an earlier payment spends coins that a reorg has undone. If they come " +
         "back it can be mined beside this one, so nothing was signed",
     );
   }
@@ -312,9 +336,10 @@ function withinFee(draft: Draft, { feeRate }: Funds, feeMax: number): Draft {
 }
 
 /** Keelchain may refuse for good the txid of an earlier payment. */
-function withNewTxid(draft: Draft, { payments }: Standing): Draft {
+function withNewTxid(draft: Draft, { payments, buried }: Standing): Draft {
   for (let lockTime = 0; ; lockTime++) {
     const txid = txidOf({ ...draft, lockTime });
-    if (!payments.some((it) => it.txid === txid)) return { ...draft, lockTime };
+    if (!buried.includes(txid) && !payments.some((it) => it.txid === txid))
+      return { ...draft, lockTime };
   }
 }

@@ -22,6 +22,8 @@ export interface SentPayment {
   isGivenUp?: boolean;
   /** Whether its payer has been told that nothing can conflict with it. */
   isExcused?: boolean;
+  /** Whether its payer gave it up, and so may be paying its payee anew, at any address. */
+  isCancelled?: boolean;
 }
 
 export function sentPaymentOf(signed: Transaction): SentPayment {
@@ -34,10 +36,25 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
   return { txid: signed.id, amount: Number(amount), payee, coins, transaction };
 }
 
+/** How many buried payments are remembered by txid, since a node that lags shows their coins as free. */
+const BURIED_KEPT = 1_000;
+
+const termsOf = ({ payee, amount }: Pick<SentPayment, "payee" | "amount">) => `${payee} ${amount}`;
+
 const makerOf = (coin: string) => coin.split(":")[0]!;
 
 /** Storage of the first release kept only the payee and one coin of a payment that had no answer. */
 const UNKNOWN = "unknown ";
+
+/** Whether these are one payment at two fees. */
+export function areVersions(one: SentPayment, other: SentPayment): boolean {
+  return termsOf(one) === termsOf(other) && one.coins.some((it) => other.coins.includes(it));
+}
+
+/** Each payment once, in its newest version. */
+export function newestOf(all: SentPayment[]): SentPayment[] {
+  return all.filter((sent, at) => !all.slice(at + 1).some((it) => areVersions(it, sent)));
+}
 
 /** Where the kept payments stood at one look at Keelchain. */
 export class Standing {
@@ -49,8 +66,10 @@ export class Standing {
     /** Parents come before their children. */
     readonly payments: SentPayment[],
     private readonly spenders: Map<string, Spender | undefined>,
-    /** The scripts that are paid by each rival which another program made. */
-    private readonly payees: Map<Hex, Hex[]>,
+    /** The terms of each output of each rival which another program made. */
+    private readonly terms: Map<Hex, string[]>,
+    /** The txids of the payer's newest buried payments. */
+    readonly buried: Hex[],
   ) {}
 
   /** Whether a block or the mempool has it. */
@@ -73,15 +92,16 @@ export class Standing {
 
   /**
    * Those that their payer takes as made, and that aren't. A rival may be the same payment at a higher
-   * fee if it has the same payee. Any spend of its own coins does the work of a cancellation.
+   * fee if it has the same payee and amount. Any spend of its own coins does the work of a cancellation.
    */
   get dropped(): SentPayment[] {
     const isRemade = (sent: SentPayment) =>
       this.rivalsOf(sent).some(({ txid }) => {
         const kept = this.payments.find((it) => it.txid === txid);
         const isDirect = sent.coins.some((it) => this.spenders.get(it)?.txid === txid);
-        const payees = kept ? [kept.payee] : isDirect ? this.payees.get(txid) : [];
-        return payees?.includes(sent.payee) || (isDirect && sent.payee === this.payer);
+        const terms = kept ? [termsOf(kept)] : isDirect ? this.terms.get(txid) : [];
+        const isReturned = sent.payee === this.payer && (isDirect || kept?.payee === this.payer);
+        return isReturned || terms?.includes(termsOf(sent));
       });
     return this.payments.filter((it) => !it.isGivenUp && !this.isPresent(it) && !isRemade(it));
   }
@@ -119,6 +139,7 @@ export class Standing {
 
 export class Unburied {
   readonly #kept: Kept<SentPayment[]>;
+  readonly #buried: Kept<Hex[]>;
 
   /** `script` is the payer's, and `keyOf` names its values in storage. */
   constructor(
@@ -129,6 +150,7 @@ export class Unburied {
     private readonly script: Uint8Array,
   ) {
     this.#kept = new Kept(storage, keyOf("unburied"), []);
+    this.#buried = new Kept(storage, keyOf("buried"), []);
     this.#convert(new Kept(storage, keyOf("doubted"), {}));
   }
 
@@ -155,7 +177,10 @@ export class Unburied {
     this.#kept.set(at < 0 ? [...kept, sent] : kept.with(at, sent));
   }
 
-  mark(payments: SentPayment[], change: Pick<SentPayment, "isGivenUp" | "isExcused">): void {
+  mark(
+    payments: SentPayment[],
+    change: Pick<SentPayment, "isGivenUp" | "isExcused" | "isCancelled">,
+  ): void {
     const txids = payments.map((it) => it.txid);
     this.#kept.set(
       this.#kept.get().map((it) => (txids.includes(it.txid) ? { ...it, ...change } : it)),
@@ -169,17 +194,25 @@ export class Unburied {
     const coins = [...new Set(asked.flatMap((it) => it.coins))];
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
-    const payees = new Map<Hex, Hex[]>();
+    const [terms, buried] = [new Map<Hex, string[]>(), this.#buried.get()];
     for (const coin of asked.filter((it) => !it.isGivenUp).flatMap((it) => it.coins)) {
       const txid = spenders.get(coin)?.txid;
-      if (!txid || payees.has(txid) || asked.some((it) => it.txid === txid)) continue;
+      if (!txid || terms.has(txid) || buried.includes(txid) || asked.some((it) => it.txid === txid))
+        continue;
       const { outputs } = await this.keelchain.transaction(txid);
-      payees.set(
+      terms.set(
         txid,
-        outputs.map((it) => hex.encode(it.script)),
+        outputs.map((it) => termsOf({ payee: hex.encode(it.script), amount: Number(it.amount) })),
       );
     }
-    const standing = new Standing(hex.encode(this.script), unspents, asked, spenders, payees);
+    const standing = new Standing(
+      hex.encode(this.script),
+      unspents,
+      asked,
+      spenders,
+      terms,
+      buried,
+    );
 
     const unexpected = [
       ...asked.filter((it) => it.isGivenUp && standing.isPresent(it)),
@@ -196,6 +229,9 @@ export class Unburied {
         return [sent.txid, isBuried && !unexpected.includes(sent) ? null : { spentBy }];
       }),
     );
+    const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
+    if (made.length > 0)
+      this.#buried.set([...buried, ...made.map((it) => it.txid)].slice(-BURIED_KEPT));
     // Other calls may have changed the list during the look.
     const kept = this.#kept
       .get()
@@ -203,6 +239,13 @@ export class Unburied {
       .map((it) => ({ ...it, ...judged.get(it.txid) }));
     if (asked.length > 0) this.#kept.set(kept);
     const left = kept.filter((it) => judged.has(it.txid));
-    return new Standing(hex.encode(this.script), unspents, left, spenders, payees);
+    return new Standing(
+      hex.encode(this.script),
+      unspents,
+      left,
+      spenders,
+      terms,
+      this.#buried.get(),
+    );
   }
 }

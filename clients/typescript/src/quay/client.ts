@@ -14,7 +14,7 @@ import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
 import { raw32, Reader } from "./codec.ts";
 import { Committees, headerDigest, quorum } from "./committees.ts";
 import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
-import { NoAnswer, type Node, Nodes, wordsIn } from "./nodes.ts";
+import { NoAnswer, Node, Nodes, PATIENCE_MS, wordsIn } from "./nodes.ts";
 import {
   bodyOf,
   requestId,
@@ -30,6 +30,9 @@ const DIGESTS_KEPT = 1_024;
 
 /** The pause between two looks at a request whose fate is open. */
 const LOOK_EVERY_MS = 1_000;
+
+/** How far this machine's clock is believed to be ahead of the newest block. */
+const CLOCK_LEAD_MS_MAX = 600_000;
 
 /** A request that took effect, for good. */
 export interface Confirmed {
@@ -58,6 +61,7 @@ export class Quay {
   readonly #digests = new Map<number, Hex>();
   readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
   readonly #followsSeats: boolean;
+  readonly #indexUrls: string[];
   #fork?: ForkError;
   /** The date of the block at the floor, once this client has checked one. */
   #timeMs = 0;
@@ -65,12 +69,13 @@ export class Quay {
   constructor(
     network: Network,
     urls: string[],
-    options: { storage: Storage; timeoutMs: number; followsSeats?: boolean },
+    options: { storage: Storage; timeoutMs: number; followsSeats?: boolean; indexUrls?: string[] },
   ) {
     const seats = network.sequencers.length;
     this.nodes = new Nodes(urls, seats - quorum(seats) + 1, options.timeoutMs, seats);
     this.#floor = new Kept(options.storage, `${network.id}/floor`, 0);
     this.#handovers = new Kept(options.storage, `${network.id}/handovers`, []);
+    this.#indexUrls = options.indexUrls ?? [];
     this.#committees = new Committees(network);
     this.#followsSeats = (options.followsSeats ?? true) && this.nodes.urls.length >= seats;
     this.#extend(this.#handovers.get());
@@ -121,6 +126,17 @@ export class Quay {
     return Math.ceil(Math.max(Date.now(), this.#timeMs) / 1000) + USUAL_LIFETIME_S;
   }
 
+  /**
+   * As {@link usualExpiry}, but never far past Quay's own time. A request that a wrong clock dates a
+   * year ahead is rejected today, and whoever kept it could land it then.
+   */
+  async boundedExpiry(): Promise<number> {
+    const isNear = (timeMs: number) => Date.now() <= timeMs + CLOCK_LEAD_MS_MAX;
+    if (isNear(this.#timeMs) || isNear((await this.head()).time_ms)) return this.usualExpiry();
+    const latestMs = (await this.refresh()).time_ms + CLOCK_LEAD_MS_MAX;
+    return Math.min(this.usualExpiry(), Math.ceil(latestMs / 1000) + USUAL_LIFETIME_S);
+  }
+
   /** What Quay's state proves now of a payment, a withdrawal or a reclaim. */
   async fate(request: Slot): Promise<Fate> {
     return fateIn(await this.read(rowsOfFate(request)), request);
@@ -155,22 +171,38 @@ export class Quay {
    */
   async settle(request: SignedRequest): Promise<Confirmed> {
     for (;;) {
+      const { floor } = this;
       const fate = await this.fate(request);
       if (fate !== "open") return this.#verdict(request, fate);
+      // A node that is cut off, or far behind, can prove the past for as long as it likes.
+      if (this.floor === floor || Date.now() > request.expiry_s * 1000) await this.refresh();
       await new Promise((resolve) => setTimeout(resolve, LOOK_EVERY_MS));
     }
   }
 
   async #verdict(request: SignedRequest, fate: Fate): Promise<Confirmed> {
     if (fate === "neverExecuted" && spendsNonce(request)) throw new ExpiredError();
-    const outcome = await this.outcome(requestId(request));
+    const id = requestId(request);
+    const outcome = (await this.outcome(id)) ?? (await this.indexedOutcome(id));
     if (outcome instanceof RefusedError) throw outcome;
     if (outcome) return outcome;
     const why = fate === "nonceSpent" ? "its nonce is spent" : "it has expired";
-    throw new MayHaveLandedError(
-      () => {},
-      `the request may or may not have been carried out: ${why}, and no node has its outcome`,
-    );
+    const doubt = `the request may or may not have been carried out: ${why}, and no node has its outcome`;
+    throw Object.assign(new MayHaveLandedError(() => {}, doubt), { request: id });
+  }
+
+  /** A transfer's outcome from an indexer, which keeps it for good. Null proves nothing. */
+  async indexedOutcome(id: Hex, firstUrl?: string): Promise<Confirmed | RefusedError | null> {
+    for (const url of new Set(firstUrl ? [firstUrl, ...this.#indexUrls] : this.#indexUrls)) {
+      try {
+        const node = new Node(url, AbortSignal.timeout(PATIENCE_MS.read));
+        const proof = await node.call(`/v1/history/request/${id}/proof`);
+        if (proof !== null) return await this.checkOutcome(node, id, proof);
+      } catch (error) {
+        if (error instanceof ForkError) throw error;
+      }
+    }
+    return null;
   }
 
   /** An earlier request's outcome. Null proves nothing: nodes forget old blocks. */

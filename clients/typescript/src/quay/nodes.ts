@@ -12,7 +12,7 @@ import {
 import { mismatch, WIRE, WIRE_HEADER } from "../versions.ts";
 
 /** A node holds a request for up to ten seconds, and answers anything else in about one. */
-const PATIENCE_MS = { read: 5_000, request: 12_000 };
+export const PATIENCE_MS = { read: 5_000, request: 12_000 };
 const RETRY_MS = 250;
 
 /** How long an indexer that failed is left alone, so that it doesn't slow every read. */
@@ -27,6 +27,9 @@ export function wordsIn(field: unknown): string {
 
 /** The node is down, busy or behind. It may do better soon. */
 export class NoAnswer extends Error {}
+
+/** The node has not reached the height that was asked for. */
+export class Behind extends NoAnswer {}
 
 /** The node is of another release. While a bridge is being upgraded, others may not be. */
 class OtherWire extends NoAnswer {
@@ -67,6 +70,7 @@ export class Node {
     const message = wordsIn(answer?.message);
     const isClosed = status === 410 && answer?.code !== "pruned";
     if (isClosed || [400, 413, 422].includes(status)) throw new RejectedError(message);
+    if (answer?.code === "behind") throw new Behind(message);
     throw new NoAnswer(status === 202 ? "the request has not landed yet" : message);
   }
 }

@@ -65,20 +65,30 @@ export class Rejections {
   }
 
   /**
-   * The one whose nonce a payment takes over: an equal one, or else one to the same payee, or else
-   * the oldest that may be unspent. A payment among the `pending` may have taken it already.
+   * The one that a payment must reckon with: an equal one, or else one to the same payee, or else the
+   * oldest that may be unspent. A payment among the `pending` may have taken its nonce already.
+   *
+   * The payment takes over that nonce, unless it `mustWait` for that one to end. It must if it could
+   * as well stand for another, or if it has a key, since the wallet keeps no record of those.
    */
-  toReplace(action: Action, pending: SignedRequest[]): Rejection | undefined {
+  inTheWayOf(
+    action: Action,
+    pending: SignedRequest[],
+  ): { earlier?: Rejection; mustWait?: boolean } {
     const [payee, terms, kept] = [payeeOf(action), termsOf(action), this.#kept.get()];
     const takers = (it: Rejection) => pending.filter(({ nonce }) => nonce === it.nonce);
     const same = kept.filter((it) => it.payee === payee);
+    if ("keyed" in action) return { earlier: same[0], mustWait: true };
     const isToPayee = (it: SignedRequest) => payeeOf(it.action) === payee;
     const isEqual = (it: SignedRequest) => isToPayee(it) && termsOf(it.action) === terms;
-    return (
+    const earlier =
       same.find((it) => it.isSpent) ??
-      same.find((it) => it.terms === terms && !takers(it).some(isEqual)) ??
-      same.find((it) => !takers(it).some(isToPayee)) ??
-      kept.find((it) => !it.isSpent && takers(it).length === 0)
-    );
+      same.find((it) => it.terms === terms && !takers(it).some(isEqual));
+    if (earlier) return { earlier };
+    const free = same.filter((it) => !takers(it).some(isToPayee));
+    return {
+      earlier: free[0] ?? kept.find((it) => !it.isSpent && takers(it).length === 0),
+      mustWait: free.some((it) => it.nonce !== free[0]!.nonce),
+    };
   }
 }

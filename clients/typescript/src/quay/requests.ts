@@ -12,7 +12,9 @@ export type Action =
   | { bridge: { withdraw: WithdrawalTerms } }
   | { bridge: { withdraw_without_deadline: WithdrawalTerms } }
   | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } }
-  | { bridge: { cancel: { withdrawal: number } } };
+  | { bridge: { cancel: { withdrawal: number } } }
+  | { keyed: { key: Hex; action: Action } }
+  | { close_key: { key: Hex } };
 
 interface WithdrawalTerms {
   script: Hex;
@@ -22,7 +24,8 @@ interface WithdrawalTerms {
 
 /** The terms of an action that asks for a withdrawal, of either kind. */
 export function withdrawalIn(action: Action): WithdrawalTerms | null {
-  if ("transfer" in action) return null;
+  if ("keyed" in action) return withdrawalIn(action.keyed.action);
+  if (!("bridge" in action)) return null;
   if ("withdraw" in action.bridge) return action.bridge.withdraw;
   return "withdraw_without_deadline" in action.bridge
     ? action.bridge.withdraw_without_deadline
@@ -52,6 +55,7 @@ export const USUAL_LIFETIME_S = 120;
 
 /** The account or script that an action pays, or null if it moves no coins. */
 export function payeeOf(action: Action): Hex | null {
+  if ("keyed" in action) return payeeOf(action.keyed.action);
   if ("transfer" in action) return action.transfer.to.toLowerCase();
   return withdrawalIn(action)?.script ?? null;
 }
@@ -66,7 +70,17 @@ export function transferFee(fee: number, memo = ""): number {
   return fee + Math.ceil((fee * utf8ToBytes(memo).length) / 128);
 }
 
+/** The least fee for an action. Quay keeps a payment's key for good, and charges `fee` again for that. */
+export function feeFor(action: Action, fee: number): number {
+  if ("keyed" in action) return feeFor(action.keyed.action, fee) + fee;
+  if ("close_key" in action) return 2 * fee;
+  if ("transfer" in action) return transferFee(fee, action.transfer.memo);
+  return withdrawalIn(action) ? fee : 0;
+}
+
 function encode(action: Action): Uint8Array {
+  if ("keyed" in action) return join(byte(4), id32(action.keyed.key), encode(action.keyed.action));
+  if ("close_key" in action) return join(byte(5), id32(action.close_key.key));
   if ("transfer" in action) {
     const { to, amount, memo = "" } = action.transfer;
     return join(byte(0), id32(to), varint(amount), blob(utf8ToBytes(memo)));

@@ -47,22 +47,98 @@ test("a dropped payment is neither cancelled by the next nor taken for it", asyn
   );
 });
 
-test("a payment whose coin another program spends is dropped, unless that pays its payee", async (context) => {
-  for (const payee of [keys.address, shop]) {
+test("a payment whose coin another program spends is dropped, unless that makes the same payment", async (context) => {
+  for (const [payee, amount] of [
+    [keys.address, 1e8],
+    [shop, 5e7],
+    [shop, 1e8],
+  ] as const) {
     const { wallet, chain, bridge } = await node(context);
-    const { psbt } = await wallet().paymentPsbt(payee, 5e7);
+    const { psbt } = await wallet().paymentPsbt(payee, amount);
+    chain.estimate = { feerate: 0.0002 };
     await wallet().pay(shop, 1e8);
     chain.mempool = [];
     await bridge().keelchain.send((await finalized(signedElsewhere(psbt))).transaction.hex);
     for (const blocks of [0, 1, params.burial_blocks, 1]) {
       chain.mine(blocks);
-      assert.equal((await wallet().dropped()).length, payee === shop ? 0 : 1);
+      assert.equal((await wallet().dropped()).length, payee === shop && amount === 1e8 ? 0 : 1);
     }
     await giveUpAll(wallet());
     await wallet().pay(shop, 1e8);
     chain.mineKept(chain.seen);
-    assert.deepEqual(chain.paidTo(shop), payee === shop ? [5e7, 1e8] : [1e8]);
+    assert.deepEqual(chain.paidTo(shop), payee === shop ? [amount, 1e8] : [1e8]);
   }
+});
+
+test("a payment through a node that lacks an equal, buried one is not taken for that", async (context) => {
+  const { wallet, chain } = await node(context);
+  await wallet().pay(shop, 1e8);
+  for (const blocks of [1, params.burial_blocks]) {
+    chain.mine(blocks);
+    await wallet().dropped();
+  }
+  const { blocks } = chain;
+  chain.blocks = blocks.slice(0, 1);
+  const second = await wallet().pay(shop, 1e8);
+  Object.assign(chain, { blocks, mempool: [] });
+  assert.deepEqual(
+    (await wallet().dropped()).map((it) => `${it.txid}:0`),
+    [second],
+  );
+});
+
+test("a payment that was given up can't be mined beside one to its payee's second address", async (context) => {
+  const second = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+  for (const isMinedFirst of [false, true]) {
+    const { wallet, chain } = await node(context);
+    const old = await wallet().pay(shop, 1e8);
+    chain.mempool = [];
+    chain.give([9e8]);
+    await giveUpAll(wallet());
+    if (!isMinedFirst) {
+      assert(!canBothBeMined(chain, 1, [old, await wallet().pay(second, 1e8)]));
+      continue;
+    }
+    chain.mineKept(chain.seen);
+    const error = await wallet()
+      .pay(second, 1e8)
+      .catch((error) => error);
+    assert.ok(error instanceof MayHaveLandedError);
+    error.dismiss();
+    await wallet().pay(second, 1e8);
+    await assert.rejects(wallet().pay(shop, 1e8), MayHaveLandedError);
+  }
+});
+
+test("a payment that was sped up is dropped once, and given up with all its versions", async (context) => {
+  const { wallet, chain } = await node(context);
+  const fast = await wallet().speedUp((await wallet().pay(shop, 1e8)).split(":")[0]!);
+  chain.mempool = [];
+  const dropped = await wallet().dropped();
+  assert.deepEqual(
+    dropped.map((it) => `${it.txid}:0`),
+    [fast],
+  );
+  await wallet().giveUp(dropped[0]!);
+  chain.mempool = [];
+  const toShop = (all: { amount: number }[]) => all.filter((it) => it.amount === 1e8).length;
+  assert.deepEqual([await wallet().dropped(), await wallet().givenUp()].map(toShop), [0, 1]);
+});
+
+// Known issue U27.
+test("expected to fail: a payment from an undone coin is not mined beside its successor", async (context) => {
+  const { wallet, chain } = await node(context);
+  const gift = chain.give([9e8]);
+  await wallet().pay(shop, 1e8);
+  chain.reorg(1);
+  await giveUpAll(wallet());
+  await wallet()
+    .pay(shop, 1e8)
+    .catch((error) => error.dismiss());
+  await wallet().pay(shop, 1e8);
+  chain.blocks.push([gift]);
+  chain.mineKept(chain.seen);
+  assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });
 });
 
 test("giving a payment up spends its coin back to the payer, for the fee that was shown", async (context) => {

@@ -1,8 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { messageOf } from "../../src/errors.ts";
-import { type History, ProofError } from "../../src/index.ts";
-import { historyAt, indexer, SHOP, transfer } from "../ledger.ts";
+import {
+  Bridge,
+  type History,
+  IncompleteError,
+  MissedPaymentsError,
+  ProofError,
+} from "../../src/index.ts";
+import { balancer, historyAt, indexer, SHOP, transfer } from "../ledger.ts";
+import { vectors } from "../vectors.ts";
 
 /** A shop that keeps its cursor. It is stopped after each payment, and goes on from there. */
 class Shop {
@@ -114,9 +121,94 @@ test("an indexer's own cursor is good at a block's end, and inside one only on t
 test("the newest transfers are proven, and listed once", async (context) => {
   const paid = transfer("3-1", 5);
   const url = await indexer(context, [transfer("5-1", 1_000), transfer("3-2", 5), paid], [paid]);
-  const listed = await historyAt(url).transfers(SHOP);
+  const error = await historyAt(url)
+    .transfers(SHOP)
+    .catch((error) => error);
+  assert.ok(error instanceof IncompleteError, "one that nobody proves may be true");
   assert.deepEqual(
-    listed.map((it) => it.request),
+    error.known.map((it) => it.request),
     [paid.request],
   );
+});
+
+test("the newest transfers are not given as whole over a gap that could hold one", async (context) => {
+  const all = [transfer("12-1", 2), transfer("3-1", 1)];
+  const gaps = [{ first_height: 5, last_height: 9 }];
+  const history = historyAt(await indexer(context, all, all, gaps));
+  await assert.rejects(history.transfers(SHOP), { name: "IncompleteError", message: /5 to 9/ });
+  await assert.rejects(history.transfers(SHOP, { limit: 2 }), { name: "IncompleteError" });
+  assert.equal((await history.transfers(SHOP, { limit: 1 })).length, 1);
+});
+
+test("a block isn't ended by a page from an indexer that lacks it", async (context) => {
+  const all = [1, 2, 3, 4, 5].map((nth) => transfer(`7-${nth}`, nth));
+  const whole = await indexer(context, all);
+  const lagging = await indexer(context, [], [], [], 6);
+  const restored = await indexer(context, [], [], [{ first_height: 5, last_height: 9 }]);
+  for (const other of [lagging, restored]) {
+    const pick = (url: URL) => (url.searchParams.get("cursor") === "7-2" ? other : whole);
+    const shop = new Shop();
+    assert.notEqual(await shop.poll(historyAt(await balancer(context, pick))), null);
+    await shop.poll(historyAt(whole));
+    assert.deepEqual(shop.credited.toSorted(), [1, 2, 3, 4, 5]);
+  }
+});
+
+test("indexers with different gaps give every payment between them", async (context) => {
+  const all = [3, 22, 40].map((height) => transfer(`${height}-1`, height));
+  const lacking = (first_height: number, last_height: number) => {
+    const listed = all.filter((it) => it.height < first_height || it.height > last_height);
+    return indexer(context, listed, all, [{ first_height, last_height }]);
+  };
+  const [shop, late] = [new Shop(), await lacking(20, 30)];
+  assert.match(String(await shop.poll(historyAt(await lacking(5, 21), late))), /blocks 20 to 21/);
+  assert.equal(await shop.poll(historyAt(await lacking(5, 19), late)), null);
+  assert.deepEqual(shop.credited, [3, 22, 40]);
+});
+
+test("the history takes no answer from below the client's floor", async (context) => {
+  const paid = transfer("7-1", 5);
+  const index_urls = [await indexer(context, [], [paid], [], 6), await indexer(context, [paid])];
+  const file = { ...vectors.parameters, quay_urls: [], keelchain_url: "" };
+  const { history, storage } = new Bridge({ ...file, index_urls });
+  assert.ok(await history.prove(paid));
+  assert.equal((await history.transfers(SHOP)).length, 1);
+  const alone = new Bridge({ ...file, index_urls: index_urls.slice(0, 1) }, { storage }).history;
+  await assert.rejects(alone.page("account", SHOP), /block 6, before 7/);
+  await assert.rejects(alone.payments(SHOP).next(), /block 6, before 7/);
+});
+
+test("a payment that is hidden while the honest indexer is away is found when that returns", async (context) => {
+  const all = [1, 3, 5, 8].map((height) => transfer(`${height}-1`, height));
+  const honest = await indexer(context, all);
+  const lagging = await indexer(context, all.slice(0, 1), all, [], 2);
+  for (const away of [null, lagging]) {
+    for (const hidden of [0, 3]) {
+      let [current, shop] = [away, new Shop()];
+      const other = await indexer(
+        context,
+        all.filter((it) => it.amount !== hidden),
+        all,
+      );
+      const history = historyAt(other, await balancer(context, () => current));
+      assert.equal(await shop.poll(history), null);
+      current = honest;
+      const error = await history
+        .payments(SHOP, shop.cursor)
+        .next()
+        .then(
+          () => null,
+          (error) => error,
+        );
+      assert.equal(error?.name, hidden ? "MissedPaymentsError" : undefined);
+      if (error instanceof MissedPaymentsError) shop.cursor = error.cursor;
+      assert.equal(await shop.poll(history), null);
+      assert.deepEqual([...new Set(shop.credited)].sort(), [1, 3, 5, 8]);
+    }
+  }
+});
+
+test("a transfer to bytes that are no key is proven like any other", async (context) => {
+  const odd = transfer("3-1", 5, 5n, "02".padEnd(64, "0"));
+  assert.equal((await historyAt(await indexer(context, [odd])).transfers(odd.from)).length, 1);
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Bridge, Keys, newMnemonic, RejectedError, type SignedRequest } from "../../src/index.ts";
+import { SHOP } from "../ledger.ts";
 import { vectors } from "../vectors.ts";
 
 /** It rejects a transfer of more than `most`. `landAll` then lands whichever of those it still can. */
@@ -16,7 +17,11 @@ function keeper() {
     if (!landed.has(request.nonce)) landed.set(request.nonce, `${amount}${memo}`);
   };
   const quay = { most: 0, landAll: () => (kept.forEach(land), [...landed.values()].sort()) };
-  bridge.quay.fate = async ({ nonce }) => (landed.has(nonce) ? "nonceSpent" : "open");
+  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
+  const expired = new Set<number>();
+  const expireAll = () => kept.splice(0).forEach(({ nonce }) => expired.add(nonce));
+  bridge.quay.fate = async ({ nonce }) =>
+    landed.has(nonce) ? "nonceSpent" : expired.has(nonce) ? "neverExecuted" : "open";
   bridge.quay.submit = async (request) => {
     await new Promise(setImmediate);
     if (termsOf(request).amount > quay.most || landed.has(request.nonce)) {
@@ -29,7 +34,7 @@ function keeper() {
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   const send = (amount: number, memo = "") =>
     wallet.send(wallet.account, amount, memo).then(Boolean, () => false);
-  return { quay, send };
+  return { quay, send, expireAll, wallet, kept };
 }
 
 test("of two rejected payments to one payee, each is tried again under its own nonce", async () => {
@@ -60,6 +65,30 @@ test("a payment whose amount was mended still takes the rejected one's nonce", a
   quay.most = 5;
   assert.ok(await send(5));
   assert.deepEqual(quay.landAll(), ["5"]);
+});
+
+test("one that could stand for either of two rejected payments waits until they expire", async () => {
+  const { quay, send, expireAll, kept } = keeper();
+  await Promise.all([send(6), send(7)]);
+  quay.most = 5;
+  assert.deepEqual([await send(5), kept.length], [false, 2]);
+  expireAll();
+  assert.ok(await send(5));
+  assert.deepEqual(quay.landAll(), ["5"]);
+});
+
+test("a rejected request that is dated a year ahead holds up only its payee, until dismissed", async () => {
+  const { quay, wallet, kept } = keeper();
+  const inAYear = Math.ceil(Date.now() / 1000) + 365 * 86_400;
+  const transfer = { to: wallet.keys.accountKey, amount: 5 };
+  await assert.rejects(wallet.submit(wallet.sign({ transfer }, undefined, inAYear)), RejectedError);
+  await assert.rejects(wallet.send(SHOP, 5), RejectedError);
+  assert.ok(kept[1]!.expiry_s < inAYear, "the wrong date was handed on");
+  quay.most = 5;
+  const error = await wallet.send(wallet.account, 5).catch((error) => error);
+  assert.equal(error.name, "MayHaveLandedError");
+  error.dismiss();
+  await wallet.send(wallet.account, 5);
 });
 
 test("two wallets that start together never sign with the same nonce", (t) => {

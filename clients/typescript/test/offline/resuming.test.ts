@@ -7,17 +7,20 @@ import {
   type Confirmed,
   ExpiredError,
   type Fate,
+  keyOf,
   Keys,
   MayHaveLandedError,
   newMnemonic,
   RejectedError,
   UnreachableError,
 } from "../../src/index.ts";
+import { indexer, SHOP, transfer } from "../ledger.ts";
 import { serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
 async function unanswered(fate: () => Promise<Fate>, outcome: Confirmed | null = null) {
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   bridge.quay.nodes.ask = () => Promise.reject(new UnreachableError("no answer"));
   await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
@@ -81,6 +84,7 @@ test("a send that loses an answer and is then told no is not called rejected", a
   const no = { status: 422, json: { message: "the nonce is spent" } };
   const url = await serve(context, async () => (calls++ === 0 ? null : no));
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
+  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   Object.assign(bridge.quay, {
     refresh: async () => {},
@@ -98,6 +102,7 @@ test("nor is a first attempt that lands in a block that its node skips", async (
   const no = { status: 422, json: { message: "the nonce is spent" } };
   const url = await serve(context, async () => no);
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
+  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   Object.assign(bridge.quay, {
     refresh: async () => {},
@@ -110,4 +115,52 @@ test("nor is a first attempt that lands in a block that its node skips", async (
   bridge.quay.outcome = async () => confirmed;
   const withdrawing = { address: wallet.keys.address, amount: 5, feeMax: 5 };
   assert.deepEqual(await wallet.withdraw(withdrawing), [3], "another node proves its outcome");
+});
+
+test("a payment whose block every node has dropped is confirmed by an indexer's proof", async (context) => {
+  const paid = transfer("3-1", 5);
+  const index_urls = [await indexer(context, [paid])];
+  const { quay, network } = new Bridge({
+    ...vectors.parameters,
+    quay_urls: [],
+    index_urls,
+    keelchain_url: "",
+  });
+  quay.fate = async () => "nonceSpent";
+  const action = { transfer: { to: keyOf(SHOP, network), amount: 5 } };
+  const { nonce, expiry_s, fee } = paid;
+  const request = {
+    account: keyOf(paid.from, network),
+    nonce,
+    expiry_s,
+    fee,
+    action,
+    signature: "",
+  };
+  assert.deepEqual(await quay.settle(request), { id: paid.request, height: 3, number: null });
+});
+
+test("waiting for a final answer leaves a node that stands still", async () => {
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  let [fate, looks] = ["open", 0];
+  Object.assign(bridge.quay, {
+    refresh: async () => (fate = "neverExecuted"),
+    fate: async () => (assert.ok(++looks < 4, "it asks one node for ever"), fate),
+  });
+  const request = wallet.sign({ transfer: { to: wallet.keys.accountKey, amount: 5 } });
+  await assert.rejects(bridge.quay.settle(request), ExpiredError);
+});
+
+test("a payment is not dated by a clock that is far ahead of Quay's", async () => {
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  const time_ms = Date.now() - 365 * 86_400_000;
+  Object.assign(bridge.quay, {
+    head: async () => ({ time_ms }),
+    refresh: async () => ({ time_ms }),
+    submit: () => Promise.reject(new UnreachableError("no answer")),
+  });
+  await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
+  assert.ok(wallet.unanswered[0]!.expiry_s < time_ms / 1000 + 3_600);
 });

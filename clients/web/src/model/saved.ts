@@ -4,6 +4,7 @@
 import { Keys } from "@ferrybridge/client";
 
 const WORDS = "ferrybridge/words";
+const LOCKED = "ferrybridge/locked";
 const NODE = "ferrybridge/keelchain-node";
 const YEAR_SECONDS = 365 * 86_400;
 
@@ -48,6 +49,15 @@ export function forgetWords(words: string): void {
   for (const storage of [localStorage, sessionStorage]) {
     if (storage.getItem(WORDS) === words) storage.removeItem(WORDS);
   }
+}
+
+/** It changes each time that any tab locks the wallet. It is stored, so a frozen tab can't miss it. */
+export function lastLock(): string | null {
+  return localStorage.getItem(LOCKED);
+}
+
+export function lockEveryTab(): void {
+  localStorage.setItem(LOCKED, crypto.randomUUID());
 }
 
 export function chosenNode(): string | null {

@@ -28,7 +28,7 @@ export function Due({ crossings }: { crossings: Crossing[] }) {
 
 export function Crossings(props: { account: Account; crossings: Crossing[]; clock: Clock }) {
   const { account, crossings, clock } = props;
-  const [quay, transfers] = [account.quay.value, account.transfers.value ?? []];
+  const [quay, transfers] = [account.quay.value, account.transfers.value?.items ?? []];
   const { balance, arriving } = account.keelchain.value ?? {};
   const isUnused = account.transfers.value && !quay?.balance && !balance && !arriving;
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
@@ -72,6 +72,9 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
       )}
       {quay && account.transfers.error !== undefined && (
         <p class="hint">No indexer answers, so payments on Quay may be missing.</p>
+      )}
+      {quay && account.transfers.value?.isWhole === false && (
+        <p class="hint">No indexer proves them all, so payments on Quay may be missing.</p>
       )}
       <p class="more">
         <a href={hashOf({ name: { type: "account", id: account.wallet.account } })}>

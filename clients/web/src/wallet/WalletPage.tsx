@@ -1,7 +1,15 @@
 import { isEncrypted } from "@ferrybridge/client";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { DevnetControls } from "../DevnetControls.tsx";
-import { forgetWords, keysIn, replaceWords, savedWords, saveWords } from "../model/saved.ts";
+import {
+  forgetWords,
+  keysIn,
+  lastLock,
+  lockEveryTab,
+  replaceWords,
+  savedWords,
+  saveWords,
+} from "../model/saved.ts";
 import { useSite } from "../site.ts";
 import { useFocus } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
@@ -22,7 +30,9 @@ import { Welcome } from "./Welcome.tsx";
 type Held = { saved: string | null; secret: string | null };
 
 /** It outlasts a visit to another of the app's pages, and is gone with a reload. */
-let lastHeld: Held | undefined;
+let lastHeld: (Held & { lock: string | null }) | undefined;
+
+const isLockedElsewhere = () => lastHeld !== undefined && lastHeld.lock !== lastLock();
 
 function fromStorage(): Held {
   const saved = savedWords();
@@ -41,20 +51,27 @@ export function WalletPage() {
 }
 
 function HeldWallet() {
-  const [{ saved, secret }, setHeld] = useState(() =>
-    lastHeld?.secret && lastHeld.saved === savedWords() ? lastHeld : fromStorage(),
+  const [{ saved, secret }, setHeld] = useState<Held>(() =>
+    lastHeld?.secret && !isLockedElsewhere() && lastHeld.saved === savedWords()
+      ? lastHeld
+      : fromStorage(),
   );
   const [isFresh, setFresh] = useState(false);
   const [isTaken, setTaken] = useState(false);
   const hold = (held: Held) => {
-    setHeld((lastHeld = held));
+    lastHeld = { ...held, lock: lastLock() };
+    setHeld(held);
     setFresh(true);
   };
-  // Another tab may encrypt the wallet, change its passphrase or remove it.
+  // Another tab may lock or encrypt the wallet, change its passphrase or remove it.
   useEffect(() => {
-    const follow = () => saved !== null && saved !== savedWords() && hold(fromStorage());
-    addEventListener("storage", follow);
-    return () => removeEventListener("storage", follow);
+    const follow = () =>
+      saved !== null && (saved !== savedWords() || isLockedElsewhere()) && hold(fromStorage());
+    // A page that comes back from the browser's cache has heard of no change.
+    const events = ["storage", "pageshow"];
+    events.forEach((it) => addEventListener(it, follow));
+    follow();
+    return () => events.forEach((it) => removeEventListener(it, follow));
   }, [saved]);
   const open = (held: { saved: string; secret: string }, isForGood: boolean) => {
     const isSaved = saveWords(held.saved, isForGood);
@@ -87,7 +104,11 @@ function HeldWallet() {
       throw new Error("another tab has changed this wallet. Reload first");
     hold({ saved: sealed, secret });
   };
-  const onLock = isEncrypted(saved) ? () => hold(fromStorage()) : undefined;
+  const lock = () => {
+    hold(fromStorage());
+    lockEveryTab();
+  };
+  const onLock = isEncrypted(saved) ? lock : undefined;
   return (
     <OpenWallet key={secret} isFresh={isFresh} keeping={{ secret, onSeal, onLock, onForget }} />
   );

@@ -3,6 +3,7 @@
 import {
   type Bridge,
   type Deposit,
+  IncompleteError,
   type Keys,
   type Page,
   type Payment,
@@ -36,7 +37,7 @@ export interface Account {
   quay: Live<OnQuay>;
   keelchain: Live<OnKeelchain>;
   /** The newest payments on Quay, each proven. Only an indexer lists them. */
-  transfers: Live<TransferItem[]>;
+  transfers: Live<{ items: TransferItem[]; isWhole: boolean }>;
   /** The deposit address, once Quay is looking out for it. */
   address: Live<string>;
   /** The address to pay now. It throws if there is none. */
@@ -104,8 +105,7 @@ export function useAccount(keys: Keys): Account {
     [...(lists.value?.deposits ?? []), ...(lists.value?.withdrawals ?? [])].some((it) =>
       AWAITED.includes(it.state),
     );
-  const readTransfers = () => bridge.history.transfers(wallet.account, { limit: PAGE_SIZE });
-  const transfers = useLive(readTransfers, untilNews(12), [wallet]);
+  const transfers = useLive(() => readTransfers(bridge, wallet), untilNews(12), [wallet]);
   useEffect(transfers.refresh, [lists.value?.balance]);
   const keeper = useMemo(() => new AddressKeeper(bridge, wallet), [wallet]);
   const address = {
@@ -304,4 +304,13 @@ async function readPages<P extends Page<unknown>>(
     all = { ...page, items: [...all.items, ...page.items] };
   }
   return all;
+}
+
+async function readTransfers({ history }: Bridge, { account }: Wallet) {
+  try {
+    return { items: await history.transfers(account, { limit: PAGE_SIZE }), isWhole: true };
+  } catch (error) {
+    if (error instanceof IncompleteError) return { items: error.known, isWhole: false };
+    throw error;
+  }
 }

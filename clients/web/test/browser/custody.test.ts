@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { decryptWords, Keys, newMnemonic, parseCoins } from "@ferrybridge/client";
 import { checkAccessible, PHONE } from "../support/browser.ts";
 import { signPsbt } from "../support/signer.ts";
-import type { User } from "../support/user.ts";
+import { User } from "../support/user.ts";
 import { BLOCK_MS, inWorld } from "../support/world.ts";
 
 const [PASSPHRASE, NEW_PASSPHRASE] = ["seven herons on a quay", "eight herons on a ferry"];
@@ -154,4 +154,25 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     await user.press("Send it");
     await user.sees("Refunded", deposit);
     await user.balance("Keelchain", (units) => units > parseCoins("9.999"));
+  }));
+
+test("locking the wallet in one tab locks it in all, whichever page they show", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet({ passphrase: PASSPHRASE });
+    await user.sees("Your coins");
+    const unlocked = async () => {
+      const tab = new User(await user.page.context().newPage());
+      await tab.page.goto(devnet.webUrl);
+      await tab.type("Passphrase", PASSPHRASE);
+      await tab.press("Unlock");
+      await tab.sees("Your coins");
+      return tab;
+    };
+    const [atWallet, elsewhere] = [await unlocked(), await unlocked()];
+    await elsewhere.goTo("Bridge");
+    await user.press("Lock");
+    await atWallet.sees("Your wallet is locked");
+    await elsewhere.goTo("Wallet");
+    await elsewhere.sees("Your wallet is locked");
   }));
