@@ -18,6 +18,19 @@ All reasoned.
 | A payment that nobody proves | Skip it; **throw** | Skipping would move the cursor past a true payment. |
 | A cursor of the last release | Trust the indexer for that one block; **go on if it is at the block's end, and otherwise throw** | It doesn't say which of the block's payments were credited. A loop that ran to its end is always at a block's end. |
 
+## Whole lists
+
+Each source yields spans of blocks that it has whole, by each page's own `height` and `gaps`, since behind one URL every page may be another indexer's. The merged list moves over a block only if some span has it.
+
+That leaves a liar who hides a payment while the honest indexer is away. These were reasoned:
+
+| option | result |
+| --- | --- |
+| Sum the changes to a proven balance | The liar hides a debit too, or makes up an adjustment, which has no proof. |
+| Quay counts each account's payments | A proof of wholeness, but one more row written for every transfer, kept for good, and nothing for old cursors. |
+| Wait for every indexer | One stranger's dead indexer stops every shop. |
+| **Note absent indexers in the cursor** | Chosen. Every payment that was given is proven, so a count is enough: an indexer that returns and proves more has shown a loss. It can't say which were given, so the caller lists them again. |
+
 ## Wrong guesses
 
 - That turning `prove` on was the fix. It returned false for a nonce over 2^53, which JSON rounds, so any payer could have stopped a shop with one unit. Such a transfer now has `exact_nonce`.
@@ -26,5 +39,5 @@ All reasoned.
 ## What is left
 
 - A proof lasts only while its signers sit. After that, and for blocks that an indexer copied or recorded before this release, only a node that still has the block can prove a payment.
-- If the only honest indexer is down or behind, a dishonest one can still move the cursor past a payment. Comparing [the changes](balance-changes.md) with a proven balance would show that.
+- In a block that no honest indexer has, a dishonest one can still hide a payment.
 - The first eight payments of a block take a call each, in turn, and [one more proves the rest](wallet-timings.md).

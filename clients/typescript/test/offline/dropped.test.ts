@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
+import { Bridge, FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
 import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
 import { type Chain, keys, node, params, shop, signedElsewhere } from "../keelchain.ts";
@@ -123,6 +123,17 @@ test("a payment that was sped up is dropped once, and given up with all its vers
   chain.mempool = [];
   const toShop = (all: { amount: number }[]) => all.filter((it) => it.amount === 1e8).length;
   assert.deepEqual([await wallet().dropped(), await wallet().givenUp()].map(toShop), [0, 1]);
+});
+
+// Known issue U26.
+test("expected to fail: a Keelchain payment that is tried again with no storage is made once", async (context) => {
+  const { bridge, chain } = await node(context);
+  chain.meddle = (method, carryOut) =>
+    method === "sendrawtransaction" ? (carryOut(), null) : undefined;
+  for (const _ of [1, 2])
+    await assert.rejects(new Bridge(bridge().published).wallet(keys).pay(shop, 1e8));
+  chain.mine();
+  assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });
 });
 
 // Known issue U27.
