@@ -14,7 +14,7 @@ nginx asks in HTTP/1.0, where a cut connection is also how an answer with no len
 ## Fix
 
 For HTTP/1.0, an indexer or `ferry web` gathers the export and sends it with its length. Refusing them all would have broken every default nginx, and a closing line every reader. An export also fails if its database goes back meanwhile.
-The tests were seen to fail. PR3RERUN
+The tests were seen to fail. The first case kills the indexer at the first byte, and by then the export is whole: it came whole five times of five. A copy that kills it 30 ms after the call passes.
 
 ## Cost
 

@@ -127,13 +127,22 @@ export class Quay {
   }
 
   /**
-   * As {@link usualExpiry}, but never far past Quay's own time. A request that a wrong clock dates a
-   * year ahead is rejected today, and whoever kept it could land it then.
+   * As {@link usualExpiry}, but not far past Quay's own time, if any node shows that. A request that a
+   * wrong clock dates a year ahead is rejected today, and whoever kept it could land it then.
    */
   async boundedExpiry(): Promise<number> {
-    const isNear = (timeMs: number) => Date.now() <= timeMs + CLOCK_LEAD_MS_MAX;
-    if (isNear(this.#timeMs) || isNear((await this.head()).time_ms)) return this.usualExpiry();
-    const latestMs = (await this.refresh()).time_ms + CLOCK_LEAD_MS_MAX;
+    const isNear = () => Date.now() <= this.#timeMs + CLOCK_LEAD_MS_MAX;
+    if (isNear()) return this.usualExpiry();
+    let isShown = false;
+    await new Promise((resolve) => {
+      const ask = async (node: Node) => {
+        const { height } = await this.#accept(node, await node.call("/v1/head"));
+        isShown ||= height >= this.floor;
+        if (isNear()) resolve(null);
+      };
+      void this.nodes.askAll(ask).then(resolve);
+    });
+    const latestMs = isShown ? this.#timeMs + CLOCK_LEAD_MS_MAX : Infinity;
     return Math.min(this.usualExpiry(), Math.ceil(latestMs / 1000) + USUAL_LIFETIME_S);
   }
 

@@ -21,7 +21,6 @@ function program(context: TestContext, body: string) {
     import { folderStorage } from "${import.meta.resolve("../../src/node.js")}";
     const storage = await folderStorage("${folder}");
     const bridge = new Bridge(${JSON.stringify(published)}, { storage });
-    bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
     bridge.quay.submit = async () => ({ id: "", height: 1, number: 1 });
     const wallet = bridge.wallet(Keys.fromMnemonic("${words}"));
     ${body}`;

@@ -57,8 +57,7 @@ test("nor their proof that a payment was refused in their own time", async (cont
   await show(heads.late);
   const published = { ...vectors.parameters, quay_urls: [refuser], keelchain_url: "" };
   const wallet = new Bridge(published, { storage }).wallet(Keys.fromMnemonic(newMnemonic()));
-  const request = wallet.sign({ transfer: { to: wallet.keys.accountKey, amount: 1 } });
-  await assert.rejects(wallet.submit(request), /has retired/);
+  await assert.rejects(wallet.send(wallet.account, 1), /has retired/);
   assert.equal(wallet.pending.length, 1, "it may yet land");
 });
 

@@ -17,7 +17,6 @@ function keeper() {
     if (!landed.has(request.nonce)) landed.set(request.nonce, `${amount}${memo}`);
   };
   const quay = { most: 0, landAll: () => (kept.forEach(land), [...landed.values()].sort()) };
-  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const expired = new Set<number>();
   const expireAll = () => kept.splice(0).forEach(({ nonce }) => expired.add(nonce));
   bridge.quay.fate = async ({ nonce }) =>

@@ -15,12 +15,11 @@ import {
   UnreachableError,
 } from "../../src/index.ts";
 import { indexer, SHOP, transfer } from "../ledger.ts";
-import { serve } from "../liar.ts";
+import { byTheFounders, serve } from "../liar.ts";
 import { vectors } from "../vectors.ts";
 
 async function unanswered(fate: () => Promise<Fate>, outcome: Confirmed | null = null) {
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
-  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   bridge.quay.nodes.ask = () => Promise.reject(new UnreachableError("no answer"));
   await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
@@ -84,7 +83,6 @@ test("a send that loses an answer and is then told no is not called rejected", a
   const no = { status: 422, json: { message: "the nonce is spent" } };
   const url = await serve(context, async () => (calls++ === 0 ? null : no));
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
-  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   Object.assign(bridge.quay, {
     refresh: async () => {},
@@ -102,7 +100,6 @@ test("nor is a first attempt that lands in a block that its node skips", async (
   const no = { status: 422, json: { message: "the nonce is spent" } };
   const url = await serve(context, async () => no);
   const bridge = new Bridge({ ...vectors.parameters, quay_urls: [url], keelchain_url: "" });
-  bridge.quay.boundedExpiry = async () => bridge.quay.usualExpiry();
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   Object.assign(bridge.quay, {
     refresh: async () => {},
@@ -152,15 +149,16 @@ test("waiting for a final answer leaves a node that stands still", async () => {
   await assert.rejects(bridge.quay.settle(request), ExpiredError);
 });
 
-test("a payment is not dated by a clock that is far ahead of Quay's", async () => {
-  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [], keelchain_url: "" });
-  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+test("a payment is not dated by a clock that is far ahead of Quay's", async (context) => {
   const time_ms = Date.now() - 365 * 86_400_000;
-  Object.assign(bridge.quay, {
-    head: async () => ({ time_ms }),
-    refresh: async () => ({ time_ms }),
-    submit: () => Promise.reject(new UnreachableError("no answer")),
+  const head = byTheFounders(vectors.parameters.network.id, {
+    ...vectors.heads.early.header,
+    time_ms,
   });
+  const quay_urls = [await serve(context, async () => ({ status: 200, json: head }))];
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls, keelchain_url: "" });
+  const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
+  bridge.quay.submit = () => Promise.reject(new UnreachableError("no answer"));
   await assert.rejects(wallet.send(wallet.account, 5), UnreachableError);
   assert.ok(wallet.unanswered[0]!.expiry_s < time_ms / 1000 + 3_600);
 });
