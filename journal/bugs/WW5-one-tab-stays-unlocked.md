@@ -13,7 +13,7 @@ Locking changed only that tab's memory.
 
 ## Fix
 
-A lock changes a stored mark, which each tab compares when it hears of it, when it is shown again, and when it returns to the wallet's page. A message between tabs would have missed a frozen one. WW5RERUN
+A lock changes a stored mark, which each tab compares when it hears of it, when it is shown again, and when it returns to the wallet's page. A message between tabs would have missed a frozen one. The test, which is the first case in a real browser, was seen to fail without the fix.
 
 ## Cost
 
