@@ -6,16 +6,14 @@
 
 use std::ops::RangeInclusive;
 
-use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
+use sqlx::{AnyConnection, query, query_as, query_scalar};
 
-use crate::database::numbers;
-use crate::history::note_gap_to;
 use crate::{Error, Index};
 
 /// The least that the blocks grow between checkpoints. They must also grow by the state's own size,
 /// so that checkpoints never write more than blocks do.
 const CHECKPOINT_BYTES: u64 = 32 << 20;
-const CHECKPOINT_BELOW: &str =
+pub(crate) const CHECKPOINT_BELOW: &str =
     "SELECT COALESCE(MAX(height), 0) FROM checkpoints WHERE part = 0 AND height < $1";
 const NEWEST_BLOCKS: &str =
     "SELECT last_height, after_height, total_bytes FROM blocks ORDER BY last_height DESC LIMIT 1";
@@ -67,33 +65,6 @@ impl Index {
         Ok(signed(height) > saved && !first.zip(newest).is_some_and(serves))
         }).await
     }
-
-    /// Saves one part of a checkpoint. Part 0 completes it, and drops all older that no gap needs.
-    pub async fn save_checkpoint_part(
-        &self,
-        height: u64,
-        part: u32,
-        body: Vec<u8>,
-    ) -> Result<(), Error> {
-        self.in_time(0, async {
-            let mut write = self.begin().await?;
-            let insert =
-                query("INSERT INTO checkpoints VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
-            insert
-                .bind(signed(height))
-                .bind(i64::from(part))
-                .bind(body)
-                .execute(&mut *write)
-                .await?;
-            if part == 0 {
-                // After a failover the database may lack blocks, and nothing has noted that yet.
-                note_gap_to(&mut write, height).await?;
-                prune(&mut write, signed(height)).await?;
-            }
-            Ok(write.commit().await?)
-        })
-        .await
-    }
 }
 
 /// Adds the encoded blocks at `heights` to the copy, unless it has later ones.
@@ -115,26 +86,6 @@ pub(crate) async fn store_body(
     Ok(())
 }
 
-async fn prune(write: &mut AnyConnection, height: i64) -> Result<(), Error> {
-    let gaps: Vec<i64> =
-        query_scalar("SELECT first_height FROM history_gaps").fetch_all(&mut *write).await?;
-    let (mut kept, mut blocks) =
-        (vec![height], format!("DELETE FROM blocks WHERE last_height <= {height}"));
-    for first in gaps {
-        let base: i64 = query_scalar(CHECKPOINT_BELOW).bind(first).fetch_one(&mut *write).await?;
-        blocks += &format!(" AND last_height NOT BETWEEN {base} AND {first}");
-        kept.push(base);
-    }
-    let kept = numbers(kept);
-    let checkpoints = format!(
-        "DELETE FROM checkpoints WHERE height < {height} AND (height IN ({kept})) IS NOT TRUE"
-    );
-    for delete in [blocks, checkpoints] {
-        query(AssertSqlSafe(delete)).persistent(false).execute(&mut *write).await?;
-    }
-    Ok(())
-}
-
-fn signed(height: u64) -> i64 {
+pub(crate) fn signed(height: u64) -> i64 {
     height.try_into().unwrap_or(i64::MAX)
 }

@@ -5,6 +5,7 @@
 //! - The [`history`] of what each block did, with times. Its transfers have proofs, and the rest checksums.
 //! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
 
+mod checkpointing;
 mod checksum;
 mod copy;
 mod counters;
