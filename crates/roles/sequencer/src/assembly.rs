@@ -94,6 +94,7 @@ impl<E: Runtime> Sequencer<E> {
         let Setup { replica, monitor, tuning, data_dir, .. } = setup.clone();
         let Started { chain, requests, snapshots, run, .. } = engine;
         let member = setup.member()?;
+        let cheats = member.committee.seats().len() - member.committee.quorum();
         let clock = context.child("clock");
         let intake = Intake::new(
             (member.seat, replica.clone(), chain.status()),
@@ -174,7 +175,7 @@ impl<E: Runtime> Sequencer<E> {
 
         let duties = duties.running;
         let clock = context.child("block_time");
-        let block_time = BlockTime::new(move || clock.current());
+        let block_time = BlockTime::new(cheats, move || clock.current());
         Ok(Self { intake, chain, handover_gossip, block_time, context, replica, duties, vote: run })
     }
 

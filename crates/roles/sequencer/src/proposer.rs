@@ -217,7 +217,7 @@ impl<E: Runtime> Proposer<E> {
         let parent = self.execute(ancestry).await?;
         // No block may be older than its parent, so a leader isn't to blame for a parent's time.
         if block.header.time_ms > parent.header().time_ms
-            && let Err(reason) = self.block_time.check(block.header.time_ms)
+            && let Err(reason) = self.block_time.check(block.header.proposer, block.header.time_ms)
         {
             return Some(Err(reason));
         }

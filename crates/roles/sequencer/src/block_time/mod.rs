@@ -3,6 +3,7 @@
 //! It goes by the runtime's monotonic clock, so a step of the wall clock moves nothing at once. Block
 //! time can't go back, so when it is ahead of the wall clock it runs slower until the two meet.
 
+mod leaders;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::{Mutex, MutexGuard};
+use quay_state::SequencerIndex;
+
+use leaders::Leaders;
 
 /// How far a block's time may be ahead of the voter's clock.
 const DRIFT_MS_MAX: i64 = 2_000;
@@ -33,6 +37,8 @@ const AGREED_FOR_MS: i64 = 600_000;
 pub(crate) struct BlockTime {
     monotonic: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     offsets: Arc<Mutex<Offsets>>,
+    /// How many sequencers may cheat.
+    cheats: usize,
 }
 
 #[derive(Default)]
@@ -52,6 +58,9 @@ struct Offsets {
     agreed_since_ms: Option<i64>,
     /// What is added to the monotonic clock, to correct the time that it started from.
     base_ms: i64,
+    leaders: Leaders,
+    /// When a certified block last showed that the wall clock is not fast.
+    not_fast_at_ms: Option<i64>,
 }
 
 impl Offsets {
@@ -83,8 +92,8 @@ impl Offsets {
 }
 
 impl BlockTime {
-    pub fn new(monotonic: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
-        Self { monotonic: Arc::new(monotonic), offsets: Arc::default() }
+    pub fn new(cheats: usize, monotonic: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
+        Self { monotonic: Arc::new(monotonic), offsets: Arc::default(), cheats }
     }
 
     /// The corrected monotonic clock, and the offsets from it.
@@ -102,11 +111,17 @@ impl BlockTime {
     }
 
     /// Refuses a time that is too far ahead of both of this node's clocks. No step back makes it
-    /// refuse more, since that step may be the mistake.
-    pub fn check(&self, time_ms: u64) -> Result<(), String> {
-        let (now_ms, offsets) = self.read();
-        match signed(time_ms) - now_ms - offsets.set_ms.max(offsets.wall_ms).max(0) {
+    /// refuse more, since that step may be the mistake. It allows for being a little behind most leaders,
+    /// as no certified block corrects so small a lag.
+    pub fn check(&self, leader: SequencerIndex, time_ms: u64) -> Result<(), String> {
+        let (now_ms, mut offsets) = self.read();
+        offsets.leaders.hear(leader, signed(time_ms), now_ms);
+        let own_ms = offsets.set_ms.max(offsets.wall_ms).max(0);
+        let lag_ms = offsets.leaders.lead_ms(self.cheats, now_ms).0.map(|lead_ms| lead_ms - own_ms);
+        let is_slow = lag_ms.is_some_and(|it| (DRIFT_MS_MAX + 1..=LAG_MS_MAX).contains(&it));
+        match signed(time_ms) - now_ms - own_ms {
             ..=DRIFT_MS_MAX => Ok(()),
+            ..=LAG_MS_MAX if is_slow => Ok(()),
             ahead_ms => Err(format!("its time is {ahead_ms} ms ahead of this node's clock")),
         }
     }
@@ -129,6 +144,9 @@ impl BlockTime {
         let is_stale = time_ms > 0 && time_ms + STALE_MS < now_ms + offsets.wall_ms;
         let first_ms = offsets.stale.map_or(time_ms, |(first_ms, _)| first_ms);
         offsets.stale = is_stale.then_some((first_ms, time_ms));
+        if time_ms + DRIFT_MS_MAX >= now_ms + offsets.wall_ms {
+            offsets.not_fast_at_ms = Some(now_ms);
+        }
         offsets.note_agreement(now_ms, time_ms);
     }
 
@@ -138,8 +156,14 @@ impl BlockTime {
         let (now_ms, mut offsets) = self.read();
         offsets.follow_wall(wall_ms - now_ms);
         let stale = offsets.stale.filter(|(first, last)| last - first > FAST_FOR_MS);
+        let (least_ms, most_ms) = offsets.leaders.lead_ms(self.cheats, now_ms);
+        let ahead = least_ms.filter(|lead_ms| *lead_ms > offsets.wall_ms + DRIFT_MS_MAX);
+        let may_be_fast = offsets.not_fast_at_ms.is_none_or(|it| now_ms - it > AGREED_FOR_MS);
+        let behind =
+            most_ms.filter(|lead_ms| may_be_fast && *lead_ms < offsets.wall_ms - DRIFT_MS_MAX);
         drop(offsets);
-        let quay_ms = stale.map_or_else(|| signed(self.now_ms()), |(_, last_ms)| last_ms);
+        let shown_ms = ahead.or(behind).map(|lead_ms| now_ms + lead_ms).or(stale.map(|it| it.1));
+        let quay_ms = shown_ms.unwrap_or_else(|| signed(self.now_ms()));
         let (gap_ms, side) =
             (wall_ms - quay_ms, if wall_ms > quay_ms { "ahead of" } else { "behind" });
         match gap_ms.abs() {

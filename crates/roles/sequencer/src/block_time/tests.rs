@@ -31,7 +31,7 @@ impl Quay {
     fn restart(&mut self) {
         let start = |error_ms| {
             let now_ms = self.now_ms.clone();
-            BlockTime::new(move || at(now_ms.load(Relaxed), error_ms))
+            BlockTime::new(12 - QUORUM, move || at(now_ms.load(Relaxed), error_ms))
         };
         self.nodes = self.wall_errors_ms.map(start).into();
     }
@@ -48,8 +48,10 @@ impl Quay {
             let second = self.now_ms.fetch_add(1_000, Relaxed) / 1_000;
             self.alarms();
             self.nodes.iter().for_each(|node| node.hear_certified(self.time_ms));
-            let time_ms = date((second / 30 % 12) as usize, self).max(self.time_ms);
-            let votes = self.nodes.iter().filter(|node| node.check(time_ms).is_ok()).count();
+            let leader = quay_state::SequencerIndex((second / 30 % 12) as u8);
+            let time_ms = date(leader.0.into(), self).max(self.time_ms);
+            let votes =
+                self.nodes.iter().filter(|node| node.check(leader, time_ms).is_ok()).count();
             if votes >= QUORUM {
                 self.time_ms = time_ms;
             }
@@ -180,6 +182,25 @@ fn a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead() 
     quay.wall_errors_ms.fill(0);
     assert_eq!((quay.run(37_000, honestly), quay.alarms(), quay.ahead_ms()), (0, 0, 0));
     let ahead_ms = quay.time_ms.saturating_add_signed(HOUR_MS);
-    let allowing = quay.nodes.iter().filter(|node| node.check(ahead_ms).is_ok());
+    let allowing = quay
+        .nodes
+        .iter()
+        .filter(|node| node.check(quay_state::SequencerIndex(0), ahead_ms).is_ok());
     assert_eq!(allowing.count(), 0, "nodes that allow a block an hour ahead");
+}
+
+#[test]
+fn a_clock_that_starts_a_little_wrong_raises_its_alarm_and_no_other() {
+    for (error_ms, alarms) in [(-4_000, 3), (-1_000, 0), (1_000, 0), (4_000, 3), (20_000, 3)] {
+        let mut quay = Quay::start(std::array::from_fn(|nth| if nth < 3 { error_ms } else { 0 }));
+        quay.run(720, honestly);
+        assert_eq!(quay.alarms(), alarms, "{error_ms}");
+    }
+}
+
+#[test]
+fn clocks_that_are_a_little_slow_refuse_no_block_once_they_have_heard_the_other_leaders() {
+    let mut quay = Quay::start(std::array::from_fn(|nth| if nth < 4 { -4_000 } else { 0 }));
+    quay.run(360, honestly);
+    assert_eq!(quay.run(720, honestly), 0);
 }
