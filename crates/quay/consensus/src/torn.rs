@@ -33,6 +33,7 @@ pub async fn mend(
     config: &Config,
 ) -> io::Result<Option<PathBuf>> {
     let stores = Stores::new(&config.disk, config.member.committee.seats().len());
+    check_headers(&context, folder).await?;
     let mut torn = Vec::new();
     for (nth, parts) in archives_in(folder)?.into_iter().enumerate() {
         // Opening checks the checksums of values and decodes none, so any type will do.
@@ -53,6 +54,19 @@ pub async fn mend(
     File::open(folder)?.sync_all()?;
     forget_false_progress(context, &stores, &config.disk).await.map_err(io::Error::other)?;
     Ok(copy)
+}
+
+/// Opens each file of marks or other metadata, which an archive has even before its first entry.
+async fn check_headers(disk: &impl Runtime, folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let Ok(partition) = entry?.file_name().into_string() else { continue };
+        if [ARCHIVE_PARTS, CACHE_PARTS].iter().any(|[marks, ..]| partition.ends_with(marks)) {
+            for name in disk.scan(&partition).await.map_err(io::Error::other)? {
+                disk.open(&partition, &name).await.map_err(io::Error::other)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Drops marshal's note of its progress, if that is beyond what its archives hold. It would never

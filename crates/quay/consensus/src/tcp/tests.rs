@@ -16,31 +16,34 @@ const READER: Seat = Seat(0);
 /// Slow enough for every channel's rate limit.
 const MESSAGE_GAP: Duration = Duration::from_millis(20);
 
-/// Engines that are linked over loopback, and don't vote.
-async fn linked(context: &Context) -> [Started; 3] {
+fn config(seat: usize) -> Config {
     let seeds = [[1; 32], [2; 32], [3; 32]];
     let keys = seeds.map(|seed: [u8; 32]| {
         PrivateKey::decode(seed.encode()).unwrap().public_key().as_ref().try_into().unwrap()
     });
     let epochs = Epochs::new(Committee::new(b"links", &keys).unwrap());
-    let listeners = seeds.map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    Config {
+        member: epochs.member(seeds[seat]).unwrap(),
+        epochs: epochs.clone(),
+        timing: Timing::new(Duration::from_secs(1)),
+        format: BlockFormat { identify: |_| Some(GENESIS), bytes_max: 1 << 16 },
+        genesis: Block { id: GENESIS, bytes: Bytes::new() },
+        confirmed: None,
+        disk: format!("seat-{seat}"),
+        evidence: Vec::new(),
+        witnesses: None,
+        memory: Memory::new(true),
+    }
+}
+
+/// Engines that are linked over loopback, and don't vote.
+async fn linked(context: &Context) -> [Started; 3] {
+    let listeners = [(); 3].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
     let listens = listeners.map(|it| it.local_addr().unwrap());
     let peers = BTreeMap::from_iter((0..).map(Seat).zip(listens.map(PeerAddress::Ip)));
     let engine = async |seat: usize| {
-        let config = Config {
-            member: epochs.member(seeds[seat]).unwrap(),
-            epochs: epochs.clone(),
-            timing: Timing::new(Duration::from_secs(1)),
-            format: BlockFormat { identify: |_| Some(GENESIS), bytes_max: 1 << 16 },
-            genesis: Block { id: GENESIS, bytes: Bytes::new() },
-            confirmed: None,
-            disk: format!("seat-{seat}"),
-            evidence: Vec::new(),
-            witnesses: None,
-            memory: Memory::new(true),
-        };
         let addresses = Addresses { listen: listens[seat], peers: peers.clone() };
-        start(context.child("engine").with_attribute("seat", seat), config, addresses)
+        start(context.child("engine").with_attribute("seat", seat), config(seat), addresses)
             .await
             .unwrap()
     };
@@ -72,5 +75,25 @@ fn a_peer_that_fills_a_channel_keeps_no_other_peers_message_out() {
         let first = (&mut reader.requests.1).take(waiting_max + 1);
         let is_read = first.any(|(_, it)| std::future::ready(it == "request")).await;
         assert!(is_read, "the request is lost or behind the whole flood");
+    });
+}
+
+#[test]
+fn damage_to_the_marks_of_an_archive_with_no_entries_is_named_before_the_engine_starts() {
+    use commonware_runtime::{Blob, Storage};
+
+    const MARKS: &str = "seat-0-cache-cache-0-certified-metadata";
+    let folder = tempfile::tempdir().unwrap();
+    run(folder.path(), async |context| {
+        let (blob, _) = context.open(MARKS, &[7]).await.unwrap();
+        blob.sync().await.unwrap();
+        drop(blob);
+        let file = folder.path().join(MARKS).join("07");
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[0] ^= 1;
+        std::fs::write(file, bytes).unwrap();
+        let error =
+            crate::torn::mend(context, folder.path(), &config(0)).await.unwrap_err().to_string();
+        assert!(error.contains("corrupt") && error.contains(MARKS), "{error}");
     });
 }
