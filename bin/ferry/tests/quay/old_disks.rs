@@ -90,6 +90,14 @@ async fn no_second_chain_begins_though_every_member_says_that_it_has_no_block() 
     hold_back(&bridge.cluster, &sequencers, ASKS_FOR_CONSENT).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sequencer_without_its_original_says_so_though_no_peer_answers() {
+    let quay = Quay::start(TestbedPlan { sequencers: 4, wallets: 10, ..plan() }).await;
+    quay.cluster.kill(quay.all());
+    quay.cluster.start(&quay.all()[..1], Disk::Empty).unwrap();
+    hold_back(&quay.cluster, &quay.all()[..1], ASKS_FOR_CONSENT).await;
+}
+
 /// One of the three has replaced its disk before, and counts as any other since it caught up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_bare_quorum_resumes_unaided_after_a_power_cut_with_one_operator_back() {

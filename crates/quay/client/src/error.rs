@@ -15,11 +15,15 @@ pub enum Error {
     /// which has a final answer by its expiry.
     #[error("no node gave a proven answer in time; the last trouble was: {0}")]
     Unavailable(String),
-    /// More nodes turned the request away than can be lying, and any honest node that took it has
-    /// had time to drop it. If the reason [can pass](Rejection::can_pass), a cheat that kept the
+    /// More nodes turned the request away than can be lying. If
+    /// the reason [can pass](Rejection::can_pass), a cheat that kept the
     /// request can land it until its expiry: [`Client::settle`](crate::Client::settle) waits for that.
     #[error("the request was rejected: {0}")]
     Rejected(Rejection),
+    /// Nodes turned away a request that pays a fee, but one that was sent it has not. That one may
+    /// only be paused, and land it later. Treat it as [`Error::Unavailable`].
+    #[error("the request may still land, since a node may hold it, though others rejected it: {0}")]
+    Held(Rejection),
     /// Proof that no block holds the request, and that none ever will. Signing it anew is safe.
     #[error("the request expired without being executed, and cost nothing")]
     Expired(Evidence),

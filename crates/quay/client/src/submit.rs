@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, future, stream::FuturesUnordered};
 use quay_state::{
     Account, AccountId, Action, Amount, Fate, MAX_REQUEST_BYTES, Outcome, Rejection, Request,
     RequestId, Signer, bridge::Upgrades, keys,
@@ -17,6 +18,8 @@ use crate::{Client, Error, Proven};
 
 /// The pause between two looks at a request whose fate is open.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How long the last nodes get to show an outcome that most lack. Some may be down.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
 /// A state under earlier rules proves no fate: what was signed then has no expiry, and can land until
 /// the last of their blocks. A wallet meets such a state during an upgrade's halt, which may be undone.
 const FIRST_RULES_WITH_EXPIRY: u32 = 3;
@@ -57,7 +60,11 @@ impl Client {
                 Fate::Open => sleep(LOOK_EVERY).await,
                 Fate::NeverExecuted => return Err(Error::Expired(evidence)),
                 Fate::NonceSpent | Fate::Forgotten => {
-                    return self.outcome(request.id()).await?.ok_or(Error::Undetermined(fate));
+                    let outcome = match self.outcome(request.id()).await? {
+                        None => self.core.outcome_at_any_node(request.id()).await,
+                        found => found,
+                    };
+                    return outcome.ok_or(Error::Undetermined(fate));
                 }
             }
         }
@@ -86,17 +93,26 @@ impl Client {
 
 impl Core {
     pub(crate) async fn outcome(&self, id: RequestId) -> Result<Option<Proven<Outcome>>, Error> {
-        let call = &Lookup { min_height: self.heads.floor(), id };
-        let look_up = |node| async move {
-            let proof = self.transport.call(node, call).await?.only().await?;
-            let Proven { value, evidence } = self.check_outcomes(node, &proof).await?;
-            let found = value.into_iter().find(|(proven, _)| *proven == id);
-            let (_, value) = found.ok_or_else(|| Failure::lied("another request's outcome"))?;
-            Ok(Proven { value, evidence })
-        };
-        match self.race(self.reads.at_least(self.options.read_patience), look_up).await {
+        let patience = self.reads.at_least(self.options.read_patience);
+        match self.race(patience, |node| self.look_up(node, id)).await {
             Err(Error::Refused(problem)) if problem.code == Code::NotFound => Ok(None),
             found => found.map(Some),
         }
+    }
+
+    /// Asks all nodes at once. Each keeps other blocks, so a single one may have the outcome.
+    async fn outcome_at_any_node(&self, id: RequestId) -> Option<Proven<Outcome>> {
+        let ask = |node| timeout(self.reads.at_least(SEARCH_PATIENCE), self.look_up(node, id));
+        let answers = FuturesUnordered::from_iter((0..self.transport.nodes()).map(ask));
+        answers.filter_map(|answer| future::ready(answer.ok().and_then(Result::ok))).next().await
+    }
+
+    async fn look_up(&self, node: usize, id: RequestId) -> Result<Proven<Outcome>, Failure> {
+        let call = Lookup { min_height: self.heads.floor(), id };
+        let proof = self.transport.call(node, &call).await?.only().await?;
+        let Proven { value, evidence } = self.check_outcomes(node, &proof).await?;
+        let found = value.into_iter().find(|(proven, _)| *proven == id);
+        let (_, value) = found.ok_or_else(|| Failure::lied("another request's outcome"))?;
+        Ok(Proven { value, evidence })
     }
 }

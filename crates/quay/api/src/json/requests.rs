@@ -1,5 +1,7 @@
 //! Sending requests, and asking what came of them.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -10,6 +12,7 @@ use quay_state::{
     Rejection, Request, RequestId, codec,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::{
@@ -20,6 +23,9 @@ use crate::TurnedAway;
 use crate::error::ApiError;
 use crate::schema::{self, Hex, Hex32};
 use crate::service::Service;
+
+/// Even an idle Quay makes several blocks in this time.
+const FRESH_WAIT: Duration = Duration::from_secs(3);
 use crate::submission::Submission;
 
 /// An action, signed by the account that pays for it.
@@ -135,6 +141,25 @@ impl Closed {
     }
 }
 
+/// Whether a newer state might take the request, or show that it has landed.
+fn may_come_of_lag(reason: &TurnedAway) -> bool {
+    match reason {
+        TurnedAway::Rejected(Rejection::Overloaded { .. }) | TurnedAway::Busy => false,
+        TurnedAway::Rejected(rejection) => rejection.can_pass(),
+    }
+}
+
+/// Waits for a block that is dated `time_ms` or later. This machine's clock may be fast, so in the end
+/// any new block will do.
+async fn catch_up_to(service: &Service, time_ms: u64) -> Result<(), ApiError> {
+    let (height, mut heads) = (service.replica.head().height(), service.replica.watch());
+    let fresh = heads.wait_for(|head| head.header().time_ms >= time_ms);
+    if timeout(FRESH_WAIT, fresh).await.is_err() && service.replica.head().height() == height {
+        return Err(service.behind(height.next()));
+    }
+    Ok(())
+}
+
 /// Sends a request, and waits up to ten seconds for its outcome.
 ///
 /// Sending a request that has landed already returns its first outcome. Sign a payment anew only
@@ -171,8 +196,15 @@ pub(super) async fn submit(
     let SignedRequest { account, nonce, expiry_s, fee, action, signature } = signed;
     let request = Request { account, nonce, expiry_s, fee, action, signature };
     let id = request.id();
-    let call = Submit::new(floor.min_height, vec![request.clone()]);
-    let mut submission = Submission::start(service.0.clone(), call).await?;
+    let call = || Submit::new(floor.min_height, vec![request.clone()]);
+    let arrived_ms = quay_client::wall_clock_ms();
+    let mut submission = Submission::start(service.0.clone(), call()).await?;
+    if floor.min_height == QuayHeight::GENESIS
+        && submission.turned_away.iter().any(|(_, reason)| may_come_of_lag(reason))
+    {
+        catch_up_to(&service, arrived_ms).await?;
+        submission = Submission::start(service.0.clone(), call()).await?;
+    }
     let proofs = submission.next().await?;
     if let Some((_, reason)) = submission.turned_away.pop() {
         if let TurnedAway::Rejected(Rejection::NonceSpent { .. } | Rejection::Expired { .. }) =

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use quay_state::{MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
+use quay_state::{Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -49,6 +49,11 @@ impl Pending {
     pub(crate) fn new(request: Request) -> (Self, oneshot::Receiver<Answer>) {
         let (caller, answer) = oneshot::channel();
         (Self { request, hearing: Hearing::new(), caller }, answer)
+    }
+
+    /// Whether a node may hold it, and it would cost its sender something if it landed.
+    fn may_yet_pay(&self) -> bool {
+        !self.hearing.holders.is_empty() && self.request.fee > Amount::ZERO
     }
 }
 
@@ -193,9 +198,15 @@ impl Delivery {
             return;
         }
         sleep(self.core.submissions.at_least(COPIES_LAST)).await;
-        let settle = |(position, id, verdict)| async move {
+        let settle = |(position, id, verdict): (usize, _, _)| async move {
             let settled = match self.core.outcome(id).await {
-                Ok(landed) => landed.ok_or(Error::Rejected(verdict)),
+                Ok(Some(landed)) => Ok(landed),
+                Ok(None)
+                    if self.waiting.lock()[position].as_ref().is_some_and(Pending::may_yet_pay) =>
+                {
+                    Err(Error::Held(verdict))
+                }
+                Ok(None) => Err(Error::Rejected(verdict)),
                 Err(Error::Refused(_)) => Err(may_be_held()),
                 Err(error) => Err(error),
             };

@@ -119,3 +119,17 @@ async fn a_kept_signer_loses_no_nonce_to_other_programs_gaps() {
 
     assert!(client.transfer(&kept, SHOP, Amount::ONE_SAT).await.unwrap().value.is_accepted());
 }
+
+#[tokio::test]
+async fn a_request_is_undetermined_only_if_no_node_has_its_outcome() {
+    let (keeper, forgetful) = (Chain::at_genesis(), Chain::keeping(1));
+    for nonce in 0..10 {
+        forgetful.replica.confirm(vec![keeper.grow(vec![keeper.pay(nonce, 1)])]).unwrap();
+    }
+    let paid = keeper.pay(0, 1);
+    assert_eq!(forgetful.replica.height_of(&paid.id()), None);
+    let urls = [&forgetful, &forgetful, &forgetful, &keeper].map(|it| it.serve());
+    for _ in 0..30 {
+        assert!(keeper.client(&urls).settle(&paid).await.unwrap().value.is_accepted());
+    }
+}

@@ -53,7 +53,11 @@ async fn every_error_has_a_status_a_code_and_a_reason() {
         || http().post(format!("{url}/v1/requests")),
     );
     let cases = [
-        (post().json(&chain.pay(1, u64::MAX)), 422, "rejected"),
+        (
+            http().post(format!("{url}/v1/requests?min_height=1")).json(&chain.pay(1, u64::MAX)),
+            422,
+            "rejected",
+        ),
         (post().json(&json!({"account": "xyz"})), 400, "malformed"),
         (get("/v1/accounts/xyz"), 400, "malformed"),
         (get(&format!("/v1/accounts/{SHOP}")), 400, "malformed"),
@@ -166,4 +170,26 @@ async fn listeners_are_counted_by_the_stream_however_few_connections_carry_them(
         http.get(format!("{url}/v1/accounts/{account}/updates"))
     };
     assert_eq!(streams_taken(&chain, listen).await, node_runtime::Limits::MEMBER.listeners);
+}
+
+#[tokio::test]
+async fn a_node_that_may_be_behind_rejects_nothing_for_want_of_a_balance() {
+    let (chain, user) = (Chain::started(), quay_state::AccountKey::from_seed([21; 32]));
+    let (url, network, model) = (chain.serve(), chain.replica.network(), chain.pay(1, 1));
+    let slot = (model.nonce, model.expiry_s);
+    let payment = user.sign_until(network.id, slot, network.fee, model.action);
+    let send = || call(http().post(format!("{url}/v1/requests")).json(&payment));
+    let (status, problem) = send().await;
+    assert_eq!((status, &problem["code"]), (503, &json!("behind")));
+
+    let keep_growing = async {
+        loop {
+            chain.grow_dated(0, Vec::new());
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        (status, problem) = send() => assert_eq!((status, &problem["code"]), (422, &json!("rejected"))),
+        () = keep_growing => {}
+    }
 }

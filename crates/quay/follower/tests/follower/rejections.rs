@@ -68,11 +68,11 @@ async fn a_request_that_one_node_holds_and_lands_is_not_reported_rejected() {
 }
 
 #[tokio::test]
-async fn a_node_that_holds_everything_only_delays_a_rejection() {
+async fn a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected() {
     let chain = Chain::started();
     let (client, _held) = behind_a_holder(&chain, 60);
     let answer = client.submit(unpayable(&chain)).await;
-    assert!(matches!(answer, Err(Error::Rejected(Rejection::FeeUnpayable { .. }))), "{answer:?}");
+    assert!(matches!(answer, Err(Error::Held(Rejection::FeeUnpayable { .. }))), "{answer:?}");
 }
 
 #[tokio::test]
@@ -86,7 +86,7 @@ async fn a_doubted_request_is_not_sent_again_when_its_reason_passes() {
     };
 
     let (answer, ()) = tokio::join!(client.submit(unpayable(&chain)), fund_later);
-    assert!(matches!(answer, Err(Error::Rejected(_))), "{answer:?}");
+    assert!(matches!(answer, Err(Error::Held(_))), "{answer:?}");
 }
 
 #[tokio::test]

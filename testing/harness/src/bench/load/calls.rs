@@ -41,7 +41,7 @@ impl Users {
                 height: proven.evidence.height,
                 proof: proof(&proven.evidence),
             },
-            Err(Error::Rejected(rejection)) => Answer::Rejected(rejection),
+            Err(Error::Rejected(rejection) | Error::Held(rejection)) => Answer::Rejected(rejection),
             Err(Error::Expired(_)) => {
                 Answer::Rejected(Rejection::Expired { expiry_s: request.expiry_s })
             }
