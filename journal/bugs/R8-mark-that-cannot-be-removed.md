@@ -13,5 +13,6 @@ The mark's removal was tried once, and was the only record of the loss.
 
 ## Fix
 
+The test was seen to fail with the fix taken out.
 The removal is tried until it works, a mark in a folder that can't be written doesn't count, and the mark [itself shows the loss](U18-lost-votes-pass-as-original.md).
 A sequencer whose `original/` is read-only therefore waits at each start as if it had lost its disk.

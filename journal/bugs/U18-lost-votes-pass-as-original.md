@@ -13,6 +13,7 @@ Only the size of the cut told damage from a torn write. A small cut passed, and 
 
 ## Fix
 
+The test was seen to fail with the fix taken out.
 The mark's name says where the log ended at its last sync. A log that ends before that has lost votes. That also holds after a crash between the cut and the mark's removal, which [N830](N830-damaged-votes-forgotten.md) had left.
 
 ## Cost

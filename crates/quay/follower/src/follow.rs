@@ -1,5 +1,6 @@
 //! Keeping a replica up to date from nodes that may be down, behind or lying.
 
+use std::sync::atomic::AtomicU32;
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
@@ -142,6 +143,7 @@ fn start(
         height: metrics.gauge("quay_height", "The newest block that this node has executed"),
         lag: metrics.gauge("quay_lag_blocks", "Blocks known to be confirmed, but not yet executed"),
         falling_behind: Mutex::default(),
+        slow_tries: AtomicU32::default(),
         monitor: monitor.clone(),
         replica,
         index,
@@ -173,6 +175,7 @@ struct Follower {
     height: Gauge,
     lag: Gauge,
     falling_behind: Mutex<Lag>,
+    slow_tries: AtomicU32,
 }
 
 impl Follower {
@@ -291,7 +294,7 @@ impl Follower {
         let (replica, succession) = (self.replica.clone(), self.client.succession());
         blocking(move || replica.learn(succession.since(0))).await??;
         let (succession, own) = (self.replica.succession(), self.replica.head());
-        let snapshot = syncing::fetch(download, &succession, own.state()).await;
+        let snapshot = syncing::fetch(download, &succession, own.state(), &self.slow_tries).await;
         let snapshot = snapshot.map_err(|error| Trouble::Passing(error.to_string()))?;
         if let Some(index) = &self.index {
             let saved = crate::copy::save_peaks(&self.replica, index, 0).await;
@@ -348,8 +351,16 @@ pub(crate) async fn confirm(
 
 /// A recent state, whole and checked against its certificate, for a reader that keeps no replica.
 pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
-    let download = client.snapshot(QuayHeight::GENESIS).await?;
-    Ok(syncing::fetch(download, &client.succession(), &Default::default()).await?)
+    let mut slow_tries = AtomicU32::default();
+    loop {
+        let download = client.snapshot(QuayHeight::GENESIS).await?;
+        let is_last = *slow_tries.get_mut() == replica::Restore::SLOW_TRIES_MAX;
+        match syncing::fetch(download, &client.succession(), &Default::default(), &slow_tries).await
+        {
+            Err(replica::SnapshotError::TooSlow) if !is_last => {}
+            fetched => return Ok(fetched?),
+        }
+    }
 }
 
 /// As [`download`], and then executes the blocks up to the newest that `client` has seen. A node serves

@@ -1,5 +1,6 @@
 //! State sync over the nodes' API.
 
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use quay_client::{SnapshotDownload, SnapshotSources};
@@ -20,11 +21,15 @@ pub(crate) async fn fetch(
     offer: SnapshotDownload,
     succession: &Succession,
     own: &State,
+    slow_tries: &AtomicU32,
 ) -> Result<Snapshot, SnapshotError> {
     let nodes = Nodes { sources: offer.into_sources(), began: Instant::now() };
     let evidence = nodes.sources.evidence();
     let fetching = async {
-        Restore::new(succession, (*evidence.head).clone())?.sharing(own).fetch(&nodes).await
+        Restore::new(succession, (*evidence.head).clone())?
+            .sharing(own)
+            .fetch(&nodes, slow_tries)
+            .await
     };
     // Whoever offered the state holds it, so only that node is sure to be at fault.
     fetching.await.inspect_err(|_| nodes.sources.reject(evidence.node))

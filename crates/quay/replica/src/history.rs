@@ -14,14 +14,16 @@ use crate::log::Record;
 const MAX_RECENT_BYTES: u64 = 4 << 20;
 
 struct Summary {
+    height: QuayHeight,
     digest: Digest,
     size_bytes: u64,
     fingerprints: Box<[u64]>,
 }
 
 pub(crate) struct History {
-    oldest: QuayHeight,
-    /// One for each block from `oldest` to the head.
+    /// The heights from the last snapshot or pruning to the head.
+    unbroken: Range<u64>,
+    /// One for each of those blocks, after one for each that is left from before a snapshot.
     summaries: VecDeque<Summary>,
     total_bytes: u64,
     /// The block that holds each request, by a 64-bit fingerprint of its id. The hash has a secret
@@ -37,7 +39,7 @@ impl History {
     /// An empty history whose first block will be at `oldest`.
     pub(crate) fn starting_at(oldest: QuayHeight) -> Self {
         Self {
-            oldest,
+            unbroken: oldest.0..oldest.0,
             summaries: VecDeque::new(),
             total_bytes: 0,
             heights: BTreeMap::new(),
@@ -47,27 +49,40 @@ impl History {
         }
     }
 
+    /// The height from which every block is kept.
     pub(crate) fn oldest(&self) -> QuayHeight {
-        self.oldest
+        QuayHeight(self.unbroken.start)
+    }
+
+    /// The height below which no block is kept.
+    pub(crate) fn first(&self) -> QuayHeight {
+        self.summaries.front().map_or(self.end(), |it| it.height)
     }
 
     /// The height of the next block to be pushed.
     pub(crate) fn end(&self) -> QuayHeight {
-        QuayHeight(self.oldest.0 + self.summaries.len() as u64)
+        QuayHeight(self.unbroken.end)
+    }
+
+    /// Goes on at `end`. The blocks before the gap are kept only for their outcomes.
+    pub(crate) fn skip_to(&mut self, end: QuayHeight) {
+        if end > self.end() {
+            (self.unbroken, self.recent, self.recent_bytes) = (end.0..end.0, VecDeque::new(), 0);
+        }
     }
 
     pub(crate) fn heights(&self) -> Range<u64> {
-        self.oldest.0..self.end().0
+        self.unbroken.clone()
     }
 
     pub(crate) fn digest(&self, height: QuayHeight) -> Option<Digest> {
-        let position = usize::try_from(height.0.checked_sub(self.oldest.0)?).ok()?;
-        Some(self.summaries.get(position)?.digest)
+        let position = self.summaries.binary_search_by_key(&height, |it| it.height).ok()?;
+        Some(self.summaries[position].digest)
     }
 
     /// The size of the blocks above `height`, as far as the one that passes `max_bytes`.
     pub(crate) fn bytes_after(&self, height: QuayHeight, max_bytes: u64) -> u64 {
-        let skipped = height.0.saturating_add(1).saturating_sub(self.oldest.0) as usize;
+        let skipped = self.summaries.partition_point(|it| it.height <= height);
         let mut total = 0;
         for summary in self.summaries.iter().skip(skipped) {
             total += summary.size_bytes;
@@ -91,7 +106,8 @@ impl History {
 
     pub(crate) fn push(&mut self, record: Record, size_bytes: u64) {
         let height = record.header().height;
-        assert_eq!(height, self.end(), "the history has no gaps");
+        assert_eq!(height, self.end(), "only a snapshot leaves a gap");
+        self.unbroken.end += 1;
         let ids = record.applied.outcomes.iter().map(|(id, _)| id);
         let fingerprints: Box<[u64]> = ids.map(|id| self.hasher.hash_one(id)).collect();
         // A request that spends no nonce can land again much later. Its first outcome stands.
@@ -99,7 +115,7 @@ impl History {
             self.heights.entry(fingerprint).or_insert(height);
         }
         let digest = record.header().digest();
-        self.summaries.push_back(Summary { digest, size_bytes, fingerprints });
+        self.summaries.push_back(Summary { height, digest, size_bytes, fingerprints });
         self.total_bytes += size_bytes;
         self.recent.push_back((record, size_bytes));
         self.recent_bytes += size_bytes;
@@ -117,26 +133,24 @@ impl History {
 
     /// The heights of the oldest blocks, which must go for the rest to fit. None is after `checkpoint`.
     pub(crate) fn excess(&self, max_bytes: u64, checkpoint: QuayHeight) -> Range<u64> {
-        let (mut end, mut left_bytes) = (self.oldest.0, self.total_bytes);
+        let (mut end, mut left_bytes) = (self.first().0, self.total_bytes);
         for summary in &self.summaries {
-            if left_bytes <= max_bytes || end > checkpoint.0 {
+            if left_bytes <= max_bytes || summary.height > checkpoint {
                 break;
             }
-            (end, left_bytes) = (end + 1, left_bytes - summary.size_bytes);
+            (end, left_bytes) = (summary.height.0 + 1, left_bytes - summary.size_bytes);
         }
-        self.oldest.0..end
+        self.first().0..end
     }
 
     /// Forgets the blocks below `oldest`.
     pub(crate) fn prune(&mut self, oldest: QuayHeight) {
-        while self.oldest < oldest
-            && let Some(summary) = self.summaries.pop_front()
-        {
+        while let Some(summary) = self.summaries.pop_front_if(|it| it.height < oldest) {
             for fingerprint in &summary.fingerprints {
                 self.heights.remove(fingerprint);
             }
             self.total_bytes -= summary.size_bytes;
-            self.oldest = self.oldest.next();
+            self.unbroken.start = self.unbroken.start.max(summary.height.0 + 1);
         }
     }
 }

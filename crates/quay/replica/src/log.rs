@@ -1,4 +1,5 @@
-//! The block log on disk: consecutive confirmed blocks, always ending in a certified one.
+//! The block log on disk: confirmed blocks, which end in a certified one, as they do before each gap
+//! that a snapshot left.
 
 use std::sync::Arc;
 
@@ -123,10 +124,14 @@ impl Log {
         Ok(ids.is_none().then_some((bytes, certificate)))
     }
 
-    /// Whether it has blocks, and they begin above `height`.
+    /// Whether it has blocks, and those since the last gap begin above `height`.
     pub(crate) fn begins_above(&self, height: QuayHeight) -> Result<bool, StoreError> {
-        let first = self.0.rows(BLOCKS, &[]).next().transpose()?;
-        Ok(first.is_some_and(|(first, _)| first[..] > height.0.to_be_bytes()[..]))
+        for (row, next) in self.0.rows(BLOCKS, &height.0.to_be_bytes()).zip(height.0..) {
+            if row?.0[..] != next.to_be_bytes() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Visits every record, oldest first.

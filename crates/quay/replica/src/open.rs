@@ -196,10 +196,13 @@ impl Replica {
         };
         let (reached, history) = hash_pool::beside(rows, reach_head, || history_of(&log));
         let (checkpoints, head) = reached?;
-        // A log that stops short of the checkpoint is left from before a snapshot was installed.
+        // The log may have been emptied while it was read. One that stops short is from before a snapshot.
         let end = head.height().next();
-        let history = history?.filter(|history| history.end() == end);
-        let history = history.unwrap_or_else(|| History::starting_at(end));
+        let mut history = match history? {
+            Some(history) if log.get(history.first())?.is_some() => history,
+            _ => History::starting_at(end),
+        };
+        history.skip_to(end);
         if let Some(certified) = head.certified()
             && (certified.certificate.epoch > succession.epoch() || succession.lacks(&certified))
         {
@@ -238,7 +241,6 @@ impl Replica {
         if head.is_provable() && !is_named {
             return Err(StoreError::damaged("replaying the log gives another state root"));
         }
-        self.0.log.write(&[], self.oldest())?;
         Ok(self)
     }
 }
@@ -283,9 +285,7 @@ fn history_of(log: &Log) -> Result<Option<History>, StoreError> {
     log.scan(|record| {
         let (height, size_bytes) = (record.header().height, record.size_bytes());
         let history = history.get_or_insert_with(|| History::starting_at(height));
-        if height != history.end() {
-            return Err(unlinked(height));
-        }
+        history.skip_to(height);
         history.push(record, size_bytes);
         history.shed(height);
         Ok(())

@@ -1,6 +1,7 @@
 //! State sync: fetching a snapshot's pieces from several peers at once. Sequencers and followers
 //! both use this, each over its own links.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -47,14 +48,26 @@ struct Source {
 }
 
 impl Restore {
+    /// After this many slow tries, a snapshot may come as slowly as over a link of 0.6 Mbit/s.
+    pub const SLOW_TRIES_MAX: u32 = 2;
+
     /// Fetches every piece. While one peer answers truly, no other can hold it up: a peer with nothing
     /// else to fetch is asked for what the others still owe.
-    pub async fn fetch(mut self, peers: &impl Peers) -> Result<Snapshot, SnapshotError> {
+    ///
+    /// It counts in `slow_tries` the tries in a row that were too slow. One may be a cheat's doing, but
+    /// several point to the node's own link, so each gives the next four times as long.
+    pub async fn fetch(
+        mut self,
+        peers: &impl Peers,
+        slow_tries: &AtomicU32,
+    ) -> Result<Snapshot, SnapshotError> {
+        let tries = slow_tries.load(Relaxed);
         let mut sources =
             Vec::from_iter(peers.sources().map(|peer| Source { peer, asked: None, misses: 0 }));
         let (mut answers, mut waited) = (FuturesUnordered::new(), Duration::ZERO);
         while !self.is_complete() {
-            if waited > SnapshotChunk::time_allowed(self.received_bytes) {
+            if waited > SnapshotChunk::time_allowed(self.received_bytes * 4u64.pow(tries)) {
+                slow_tries.store(Self::SLOW_TRIES_MAX.min(tries + 1), Relaxed);
                 return Err(SnapshotError::TooSlow);
             }
             for number in 0..sources.len() {
@@ -92,6 +105,7 @@ impl Restore {
             }
         }
         drop(answers);
+        slow_tries.store(0, Relaxed);
         peers.offload(move || self.finish()).await
     }
 

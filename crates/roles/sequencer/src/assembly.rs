@@ -143,6 +143,7 @@ impl<E: Runtime> Sequencer<E> {
             handover_gossip: handover_gossip.clone(),
             asked: asked.clone(),
             gap_blocks,
+            slow_tries: 0.into(),
             installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
         };
         duties.spawn("catching_up", |_| catch_up.run());

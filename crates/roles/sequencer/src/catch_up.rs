@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
@@ -105,6 +106,7 @@ pub(crate) struct CatchUp<E> {
     /// Further behind than this, a snapshot is quicker than the blocks.
     pub gap_blocks: u64,
     pub installed: Counter,
+    pub slow_tries: AtomicU32,
 }
 
 impl<E: Runtime> CatchUp<E> {
@@ -169,7 +171,8 @@ impl<E: Runtime> CatchUp<E> {
         let restore = restore.sharing(self.replica.head().state());
         let seats =
             self.member.committee.seats().filter(|seat| *seat != self.member.seat).collect();
-        let snapshot = restore.fetch(&Holders { catch_up: self, seats, height }).await?;
+        let snapshot =
+            restore.fetch(&Holders { catch_up: self, seats, height }, &self.slow_tries).await?;
         let replica = self.replica.clone();
         offload(&self.context, move || replica.install(snapshot)).await?;
         self.handover_gossip.proclaim()?;

@@ -82,7 +82,7 @@ impl Release {
         for row in old.rows(ROWS, &[]) {
             let record = self.carried(&row?.1)?;
             let header = record.header();
-            // Damage may have left a hole, and a log has none.
+            // Only damage leaves a hole in an earlier release's log.
             let follows = newest.as_ref().is_none_or(|it| it.digest() == header.parent);
             if !follows || records.len() == RECORDS_A_WRITE {
                 let oldest = if follows { QuayHeight::GENESIS } else { header.height };

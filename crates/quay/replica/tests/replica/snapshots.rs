@@ -38,6 +38,57 @@ fn a_running_follower_syncs_a_moving_chain_and_survives_a_restart() {
 }
 
 #[test]
+fn outcomes_from_before_a_snapshot_are_proven_until_they_are_pruned() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open = || {
+        replica::Replica::open(
+            folder.path(),
+            &chain.genesis,
+            Options { flush: replica::Flush::Lazily, ..forgetful() },
+        )
+        .unwrap()
+    };
+    let (mut follower, mut ids) = (open(), Vec::new());
+    for _ in 0..2 {
+        let run = chain.grow(2, 1);
+        ids.push(run.blocks[0].body.requests[0].id());
+        follower.confirm(vec![run]).unwrap();
+        chain.grow(40, 0);
+        follower.install(chain.download(|_| ()).unwrap()).unwrap();
+        for _ in 0..2 {
+            assert_eq!(follower.outcomes(&ids).unwrap(), chain.leader.outcomes(&ids).unwrap());
+            assert_eq!(follower.oldest(), chain.leader.head().height().next());
+            drop(follower);
+            follower = open();
+        }
+    }
+    (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 2)]).unwrap());
+    drop(follower);
+    assert_eq!(open().outcomes(&ids).unwrap(), []);
+    assert_same_head(&open(), &chain.leader);
+}
+
+#[test]
+fn a_replica_that_has_jumped_starts_afresh_if_its_checkpoint_goes_missing() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let open =
+        || replica::Replica::open(folder.path(), &chain.genesis, Options::default()).unwrap();
+    let (follower, first) = (open(), chain.grow(1, 1));
+    follower.confirm(vec![first.clone()]).unwrap();
+    chain.grow(3, 1);
+    follower.install(chain.download(|_| ()).unwrap()).unwrap();
+    follower.confirm(vec![chain.grow(1, 1)]).unwrap();
+    drop(follower);
+    let version = params::formats::REPLICA.version;
+    std::fs::remove_file(folder.path().join(format!("checkpoint.v{version}.redb"))).unwrap();
+
+    let follower = open();
+    assert_eq!(follower.height_of(&first.blocks[0].body.requests[0].id()), None);
+    follower.confirm(chain.leader.runs_after(QuayHeight::GENESIS, usize::MAX).unwrap()).unwrap();
+    assert_same_head(&follower, &chain.leader);
+}
+
+#[test]
 fn an_old_snapshot_does_not_move_the_head_back() {
     let chain = Chain::new(10);
     chain.grow(1, 1);

@@ -1,5 +1,6 @@
 //! Fetching one snapshot from several peers, of which some cheat.
 
+use std::sync::atomic::AtomicU32;
 use std::{sync::Mutex, time::Duration};
 
 use quay_proof::SnapshotPiece;
@@ -19,6 +20,8 @@ enum Conduct {
     Lying,
     /// It answers at once and truly, with one row at a time.
     Crumbling,
+    /// It is honest, behind a link of 1 Mbit/s.
+    Thin,
 }
 use Conduct::*;
 
@@ -28,6 +31,7 @@ struct Network {
     answers: Mutex<Vec<usize>>,
     liars: Mutex<Vec<usize>>,
     began: Instant,
+    slow_tries: AtomicU32,
 }
 
 impl Network {
@@ -38,12 +42,13 @@ impl Network {
             answers: vec![0; peers.len()].into(),
             liars: Mutex::default(),
             began: Instant::now(),
+            slow_tries: AtomicU32::default(),
         }
     }
 
     async fn fetch(&self, own: &State) -> Result<Snapshot, SnapshotError> {
         let restore = Restore::new(self.replica.network(), self.replica.snapshot().unwrap())?;
-        let snapshot = restore.sharing(own).fetch(self).await?;
+        let snapshot = restore.sharing(own).fetch(self, &self.slow_tries).await?;
         assert!(snapshot.state().entries().eq(self.replica.head().state().entries()));
         Ok(snapshot)
     }
@@ -58,6 +63,7 @@ impl Peers for Network {
         let (wait, bytes_max) = match self.peers[peer] {
             Honest | Lying => (ROUND_TRIP, Some(50_000)),
             Crumbling => (ROUND_TRIP / 20, Some(1)),
+            Thin => (Duration::from_millis(300), Some(50_000)),
             Silent => (Duration::from_secs(5), None),
         };
         sleep(wait).await;
@@ -112,6 +118,18 @@ async fn a_snapshot_that_only_cheats_hold_is_given_up_soon() {
         let network = Network::of(&chain, &[cheat]);
         assert!(network.fetch(&State::default()).await.is_err());
         assert!(network.now() <= Duration::from_secs(10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_passes_a_thin_link_by_the_third_try_but_a_drip_never_does() {
+    let chain = chain();
+    for (conduct, passes) in [(Thin, true), (Crumbling, false)] {
+        let network = Network::of(&chain, &[conduct]);
+        for _ in 0..2 {
+            assert!(network.fetch(&State::default()).await.is_err());
+        }
+        assert_eq!(network.fetch(&State::default()).await.is_ok(), passes);
     }
 }
 
