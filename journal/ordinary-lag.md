@@ -47,6 +47,8 @@ In `scenarios/check/bad-nodes.toml` only the members whose nodes stuck or split 
 
 ## What remains
 
+All of the above was measured with blocks that are shorter than a plan's life. Slow ones showed [BC5](bugs/BC5-lag-stops-deposits.md), [LD8](bugs/LD8-lone-operator-a-block-behind.md) and [BC7](bugs/BC7-laggards-suspend-sound-operators.md).
+
 - A node that lacks a deposit's block for longer than the wait is suspended, though it is only one block behind. With 10-minute blocks, waiting a whole block would give every cheat 10 minutes on each deposit.
 - If a reorg takes a plan's block and leaves its deposits, a signer that never saw the block can't sign. Nobody is accused, and the plan lapses after `signing_ms`. A cheat can plead that too, once for each such reorg.
   Planning at the buried block would end this, but takes five blocks from the margin against pre-aged Claims.

@@ -1,5 +1,6 @@
 //! Deposits go on, on real processes, while signers fail in each way that they can.
 
+mod no_estimate;
 mod own_nodes;
 mod spoiler;
 mod yard;

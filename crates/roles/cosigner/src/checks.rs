@@ -29,11 +29,13 @@ pub fn view_is_current(state: &State, view: &View) -> Result<(), Refusal> {
     near.map(drop).ok_or(Refusal::Behind)
 }
 
-/// The view can judge the plan: it has had the block at which the plan was made, or has Quay's tip.
+/// The view can judge the plan: it has had the block at which the plan was made and is as high as the
+/// plan's deposits, or it has Quay's tip.
 pub fn view_has_reached(state: &State, view: &View, plan: &SweepPlan) -> Result<(), Refusal> {
     let lot = plan.lots.first().and_then(|id| state.lots.get(id));
     let planned = lot.and_then(|lot| view.height_of(lot.output.planned_at));
-    let has_reached = planned.zip(view.tip()).is_some_and(|(planned, tip)| planned <= tip.height);
+    let needed = planned.map(|it| it.max(state.newest_deposit_height(&plan.sweep).unwrap_or(it)));
+    let has_reached = needed.zip(view.tip()).is_some_and(|(needed, tip)| needed <= tip.height);
     (has_reached || view.holds(state.keelchain().tip)).then_some(()).ok_or(Refusal::Lagging)
 }
 

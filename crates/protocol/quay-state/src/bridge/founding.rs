@@ -81,7 +81,8 @@ impl State {
         let signers = Signers { roster, operators, substitutes: Vec::new() };
         for coin in founding.lots {
             let stake_outputs = self.assign_stakes(Default::default());
-            let lot = self.make_lot((coin, stake_outputs), &signers, LotStatus::Free);
+            let free = (LotStatus::Free, self.keelchain().tip.hash);
+            let lot = self.make_lot((coin, stake_outputs), &signers, free);
             self.admit_lot(lot);
         }
         self.count_backlog();

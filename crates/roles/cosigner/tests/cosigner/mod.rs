@@ -6,6 +6,7 @@ mod early;
 mod ejections;
 mod floods;
 mod frost;
+mod lag;
 mod migrations;
 mod over_http;
 mod payout_relay;

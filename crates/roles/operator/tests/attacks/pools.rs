@@ -65,16 +65,19 @@ fn is_minted_in(world: &mut World, deposit: Coin, blocks: u32) -> bool {
 #[test]
 fn deposits_that_are_nearly_timed_out_leave_no_other_in_a_stuck_sweep() {
     let mut world = production_world(vec![coins(100)]);
-    world.open().unwrap();
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
     let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key };
     let least = world.state.settings().deposit_min;
     let payment = DepositOutput::new(&world.cast.context, &terms).holding(least);
     world.keelchain.faucet(&vec![payment; 100]).unwrap();
-    world.mine(276);
-    world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    world.mine(274);
+    // Only a deposit that is two blocks below the tip shares a pool with older ones.
     let address = DepositOutput::new(&world.cast.context, &world.terms());
     let deposit = world.fund(address.script_pubkey().into(), coins(2));
+    world.mine(1);
+    world.open().unwrap();
+    world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    world.mine(1);
     assert_eq!(world.state.plans.get(&world.plan_of(deposit)).unwrap().sweep.deposits.len(), 101);
 
     sign_all(&mut world);

@@ -8,6 +8,7 @@ use quay_state::bridge::{Approval, BridgeAction};
 use replica::Head;
 use tx_graph::Draft;
 
+use super::going_rate::going_rate;
 use super::tips::Tips;
 use super::{Bridge, duties};
 
@@ -60,7 +61,7 @@ async fn make_seal_key(bridge: &Bridge, head: &Head) {
 }
 
 async fn report_fee_rate(bridge: &Bridge, head: &Head) {
-    let seen = bridge.signer_service.keelchain.fee_rate().await;
+    let seen = going_rate(&bridge.signer_service.keelchain, head.state().params()).await;
     if let Some(seen) = bridge.signer_service.monitor.note_round("reporting the fee rate", seen)
         && duties::fee_rate_moved(head.state(), bridge.index, seen)
     {

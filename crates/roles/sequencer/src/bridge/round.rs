@@ -6,7 +6,7 @@ use std::time::Duration;
 use cosigner::{Answer, Call, CallError, Refusal};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use quay_state::bridge::{KeelBlockId, Member};
+use quay_state::bridge::Member;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::plan::Signing;
@@ -53,7 +53,7 @@ impl Signing {
                         answers.push((member, answer));
                         answered_at.push(waited);
                     }
-                    Err(CallError::Refused(refusal)) if self.excuses(&refusal) => {
+                    Err(CallError::Refused(refusal)) if self.excuses(member, &refusal) => {
                         excused.insert(member, waited);
                         calls.push(ask(member, 1));
                     }
@@ -90,20 +90,11 @@ impl Signing {
         answers
     }
 
-    /// Whether an honest signer might give this refusal for nothing worse than ordinary lag.
-    fn excuses(&self, refusal: &Refusal) -> bool {
+    fn excuses(&self, member: Member, refusal: &Refusal) -> bool {
         let Self { bridge, plan, .. } = self;
         let (head, now_ms) = (bridge.signer_service.replica.head(), bridge.block_time.now_ms());
-        match refusal {
-            Refusal::Lagging => self.lag_grace.lock().lasts(head.state(), plan, now_ms),
-            // A reorg took the plan's block, which a node that lagged will now never get.
-            Refusal::Stale(lot) if plan.lots.contains(lot) => {
-                let hash = head.state().lots.get(lot).map(|lot| lot.output.planned_at);
-                let planned = hash.map(|hash| KeelBlockId { height: plan.ordered, hash });
-                planned.is_some_and(|block| !bridge.signer_service.feed.view().holds(block))
-            }
-            _ => false,
-        }
+        let (grace, view) = (self.lag_grace.lock(), bridge.signer_service.feed.view());
+        grace.excuses((head.state(), &view, now_ms), plan, member, refusal)
     }
 }
 

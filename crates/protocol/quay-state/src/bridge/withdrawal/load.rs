@@ -5,7 +5,7 @@ use bitcoin::{Amount, Script};
 use super::{
     BLOCK_BATCHES,
     backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks, floor},
-    rows::ESCAPE_LANE,
+    rows::{BATCH_WITHDRAWALS, ESCAPE_LANE, USER_BYTES_MAX},
     traffic::BLOCKS_AVERAGED,
 };
 use crate::{
@@ -63,7 +63,33 @@ impl State {
             }
             backlog = backlog.with(self.settings(), &withdrawal.script, withdrawal.amount);
         }
+        if backlog.batches >= backlog.limit()
+            && let Some((spare, spare_bytes)) = self.room_past_unaffordable(backlog)
+        {
+            backlog = Backlog { batches: backlog.limit(), spare, spare_bytes, ..backlog };
+        }
         self.backlog.insert((), backlog);
+    }
+
+    /// The amount and the bytes that still fit in a backlog that is full only of what nobody offers
+    /// to pay.
+    ///
+    /// Operators that are short of coins pay small withdrawals first, so large ones aren't in their
+    /// way. All that pass may add up to half of what has found no payer. So the room shrinks if
+    /// they find none either, as when operators are away.
+    fn room_past_unaffordable(&self, backlog: Backlog) -> Option<(Amount, usize)> {
+        let unmined = self.operators_lanes().flat_map(|lane| self.unmined_batches(lane));
+        let (unoffered, others): (Vec<_>, Vec<_>) =
+            unmined.partition(|(id, it)| !it.withdrawals.is_empty() && self.is_unoffered(*id, it));
+        let is_crowded = others.len() >= backlog.limit()
+            || self.queued.len() > backlog.ceiling + BATCH_WITHDRAWALS;
+        let means = unoffered.iter().map(|(_, it)| it.amount / it.withdrawals.len() as u64);
+        let most = means.min().filter(|_| !is_crowded)? / 2;
+        let queued = self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id));
+        let bytes = USER_BYTES_MAX * self.free_lanes().len().clamp(1, UNPROVEN_LANES);
+        queued.filter(|it| it.amount <= most).try_fold((most, bytes), |(amount, bytes), it| {
+            Some((amount.checked_sub(it.amount)?, bytes.checked_sub(it.output().size())?))
+        })
     }
 
     /// The unmined batches that a new withdrawal may have to wait for. The ceiling counts on

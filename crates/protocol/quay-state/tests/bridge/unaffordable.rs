@@ -1,0 +1,45 @@
+//! Room for small withdrawals while a large one that no operator can afford fills the backlog.
+
+use bitcoin::Amount;
+use quay_state::bridge::{BridgeAction, BridgeRefusal};
+use testkit::{
+    Cast,
+    world::{By, Size, World, coins},
+};
+
+/// A batch holds 2 coins here. Nobody has offered to pay these `batches` for 4 blocks.
+fn behind(batches: u64, lanes: usize) -> World {
+    let size = Size { lots: vec![coins(500)], lanes, stake_outputs: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |it| it.batch_max = coins(2), &size);
+    world.withdraw(coins(2 * batches));
+    world.mine(4);
+    world
+}
+
+fn ask_for(world: &mut World, amount: Amount) -> Result<(), BridgeRefusal> {
+    let (script, fee_max) = (world.user_script(), coins(1));
+    world.ask(By::User, BridgeAction::Withdraw { script, amount, fee_max }).map(drop)
+}
+
+#[test]
+fn a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones() {
+    for (batches, lanes) in [(96, 191), (96, 33)] {
+        let mut world = behind(batches, lanes);
+        assert_eq!(ask_for(&mut world, coins(2)), Err(BridgeRefusal::NoRoom));
+        assert_eq!(ask_for(&mut world, coins(1) / 2), Ok(()), "with {lanes} lanes");
+        assert_eq!(ask_for(&mut world, coins(1) / 2), Ok(()));
+        assert_eq!(ask_for(&mut world, coins(1) / 2), Err(BridgeRefusal::NoRoom));
+    }
+}
+
+#[test]
+fn that_room_closes_if_the_smaller_ones_go_unpaid_too() {
+    for (batches, lanes) in [(96, 191), (96, 33)] {
+        let (mut world, mut taken) = (behind(batches, lanes), Vec::new());
+        for _ in 0..12 {
+            taken.push(ask_for(&mut world, coins(1) / 2).is_ok());
+            world.mine(1);
+        }
+        assert!(taken[0] && !taken[6..].contains(&true), "{taken:?} with {lanes} lanes");
+    }
+}

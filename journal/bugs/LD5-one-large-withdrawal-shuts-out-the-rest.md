@@ -1,0 +1,28 @@
+# LD5: One withdrawal that no operator can afford has Quay refuse all others
+
+Status: fixed
+Tests: `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
+
+## How it showed
+
+In an independent test, two operators had 200 coins each, and a user withdrew 24,000. Of the next 45 withdrawals of 0.01 coin, 42 were refused for want of room, with half of the lanes free.
+
+## Cause
+
+Once batches are overdue, the room falls to 93 batches. The 96 that nobody could afford all counted against it, though they held nobody up: operators that are short of coins pay small withdrawals first.
+
+## Fix
+
+A backlog that is full only of batches that nobody has offered to pay keeps some room. What passes them may add up to half of the mean withdrawal in the cheapest such batch, and that is granted afresh whenever the queue has been batched.
+If those go unpaid too, as when every operator is away, they become the cheapest such batch, and the room shrinks. It also holds with every lane taken, since a split draws on the queue.
+
+Both tests were seen to fail first.
+
+## Cost
+
+For the few blocks that it takes them to be late, small withdrawals are confirmed behind a full backlog even if no operator is there. One of over half the unpaid size is still refused. A quote in that room expects 6 blocks, though one is likelier.
+
+## Weighed, and not built
+
+Leaving overdue batches out of the count would let in more of the very size that has just gone unpaid. A new table of exceptions would be unknown to released wallets, which read the backlog's row and refuse by themselves.
+So the room is written in that row, as what its last batch has to spare.
