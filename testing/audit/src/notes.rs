@@ -48,6 +48,8 @@ pub struct Notes {
     pub had_no_room: HashMap<RequestId, bool>,
     /// Whether any was, in a block or at a door.
     pub ran_out_of_room: bool,
+    /// Each block's reports of a stall.
+    pub stalls: HashMap<QuayHeight, Vec<(AccountId, Option<params::KeelHeight>)>>,
     /// The account and amount of each withdrawal whose row a client saw.
     pub withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     /// Whether each advance in a block was accepted.
@@ -75,6 +77,7 @@ struct Draft {
     refused: HashSet<RequestId>,
     had_no_room: HashMap<RequestId, bool>,
     ran_out_of_room: bool,
+    stalls: HashMap<QuayHeight, Vec<(AccountId, Option<params::KeelHeight>)>>,
     withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     advances: HashMap<RequestId, bool>,
     advances_landed: Vec<RequestId>,
@@ -159,6 +162,12 @@ impl Draft {
         self.blocks += 1;
         self.see(block.header.height, at_ms);
         for request in &block.body.requests {
+            if let Action::Bridge(BridgeAction::ReportStall { reached }) = request.action {
+                self.stalls
+                    .entry(block.header.height)
+                    .or_default()
+                    .push((request.account, reached));
+            }
             match request.action {
                 Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, .. }) => {
                     let terms = DepositTerms { account: request.account.0, refund_key };
@@ -266,6 +275,7 @@ impl Draft {
             refused: self.refused,
             had_no_room: self.had_no_room,
             ran_out_of_room: self.ran_out_of_room,
+            stalls: self.stalls,
             withdrawers: self.withdrawers,
             advances: self.advances,
             is_forked: self.is_forked,

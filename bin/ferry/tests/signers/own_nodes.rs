@@ -96,3 +96,22 @@ async fn members_with_a_second_node_lose_nothing_when_their_own_sticks_or_dies()
     assert_eq!(yard.swept(deposit).await.signers.operators.len(), 4);
     assert_eq!(yard.ever_accused().await, [].into());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn there_is_no_room_for_withdrawals_while_too_few_sequencers_follow_keelchain() {
+    let yard = Yard::with(own_nodes).await;
+    let has_room = async |wanted: bool| {
+        let backlog = yard.read(keys::backlog(&())).await?;
+        let room = backlog.withdrawal_room(&yard.bridge.blueprint.settings);
+        ((room > bitcoin::Amount::ZERO) == wanted).then_some(())
+    };
+    yard.mine(1).await;
+    until("room", async || has_room(true).await).await;
+    for seat in 0..2 {
+        yard.impose(sequencer(seat), &[NodeFault::Stick]).await;
+    }
+    yard.bridge.controls.mine(4).await.unwrap();
+    until("no room", async || has_room(false).await).await;
+    yard.impose(sequencer(0), &[]).await;
+    until("room again", async || has_room(true).await).await;
+}

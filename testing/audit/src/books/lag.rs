@@ -11,4 +11,8 @@ pub(super) struct Lag {
     pub(super) is_lasting: bool,
     /// Whether it was lasting before this block, whose requests still meet the old limit.
     pub(super) was_lasting: bool,
+    /// For each seat, the height that it says Keelchain has reached without Quay, and since when.
+    pub(super) stalls: std::collections::BTreeMap<usize, (u32, u64)>,
+    /// Whether more of those have lasted than cheats could make.
+    pub(super) is_stalled: bool,
 }

@@ -4,7 +4,7 @@
 
 use bitcoin::Amount;
 use quay_state::bridge::{Facts, WithdrawalId};
-use quay_state::{AccountId, RequestId};
+use quay_state::{AccountId, RequestId, SequencerIndex};
 
 use super::{Books, tariff::BATCH_WITHDRAWALS};
 use crate::findings::{Promise, Violations};
@@ -17,10 +17,16 @@ const FAR_BEHIND_BLOCKS: u32 = 2;
 const CATCHING_UP_MS: u64 = 4_000;
 
 impl Books<'_> {
-    /// Notes a block's time and facts. A lag counts only if Keelchain really was that far ahead.
+    /// Notes a block's time, its facts and its reports of a stall.
     pub(super) fn enter_lag(&mut self, now_ms: u64, facts: Option<&Facts>) {
+        self.enter_tip(now_ms, facts);
+        self.enter_stalls(now_ms);
+    }
+
+    /// A lag in facts counts only if Keelchain really was that far ahead.
+    fn enter_tip(&mut self, now_ms: u64, facts: Option<&Facts>) {
         let lag = &mut self.lag;
-        lag.was_lasting = lag.is_lasting;
+        lag.was_lasting = lag.is_lasting || lag.is_stalled;
         let Some(facts) = facts else { return };
         lag.reached = lag.reached.max(facts.reached.unwrap_or_default().0);
         if !facts.is_partial && facts.tip.height.0 > lag.learnt {
@@ -33,6 +39,24 @@ impl Books<'_> {
         }
     }
 
+    fn enter_stalls(&mut self, now_ms: u64) {
+        let lag = &mut self.lag;
+        let near = lag.learnt + FAR_BEHIND_BLOCKS;
+        lag.stalls.retain(|_, (reached, _)| *reached > near);
+        for &(account, reached) in self.notes.stalls.get(&self.height).into_iter().flatten() {
+            if let Some(seat) = self.committee.seat(account) {
+                match reached.filter(|it| it.0 > near) {
+                    Some(reached) => lag.stalls.entry(seat).or_insert((0, now_ms)).0 = reached.0,
+                    None => _ = lag.stalls.remove(&seat),
+                }
+            }
+        }
+        let lasting =
+            lag.stalls.values().filter(|(_, since_ms)| since_ms + CATCHING_UP_MS <= now_ms);
+        let seats = (0..).map_while(|seat| self.committee.key(SequencerIndex(seat))).count();
+        lag.is_stalled = lasting.count() > seats - params::quorum(seats);
+    }
+
     /// Whether Quay refused a withdrawal of these parts for want of room. If no client heard the
     /// outcome, the row with the next number tells.
     pub(super) fn had_no_room(
@@ -41,7 +65,8 @@ impl Books<'_> {
         parts: &[(Amount, Amount)],
         found: &mut Violations,
     ) -> bool {
-        let is_crowded = self.could_be_full(parts) || self.lag.is_lasting || self.lag.was_lasting;
+        let is_behind = self.lag.is_lasting || self.lag.was_lasting || self.lag.is_stalled;
+        let is_crowded = self.could_be_full(parts) || is_behind;
         let Some(&had_no_room) = self.notes.had_no_room.get(&id) else {
             let next = WithdrawalId(self.withdrawals.parts.len() as u64);
             let is_anothers = match self.notes.withdrawers.range(next..).next() {

@@ -73,7 +73,11 @@ fn is_no_room_caught_after_a_lag_of(gap_blocks: usize) -> bool {
         world.execute(Body { facts, requests: Vec::new() });
     }
     world.withdraw(coins(1));
-    let findings = Story::of(&world).audit_doctored(|entries| {
+    is_no_room_caught(&world)
+}
+
+fn is_no_room_caught(world: &testkit::world::World) -> bool {
+    let findings = Story::of(world).audit_doctored(|entries| {
         for entry in entries {
             if let Entry::Submission(sent) = entry
                 && let Answer::Confirmed { outcome, .. } = &mut sent.answer
@@ -89,6 +93,20 @@ fn is_no_room_caught_after_a_lag_of(gap_blocks: usize) -> bool {
 fn a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds() {
     assert!(is_no_room_caught_after_a_lag_of(3));
     assert!(!is_no_room_caught_after_a_lag_of(4));
+}
+
+#[test]
+fn a_stall_excuses_no_room_only_if_more_sequencers_report_it_than_can_cheat() {
+    for reporters in [1, 2] {
+        let mut world = begin();
+        let reached = Some(world.state.tip() + 3u32);
+        for seat in 0..reporters {
+            world.ask(By::Sequencer(seat), BridgeAction::ReportStall { reached }).unwrap();
+        }
+        (0..4).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+        world.withdraw(coins(1));
+        assert_eq!(is_no_room_caught(&world), reporters == 1);
+    }
 }
 
 /// Under overload many requests land unheard. Their rows are in no read, and soon in no snapshot.

@@ -93,3 +93,18 @@ fn a_plan_of_many_lots_gets_more_time_only_as_its_graphs_are_stored() {
     assert!(is_open_after(world.clone(), signing_ms + signing_ms / 4));
     assert!(!is_open_after(world, signing_ms + signing_ms / 2));
 }
+
+#[test]
+#[should_panic(expected = "it has no plan, and 4 newer deposits do")] // Known issue R13.
+fn a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones() {
+    let mut world = World::with(|it| it.deposits_per_sweep = 1);
+    world.open().unwrap();
+    let half_ms = world.state.settings().signing_ms / 2;
+    let [oldest] = world.deposit([coins(2)]);
+    world.time_ms += half_ms;
+    world.deposit([coins(2); 4]);
+    world.time_ms += half_ms;
+    world.pass();
+    let newer = world.state.signing_plans().count();
+    assert!(!world.row(oldest).plans.is_empty(), "it has no plan, and {newer} newer deposits do");
+}

@@ -224,7 +224,7 @@ fn mine_until_a_payout_is_approved(world: &mut World) -> Draft {
 fn with_a_withheld_sweep() -> (World, Transaction) {
     let mut world = deserted();
     world.open().unwrap();
-    let [deposit] = world.deposit([LEAST * 10]);
+    let [deposit] = world.deposit([coins(1) / 10]);
     let sweep = world.sign_plan(world.plan_of(deposit));
     assert_eq!(sweep.input.len(), 2);
     for _ in 0..2 * world.state.params().refund_blocks {
@@ -348,4 +348,37 @@ fn the_least_withdrawal_pays_for_its_own_batch_once_the_reserve_is_used_up() {
     ask_for_the_vault(&mut world, lone);
     world.mine_with_sequencers(22);
     assert!(is_paid(&world, lone), "it is {:?}", world.status(lone));
+}
+
+#[test]
+fn only_a_large_deposit_pays_for_an_idle_escape_output_and_its_quote_says_so() {
+    let mut world = deserted();
+    world.open().unwrap();
+    let values = [LEAST * 100, coins(1)];
+    let quotes = values.map(|value| world.state.deposit_fee(value).unwrap());
+    let deposits = world.deposit(values);
+    world.pass();
+    let plans = deposits.map(|it| world.state.plans.get(&world.plan_of(it)).unwrap());
+    assert_eq!(plans.map(|plan| plan.fee_each), quotes);
+    assert_eq!(plans.map(|plan| plan.sweep.escape_outputs.len()), [0, 1]);
+}
+
+fn after_an_escape_of_small_lots(amount: Amount) -> WithdrawalStatus {
+    let size = Size { lots: vec![coins(20); 13], lanes: 3, stake_outputs: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let id = leave(&mut world, &[amount])[0];
+    world.mine_with_sequencers(120);
+    world.status(id)
+}
+
+#[test]
+fn control_eight_small_lots_pay_one_withdrawal() {
+    assert!(matches!(after_an_escape_of_small_lots(coins(150)), WithdrawalStatus::Paid(_)));
+}
+
+#[test]
+#[should_panic(expected = "it is still Escaping")] // Known issue BC1.
+fn more_than_eight_small_lots_pay_one_withdrawal() {
+    let status = after_an_escape_of_small_lots(coins(200));
+    assert!(matches!(status, WithdrawalStatus::Paid(_)), "it is still {status:?}");
 }

@@ -33,6 +33,7 @@ mod retried_migrations;
 mod seats;
 mod splits;
 mod spoilt_plans;
+mod stalls;
 mod standby;
 mod stocks;
 mod stuck_sweeps;

@@ -190,3 +190,37 @@ fn an_address_is_still_watched_once_its_twin_under_an_earlier_roster_has_been_cl
     let deposit = world.fund(address.script_pubkey().into(), coins(2));
     assert!(world.state.deposits.contains(&deposit.outpoint));
 }
+
+/// Seat 3 has a new holder. Another sequencer and an operator are then suspended.
+fn is_planned_by_a_bare_quorum(is_address_old: bool) -> bool {
+    use quay_state::{SequencerIndex, bridge::Member};
+
+    let mut world = World::new();
+    world.open().unwrap();
+    world.replace(3).unwrap();
+    let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
+    world.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    let away = [Member::Sequencer(SequencerIndex(2)), Member::Operator(tx_graph::OperatorId(1))];
+    for seat in 0..2 {
+        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members: away.to_vec() }).unwrap();
+    }
+    let context = match is_address_old {
+        true => world.state.founding_context(),
+        false => world.state.latest_context(),
+    };
+    let script = DepositOutput::new(context, &world.terms()).script_pubkey().to_owned();
+    let deposit = world.fund(script, coins(5));
+    world.mine(3);
+    !world.row(deposit).plans.is_empty()
+}
+
+#[test]
+fn control_a_quorum_and_an_operator_sweep_a_new_address_after_a_replacement() {
+    assert!(is_planned_by_a_bare_quorum(false));
+}
+
+#[test]
+#[should_panic(expected = "the deposit gets no plan")] // Known issue LD4.
+fn a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement() {
+    assert!(is_planned_by_a_bare_quorum(true), "the deposit gets no plan");
+}

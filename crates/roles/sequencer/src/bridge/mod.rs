@@ -27,6 +27,7 @@ pub mod lateness;
 mod payout_relay;
 mod plan;
 mod round;
+mod stall;
 mod start;
 mod takes;
 mod tips;

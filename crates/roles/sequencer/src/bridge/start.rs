@@ -6,7 +6,7 @@ use cosigner::SignerService;
 
 use super::{
     Bridge, block_duties, config::Config, coordinator, deep_reorg, early, gauges, heartbeats,
-    heights, payout_relay, takes, work_budget,
+    heights, payout_relay, stall, takes, work_budget,
 };
 use crate::Node;
 
@@ -25,6 +25,7 @@ impl Bridge {
         monitor.spawn("heartbeats", heartbeats::run(bridge.clone()));
         monitor.spawn("chores", block_duties::run(bridge.clone()));
         monitor.spawn("reporting a deep reorg", deep_reorg::run(bridge.clone()));
+        monitor.spawn("reporting a stall", stall::run(bridge.clone()));
         monitor.spawn("reporting the budget of work", work_budget::run(bridge.clone()));
         monitor.spawn("carrying Payouts", payout_relay::run(bridge.clone()));
         monitor.spawn("early Takes", early::run(bridge.clone()));

@@ -27,6 +27,7 @@ mod gathering;
 mod invariants;
 mod reburial;
 mod rows;
+mod stall;
 mod stride;
 mod view;
 

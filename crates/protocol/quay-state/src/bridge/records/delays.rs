@@ -97,6 +97,7 @@ impl State {
         let is_overdue = tip_ms.is_some_and(|at_ms| now_ms.saturating_sub(at_ms) > gap_ms_max);
         self.blocks_behind() < STALLED_BLOCKS
             && !(gaps_seen > 0 && is_overdue)
+            && !self.is_stalled()
             && !self.has_deep_reorg()
     }
 
@@ -125,7 +126,7 @@ impl State {
     pub(crate) fn is_lagging(&self) -> bool {
         let Delays { behind_since_ms, tip_ms, .. } = self.delays();
         let lasted_ms = behind_since_ms.zip(tip_ms).map(|(since, now)| now.saturating_sub(since));
-        lasted_ms >= Some(CATCHING_UP_MS_MAX)
+        lasted_ms >= Some(CATCHING_UP_MS_MAX) || self.is_stalled()
     }
 }
 

@@ -42,6 +42,13 @@ impl State {
         });
     }
 
+    /// Closes or opens the backlog when a lag begins or ends with no new tip.
+    pub(crate) fn note_lag(&mut self) {
+        if self.waiting().is_lagging != self.is_lagging() {
+            self.count_backlog();
+        }
+    }
+
     /// Recomputes the backlog and its limit. This is seldom needed between Keelchain blocks, when
     /// nothing is mined and cutting a full batch changes no count.
     pub(crate) fn count_backlog(&mut self) {
@@ -65,6 +72,7 @@ impl State {
         }
         if backlog.batches >= backlog.limit()
             && let Some((spare, spare_bytes)) = self.room_past_unaffordable(backlog)
+            && (backlog.batches > backlog.limit() || spare > backlog.spare)
         {
             backlog = Backlog { batches: backlog.limit(), spare, spare_bytes, ..backlog };
         }
