@@ -33,7 +33,7 @@ The audit and the independent check took "no room" with a short queue for a brok
 ## What is left
 
 - A held request now has a proven verdict [at its expiry](../expiry.md), which is 2 minutes unless its sender signs less. Until then a starved Quay can still leave it unanswered, which is what the test that is expected to fail shows.
-- Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late.
+- Withdrawals that are confirmed just before a long stall, or in the 4 s after it, can still be late. So can those in a stall that too few sequencers can [report](PC1-withdrawals-taken-while-blind.md).
 
 [One budget of work](../one-budget.md) ended the collapse: in one run of the full-size scenario at load 3, with a short drain, no promise broke and the slowest verdict took 14 s. New addresses are now shed, held requests have a share of their own, and Quay catches up
 in strides. The two cases above remain.

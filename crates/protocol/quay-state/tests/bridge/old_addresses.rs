@@ -195,7 +195,7 @@ fn an_address_is_still_watched_once_its_twin_under_an_earlier_roster_has_been_cl
 fn is_planned_by_a_bare_quorum(is_address_old: bool) -> bool {
     use quay_state::{SequencerIndex, bridge::Member};
 
-    let mut world = World::new();
+    let mut world = World::of(testkit::Cast::new(4, 4, 0).unwrap().with_frost().unwrap(), |_| {});
     world.open().unwrap();
     world.replace(3).unwrap();
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);

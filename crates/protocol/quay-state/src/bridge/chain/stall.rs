@@ -30,7 +30,7 @@ impl State {
         let standing = self.stall_reports.iter().filter_map(|(by, _)| self.standing_report(*by));
         let lasting = standing
             .filter(|(_, since_ms)| self.time_ms.saturating_sub(*since_ms) >= STANDING_MS_MIN);
-        lasting.count() > self.cheats_max()
+        !self.stall_reports.is_empty() && lasting.count() > self.cheats_max()
     }
 
     fn standing_report(&self, by: SequencerIndex) -> Option<(KeelHeight, u64)> {

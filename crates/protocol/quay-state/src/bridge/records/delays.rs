@@ -95,10 +95,8 @@ impl State {
         let Delays { tip_ms, usual_gap_ms, gaps_seen, .. } = self.delays();
         let gap_ms_max = usual_gap_ms.saturating_mul(USUAL_GAPS_MAX).max(GAP_MS_MIN);
         let is_overdue = tip_ms.is_some_and(|at_ms| now_ms.saturating_sub(at_ms) > gap_ms_max);
-        self.blocks_behind() < STALLED_BLOCKS
-            && !(gaps_seen > 0 && is_overdue)
-            && !self.is_stalled()
-            && !self.has_deep_reorg()
+        let has_stopped = (gaps_seen > 0 && is_overdue) || self.is_stalled();
+        self.blocks_behind() < STALLED_BLOCKS && !has_stopped && !self.has_deep_reorg()
     }
 
     /// Quay's time when it last learnt of a higher Keelchain block.
