@@ -34,3 +34,5 @@ Of the 40 seeds that CI runs, 3 fail with BC2's fix taken out, 1 with BC4's, and
 Its first form also drew bridges whose full lot is 4 coins, and 7 seeds of 100 failed. Each had wallets of 2.5 coins, where a full batch is 2 and the fee reserve 0.4. We take that for what is left of [N878](bugs/N878-late-batches-take-the-coins.md), from one trace, and the draw keeps to production's sizes.
 
 Seed 121 joined 64 coins for 0.12 coin at a lasting 255 times normal. That is inside the documented ceiling, but the books allowed 0.1, having never seen more than ten times. They now allow a payment to itself the rate that has lasted, and the newest if high fees have lasted and a batch waits, as in seed 220.
+
+The other 399 of the first 400 seeds passed before that last change, and so did ordinary seeds 200 to 499. No seed draws a node that lags or forks, or one with no fee estimate.

@@ -15,4 +15,4 @@ A fact about a Take connector has its lot asked about too. The node rightly said
 
 An answer is dropped once the view has moved on past its block. See [the design](../answers-and-branches.md), which has the cost.
 
-The test was seen to fail with that check taken out. It plays the race's order of events exactly. The first case was not rerun, since it seldom reaches the race.
+The test was seen to fail with that check taken out. It plays the race's order of events, with a Challenge for the Veto. The first case was rerun once and did not reach the race, so that shows nothing.

@@ -15,4 +15,4 @@ Payouts took their coins before a split was sized. Once the operator was a block
 
 A poor operator asks for the split first, if that has an older withdrawal in time than any batch that it can afford. It does so once a block, so refusals can't hold up its Payouts. The younger ones wait a block longer.
 
-The test was seen to fail with the fix taken out. Its first form, with one young batch fewer, passed without it.
+The test was seen to fail with the fix taken out. Its first form, with one young batch fewer, passed without it. On real processes the first case is paid in 7 blocks.
