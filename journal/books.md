@@ -24,8 +24,7 @@ A reorg cuts a list in memory back to the fork.
 What leaves no trace on Keelchain is a bounty, a lost bond, forfeited credit, and all that a lender does. For those Quay keeps running totals, in the table `tallies`, which no rule reads.
 That is at most four small rows for each lender and three for each operator. Only a request that pays a fee, a slashing or a forfeit makes one.
 
-The one ambiguity is a Payout's last output, if it pays the operator's wallet: change, or the operator's own withdrawal. It is taken as a withdrawal only if the credit could cover it.
-Change can pass for one only if it is less than the batch's fee for bytes, and the profit is then understated by that much.
+Their dates, and the rule that each posting balances, came later: see [exact books](exact-books.md).
 
 The return is on today's capital. A mean over time would need the history of the account on Quay, which nobody keeps.
 
@@ -62,11 +61,7 @@ With its node down, `ferry operator books` showed an operator as sitting just af
 
 ## What is approximate
 
-Three things are counted roughly:
-
-- What the owner's own requests cost on Quay, such as the fee of `ferryd operator withdraw`, counts as taken out.
-- The whole deposit that pays for a migration counts as upkeep. What is left of it counts as paid in on Quay.
-- Stake outputs count at their face value, which includes the fees of splitting them later.
+Stake outputs count at their face value, which includes the fees of splitting them later.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # N941: An operator's books can take a Payout's small change for a withdrawal to its own wallet
 
-Status: open
-Tests: `change_that_is_less_than_a_batchs_fees_is_no_withdrawal` (expected to fail)
+Status: fixed
+Tests: `change_that_is_less_than_a_batchs_fees_is_no_withdrawal`, `a_last_withdrawal_to_the_payers_own_wallet_is_no_change`
 
 ## How it shows
 
@@ -12,6 +12,7 @@ Two Payouts had change of 144,765 and 65,600 units. Each operator's books overst
 
 `post_payout` reads only the transaction, which doesn't say whether its last output is change. `could_be_users` guesses from the stated credit, and takes change for a withdrawal whenever it is less than the batch's fees for bytes. Those are largest after an outage.
 
-## What to try
+## Fix
 
-Take the batch's size from Quay or an indexer, or have the Payout state it.
+The books take the batch's size from Quay, which keeps it for just those Payouts whose last withdrawal pays the payer. The first test was seen to fail without that. Seed 2351 was not rerun.
+Payouts that were buried under rules 3 left no such record in either ledger's state, and are still guessed at. [Exact books](../exact-books.md) has the options and the cost.

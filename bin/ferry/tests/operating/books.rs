@@ -103,7 +103,7 @@ async fn an_operator_reads_its_books_takes_profit_and_sees_what_holds_up_its_exi
     assert_eq!(after.capital() - after.profit(), before.capital() - before.profit() - 200 * COIN);
     let aside = keys::coins_aside(&OperatorId(node.index as u16));
     let aside = client.quay.read(&aside).await.unwrap().value.unwrap();
-    let sent = after.entries.iter().find(|it| it.what == "Sent").unwrap().txid;
+    let sent = after.entries.iter().find(|it| it.what == "Sent").unwrap().txid.unwrap();
     let sent = bridge.keelchain.transaction(sent).await.unwrap().unwrap().transaction;
     assert!(sent.input.iter().all(|it| aside.contains(&it.previous_output)));
 

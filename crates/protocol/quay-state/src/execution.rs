@@ -7,7 +7,7 @@ use crate::{
     Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
     Writes,
     authority::Authority,
-    bridge::{BridgeAction, Facts, Step, Tallied},
+    bridge::{BridgeAction, Facts, Step},
     budget::Budget,
     codec,
 };
@@ -162,9 +162,6 @@ impl Execution {
             self.state.burned.upsert((), |sum| *sum += burned);
         }
         self.state.credit(self.fee_account, request.fee - burned);
-        if let Action::Bridge(BridgeAction::Advance(_)) = request.action {
-            self.state.add_to_tally(request.account, Tallied::OfferFees, request.fee);
-        }
         let outcome = match self.act_within(authority, request) {
             Ok(number) => {
                 self.state.use_key(request, self.slot.height, number);
@@ -173,6 +170,7 @@ impl Execution {
             Err(refusal) => Outcome::Refused(refusal),
         };
         self.state.note_opening(request);
+        self.state.tally_request(request, outcome.is_accepted());
         self.outcomes.push((id, outcome));
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use books::{Due, Item, Line, Period, Statement, in_blocks, units};
+use books::{Due, Item, Line, Period, Statement, entries_on_quay, in_blocks, units};
 use params::KeelHeight;
 use quay_state::State;
 use quay_state::bridge::{DepositStatus, Tallied};
@@ -22,6 +22,7 @@ impl Lender {
         let income = vec![
             Item::Earned.line(tally(Tallied::Minted) - tally(Tallied::AdvancesRepaid)),
             Item::OfferFees.line(-tally(Tallied::OfferFees)),
+            Item::RequestFees.line(-tally(Tallied::RequestFees)),
             Item::Missing.line(-missing),
             Item::WrittenOff.line(-tally(Tallied::WrittenOff)),
         ];
@@ -41,6 +42,7 @@ impl Lender {
             block_hash: tip.hash,
             quay_height: height.0,
             funding: vec![Item::MovedOnQuay.line(capital - profit)],
+            unexplained: Vec::new(),
             turnover: vec![
                 Item::Advanced.line(tally(Tallied::Advanced)),
                 Item::Minted.line(tally(Tallied::Minted)),
@@ -52,7 +54,7 @@ impl Lender {
                  arrive whether or not its node runs."
                     .to_owned(),
             ],
-            entries: Vec::new(),
+            entries: entries_on_quay(state, self.account),
             warnings: Vec::new(),
             notes: vec![
                 "The books cover this account's whole history. A fee counts once its deposit is \

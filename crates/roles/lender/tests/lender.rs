@@ -340,3 +340,24 @@ fn a_double_spend_stops_it_even_if_the_reorg_takes_a_whole_block_of_other_deposi
     }
     assert!(lender(OWN).position(&world.state).missing > coins(1));
 }
+
+#[test]
+fn its_export_dates_every_change() {
+    let mut world = with_float(100);
+    for _ in 0..2 {
+        swept(&mut world, [1]);
+        lend(&mut world, OWN);
+        world.mine(6);
+        world.time_ms += 86_400_000;
+    }
+    let books = lender(OWN).statement(&world.state, quay_state::QuayHeight(0));
+    let mut csv = Vec::new();
+    books.write_csv(&mut csv).unwrap();
+    let csv = String::from_utf8(csv).unwrap();
+    assert!(!csv.contains("\n,"), "a line has no date: {csv}");
+    for item in [",advanced,", ",minted,", ",earned,", ",offer_fees,"] {
+        let dates = Vec::from_iter(csv.lines().filter(|it| it.contains(item)).map(|it| &it[..10]));
+        assert!(matches!(dates[..], [first, second] if first < second), "{csv}");
+    }
+    assert_eq!(books.entries.iter().map(|it| it.profit_units).sum::<i64>(), books.profit());
+}

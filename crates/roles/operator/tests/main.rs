@@ -9,3 +9,4 @@ mod members_walk;
 mod operator;
 mod stake_inflation;
 mod starving;
+mod statements;

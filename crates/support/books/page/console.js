@@ -72,7 +72,7 @@ function entries(list) {
     noted(`${what}, block ${block}`, amount(wallet_units), [
       make("small.amount", `profit ${coins(profit_units)}`),
       make("small", date(time_s * 1000)),
-      make("small.txid", txid),
+      make("small.txid", txid ?? "on Quay"),
     ]);
   return make("table.entries", make("thead", heads), make("tbody", list.map(row)));
 }
@@ -90,7 +90,8 @@ function draw(it) {
   const right = [
     card("Earned and paid", figures(it.income, "Profit")),
     card("Return on capital", table(it.periods.map(periodRow))),
-    card("Put in by its owner", figures(it.funding, "Capital less profit")),
+    card("Put in by its owner", figures(it.funding, "Put in, less taken out")),
+    ...(it.unexplained.length ? [card("Not explained", figures(it.unexplained))] : []),
     card("Turnover", figures(it.turnover)),
   ];
   return [

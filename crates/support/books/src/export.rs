@@ -7,7 +7,7 @@ use bitcoin::{Denomination, SignedAmount};
 use crate::{Item, Statement};
 
 impl Statement {
-    /// Writes its entries, oldest first. Lines with no block follow, for what only Quay's state shows,
+    /// Writes its entries, oldest first. Lines with no block follow, for what Quay has no date for,
     /// so that each item's lines add up to its figure in the statement.
     pub fn write_csv(&self, out: impl Write) -> csv::Result<()> {
         let coins = |units| SignedAmount::from_sat(units).to_string_in(Denomination::Bitcoin);

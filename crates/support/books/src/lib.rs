@@ -7,12 +7,14 @@
 mod cli;
 mod console;
 mod export;
+mod on_quay;
 mod payment;
 mod statement;
 mod text;
 
 pub use cli::Reading;
 pub use console::Console;
+pub use on_quay::entries_on_quay;
 pub use payment::pay_once;
 pub use statement::{DAY_BLOCKS, Due, Entry, Item, Line, Period, Statement, units};
 pub use text::{coins, in_blocks};

@@ -29,8 +29,12 @@ pub struct Statement {
     pub holdings: Vec<Line>,
     /// What it has earned and paid. The sum is its profit.
     pub income: Vec<Line>,
-    /// What its owner has put in and taken out. The sum is the capital less the profit.
+    /// What its owner has put in and taken out.
     pub funding: Vec<Line>,
+    /// What it has gained or lost that the ledgers don't explain, if anything. With the profit and
+    /// the funding, this adds up to the capital.
+    #[serde(default)]
+    pub unexplained: Vec<Line>,
     /// What it has paid for others, and has had back.
     pub turnover: Vec<Line>,
     /// The return on capital, over the shortest period first.
@@ -100,6 +104,7 @@ items! {
     BondLost = "Bond lost",
     CreditLost = "Credit forfeited or frozen",
     OfferFees = "Quay's fees for offers",
+    RequestFees = "Fees for its owner's requests to Quay",
     Missing = "Advances on deposits that a reorg took",
     WrittenOff = "Advances written off",
 
@@ -107,10 +112,20 @@ items! {
     PaidOut = "Taken out on Keelchain",
     MovedOnQuay = "Paid in on Quay, less taken out",
 
+    Unexplained = "Neither ledger says what this was",
+
     Fronted = "Paid to users",
     Repaid = "Repaid out of the vault",
+    Cashed = "Repaid on Quay, or passed to another key",
     Advanced = "Advanced to depositors",
     Minted = "Minted for those advances",
+}
+
+impl Item {
+    /// Whether it counts towards the profit.
+    pub fn is_income(self) -> bool {
+        (Self::Earned..=Self::WrittenOff).contains(&self)
+    }
 }
 
 /// The profit of some recent blocks.
@@ -149,15 +164,15 @@ pub struct Due {
     pub when: String,
 }
 
-/// A Keelchain transaction.
+/// A Keelchain transaction, or a change on Quay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// Where it is mined.
+    /// Where it is mined, or the newest Keelchain block that Quay had seen.
     pub block: u32,
-    /// The time in that block's header, in seconds of Unix time.
+    /// The time in that block's header, or else Quay's, in seconds of Unix time.
     pub time_s: u32,
-    /// Its id.
-    pub txid: Txid,
+    /// Its id, if it is on Keelchain.
+    pub txid: Option<Txid>,
     /// Such as "Payout".
     pub what: String,
     /// What it added to the wallet.
@@ -169,6 +184,21 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// Adds up `parts` by item.
+    pub fn new(
+        (block, time_s): (u32, u32),
+        txid: Option<Txid>,
+        what: &str,
+        parts: impl IntoIterator<Item = (Item, i64)>,
+    ) -> Self {
+        let mut changes = BTreeMap::<Item, i64>::new();
+        parts.into_iter().for_each(|(item, units)| *changes.entry(item).or_default() += units);
+        changes.retain(|_, units| *units != 0);
+        let wallet_units = changes.get(&Item::Wallet).copied().unwrap_or(0);
+        let profit_units = changes.iter().filter(|it| it.0.is_income()).map(|it| it.1).sum();
+        Self { block, time_s, txid, what: what.to_owned(), wallet_units, profit_units, changes }
+    }
+
     /// The day of its block in UTC, such as 2027-01-31.
     pub fn date(&self) -> String {
         let since_1970 = time::Duration::seconds(self.time_s.into());
@@ -184,7 +214,9 @@ impl Statement {
     }
 
     pub(crate) fn lines(&self) -> impl Iterator<Item = &Line> {
-        [&self.holdings, &self.income, &self.funding, &self.turnover].into_iter().flatten()
+        [&self.holdings, &self.income, &self.funding, &self.unexplained, &self.turnover]
+            .into_iter()
+            .flatten()
     }
 
     /// All that it has.

@@ -39,6 +39,9 @@ impl Display for Statement {
             writeln!(out, "  {label:<44}{profit:>18}{}", yearly.unwrap_or_default())?;
         }
         section(out, "Put in by its owner", &self.funding)?;
+        if !self.unexplained.is_empty() {
+            section(out, "Not explained", &self.unexplained)?;
+        }
         writeln!(out, "\nTurnover")?;
         rows(out, &self.turnover)?;
         heading(out, "When it comes back", &self.due)?;
@@ -54,7 +57,8 @@ impl Display for Statement {
         )?;
         for entry in self.entries.iter().take(ENTRIES_SHOWN) {
             let (wallet, profit) = (coins(entry.wallet_units), coins(entry.profit_units));
-            let (date, block, what, txid) = (entry.date(), entry.block, &entry.what, entry.txid);
+            let (date, block, what) = (entry.date(), entry.block, &entry.what);
+            let txid = entry.txid.map_or("on Quay".to_owned(), |it| it.to_string());
             writeln!(out, "  {date}  {block:<8}{what:<20}{wallet:>16}{profit:>14}  {txid}")?;
         }
         writeln!(out)?;

@@ -53,6 +53,7 @@ impl Books<'_> {
         self.debit(id, payer, paid).then_some(()).ok_or("with coins that its lender lacks")?;
         self.accounts.credit(AccountId(terms.account), signed(paid));
         let (at, expected) = (self.height, (offer.sweep, minted));
+        self.lenders.insert(lender);
         self.advances.insert(
             deposit,
             Advance { at, lender, paid, block, confirmations, expected, surplus: None },

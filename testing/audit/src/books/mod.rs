@@ -90,6 +90,10 @@ pub struct Books<'a> {
     pub seats: BTreeMap<OperatorId, Seat>,
     pub slashings: BTreeMap<OperatorId, Slashing>,
     pub gains: Vec<Gain>,
+    /// The accounts that have advanced a deposit.
+    lenders: HashSet<AccountId>,
+    /// The operators and lenders that have paid for a request.
+    bookkeepers: BTreeMap<accounts::AccountIndex, AccountId>,
     pub requests: HashMap<RequestId, Landed>,
     pub succession: Succession,
     committee: Committee,
@@ -147,6 +151,8 @@ impl<'a> Books<'a> {
             seats: seats.collect(),
             slashings: BTreeMap::new(),
             gains: Vec::new(),
+            lenders: HashSet::new(),
+            bookkeepers: BTreeMap::new(),
             requests: HashMap::new(),
             succession: Succession::new(founding.network.clone()),
             committee: Committee::new(&founding.network.sequencers),
@@ -213,6 +219,14 @@ impl<'a> Books<'a> {
 
     fn note_gain(&mut self, account: AccountId, item: &'static str, amount: SignedAmount) {
         self.gains.push(Gain { at: self.height, account, item, amount });
+    }
+
+    /// Notes a request's fee, if its account is an operator's or a lender's.
+    fn note_request_fee(&mut self, account: AccountId, fee: SignedAmount) {
+        if self.lenders.contains(&account) || self.seats.values().any(|it| it.account == account) {
+            self.bookkeepers.insert(self.accounts.index(account), account);
+            self.note_gain(account, "request_fees", -fee);
+        }
     }
 
     fn enter_runs(&mut self, runs: Vec<Run>, found: &mut Violations) -> anyhow::Result<()> {

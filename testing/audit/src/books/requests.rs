@@ -41,6 +41,9 @@ impl Books<'_> {
             let burned = signed(request.fee.min(self.founding.network.fee / 2));
             self.accounts.credit(proposer, signed(request.fee) - burned);
             self.page.issued -= burned;
+            if !matches!(request.action, Action::Bridge(BridgeAction::Advance(_))) {
+                self.note_request_fee(request.account, signed(request.fee));
+            }
         }
         let verdict = self.enter_action((id, request), payer, found);
         if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {

@@ -93,6 +93,9 @@ impl Books<'_> {
             if part.asked_back_at.is_some() {
                 self.accounts.change(part.account).due -= amount + fee;
             }
+            if let Some(&account) = self.bookkeepers.get(&part.account) {
+                self.note_gain(account, "request_fees", -fee);
+            }
             if let Kind::Payout(_) = self.chain[payout].kind {
                 self.tariff.unpaid_blocks = 0;
             }

@@ -87,6 +87,8 @@ struct Flows<'a> {
     /// Quay's stake outputs, and the announcement script that roster announcements pay.
     commons: HashSet<ScriptIndex>,
     flows: BTreeMap<OperatorId, Vec<(u32, &'static str, SignedAmount)>>,
+    /// The deposits that operators paid to their own accounts.
+    migration_fees: BTreeMap<OutPoint, OperatorId>,
 }
 
 impl<'a> Flows<'a> {
@@ -99,7 +101,13 @@ impl<'a> Flows<'a> {
         let quays = books.notes.contexts.values().flat_map(|it| it.stake_script(Claimant::Quay));
         let commons =
             quays.chain([&*announcement_script]).filter_map(|it| chain.script(it)).collect();
-        let mut flows = Self { books, stake_outputs, commons, flows: BTreeMap::new() };
+        let mut flows = Self {
+            books,
+            stake_outputs,
+            commons,
+            flows: BTreeMap::new(),
+            migration_fees: BTreeMap::new(),
+        };
         for entry in record::entries(folder)? {
             let Entry::KeelchainBlock(entry) = entry? else { continue };
             let block: bitcoin::Block = consensus::deserialize(&entry.block)?;
@@ -141,13 +149,26 @@ impl<'a> Flows<'a> {
         }
         for (id, mut changes) in changes {
             let net = changes.iter().map(|it| it.1).sum();
-            match inputs.iter().any(|it| self.owner(it).is_some_and(|it| it.0 == id)) {
-                true => changes.extend(self.explain((id, net), index, inputs, &outputs)),
-                false => changes.push(("paid_in", net)),
+            let refunded = sum(inputs, |it| self.migration_fees.get(&it.0) == Some(&id));
+            if inputs.iter().any(|it| self.owner(it).is_some_and(|it| it.0 == id)) {
+                changes.extend(self.explain((id, net), index, inputs, &outputs));
+                changes.push(("upkeep", refunded));
+                for (at, _) in &outputs {
+                    if self.is_own_deposit(id, at) && !matches!(transaction.kind, Kind::Payout(_)) {
+                        self.migration_fees.insert(*at, id);
+                    }
+                }
+            } else {
+                changes.push((if refunded.is_positive() { "upkeep" } else { "paid_in" }, net));
             }
             let flows = changes.into_iter().map(|(item, change)| (height, item, change));
             self.flows.entry(id).or_default().extend(flows);
         }
+    }
+
+    fn is_own_deposit(&self, id: OperatorId, at: &OutPoint) -> bool {
+        let payee = self.books.chain.deposit(at).map(|(terms, _)| AccountId(terms.account));
+        payee == Some(self.books.seats[&id].account)
     }
 
     /// Where the coins went in a transaction of operator `id`'s, whose outputs gained `net` by it.
@@ -162,11 +183,10 @@ impl<'a> Flows<'a> {
         let is_own = |it: &_| self.owner(it).is_some_and(|it| it.0 == id);
         let spends = |what| inputs.iter().any(|it| self.owner(it) == Some((id, what)));
         let is_upkeep = |(at, output): &(OutPoint, Output)| {
-            let payee = books.chain.deposit(at).map(|(terms, _)| AccountId(terms.account));
-            self.commons.contains(&output.script) || payee == Some(books.seats[&id].account)
+            self.commons.contains(&output.script) || self.is_own_deposit(id, at)
         };
         // Batons, Release connectors and anchors belong to nobody, so what goes into them is spent
-        // as a fee is.
+        // as a fee is. A Payout tells the batons' part from the miner's.
         let is_fitting = |it: &(OutPoint, Output)| {
             matches!(it.1.role, Role::Baton | Role::Fitting)
                 && self.owner(it).is_none()
@@ -177,10 +197,12 @@ impl<'a> Flows<'a> {
             let (paid, fees) = books.withdrawals.paid_by.get(&index).copied().unwrap_or_default();
             let (paid, fees) = (signed(paid), signed(fees));
             let to_itself = net + paid - cost;
+            let miners = sum(outputs, |_| true) - sum(inputs, |_| true);
             return vec![
                 ("fronted", paid),
                 ("earned", fees),
-                ("payout_fees", cost),
+                ("payout_fees", miners),
+                ("upkeep", cost - miners),
                 ("paid_in", to_itself),
             ];
         }
@@ -252,6 +274,12 @@ impl<'a> Flows<'a> {
             }
             add(&mut found, item, change);
         }
+        let fees = self.migration_fees.iter().filter(|(_, payer)| **payer == id);
+        for mint in fees.filter_map(|(fee, _)| books.mints.get(fee)).filter(|it| it.at <= at) {
+            add(&mut found, "upkeep", signed(mint.amount));
+        }
+        // The sum below leaves out how much credit was cashed.
+        said.remove("cashed");
         let said_worth = take_sum(said, &WORTH_ON_QUAY.1) - take_sum(said, &["credit_lost"]);
         // Nor does it know which of a seat's keys has the credit.
         let has_rotated = |other: &OperatorId| *other != books.rotated_to_at(*other, at);

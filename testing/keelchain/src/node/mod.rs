@@ -45,17 +45,22 @@ impl Node {
 
     /// Also serves `routes`, such as a health check, on the RPC port.
     pub fn start_with(config: Config, routes: Router) -> Result<Self, NodeError> {
-        Self::start_sharing(config, routes, Arc::default())
+        Self::start_sharing((Ledger::new(config.rules()?), config), routes, Arc::default())
+    }
+
+    /// Serves a chain that a test has made in memory.
+    pub fn serving(ledger: Ledger) -> Result<Self, NodeError> {
+        Self::start_sharing((ledger, Config::for_tests()), Router::new(), Arc::default())
     }
 
     /// Starts another node, with a chain, a mempool and ports of its own. If both follow others, each
     /// transaction's signatures are checked, and its bytes kept, once for the two of them.
     pub fn start_beside(&self, config: Config, routes: Router) -> Result<Self, NodeError> {
-        Self::start_sharing(config, routes, self.caches.clone())
+        Self::start_sharing((Ledger::new(config.rules()?), config), routes, self.caches.clone())
     }
 
     fn start_sharing(
-        mut config: Config,
+        (mut ledger, mut config): (Ledger, Config),
         routes: Router,
         caches: Arc<Caches>,
     ) -> Result<Self, NodeError> {
@@ -69,7 +74,6 @@ impl Node {
             ));
         }
         let pace = BlockPace::new(config.spacing, config.block_ms).map_err(NodeError::Config)?;
-        let mut ledger = Ledger::new(config.rules()?);
         let store = config.data.as_ref().map(|data| Store::open(data, &mut ledger)).transpose()?;
         ledger.set_floor(config.floor);
         ledger.set_strangers(config.strangers()?);

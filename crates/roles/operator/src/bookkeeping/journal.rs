@@ -7,46 +7,55 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, OutPoint, Transaction};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use books::Item;
+use futures::{StreamExt, TryStreamExt, stream};
 use keel_client::{Client, Connected, Event, Follower, Mode, RpcBlockId};
+use params::KeelHeight;
 use quay_state::State;
 use tx_graph::{ClaimTag, OperatorId};
 
-use super::posting::{Inputs, Posting, Rules};
+use super::last_output::BatchSizes;
+use super::posting::{Inputs, Posting, Rules, is_claim};
 
-/// The output of a Claim that holds its stake.
+/// The books start two weeks before the founding, which is time enough to have funded a key for it.
+const BEFORE_FOUNDING_BLOCKS: u32 = 14 * books::DAY_BLOCKS;
+/// How many of a transaction's inputs are looked up at once.
+const LOOKUPS_MAX: usize = 8;
+
+/// An output that the key paid for and may get back, though it has none of the key's scripts.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct TakeConnector {
-    pub stake: Amount,
+pub(super) struct Pledge {
+    /// Whether it is a Claim's Take connector. If not, it is a migration fee.
+    is_stake: bool,
+    value: Amount,
     pub mined: u32,
     pub spent: Option<u32>,
 }
 
 pub(super) struct Journal {
     keelchain: Client,
-    start: u32,
+    founded_at: u32,
     cursor: Option<RpcBlockId>,
     /// In order of block height.
     postings: Vec<Posting>,
     /// The time in the header of each block that has a posting, by height.
     times_s: BTreeMap<u32, u32>,
-    take_connectors: BTreeMap<OutPoint, TakeConnector>,
+    pledges: BTreeMap<OutPoint, Pledge>,
     /// Outputs that the key has had since the start. One that isn't here is older.
     made: BTreeSet<OutPoint>,
-    /// Outputs that it paid as upkeep. A migration's fee comes back if it is never swept.
-    upkeep: BTreeMap<OutPoint, Amount>,
 }
 
 impl Journal {
-    /// An empty journal, which will read the blocks after height `start`.
-    pub fn new(keelchain: Client, start: u32) -> Self {
-        let (cursor, postings, times_s, take_connectors, made, upkeep) = Default::default();
-        Self { keelchain, start, cursor, postings, times_s, take_connectors, made, upkeep }
+    /// An empty journal, for a bridge that was founded at that block.
+    pub fn new(keelchain: Client, KeelHeight(founded_at): KeelHeight) -> Self {
+        let (cursor, postings, times_s, pledges, made) = Default::default();
+        Self { keelchain, founded_at, cursor, postings, times_s, pledges, made }
     }
 
+    /// It reads the blocks after this one.
     pub fn start(&self) -> u32 {
-        self.start
+        self.founded_at.saturating_sub(BEFORE_FOUNDING_BLOCKS)
     }
 
     pub fn postings(&self) -> &[Posting] {
@@ -65,8 +74,18 @@ impl Journal {
         self.postings.iter().map(|it| it.get(item)).sum()
     }
 
-    pub fn take_connector(&self, outpoint: &OutPoint) -> Option<TakeConnector> {
-        self.take_connectors.get(outpoint).copied()
+    pub fn take_connector(&self, outpoint: &OutPoint) -> Option<Pledge> {
+        self.pledges.get(outpoint).copied()
+    }
+
+    /// Tells change from withdrawals. It is done anew for each statement, since a block may have
+    /// been read with a state that is older than its Payouts.
+    pub fn read_last_outputs(&mut self, sizes: &BatchSizes) {
+        for posting in &mut self.postings {
+            posting.read_last_output(|it, last| {
+                sizes.is_withdrawal((it.txid, it.block), it.credit(), last)
+            });
+        }
     }
 
     /// Reads up to Keelchain's tip, and returns that.
@@ -74,7 +93,7 @@ impl Journal {
         let rules = Rules::new(state, id)?;
         let cursor = match self.cursor {
             Some(cursor) => Some(cursor),
-            None => self.keelchain.block_at(self.start).await?,
+            None => self.keelchain.block_at(self.start()).await?,
         };
         let cursor = cursor.context("its Keelchain node is behind")?;
         let mode = Mode::Transactions(rules.scripts());
@@ -94,7 +113,7 @@ impl Journal {
             }
         }
         let (tip, buried) = (follower.cursor(), state.keelchain().buried);
-        self.find_silent_endings(&rules, tip).await?;
+        self.find_silent_endings(&rules, tip, buried.height.0).await?;
         let own = self.keelchain.block_at(buried.height.0).await?;
         ensure!(
             tip.height >= buried.height.0 && own.is_some_and(|it| it.hash == buried.hash),
@@ -104,38 +123,31 @@ impl Journal {
         Ok(tip)
     }
 
-    async fn connect(&mut self, rules: &Rules<'_>, block: &Connected) -> anyhow::Result<()> {
+    async fn connect(&mut self, rules: &Rules, block: &Connected) -> anyhow::Result<()> {
         let (height, mut postings) = (block.id.height, Vec::new());
         self.forget_after(height - 1);
         let (spent, made): (Vec<_>, Vec<_>) =
             block.activity.iter().partition(|it| it.spent_by.is_some());
         self.made.extend(made.iter().map(|it| it.outpoint));
-        let spent = BTreeMap::from_iter(spent.iter().map(|it| (it.outpoint, &it.output)));
+        let own =
+            BTreeMap::from_iter(spent.iter().filter_map(|it| {
+                Some((it.outpoint, (rules.holding(&it.output)?, it.output.value)))
+            }));
+        let is_of_earlier_bridge = self.served_earlier_bridge(height)
+            || (height <= self.founded_at
+                && made.iter().any(|it| rules.holding(&it.output) != Some(Item::Wallet)));
         for transaction in &block.transactions {
-            let mut inputs = self.spend_take_connectors(height, transaction).await?;
-            for outpoint in transaction.input.iter().map(|it| it.previous_output) {
-                let own = spent.get(&outpoint).and_then(|it| Some((rules.holding(it)?, it.value)));
-                inputs.own.extend(own);
-                inputs.older.extend(own.filter(|_| !self.made.contains(&outpoint)));
-                inputs.upkeep += self.upkeep.get(&outpoint).copied().unwrap_or_default();
-            }
-            if let Some(lot) = inputs.redeemed_by(transaction) {
-                inputs.lot = self.value_of(lot).await?;
-            }
-            let posting = rules.post(height, transaction, &inputs);
-            if posting.get(Item::Upkeep) < 0 {
-                let paid = (0..).zip(&transaction.output).filter(|(_, it)| rules.is_upkeep(it));
-                self.upkeep
-                    .extend(paid.map(|(vout, it)| (OutPoint::new(posting.txid, vout), it.value)));
-            }
-            if rules.claimed_by(transaction, &inputs).is_some() {
-                let take_connector = TakeConnector {
-                    stake: transaction.output[0].value,
-                    mined: height,
-                    spent: None,
-                };
-                self.take_connectors
-                    .insert(ClaimTag::take_connector_of(posting.txid), take_connector);
+            let inputs = self.spend(height, transaction, &own).await?;
+            let posting = rules.post((height, is_of_earlier_bridge), transaction, &inputs);
+            let (txid, is_claim) = (posting.txid, is_claim(transaction, &inputs));
+            let is_payment = !inputs.own.is_empty() && posting.credit() == 0;
+            for (vout, output) in (0..).zip(&transaction.output) {
+                let (outpoint, value) = (OutPoint::new(txid, vout), output.value);
+                let is_stake = is_claim && outpoint == ClaimTag::take_connector_of(txid);
+                if is_stake || (is_payment && rules.is_migration_fee(output)) {
+                    let pledge = Pledge { is_stake, value, mined: height, spent: None };
+                    self.pledges.insert(outpoint, pledge);
+                }
             }
             postings.push(posting);
         }
@@ -146,77 +158,95 @@ impl Journal {
         Ok(())
     }
 
-    fn forget_after(&mut self, height: u32) {
-        self.postings.truncate(self.postings.partition_point(|it| it.block <= height));
-        self.take_connectors.retain(|_, take_connector| take_connector.mined <= height);
-        self.take_connectors.values_mut().for_each(|take_connector| {
-            take_connector.spent = take_connector.spent.filter(|it| *it <= height)
-        });
+    /// Whether the key had stake outputs or receipts by `height`, though this bridge didn't exist.
+    fn served_earlier_bridge(&self, height: u32) -> bool {
+        let mut earlier = self.postings.iter().take_while(|it| it.block <= height);
+        height <= self.founded_at
+            && earlier.any(|it| it.get(Item::StakeOutputs) != 0 || it.get(Item::Receipts) != 0)
     }
 
-    /// Notes the Take connectors that a transaction spends, and looks up the lot that it takes.
-    async fn spend_take_connectors(
+    fn forget_after(&mut self, height: u32) {
+        self.postings.truncate(self.postings.partition_point(|it| it.block <= height));
+        self.pledges.retain(|_, pledge| pledge.mined <= height);
+        for pledge in self.pledges.values_mut() {
+            pledge.spent = pledge.spent.filter(|it| *it <= height);
+        }
+    }
+
+    /// Sorts a transaction's inputs, and notes the pledges that it spends. `own` has those that pay
+    /// the key's scripts.
+    async fn spend(
         &mut self,
         height: u32,
-        spend: &Transaction,
+        transaction: &Transaction,
+        own: &BTreeMap<OutPoint, (Item, Amount)>,
     ) -> anyhow::Result<Inputs> {
-        let spent = Vec::from_iter(spend.input.iter().map(|it| it.previous_output));
-        let mut inputs = Inputs::default();
-        // A Take spends the lot and then the Take connector, and a Challenge the Take connector and
-        // then the Release connector.
-        if let [lot, take_connector] = spent[..]
-            && self.take_connectors.contains_key(&take_connector)
-            && !self.take_connectors.contains_key(&lot)
-            && !self.made.contains(&lot)
-        {
-            inputs.lot = self.value_of(lot).await?;
-        }
-        for outpoint in &spent {
-            if let Some(take_connector) = self.take_connectors.get_mut(outpoint) {
-                take_connector.spent = Some(height);
-                inputs.own.push((Item::Staked, take_connector.stake));
+        let (mut inputs, mut others) = (Inputs::default(), Vec::new());
+        for (nth, outpoint) in transaction.input.iter().map(|it| it.previous_output).enumerate() {
+            match (own.get(&outpoint), self.pledges.get(&outpoint)) {
+                (Some(&own), _) => {
+                    inputs.own.push(own);
+                    inputs.older.extend((!self.made.contains(&outpoint)).then_some(own));
+                }
+                (None, Some(it)) if it.is_stake => inputs.own.push((Item::Staked, it.value)),
+                (None, Some(it)) => inputs.migration_fees.push(it.value),
+                (None, None) => others.push((nth, outpoint)),
             }
+        }
+        if others.len() < transaction.input.len() {
+            let lookups = stream::iter(others).map(|it| self.look_up(it));
+            inputs.others = lookups.buffered(LOOKUPS_MAX).try_collect().await?;
+        }
+        for input in &transaction.input {
+            self.pledges.entry(input.previous_output).and_modify(|it| it.spent = Some(height));
         }
         Ok(inputs)
     }
 
-    /// Posts the transactions that ended this key's claims without touching any of its scripts,
-    /// which the follower therefore missed: a Challenge, a Veto, or a Take that pays a rotated-to
-    /// key.
+    /// Posts the transactions that spent pledges without touching any of the key's scripts, which
+    /// the follower therefore missed: a Challenge, a Veto, a Take that pays a rotated-to key, a
+    /// drain, or a Sweep. A Sweep waits until it is `buried`, since it mints only then.
     async fn find_silent_endings(
         &mut self,
-        rules: &Rules<'_>,
+        rules: &Rules,
         tip: RpcBlockId,
+        buried: u32,
     ) -> anyhow::Result<()> {
-        let open = self
-            .take_connectors
-            .iter()
-            .filter(|(_, take_connector)| take_connector.spent.is_none());
+        let open = self.pledges.iter().filter(|(_, pledge)| pledge.spent.is_none());
         let open = Vec::from_iter(open.map(|(outpoint, _)| *outpoint));
         if open.is_empty() {
             return Ok(());
         }
         let mut endings = BTreeMap::new();
-        for spender in self.keelchain.spenders(&open).await?.into_iter().flatten() {
-            let Some(block) = spender.block else { continue };
-            let block = self.keelchain.header_info(block).await?.context("a block is gone")?;
-            if block.id.height <= tip.height {
-                endings.insert(spender.txid, (block.id, self.transaction(spender.txid).await?));
+        for (outpoint, spender) in open.iter().zip(self.keelchain.spenders(&open).await?) {
+            let Some((txid, Some(block))) = spender.map(|it| (it.txid, it.block)) else { continue };
+            let block = self.keelchain.header_info(block).await?.context("a block is gone")?.id;
+            let spend = self.transaction(txid).await?;
+            // A Refund needs a relative timelock, and a Sweep has none.
+            let mut input = spend.input.iter().filter(|it| it.previous_output == *outpoint);
+            let is_sweep = !self.pledges[outpoint].is_stake
+                && !input.any(|it| it.sequence.is_relative_lock_time());
+            if block.height <= tip.height && (!is_sweep || block.height <= buried) {
+                endings.insert(txid, (block, spend, is_sweep));
             }
         }
         let is_still_best = self.keelchain.block_at(tip.height).await? == Some(tip);
         ensure!(is_still_best, "Keelchain had a reorg meanwhile");
-        for (RpcBlockId { height, hash }, spend) in endings.into_values() {
+        for (RpcBlockId { height, hash }, spend, is_sweep) in endings.into_values() {
             self.times_s.insert(height, self.keelchain.header(hash).await?.time);
-            let inputs = self.spend_take_connectors(height, &spend).await?;
+            let inputs = self.spend(height, &spend, &BTreeMap::new()).await?;
+            let posting = match is_sweep {
+                true => rules.post_sweep(height, &spend, &inputs),
+                false => rules.post((height, self.served_earlier_bridge(height)), &spend, &inputs),
+            };
             let place = self.postings.partition_point(|it| it.block <= height);
-            self.postings.insert(place, rules.post(height, &spend, &inputs));
+            self.postings.insert(place, posting);
         }
         Ok(())
     }
 
-    async fn value_of(&self, lot: OutPoint) -> anyhow::Result<Amount> {
-        Ok(self.transaction(lot.txid).await?.tx_out(lot.vout as usize)?.value)
+    async fn look_up(&self, (nth, spent): (usize, OutPoint)) -> anyhow::Result<(usize, TxOut)> {
+        Ok((nth, self.transaction(spent.txid).await?.tx_out(spent.vout as usize)?.clone()))
     }
 
     async fn transaction(&self, txid: bitcoin::Txid) -> anyhow::Result<Transaction> {
@@ -260,7 +290,7 @@ mod tests {
             is_tip: true,
         };
         // These postings need no call.
-        let mut journal = Journal::new(Client::new("http://127.0.0.1:0"), 0);
+        let mut journal = Journal::new(Client::new("http://127.0.0.1:0"), KeelHeight(0));
         journal.connect(&Rules::new(&world.state, id).unwrap(), &block).await.unwrap();
         let totals = [Item::Upkeep, Item::PaidIn].map(|it| journal.total(it));
         assert_eq!(totals, [-units(refund.fee()), units(coin.value)]);

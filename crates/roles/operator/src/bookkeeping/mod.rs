@@ -8,28 +8,40 @@
 //! | --- | --- |
 //! | `journal` | reads the key's transactions from Keelchain |
 //! | `posting` | says what one transaction did to the books |
+//! | `last_output` | tells a Payout's change from a withdrawal |
 //! | `outlook` | says when each part of the capital comes back, and what holds up an exit |
 
 mod journal;
+mod last_output;
 mod outlook;
 mod posting;
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use anyhow::Context;
 use bitcoin::Amount;
-use books::{DAY_BLOCKS, Entry, Item, Line, Period, Statement, units};
+use books::{DAY_BLOCKS, Entry, Item, Line, Period, Statement, entries_on_quay, units};
 use journal::Journal;
+use last_output::BatchSizes;
 use outlook::Outlook;
 pub(crate) use outlook::standing;
 use params::KeelHeight;
-use posting::{INCOME, Posting};
 use quay_state::State;
-use quay_state::bridge::{Hold, Operator, Tallied};
-use tx_graph::OperatorId;
+use quay_state::bridge::{Hold, Operator, Receipt, Tallied};
+use tx_graph::{Coin, OperatorId};
 
 use crate::Policy;
 
-/// The books start two weeks before the founding, which is time enough to have funded a key for it.
-const BEFORE_FOUNDING_BLOCKS: u32 = 14 * DAY_BLOCKS;
+/// The gains and losses that show on Keelchain.
+const INCOME: [Item; 7] = [
+    Item::Earned,
+    Item::PayoutFees,
+    Item::ClaimFees,
+    Item::WalletFees,
+    Item::BumpFees,
+    Item::Upkeep,
+    Item::StakesLost,
+];
 const PERIODS: [(&str, u32); 2] = [("Last day", DAY_BLOCKS), ("Last 30 days", 30 * DAY_BLOCKS)];
 
 /// Makes an operator's statements. It remembers the blocks that it has read, and reads only new ones.
@@ -48,8 +60,7 @@ impl Bookkeeper {
         founded_at: KeelHeight,
         keelchain: keel_client::Client,
     ) -> Self {
-        let start = founded_at.0.saturating_sub(BEFORE_FOUNDING_BLOCKS);
-        Self { id, policy, founded_at, journal: Journal::new(keelchain, start) }
+        Self { id, policy, founded_at, journal: Journal::new(keelchain, founded_at) }
     }
 
     /// The books at Keelchain's tip. `state` is Quay's after block `quay_height`, and must be recent.
@@ -60,10 +71,23 @@ impl Bookkeeper {
     ) -> anyhow::Result<Statement> {
         let me = state.operators.get(&self.id).context("Quay has no row for this operator")?;
         let tip = self.journal.catch_up(state, self.id).await?;
+        let credited = state.tallies.get(&(me.account, Tallied::Credited));
+        let tallied_from = credited.map_or(state.keelchain().buried.height + 1u32, |it| it.since);
+        self.journal.read_last_outputs(&BatchSizes::new(state, tallied_from));
+        let odd_credit = self.odd_credit(state, me, tallied_from);
+        let unexplained = self.journal.total(Item::Unexplained) + odd_credit;
         let (holdings, income) = (self.holdings(state, me), self.income(state, me));
         let (capital, profit) = (Line::sum(&holdings), Line::sum(&income));
         let mut funding = self.lines(&[Item::PaidIn, Item::PaidOut]);
-        funding.push(Item::MovedOnQuay.line(capital - profit - Line::sum(&funding)));
+        // Every other change of its balance and bond is a transfer, a deposit or a withdrawal.
+        funding.push(Item::MovedOnQuay.line(capital - profit - unexplained - Line::sum(&funding)));
+        // Credit has no other way to go.
+        let cashed = self.journal.total(Item::Owed) + odd_credit
+            - self.credit_lost(state, me)
+            - self.owed(state);
+        let mut turnover = self.lines(&[Item::Fronted, Item::Repaid]);
+        turnover.push(Item::Cashed.line(cashed));
+        let entries = self.entries(state, me);
         let (id, policy, journal) = (self.id, &self.policy, &self.journal);
         let outlook = Outlook { id, me, policy, state, journal, tip: tip.height };
         Ok(Statement {
@@ -75,9 +99,12 @@ impl Bookkeeper {
             quay_height: quay_height.0,
             due: outlook.due(self.owed(state)),
             exit: outlook.exit(),
-            periods: self.periods(tip.height, profit, capital),
-            turnover: self.lines(&[Item::Fronted, Item::Repaid]),
-            entries: journal.postings().iter().rev().map(|it| entry(it, journal)).collect(),
+            periods: self.periods(tip.height, &entries, (profit, capital)),
+            unexplained: Vec::from_iter(
+                (unexplained != 0).then(|| Item::Unexplained.line(unexplained)),
+            ),
+            turnover,
+            entries,
             notes: self.notes(state),
             warnings: Vec::new(),
             holdings,
@@ -102,28 +129,60 @@ impl Bookkeeper {
     /// Its credit on Quay, brought forward over the blocks that Quay doesn't take as buried yet.
     fn owed(&self, state: &State) -> i64 {
         let unburied = self.journal.after(state.keelchain().buried.height.0);
-        units(state.owed_to(self.id))
-            + unburied.map(|it| it.credit() - it.get(Item::Repaid)).sum::<i64>()
+        units(state.owed_to(self.id)) + unburied.map(|it| it.get(Item::Owed)).sum::<i64>()
+    }
+
+    /// What Quay has credited it, less what its buried Payouts state. They differ if Quay never
+    /// approved one, or if a deep reorg has moved one.
+    fn odd_credit(&self, state: &State, me: &Operator, tallied_from: KeelHeight) -> i64 {
+        let tallied = self.journal.after(tallied_from.0.saturating_sub(1));
+        let buried = tallied.take_while(|it| it.block <= state.keelchain().buried.height.0);
+        units(state.tally(me.account, Tallied::Credited))
+            - buried.map(|it| it.credit()).sum::<i64>()
+    }
+
+    fn frozen<'a>(&self, state: &'a State) -> impl Iterator<Item = (Coin, &'a Receipt)> + use<'a> {
+        state.receipts_of(self.id).filter(|(_, it)| it.hold == Some(Hold::Frozen))
+    }
+
+    fn credit_lost(&self, state: &State, me: &Operator) -> i64 {
+        let frozen: Amount = self.frozen(state).map(|(_, it)| it.credit).sum();
+        units(state.tally(me.account, Tallied::CreditForfeited)) + units(frozen)
+    }
+
+    /// Both ledgers' entries, newest first.
+    fn entries(&self, state: &State, me: &Operator) -> Vec<Entry> {
+        let frozen = self.frozen(state).map(|(coin, it)| (coin.outpoint.txid, units(it.credit)));
+        let (frozen, mut entries) =
+            (BTreeMap::from_iter(frozen), entries_on_quay(state, me.account));
+        entries.extend(self.journal.postings().iter().rev().map(|it| {
+            let lost = frozen.get(&it.txid).map_or(0, |credit| -credit);
+            let parts =
+                it.changes.iter().copied().chain([(Item::Owed, lost), (Item::CreditLost, lost)]);
+            Entry::new((it.block, self.journal.time_s(it)), Some(it.txid), it.what, parts)
+        }));
+        entries.sort_by_key(|it| Reverse(it.block));
+        entries
     }
 
     fn income(&self, state: &State, me: &Operator) -> Vec<Line> {
         let tally = |what| units(state.tally(me.account, what));
-        let frozen = state.receipts_of(self.id).filter(|(_, it)| it.hold == Some(Hold::Frozen));
-        let frozen: Amount = frozen.map(|(_, it)| it.credit).sum();
         let mut lines = self.lines(&INCOME);
         lines.insert(1, Item::Bounties.line(tally(Tallied::Bounties)));
         lines.push(Item::BondLost.line(-tally(Tallied::BondLost)));
-        lines.push(Item::CreditLost.line(-tally(Tallied::CreditForfeited) - units(frozen)));
+        lines.push(Item::CreditLost.line(-self.credit_lost(state, me)));
+        lines.push(Item::RequestFees.line(-tally(Tallied::RequestFees)));
         lines
     }
 
-    fn periods(&self, tip: u32, profit: i64, capital: i64) -> Vec<Period> {
+    fn periods(&self, tip: u32, entries: &[Entry], (profit, capital): (i64, i64)) -> Vec<Period> {
         let funded = self.journal.postings().first().map_or(tip, |it| it.block);
         let start = funded.max(self.founded_at.0);
         let age = tip.saturating_sub(start);
         let recent =
             PERIODS.into_iter().filter(|(_, blocks)| *blocks < age).map(|(label, blocks)| {
-                let profit = self.journal.after(tip - blocks).map(Posting::profit).sum();
+                let recent = entries.iter().take_while(|it| it.block > tip - blocks);
+                let profit = recent.map(|it| it.profit_units).sum();
                 Period::new(label.to_owned(), blocks, profit, capital)
             });
         recent.chain([Period::new(format!("Since block {start}"), age, profit, capital)]).collect()
@@ -138,24 +197,16 @@ impl Bookkeeper {
             ),
         };
         let buried = state.keelchain().buried.height;
-        vec![
-            start,
-            format!("A reorg may still change what was mined after block {buried}."),
-            "Bounties, a lost bond and lost credit have no date, so only the longest period counts \
-             them. What the owner's own requests to Quay cost counts as taken out."
-                .to_owned(),
-        ]
-    }
-}
-
-fn entry(posting: &Posting, journal: &Journal) -> Entry {
-    Entry {
-        block: posting.block,
-        time_s: journal.time_s(posting),
-        txid: posting.txid,
-        what: posting.what.to_owned(),
-        wallet_units: posting.get(Item::Wallet),
-        profit_units: posting.profit(),
-        changes: posting.changes.iter().copied().filter(|it| it.1 != 0).collect(),
+        let mut notes =
+            vec![start, format!("A reorg may still change what was mined after block {buried}.")];
+        if self.journal.postings().iter().any(|it| it.block <= self.founded_at.0 && it.credit() > 0)
+        {
+            notes.push(
+                "This key served an earlier bridge. A bond or a bounty that it lost or won there \
+                 counts as moved on Quay."
+                    .to_owned(),
+            );
+        }
+        notes
     }
 }

@@ -61,6 +61,17 @@ pub enum Tallied {
     Minted,
     /// The part of its advances whose deposits will never be minted.
     WrittenOff,
+    /// The credit of its buried Payouts. It has no dated rows, since Keelchain dates each Payout,
+    /// and its `since` is the block that holds the first.
+    Credited,
+    /// The credit that it was paid as a balance.
+    Cashed,
+    /// The fees of its other requests, and of its withdrawals that were paid.
+    RequestFees,
+    /// What it transferred, or was paid for its withdrawals.
+    Sent,
+    /// What was transferred to it.
+    Received,
 }
 
 /// One total.

@@ -233,8 +233,10 @@ impl Step<'_> {
                 let receipt = Coin { outpoint, value: offer.receipt_value };
                 self.note_paid_traffic();
                 self.credit_payout(operator, receipt, batch.amount + batch.fees, by.height);
+                self.tally_payout(operator, &batch, (by.txid, by.height));
             }
         }
+        self.tally_withdrawals(&batch);
         for &withdrawal in batch.withdrawals.iter() {
             self.set_withdrawal_status(withdrawal, WithdrawalStatus::Paid(by));
             if let Some(account) = self.withdrawals.get(&withdrawal).map(|it| it.account) {
