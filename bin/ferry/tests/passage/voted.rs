@@ -79,9 +79,15 @@ async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
     let state_at = async |name, role| {
         let line =
             format!("ceremony state --old-network network.json --config {role}.toml --out last");
-        town.party(name).run(&line).await
+        town.party(name).attempt(&line).await
     };
-    let unconverted = state_at("o0", "operator").await;
+    let unconverted = state_at("o0", "operator").await.unwrap();
     assert!(town.upgrade("s0", "").await.unwrap().starts_with(&unconverted));
-    assert_eq!(state_at("s0", "sequencer").await, unconverted);
+    assert_eq!(state_at("s0", "sequencer").await.unwrap(), unconverted);
+
+    // A mark's name ends with the newest block that the engine has confirmed.
+    let marks = town.party("s1").folder.join("data/engine.v1/original");
+    let mark = fs::read_dir(marks).unwrap().next().unwrap().unwrap().path();
+    fs::rename(&mark, mark.with_extension("1000000")).unwrap();
+    assert!(state_at("s1", "sequencer").await.unwrap_err().contains("it confirmed block 1000000"));
 }

@@ -164,7 +164,8 @@ async fn an_address_of_the_wrong_kind_is_called_that() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_ledger() {
-    let town = Town::start().await;
+    let town = Town::with(|blueprint| blueprint.settings.finished_blocks = 2_000).await;
+    town.bridge.start_mining().await.unwrap();
     let alice = town.funded_user("alice").await;
     alice.run("deposit 2").await;
     assert!(alice.fail(&format!("send 0 {}", alice.account())).await.contains("more than nothing"));

@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use quay_client::{Client, SnapshotDownload};
 use quay_proof::Succession;
@@ -29,6 +29,14 @@ pub fn from_folder(config: PathBuf, network: Network) -> anyhow::Result<FinalSta
         let last = conversion::last_state(&folder, &genesis)?;
         let last = last.context("it has no block that this release can execute")?;
         last.check(&mut Succession::new(network))?;
+        // A sequencer's newest blocks are only in its engine's files, until it next flushes.
+        let (height, newest) = (last.head.header.height, sequencer::newest_height(&node.data_dir));
+        if let Some(newest) = newest.filter(|it| *it > height.0) {
+            bail!(
+                "it confirmed block {newest}, and has saved its state only up to {height}: \
+                 take the state from a node that has block {newest}, or start this one and ask it"
+            );
+        }
         anyhow::Ok(last)
     };
     read().with_context(|| format!("can't read the state in {}", folder.display()))

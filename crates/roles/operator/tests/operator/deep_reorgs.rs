@@ -92,7 +92,7 @@ fn and_one_whose_keelchain_node_is_still_fetching_the_new_branch() {
 }
 
 /// Operator 0 has bought a stake tree, which a deep reorg then took with the payment for it.
-fn with_a_lost_tree() -> (Crew, StakeTree, bitcoin::Transaction) {
+fn with_a_lost_tree(is_for_good: bool) -> (Crew, StakeTree, bitcoin::Transaction) {
     let (mut crew, me) =
         (Crew::new(4, 0, vec![coins(500)], coins(1_000)), Claimant::Operator(OperatorId(0)));
     crew.keep_only(|id| id == 0);
@@ -110,7 +110,8 @@ fn with_a_lost_tree() -> (Crew, StakeTree, bitcoin::Transaction) {
     let tree = trees.find(|it| it.root.txid == payment.compute_txid() && it.owner == me).unwrap();
     drop(trees);
     let depth = crew.world.state.tip().since(start);
-    crew.world.reorg(Reorg { depth, ..Reorg::default() });
+    let drop = Vec::from_iter(is_for_good.then_some(tree.root.txid));
+    crew.world.reorg(Reorg { depth, drop, ..Reorg::default() });
     crew.world.keelchain.clear_mempool();
     report_reburial(&mut crew.world);
     (crew, tree, payment)
@@ -118,7 +119,7 @@ fn with_a_lost_tree() -> (Crew, StakeTree, bitcoin::Transaction) {
 
 #[test]
 fn an_operator_is_repaid_from_a_lot_whose_stake_output_a_deep_reorg_took() {
-    let (mut crew, lost, _) = with_a_lost_tree();
+    let (mut crew, lost, _) = with_a_lost_tree(true);
     let tree_in_a_new_lot = |crew: &mut Crew, value| {
         let [deposit] = crew.world.deposit([coins(value)]);
         crew.world.sweep(deposit);
@@ -135,8 +136,19 @@ fn an_operator_is_repaid_from_a_lot_whose_stake_output_a_deep_reorg_took() {
 }
 
 #[test]
+fn a_tree_that_is_soon_mined_again_is_kept() {
+    let (mut crew, lost, _) = with_a_lost_tree(false);
+    // With a new lot it needs more stake outputs, and makes the very same payment again.
+    let [deposit] = crew.world.deposit([coins(100)]);
+    crew.world.sweep(deposit);
+    crew.run(20);
+    assert_eq!(probe::spending(&crew.world.keelchain, &lost.root), operator::Spending::Unspent);
+    assert!(crew.world.state.lost_stake_trees.is_empty());
+}
+
+#[test]
 fn a_tree_that_is_mined_again_after_it_was_given_up_returns_to_the_wallet() {
-    let (mut crew, lost, payment) = with_a_lost_tree();
+    let (mut crew, lost, payment) = with_a_lost_tree(false);
     let (&id, _) = crew.world.state.stake_trees.iter().find(|(_, it)| **it == lost).unwrap();
     assert!(crew.world.ask(By::Operator(1), BridgeAction::GiveUpStakeTree(id)).is_err());
     crew.world.ask(By::Operator(0), BridgeAction::GiveUpStakeTree(id)).unwrap();
