@@ -40,3 +40,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [The scenarios in January 2027](scenarios-2027-01.md) | Which passed, which failed and which were not run |
 | [A twelfth check of the promises](promise-check-2027-01-l.md) | January 2027: nine loaded runs and 16 experiments on new seeds, which found N900 |
 | [A thirteenth check of the promises](promise-check-2027-01-m.md) | January 2027: a verdict for each row, the fix of N900, quotes and starved nodes. It found N940 |
+| [A fourteenth check of the promises](promise-check-2027-01-n.md) | January 2027: all 141 rows at 936030d4, of which 60 were not checked. It found TA1 to TA4 |

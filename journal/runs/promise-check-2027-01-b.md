@@ -70,7 +70,7 @@ Each was `ferry bench FILE --seed N` with the file's own options, and then `dump
 
 ## Each promise
 
-Counts are of seeds 301 to 306. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../KNOWN_ISSUES.md) break some rows in ways that this check doesn't reach.
+Counts are of seeds 301 to 306. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../README.md#known-issues) break some rows in ways that this check doesn't reach.
 
 | | promise | verdict | evidence |
 | --- | --- | --- | --- |

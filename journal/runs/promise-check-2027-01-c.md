@@ -67,7 +67,7 @@ Each was `ferry bench FILE --seed N`, and then the second checker, without `--do
 
 ## Each promise
 
-Counts are of seeds 502 to 508, but for 506. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../KNOWN_ISSUES.md) break some rows in ways that this check doesn't reach:
+Counts are of seeds 502 to 508, but for 506. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../README.md#known-issues) break some rows in ways that this check doesn't reach:
 it didn't play bribes, floods, thin operators, a forked Quay, or the cases of H3, N32, N105 and K43.
 
 | | promise | verdict | evidence |

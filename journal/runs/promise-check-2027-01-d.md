@@ -67,7 +67,7 @@ Each was `ferry bench FILE --seed N`, judged by its own audit. The second checke
 
 ### Each promise
 
-Counts are of the six seeded runs. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../KNOWN_ISSUES.md) break some rows in ways that this check doesn't reach:
+Counts are of the six seeded runs. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../README.md#known-issues) break some rows in ways that this check doesn't reach:
 it didn't play bribes, floods of addresses, thin operators, a forked Quay, or the cases of N195, Q8 and N69.
 
 | | promise | verdict | evidence |
@@ -184,7 +184,7 @@ Each was run once, unless it says otherwise.
 
 ### Each promise, again
 
-Counts are of the four seeded runs. *Held* means only that these runs didn't break it, with no cheat unless it says so. The [known issues](../../KNOWN_ISSUES.md) still break several such rows, in ways that were not played.
+Counts are of the four seeded runs. *Held* means only that these runs didn't break it, with no cheat unless it says so. The [known issues](../../README.md#known-issues) still break several such rows, in ways that were not played.
 
 | | promise | verdict | evidence |
 | --- | --- | --- | --- |

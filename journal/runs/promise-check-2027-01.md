@@ -55,7 +55,7 @@ Two more floods of streams, at sequencers and at one of four operators, were not
 
 ## Each promise
 
-Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../KNOWN_ISSUES.md) break some rows in ways that this check doesn't reach.
+Counts are of seeds 103 and 104. *Held* means under crash faults, with no cheat unless it says so. The [known issues](../../README.md#known-issues) break some rows in ways that this check doesn't reach.
 
 | | promise | verdict | evidence |
 | --- | --- | --- | --- |

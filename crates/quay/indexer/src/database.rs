@@ -17,13 +17,14 @@ use tokio::time::timeout;
 use crate::counters::Counter;
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 6] = [
+const MIGRATIONS: [(&str, &str); 7] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
     ("copy", include_str!("../migrations/3_copy.sql")),
     ("counters", include_str!("../migrations/4_counters.sql")),
     ("second copies", include_str!("../migrations/5_second_copies.sql")),
     ("proofs", include_str!("../migrations/6_proofs.sql")),
+    ("rules 4", include_str!("../migrations/7_rules_4.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.
