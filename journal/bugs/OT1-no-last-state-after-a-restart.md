@@ -19,3 +19,5 @@ The first test was seen to fail, with status 503. The second is of a command tha
 The report advised exempting snapshots altogether, since each has its certificate. But `ferry status` and syncing followers ask for "any state above my floor", and a node on an old disk would have answered them. Naming the block keeps that refusal.
 
 It costs nothing while Quay runs. It can't help a bridge that b1c5baa3's programs ran until such a halt: their folders hold a checkpoint and then blocks, which this release can't execute.
+
+The first case passes on real processes.

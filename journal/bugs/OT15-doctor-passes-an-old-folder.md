@@ -14,3 +14,5 @@ It checked only that the folder had room, and could be written.
 ## Fix
 
 It asks which release wrote the folder. Our first form opened the log for that, which writes to it, and `doctor` promises to change nothing. It reads a copy in memory, which costs the log's size while it runs.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.

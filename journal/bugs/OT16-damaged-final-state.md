@@ -15,3 +15,5 @@ Only damage to the two stores made a replica fall back and sync.
 
 Since [OT4](OT4-rebuild-after-the-upgrade.md) the file isn't read after the first new block. Before that, a damaged one is logged and passed over, and the node syncs. That costs it the carried blocks.
 A missing file is still an error. Passing over that too would let a rebuild that forgot the file start quietly from the genesis.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.

@@ -14,3 +14,5 @@ An independent test of the operators' tools removed the `#` from every default i
 ## Fix
 
 Both files say in words that it has no default. It cost nothing.
+
+The first case passes on real processes. The test was written after the fix, and not run without it.

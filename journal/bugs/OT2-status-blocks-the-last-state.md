@@ -17,3 +17,5 @@ Such a caller gets the head. The test was seen to fail.
 
 Our first thought was to pin the head for it. But all four pins can be busy at the halt, and they age by Quay's blocks and clock, so they stay busy for good. Evicting one would let a stranger cut others' downloads short.
 The head needs no pin, since the node holds it anyway: its pieces are served for as long as it is the head. On a running Quay with every pin busy, such a download may now begin and be cut off, where it was refused at once.
+
+The first case passes on real processes.

@@ -15,3 +15,5 @@ Unknown rules make a node unready, and the rest is [OT1](OT1-no-last-state-after
 
 OT1's fix mends this release's nodes, and its test is the one that was seen to fail. Those of b1c5baa3 can't be changed, but they write their state to the checkpoint as they halt, so `ferryd upgrade` reads it there.
 [The passage to rules 4](../rules-4.md) has the design and its cost.
+
+Both tests above also fail with the earlier programs. The first case passes on real processes, from a copy that votes for rules 5, since rules 4 are now in force.

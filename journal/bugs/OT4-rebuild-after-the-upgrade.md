@@ -14,3 +14,5 @@ A converted replica started from `final-state` until its first checkpoint, which
 ## Fix
 
 The first block under new rules is flushed before anyone is told of it, and is followed by a checkpoint. That costs one checkpoint for each upgrade. Before that block the file is the only state, so the runbook names it too.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.

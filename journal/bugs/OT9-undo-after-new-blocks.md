@@ -14,3 +14,5 @@ It looked at the replica's log, which a sequencer flushes only every 80 blocks o
 ## Fix
 
 That of [OT4](OT4-rebuild-after-the-upgrade.md): the first block is flushed before anyone hears of it.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.

@@ -14,3 +14,5 @@ N421's check was in the command, on the path for converting alone.
 ## Fix
 
 One function says which release wrote a folder, and fails for one with no copy of Quay. Converting, undoing, reading the last state and `doctor` all begin with it. The message names the folder. It cost nothing.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.

@@ -14,3 +14,5 @@ The fixes of splits and migrations were made while rules 3 were still unreleased
 ## Fix
 
 They are part of [rules 4](../rules-4.md). A node refuses a folder of rules 3 and names `ferryd upgrade`, so it costs a halt. The pins can't see such a change, since no encoding moved; only a stored bridge of the last release does.
+
+Both tests were seen to fail with the programs of 936030d4.

@@ -17,3 +17,5 @@ Folders of b1c5baa3 have marks of their own, and get none. One of bb0feab3 is ma
 The cost is that a sequencer which misses the step of fetching needs peers with originals, or its owner's consent.
 
 The report advised marking only a folder that holds the last block. No sequencer's would: bb0feab3 doesn't write its last blocks as it stops. Nor is it enough to refuse `--from`, since one latecomer on the old release still serves the state.
+
+Its test was seen to fail without the fix, and the first case passes on real processes.
