@@ -130,7 +130,7 @@ impl Follower {
     /// then shows in the log, and to `poll` as no news.
     pub fn pipelined(self) -> Self {
         let (sender, tips) = watch::channel(self.cursor);
-        tokio::spawn(watch_tip(self.client.clone(), sender));
+        tasks::spawn(watch_tip(self.client.clone(), sender));
         Self { tips: Some(tips), ..self }
     }
 

@@ -2,6 +2,7 @@
 //! coins. Bitcoin Core has no such index: it reads all outputs for each scan, for one caller at a time.
 //!
 //! The index is in memory, with a checkpoint on disk. It is as true as its node.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod checkpoint;
 mod coins;

@@ -31,10 +31,10 @@ pub(crate) struct Wanted {
 /// Starts the task that gathers reads. It ends with the last clone of the client.
 pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Wanted> {
     let (wanted, mut queue) = mpsc::channel(MAX_BATCH);
-    tokio::spawn(async move {
+    tasks::spawn(async move {
         let mut batch = Vec::new();
         while let count @ 1.. = queue.recv_many(&mut batch, READS_MAX).await {
-            tokio::spawn(answer(core.clone(), std::mem::take(&mut batch)));
+            tasks::spawn(answer(core.clone(), std::mem::take(&mut batch)));
             if (2..READS_MAX).contains(&count) {
                 tokio::time::sleep(GATHERING_MAX.min(GATHERING_A_READ * (count as u32 - 1))).await;
             }

@@ -64,7 +64,7 @@ impl Forwarder {
             return Ok(());
         }
         let replica = self.replica.clone();
-        tokio::spawn(async move {
+        node_runtime::spawn(async move {
             // The caller hears of the outcome from this relay's replica.
             tokio::select! {
                 answer = pass_on(&upstream, &request) => if let Err(error) = answer {

@@ -3,6 +3,7 @@
 //! A node [opens](open_replica) its replica, and [`follow()`] keeps that up to date. A [`Forwarder`]
 //! passes its callers' requests on to the sequencers. Relays, operators, lenders and sequencers that
 //! wait for a seat all do this. A command that needs the state only once can [`download`] it.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod copy;
 mod feeder;

@@ -4,6 +4,7 @@
 //!   and again before it is served, so an index can lack a crossing but not misstate one.
 //! - The [`history`] of what each block did, with times. Its transfers have proofs, and the rest checksums.
 //! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod checkpointing;
 mod checksum;

@@ -9,6 +9,7 @@
 //! ```
 //!
 //! `journal/signing-rounds.md` says why the rounds have this shape.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod attendance;
 mod call;

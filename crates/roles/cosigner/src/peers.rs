@@ -173,7 +173,7 @@ impl Peers {
         let request = http.post(tls::member::url(url)).body(body);
         // Dropping a call resets its stream, and a server takes many resets for an attack and
         // hangs up on all the other calls. So a call runs to its end even if nobody waits.
-        joined(tokio::spawn(exchange(request, answer_bytes_max(signatures)))).await
+        joined(node_runtime::spawn(exchange(request, answer_bytes_max(signatures)))).await
     }
 }
 

@@ -3,6 +3,7 @@
 //!
 //! [`Lender`] decides, with no I/O and no memory but Quay's state. [`run`] shows it a replica of Quay
 //! and its own Keelchain node, and sends its offers.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod cli;
 mod config;

@@ -44,8 +44,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let following = follower::follow(replica.clone(), quay.clone(), &monitor);
     monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));
     let (mended, node) = (replica.clone(), keelchain.clone());
-    tokio::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
-    tokio::spawn(monitor.clone().watch_keelchain(node, follower::keelchain_known(replica.clone())));
+    node_runtime::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
+    node_runtime::spawn(
+        monitor.clone().watch_keelchain(node, follower::keelchain_known(replica.clone())),
+    );
 
     if let Some(console) = Console::of(config.console_listen, &config.data_dir) {
         let (lender, replica, monitor) = (lender.clone(), replica.clone(), monitor.clone());

@@ -103,7 +103,7 @@ pub(crate) async fn start(
     monitor.spawn("mending the index", shutdown.clone().run_until_cancelled_owned(mending));
     let final_state = config.data_dir.join(FINAL_STATE_FILE);
     let carrying = carry_balances(index.clone(), final_state, network.clone(), monitor.clone());
-    tokio::spawn(shutdown.clone().run_until_cancelled_owned(carrying));
+    node_runtime::spawn(shutdown.clone().run_until_cancelled_owned(carrying));
     if let Some(url) = &config.keelchain_url {
         let keelchain = keel_client::Client::new(url);
         let scanning =

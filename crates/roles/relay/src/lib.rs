@@ -1,5 +1,6 @@
 //! The relay: a node that [follows](follower) Quay and serves its API, its history and the web app,
 //! so that readers and watchers add no load to the sequencers.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod challenges;
 mod config;
@@ -45,7 +46,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let following = follow_into(replica.clone(), index.clone(), upstream.clone(), &monitor);
     monitor.spawn("following Quay", shutdown.clone().run_until_cancelled_owned(following));
     let mended = replica.clone();
-    tokio::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
+    node_runtime::spawn(node_runtime::keep_mending(&monitor, move || Ok(mended.mend()?)));
     let sink = Arc::new(Forwarder::new(replica.clone(), upstream));
     let listener = node_runtime::listen(config.api_listen)?;
     let certificate = node_runtime::Certificate::load(config.tls.as_ref(), &monitor)?;

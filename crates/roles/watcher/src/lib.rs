@@ -3,6 +3,7 @@
 //!
 //! [`Guard`] decides, with no I/O. [`Mirror`] keeps the lots' graphs on disk, so that challenges go
 //! on while Quay is down. [`Watcher`] runs the two; operators embed one.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod arguments;
 mod config;

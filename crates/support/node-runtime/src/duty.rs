@@ -61,7 +61,7 @@ impl Monitor {
         if first.is_some() || streaks.len() < PIECES_MAX {
             streaks.insert(piece, Streak { first: first.unwrap_or(now), last: now, error });
             if let (None, Some(piece)) = (first, piece) {
-                tokio::spawn(self.clone().let_lapse(duty, piece, now));
+                tasks::spawn(self.clone().let_lapse(duty, piece, now));
             }
         }
         if first.is_some_and(|first| now - first >= OUTAGE_MAX) {

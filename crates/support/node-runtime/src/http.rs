@@ -95,8 +95,8 @@ pub async fn serve_within(
     let (router, limiter) = (router.with_state(()), Limiter::within(limits));
     let credentials = Arc::new(credentials.into());
     let mut upkeep = JoinSet::new();
-    upkeep.spawn(limiter.clone().keep_sampling());
-    upkeep.extend(credentials.certificate.clone().map(Certificate::keep_fresh));
+    upkeep.spawn(tasks::watched(limiter.clone().keep_sampling()));
+    upkeep.extend(credentials.certificate.clone().map(|it| tasks::watched(it.keep_fresh())));
     // The one spare place is for the newcomer that another connection is dropped for.
     let places = Arc::new(Semaphore::new(most + 1));
     let connections = GracefulShutdown::new();
@@ -116,6 +116,7 @@ pub async fn serve_within(
                     drain: connections.watcher(),
                 };
                 let serving = Box::pin(connection.open(stream, from));
+                #[allow(clippy::disallowed_methods, reason = "its caller sees the connection end")]
                 tokio::spawn(async move {
                     if let Some(Err(error)) = caller.attend(serving).await {
                         tracing::debug!(%error, "a connection ended badly");

@@ -2,6 +2,7 @@
 //!
 //! A role [loads](config::load) its configuration, [starts](logs::init) its logs, reads its
 //! [`Secret`], and [`run`]s a future that [`serve`]s its routes beside its [`Monitor`]'s.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod alarm;
 pub mod config;
@@ -37,6 +38,7 @@ pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_i
 pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::{Certificate, Credentials, ProvenKey};
+pub use tasks::{spawn, watched};
 pub use topics::{Subscription, Topics};
 pub use unreported::Unreported;
 pub use watchdog::{OUTAGE_MAX, Watchdog};

@@ -158,20 +158,30 @@ impl Monitor {
 
     /// What `/health` would say now.
     pub fn health(&self) -> Health {
+        self.note_crash();
         self.health.lock().clone()
     }
 
     /// The routes `/health` and `/metrics`, to merge with the role's own.
     pub fn router(&self) -> Router {
-        let (monitor, metrics) = (self.clone(), self.metrics.clone());
+        let (monitor, measured) = (self.clone(), self.clone());
         let health = async move || {
             let health = monitor.health();
             let is_well = health.problems().is_empty();
             let status = if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
             (status, Json(health))
         };
-        let metrics = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.encode());
+        let metrics = async move || {
+            measured.note_crash();
+            ([(header::CONTENT_TYPE, OPEN_METRICS)], measured.metrics.encode())
+        };
         Router::new().route("/health", get(health)).route("/metrics", get(metrics))
+    }
+
+    fn note_crash(&self) {
+        if let Some(origin) = tasks::first_crash() {
+            self.set(Alarm::TaskCrashed, "unnamed", Some(format!("a task from {origin} panicked")));
+        }
     }
 
     fn forget_failures(&self) {

@@ -42,7 +42,7 @@ pub fn shutdown_on_signal() -> anyhow::Result<Shutdown> {
     let mut terminate = signal(SignalKind::terminate()).context("can't listen for SIGTERM")?;
     let shutdown = Shutdown::new();
     let trigger = shutdown.clone();
-    tokio::spawn(async move {
+    tasks::spawn(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}

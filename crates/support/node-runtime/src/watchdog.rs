@@ -27,6 +27,7 @@ impl Monitor {
     }
 
     /// Spawns a task, and raises an alarm if it panics.
+    #[allow(clippy::disallowed_methods, reason = "it watches the task itself, by name")]
     pub fn spawn(&self, name: &'static str, task: impl Future<Output: Send> + Send + 'static) {
         let (monitor, task) = (self.clone(), tokio::spawn(task));
         tokio::spawn(async move {

@@ -3,6 +3,7 @@
 //! A page needs three things from the one origin that it may talk to: [`site`] (its files, the
 //! network file and a way to Keelchain), Quay's API, and the [`overview`] for its public page.
 //! A relay has the last two itself. `ferry web` and a devnet get them through a [`gateway()`].
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod command;
 mod files;

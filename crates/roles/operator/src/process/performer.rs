@@ -103,7 +103,7 @@ impl Performer {
         match duty {
             Duty::Request(action) => {
                 shared.pending.lock().push(action.clone());
-                tokio::spawn(async move { shared.request(action).await });
+                node_runtime::spawn(async move { shared.request(action).await });
             }
             Duty::Send(transactions) => {
                 let piece = first_input(&transactions);
@@ -141,7 +141,7 @@ impl Performer {
     ) {
         let Ok(place) = self.0.sends.clone().try_acquire_owned() else { return };
         let shared = self.0.clone();
-        tokio::spawn(async move {
+        node_runtime::spawn(async move {
             match send.await {
                 Ok(Attempt::Skipped) => {}
                 Ok(Attempt::Made) => _ = shared.monitor.note_attempt(duty, piece, anyhow::Ok(())),

@@ -63,7 +63,7 @@ impl Exchange {
             let resolver = self.resolvers.lock().entry(peer).or_default().clone();
             let http = tls::client().dns_resolver(resolver).timeout(CALL_TIMEOUT).build()?;
             let (heard, mut is_wanting) = (self.heard.clone(), self.is_wanting.subscribe());
-            readers.spawn(async move {
+            readers.spawn(node_runtime::watched(async move {
                 while is_wanting.wait_for(|is_wanting| *is_wanting).await.is_ok() {
                     match fetch(http.get(url.clone())).await {
                         Ok(shares) => _ = heard.lock().insert(peer, shares),
@@ -71,7 +71,7 @@ impl Exchange {
                     }
                     tokio::time::sleep(PAUSE).await;
                 }
-            });
+            }));
         }
         Ok(readers)
     }

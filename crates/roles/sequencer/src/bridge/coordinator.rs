@@ -50,7 +50,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
                 let is_signed = Arc::new(AtomicBool::new(false));
                 let signing = plan::sign(bridge.clone(), lag_grace.clone(), id, head.clone());
                 let task = coordinate(bridge.clone(), id, signing, is_signed.clone());
-                Task { handle: tokio::spawn(task).abort_handle(), is_signed }
+                Task { handle: node_runtime::spawn(task).abort_handle(), is_signed }
             });
         }
     }

@@ -147,7 +147,7 @@ impl Bridge {
         for other in head.state().sequencers().filter(|seat| *seat != self.index) {
             let (peers, height) = (self.peers.clone(), least_height(head));
             let other = Member::Sequencer(other);
-            tokio::spawn(async move { peers.call(other, height, Call::Alert).await });
+            node_runtime::spawn(async move { peers.call(other, height, Call::Alert).await });
         }
     }
 

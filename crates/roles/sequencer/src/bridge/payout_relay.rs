@@ -63,7 +63,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
             let is_done =
                 |trip: &Trip| !trip.task.is_finished() || (&trip.load, trip.at) == (&load, at);
             if !trips.get(&load.batch).is_some_and(is_done) {
-                let task = tokio::spawn(carry(bridge.clone(), head.clone(), load.clone()));
+                let task = node_runtime::spawn(carry(bridge.clone(), head.clone(), load.clone()));
                 trips.insert(load.batch, Trip { load, at, task });
             }
         }

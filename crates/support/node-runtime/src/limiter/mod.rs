@@ -435,6 +435,7 @@ impl Caller {
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Caller {
     fn execute(&self, call: F) {
         if !self.line.hung_up.is_cancelled() {
+            #[allow(clippy::disallowed_methods, reason = "its caller sees the call fail")]
             tokio::spawn(call);
         }
     }

@@ -86,7 +86,7 @@ impl Passage {
     ) -> anyhow::Result<Response> {
         let shared = if checked.has_scan { &self.scans } else { &self.requests }.clone();
         let places = (Job::Keelchain.place().await, shared.acquire_owned().await);
-        tokio::spawn(async move { (self.ask(checked, index).await, places) }).await?.0
+        node_runtime::spawn(async move { (self.ask(checked, index).await, places) }).await?.0
     }
 
     async fn ask(&self, checked: Checked, index: Option<CoinIndex>) -> anyhow::Result<Response> {

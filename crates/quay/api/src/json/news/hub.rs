@@ -87,8 +87,8 @@ impl Slot {
             let latecomers = Semaphore::new(LATECOMERS_AT_ONCE);
             let hub = Arc::new(Hub { topics, view, pulse, coins, latecomers, has_payments });
             *slot = Arc::downgrade(&hub);
-            tokio::spawn(follow(slot.clone(), replica));
-            tokio::spawn(pulse_all(slot.clone()));
+            node_runtime::spawn(follow(slot.clone(), replica));
+            node_runtime::spawn(pulse_all(slot.clone()));
             hub
         };
         spawn_blocking(start).await.map_err(|error| ApiError::new(Code::Internal, error))
@@ -136,7 +136,8 @@ async fn follow(hub: Weak<Hub>, replica: Replica) {
         && let Some(hub) = hub.upgrade()
     {
         let head = heads.borrow_and_update().clone();
-        let _a_panic_is_logged = spawn_blocking(move || hub.advance(head)).await;
+        let advancing = spawn_blocking(move || hub.advance(head));
+        advancing.await.unwrap_or_else(|error| assert!(error.is_cancelled(), "{error}"));
         sleep(LOOK_GAP).await;
     }
 }
