@@ -18,3 +18,4 @@ Our guess had been that the answers, of 99 kB each, were built and not yet count
 
 A connection pays for what it holds: see [the price of a connection](../connection-prices.md), which also has the cost. The limit is still 256 MiB.
 The test has gained the worst order, in which all connect first, and two floods of [ST1](ST1-idle-connections.md)'s. On the old programs those three gave 228, 738 and 501 MiB, and the test failed. So did the test of prices.
+It has since passed [20 times in a row](../runs/growth.md).

@@ -9,3 +9,4 @@ The HTTP library's tables never shrink, and the limiter charged a flat 24 KiB. A
 [The price of a connection](../connection-prices.md) has the design, five more ways to do the same, the cost and the wrong guesses.
 
 Both tests were seen to fail first.
+In the case that showed it, the three nodes now grow by 57, 37 and 56 MiB.

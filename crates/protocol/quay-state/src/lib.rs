@@ -82,6 +82,6 @@ pub use state::{State, is_wallet_key, keys, neighbourhood};
 pub use subtrie::Subtrie;
 pub use table::{Entry, EntryError, Holder, Key, Table};
 pub use wallet_rows::{LayerLoader, LayerName, ShardLoader, StoredLayer, WalletRows};
-pub use work::Share;
+pub use work::{Share, Urgent};
 pub use work_budget::WorkBudget;
 pub use writes::{Write, Writes};

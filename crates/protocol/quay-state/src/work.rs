@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::bridge::{BridgeAction, SweepPlan};
+use crate::bridge::{BridgeAction, SweepPlan, WithdrawalId};
 use crate::{Action, Request, SequencerIndex, State, WorkBudget};
 
 const TRANSFER_US: u64 = 800;
@@ -61,6 +61,34 @@ impl Share {
             Self::Transfers => 1,
             Self::Duties => 4,
             Self::Repeats => 14,
+        }
+    }
+}
+
+/// A request that someone's coins wait for. Each kind has room of its own at every node, so that no
+/// flood of another kind sheds it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgent {
+    /// A reclaim or a cancel.
+    Reclaim(WithdrawalId),
+    /// A report of a false claim. While there is one, anyone can make any number for nothing.
+    Report,
+}
+
+impl Urgent {
+    /// So many reclaims of one withdrawal may wait at a node. They are free, so its owner could
+    /// otherwise fill their room.
+    pub const COPIES_MAX: usize = 2;
+
+    /// Which `request` is, if either.
+    pub fn of(request: &Request) -> Option<Self> {
+        use BridgeAction::{Cancel, Reclaim, ReportClaim};
+        match request.action {
+            Action::Bridge(Reclaim { withdrawal, .. } | Cancel { withdrawal }) => {
+                Some(Self::Reclaim(withdrawal))
+            }
+            Action::Bridge(ReportClaim { .. }) => Some(Self::Report),
+            _ => None,
         }
     }
 }

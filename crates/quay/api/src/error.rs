@@ -35,7 +35,9 @@ impl IntoResponse for ApiError {
             Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Code::WireVersion => StatusCode::NOT_ACCEPTABLE,
         };
-        (status, Json(self.0)).into_response()
+        let retry =
+            (status == StatusCode::TOO_MANY_REQUESTS).then_some([(header::RETRY_AFTER, "1")]);
+        (status, retry, Json(self.0)).into_response()
     }
 }
 

@@ -4,7 +4,7 @@
 //! liar speak through every honest relay, and checking here keeps floods of bad requests away from
 //! consensus.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +14,13 @@ use node_runtime::retry;
 use parking_lot::Mutex;
 use quay_api::{Sink, TurnedAway};
 use quay_client::{Client, Error};
-use quay_state::{Rejection, Request, RequestId};
+use quay_state::bridge::WithdrawalId;
+use quay_state::{Rejection, Request, RequestId, Share, Urgent};
 use replica::Replica;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// The memory that requests on their way upstream may take.
-const BUDGET_BYTES: usize = 16 << 20;
-/// What each costs besides its own size: a task, and its copies in the client.
+/// What a request on its way upstream costs besides its own size: a task, and its copies in the client.
 const OVERHEAD_BYTES: usize = 1024;
 const MAX_SIGNATURE_JOBS: usize = 2;
 const SCREEN_EVERY: Duration = Duration::from_millis(500);
@@ -33,34 +32,100 @@ const OFFERED_FOR: Duration = Duration::from_secs(10);
 pub struct Forwarder {
     replica: Replica,
     upstream: Client,
-    budget: Arc<Semaphore>,
-    /// The requests that are being forwarded. One that its sender repeats is passed on only once,
-    /// since forwarding retries by itself.
-    on_their_way: Arc<Mutex<HashSet<RequestId>>>,
+    on_their_way: Arc<Mutex<OnTheirWay>>,
     signature_jobs: Arc<Semaphore>,
+}
+
+/// A kind of request that has memory of its own, so that a flood can crowd out only its own kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Room {
+    Reclaims,
+    Reports,
+    Others(Share),
+}
+
+/// The requests that are being forwarded.
+#[derive(Default)]
+struct OnTheirWay {
+    ids: HashSet<RequestId>,
+    used_bytes: BTreeMap<Room, usize>,
+    reclaims: BTreeMap<WithdrawalId, usize>,
+}
+
+impl Room {
+    fn of(request: &Request) -> Self {
+        match Urgent::of(request) {
+            Some(Urgent::Reclaim(_)) => Self::Reclaims,
+            Some(Urgent::Report) => Self::Reports,
+            None => Self::Others(request.work_us().0),
+        }
+    }
+
+    fn size_bytes(self) -> usize {
+        match self {
+            Self::Others(Share::Transfers | Share::Withdrawals) => 16 << 20,
+            Self::Others(Share::Addresses) => 8 << 20,
+            Self::Reclaims | Self::Reports | Self::Others(_) => 4 << 20,
+        }
+    }
+}
+
+impl OnTheirWay {
+    /// Says whether `request` is new. One that its sender repeats is passed on only once, since
+    /// forwarding retries by itself.
+    fn insert(&mut self, id: RequestId, request: &Request) -> Result<bool, TurnedAway> {
+        if self.ids.contains(&id) {
+            return Ok(false);
+        }
+        let room = Room::of(request);
+        let used_bytes = self.used_bytes.entry(room).or_default();
+        if *used_bytes + cost_bytes(request) > room.size_bytes() {
+            return Err(TurnedAway::Busy);
+        }
+        if let Some(Urgent::Reclaim(withdrawal)) = Urgent::of(request) {
+            let copies = self.reclaims.entry(withdrawal).or_default();
+            if *copies == Urgent::COPIES_MAX {
+                return Err(TurnedAway::Busy);
+            }
+            *copies += 1;
+        }
+        *used_bytes += cost_bytes(request);
+        Ok(self.ids.insert(id))
+    }
+
+    fn remove(&mut self, id: RequestId, request: &Request) {
+        self.ids.remove(&id);
+        *self.used_bytes.entry(Room::of(request)).or_default() -= cost_bytes(request);
+        if let Some(Urgent::Reclaim(withdrawal)) = Urgent::of(request)
+            && let Some(copies @ 2..) = self.reclaims.remove(&withdrawal)
+        {
+            self.reclaims.insert(withdrawal, copies - 1);
+        }
+    }
+}
+
+fn cost_bytes(request: &Request) -> usize {
+    request.size_bytes() + OVERHEAD_BYTES
 }
 
 impl Forwarder {
     /// Checks them against `replica`, and passes them to the nodes of `upstream`.
     pub fn new(replica: Replica, upstream: Client) -> Self {
-        let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
         let signature_jobs = Arc::new(Semaphore::new(MAX_SIGNATURE_JOBS));
-        Self { replica, upstream, budget, on_their_way: Arc::default(), signature_jobs }
+        Self { replica, upstream, on_their_way: Arc::default(), signature_jobs }
     }
 
     fn forward(&self, request: Request) -> Result<(), TurnedAway> {
         if let Err(rejection) = self.replica.head().state().screen(&request) {
             // A rejection tells the caller that this node has no copy that could still be
             // confirmed. So don't give one while it is forwarding such a copy.
-            let is_held = rejection.can_pass() && self.on_their_way.lock().contains(&request.id());
+            let is_held =
+                rejection.can_pass() && self.on_their_way.lock().ids.contains(&request.id());
             return if is_held { Ok(()) } else { Err(TurnedAway::Rejected(rejection)) };
         }
-        let cost_bytes = (request.size_bytes() + OVERHEAD_BYTES) as u32;
-        let share =
-            self.budget.clone().try_acquire_many_owned(cost_bytes).map_err(|_| TurnedAway::Busy)?;
         let (id, upstream, on_their_way) =
             (request.id(), self.upstream.clone(), self.on_their_way.clone());
-        if !on_their_way.lock().insert(id) {
+        if !on_their_way.lock().insert(id, &request)? {
             return Ok(());
         }
         let replica = self.replica.clone();
@@ -72,8 +137,7 @@ impl Forwarder {
                 },
                 () = until_rejected(&replica, &request) => {}
             }
-            on_their_way.lock().remove(&id);
-            drop(share);
+            on_their_way.lock().remove(id, &request);
         });
         Ok(())
     }
@@ -123,5 +187,30 @@ impl Sink for Forwarder {
             };
             requests.into_iter().zip(signed).map(verdict).collect()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::bridge::BridgeAction;
+    use quay_state::{AccountKey, Action, Amount, NetworkId, Nonce};
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_transfers_or_of_one_owners_cancels_leaves_room_for_another_cancel() {
+        let key = AccountKey::from_seed([1; 32]);
+        let sign = |action| key.sign(NetworkId([0; 32]), Nonce(0), Amount::ZERO, action);
+        let cancel = |id| sign(BridgeAction::Cancel { withdrawal: WithdrawalId(id) }.into());
+        let transfer = sign(Action::transfer(key.id(), Amount::ONE_SAT));
+        for (flood, refusal) in [(transfer, TurnedAway::Busy), (cancel(0), TurnedAway::Busy)] {
+            let mut held = OnTheirWay::default();
+            let mut copies = (0..).map(|nonce| Request { nonce: Nonce(nonce), ..flood.clone() });
+            assert_eq!(copies.find_map(|it| held.insert(it.id(), &it).err()), Some(refusal));
+            assert_eq!(held.insert(flood.id(), &flood), Ok(false), "a repeat needs no room");
+            assert_eq!(held.insert(cancel(1).id(), &cancel(1)), Ok(true));
+            held.remove(flood.id(), &flood);
+            assert_eq!(held.insert(flood.id(), &flood), Ok(true));
+        }
     }
 }

@@ -119,8 +119,8 @@ impl Intake {
             }
             if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request)) {
                 results[position] = Err(TurnedAway::Rejected(rejection));
-            } else if !pool.has_room(origin, &request, head.state()) {
-                results[position] = Err(TurnedAway::Busy);
+            } else if let Err(reason) = pool.check_room(origin, &request, head.state()) {
+                results[position] = Err(busy(reason));
             } else {
                 places.push((position, origin));
                 unchecked.push(request);

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::Shutdown;
 use crate::limiter::{Caller, HEAD_BYTES_MAX, Limiter, Limits, Meter, STREAMS_A_CONNECTION_MAX};
-use crate::secure::{Certificate, Credentials, ProvenKey, TLS_BYTES, needs_handshake};
+use crate::secure::{Credentials, ProvenKey, TLS_BYTES, needs_handshake};
 
 /// Room for a member's connections, and as many files and calls of the node's own.
 pub const OPEN_FILES_WANTED: u64 = 2 * Limits::MEMBER.connections as u64;

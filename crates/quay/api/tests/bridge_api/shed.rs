@@ -46,3 +46,21 @@ async fn a_wallet_sends_a_shed_opening_again() {
     let address = bridge.address(world.state.roster_id(), world.terms()).await.unwrap();
     bridge.set_fast(&signer, &address, false).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_with_no_room_says_when_to_try_again() {
+    use quay_client::wire::{Call, Submit};
+    let mut served = Served::new();
+    served.catch_up().await;
+    let (network, key) = (served.replica.network(), By::User.key());
+    let action = quay_state::Action::transfer(key.id(), network.fee);
+    let request = key.sign(network.id, Nonce(1_000), network.fee, action);
+    let (url, http) = (serve(served.router.clone()), tls::client().build().unwrap());
+    let json = http.post(format!("{url}/v1/requests")).json(&request);
+    let body = quay_state::codec::encode(&Submit::new(<_>::default(), vec![request]));
+    for call in [json, http.post(format!("{url}{}", Submit::PATH)).body(body)] {
+        let answer = call.send().await.unwrap();
+        assert_eq!(answer.status(), 429);
+        assert_eq!(answer.headers()["retry-after"], "1");
+    }
+}

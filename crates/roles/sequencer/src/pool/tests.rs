@@ -5,14 +5,14 @@ use consensus::Seat;
 use quay_state::{
     AccountKey, Action, Amount, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight, Request,
     Rules, SequencerIndex, Slot, State,
-    bridge::{LotId, OperatorStatus},
+    bridge::{BridgeAction, LotId, OperatorStatus},
 };
 use testkit::world::{By, Size, World, coins};
 use tx_graph::OperatorId;
 
 use super::{
-    BRIDGE_WORK_FIRST, BridgeAction, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling, Pool, Source,
-    Unpooled, cost_bytes,
+    BRIDGE_WORK_FIRST, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling, Pool, Source, Unpooled,
+    cost_bytes,
 };
 
 pub(super) const FEE: Amount = Amount::from_sat(10);
