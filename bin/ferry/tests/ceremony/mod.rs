@@ -2,6 +2,7 @@
 //! cards and the deed pass between them.
 
 pub mod party;
+mod passwords;
 mod secure;
 mod shipped;
 

@@ -15,7 +15,7 @@ pub(crate) const DATA_FOLDER: &str = "data";
 pub(crate) struct Site {
     pub key_file: PathBuf,
     pub veto_key_file: Option<PathBuf>,
-    pub keelchain_url: String,
+    pub keelchain_url: keel_client::NodeUrls,
     pub bind: IpAddr,
 }
 

@@ -105,7 +105,10 @@ pub(crate) struct Agreement {
 impl Agreement {
     pub const LAG_BLOCKS_MAX: i64 = node_runtime::KEELCHAIN_LAG_BLOCKS_MAX as i64;
 
-    pub async fn find(url: &str, known: &Keelchain) -> anyhow::Result<Self> {
+    pub async fn find(
+        url: impl Into<keel_client::NodeUrls>,
+        known: &Keelchain,
+    ) -> anyhow::Result<Self> {
         let node = keel_client::Client::new(url).with_timeout(crate::PATIENCE);
         let (tip, buried) = tokio::try_join!(node.tip(), node.block_at(known.buried.height.0))?;
         Ok(Self {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use node_runtime::Health;
 use reqwest::dns::{Name, Resolve, Resolving};
 use serde::de::DeserializeOwned;
@@ -47,18 +47,14 @@ impl Caller {
     ) -> anyhow::Result<Answer<T>> {
         let sent = SystemTime::now();
         let response = self.0.get(format!("{}{path}", url.trim_end_matches('/'))).send().await;
-        let mut response =
+        let response =
             response.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))?;
         let date = response.headers().get(reqwest::header::DATE);
         let date = date.and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
         let clock_ahead_ms = date.map(|date| clock_ahead_ms(date, sent, SystemTime::now()));
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await? {
-            body.extend_from_slice(&chunk);
-            ensure!(body.len() <= BODY_BYTES_MAX, "its answer is too long");
-        }
-        let body = serde_json::from_slice(&body);
-        let body = body.map_err(|_| anyhow!("it answers {}, and not as a node", response.status()));
+        let status = response.status();
+        let body = serde_json::from_slice(&tls::read_at_most(response, BODY_BYTES_MAX).await?);
+        let body = body.map_err(|_| anyhow!("it answers {status}, and not as a node"));
         Ok(Answer { body: body?, clock_ahead_ms })
     }
 }

@@ -47,11 +47,10 @@ struct FoundActivity {
 }
 
 impl Client {
-    /// Connects on first use. `urls` is one URL, or several with commas between them, the preferred
-    /// one first. Each may be just a host and a port.
-    pub fn new(urls: impl ToString) -> Self {
+    /// Connects on first use.
+    pub fn new(urls: impl Into<crate::NodeUrls>) -> Self {
         Self {
-            transport: Transport::new(urls.to_string(), DEFAULT_TIMEOUT),
+            transport: Transport::new(urls.into(), DEFAULT_TIMEOUT),
             normal_fee_rate: NORMAL_FEE_RATE,
         }
     }
@@ -64,7 +63,8 @@ impl Client {
     /// Logs in with this cookie file, and not with the one that the environment names.
     pub fn with_cookie_file(mut self, file: PathBuf) -> Self {
         let mut all = self.transport.nodes.all.clone();
-        all.iter_mut().for_each(|node| node.cookie = Cookie::new(&node.url, Some(file.clone())));
+        all.iter_mut()
+            .for_each(|node| node.cookie = Cookie::new(&node.url.with_login(), Some(file.clone())));
         self.transport.nodes = Nodes::new(all);
         self
     }
@@ -86,9 +86,9 @@ impl Client {
         self.transport.timeout
     }
 
-    /// A client for answers of any size, from a node of one's own. It gives a call up only once the
-    /// node has been silent for the timeout, doubled for each of the caller's `failures` so far,
-    /// since a large answer also takes long to begin.
+    /// A client for large answers. It gives a call up only if the answer comes at under a kilobyte a
+    /// second, or the node is silent for the timeout. That is doubled for each of the caller's
+    /// `failures` so far, since a large answer also takes long to begin.
     pub fn patient(&self, failures: u32) -> Self {
         let timeout = self.timeout().saturating_mul(1 << failures.min(DOUBLINGS_MAX));
         let mut patient = self.clone().with_timeout(timeout);

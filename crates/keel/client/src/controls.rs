@@ -106,7 +106,7 @@ pub struct Controls {
 impl Controls {
     /// Connects on first use. `url` may be just a host and a port.
     pub fn new(url: impl ToString) -> Self {
-        Self { transport: Transport::new(url.to_string(), TIMEOUT) }
+        Self { transport: Transport::new(url.to_string().into(), TIMEOUT) }
     }
 
     /// Pays all of these outputs or none, and returns where each is. They wait in the mempool, in

@@ -1,17 +1,20 @@
 //! Posting JSON to one node.
 
 use crate::login::COOKIE_VARIABLE;
-use crate::{Cookie, Error};
+use crate::{Cookie, Error, NodeUrls};
 use reqwest::{RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
+use tokio::time::Instant;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each byte of an answer earns it this much more time, so that a trickle can't last for ever.
+const TIME_A_BYTE: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone)]
 pub(crate) struct Endpoint {
     http: reqwest::Client,
-    pub url: String,
+    pub url: NodeUrls,
     pub cookie: Cookie,
 }
 
@@ -21,31 +24,30 @@ pub(crate) struct Limit {
     pub time: Duration,
     /// Whether `time` bounds each silence, and not the whole call.
     pub is_of_silence: bool,
-}
-
-/// The URLs in a list that has commas between them. There is at least one.
-pub fn split_urls(urls: &str) -> impl Iterator<Item = &str> {
-    urls.trim().trim_end_matches(',').split(',').map(str::trim)
+    pub bytes_max: usize,
 }
 
 impl Endpoint {
-    pub fn list(urls: &str) -> Vec<Self> {
+    pub fn list(urls: &NodeUrls) -> Vec<Self> {
         let builder = tls::client().connect_timeout(CONNECT_TIMEOUT);
         let http = builder.build().expect("its TLS is already set up");
-        let endpoint = |url: &str| {
-            let url = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
-            Self { http: http.clone(), cookie: Cookie::from_environment(&url), url }
+        let endpoint = |url: NodeUrls| Self {
+            http: http.clone(),
+            cookie: Cookie::from_environment(&url.with_login()),
+            url,
         };
-        split_urls(urls).map(endpoint).collect()
+        urls.each().into_iter().map(endpoint).collect()
     }
 
     /// Its URL without the password.
     pub fn origin(&self) -> String {
-        Url::parse(&self.url).map(|it| it.origin().ascii_serialization()).unwrap_or_default()
+        Url::parse(&self.url.with_login())
+            .map(|it| it.origin().ascii_serialization())
+            .unwrap_or_default()
     }
 
     pub fn request(&self) -> Result<RequestBuilder, Error> {
-        self.cookie.add_to(self.http.post(&self.url))
+        self.cookie.add_to(self.http.post(self.url.with_login()))
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -67,11 +69,17 @@ impl Endpoint {
                  set {COOKIE_VARIABLE}"
             )));
         }
-        let mut chunks = Vec::new();
+        let (mut answer, began) = (Vec::new(), Instant::now());
         while let Some(chunk) = within(limit.time, response.chunk()).await? {
-            chunks.push(chunk);
+            if answer.len() + chunk.len() > limit.bytes_max {
+                return Err(Error::Malformed(format!("it is over {} bytes", limit.bytes_max)));
+            }
+            answer.extend_from_slice(&chunk);
+            if began.elapsed() > limit.time.saturating_add(TIME_A_BYTE * answer.len() as u32) {
+                return Err(Error::Unreachable("its answer comes too slowly".to_owned()));
+            }
         }
-        serde_json::from_slice(&chunks.concat())
+        serde_json::from_slice(&answer)
             .map_err(|error| Error::Malformed(format!("{status}: {error}")))
     }
 }

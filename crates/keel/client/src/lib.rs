@@ -2,6 +2,7 @@
 //!
 //! [`Client`] and [`Follower`] use only calls that Bitcoin Core has too. [`Controls`] drives the
 //! simulation, and is for tests alone.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod branch;
 mod client;
@@ -16,11 +17,11 @@ mod nodes;
 mod submit;
 mod transport;
 mod types;
+mod urls;
 
 pub use branch::Branch;
 pub use client::Client;
 pub use controls::{BestChainTimes, Controls, Link, MiningPace, Quirks, Reorg, Reorged};
-pub use endpoint::split_urls;
 pub use error::{Error, Refusal, faults};
 pub use follower::{Connected, Event, Follower, Mode};
 pub use handoff::{BlockGiver, BlockTaker};
@@ -29,6 +30,7 @@ pub use mempool::Glance;
 pub use types::{
     Activity, Coin, HeaderInfo, Located, MempoolEntry, RpcBlockId, Scan, Spender, Unspent,
 };
+pub use urls::NodeUrls;
 
 /// The network of Keelchain's addresses.
 pub const NETWORK: bitcoin::Network = bitcoin::Network::Regtest;

@@ -12,7 +12,8 @@ use tokio::time::Instant;
 /// How often the nodes' heights are compared, and so how long one may lack a block that another has.
 const COMPARISON_GAP: Duration = Duration::from_millis(500);
 /// A node that takes longer than this to give its height counts as silent.
-const HEIGHT_LIMIT: Limit = Limit { time: Duration::from_secs(2), is_of_silence: false };
+const HEIGHT_LIMIT: Limit =
+    Limit { time: Duration::from_secs(2), is_of_silence: false, bytes_max: 4 << 10 };
 /// A healthy node may be this far behind another.
 const LAG_BLOCKS_MAX: u32 = 2;
 /// How long a silent node's last height rules out the others. It may have been false, or of a branch
@@ -47,7 +48,7 @@ impl Nodes {
     /// The choice as it changes. The first call starts the comparisons, which end with the client.
     pub fn choice(self: &Arc<Self>) -> watch::Receiver<usize> {
         if self.are_several() {
-            self.comparing.call_once(|| drop(tokio::spawn(keep_comparing(Arc::downgrade(self)))));
+            self.comparing.call_once(|| drop(tasks::spawn(keep_comparing(Arc::downgrade(self)))));
         }
         self.chosen.subscribe()
     }

@@ -1,8 +1,8 @@
 //! JSON-RPC 2.0 over HTTP.
 
-use crate::Error;
 use crate::endpoint::{Endpoint, Limit};
 use crate::nodes::Nodes;
+use crate::{Error, NodeUrls};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
@@ -11,6 +11,13 @@ use std::time::Duration;
 
 /// Half of what Keelchain takes in one request.
 const MAX_BATCH_CALLS: usize = 10_000;
+/// The longest answer to most calls. It is four times the largest block in hexadecimal.
+const ANSWER_BYTES_MAX: usize = 32 << 20;
+/// Strangers can make the answers to these calls long, by sending many coins or transactions.
+const LISTS: [&str; 5] =
+    ["scantxoutset", "getdescriptoractivity", "getrawmempool", "getrawtransaction", "history"];
+/// The longest answer to those: over a million coins.
+const LIST_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Transport {
@@ -37,7 +44,7 @@ struct Fault {
 }
 
 impl Transport {
-    pub fn new(urls: String, timeout: Duration) -> Self {
+    pub fn new(urls: NodeUrls, timeout: Duration) -> Self {
         Self { nodes: Nodes::new(Endpoint::list(&urls)), timeout, is_patient: false }
     }
 
@@ -52,7 +59,9 @@ impl Transport {
         params: Value,
         wait: Duration,
     ) -> Result<T, Error> {
-        self.post::<Reply<T>>(&request(0, method, params), wait).await?.into_result()
+        self.post::<Reply<T>>(&request(0, method, params), wait, bytes_max(method))
+            .await?
+            .into_result()
     }
 
     /// One method called many times, in few round trips. The answers keep the calls' order.
@@ -69,11 +78,12 @@ impl Transport {
         &self,
         calls: Vec<(&str, Value)>,
     ) -> Result<Vec<Result<T, Error>>, Error> {
+        let most = calls.iter().map(|(method, _)| bytes_max(method)).max().unwrap_or(0);
         let calls = calls.into_iter().enumerate().map(|(id, call)| request(id, call.0, call.1));
         let calls = Vec::from_iter(calls);
         let mut replies: Vec<Reply<T>> = Vec::with_capacity(calls.len());
         for chunk in calls.chunks(MAX_BATCH_CALLS) {
-            replies.extend(self.post::<Vec<_>>(&chunk, Duration::ZERO).await?);
+            replies.extend(self.post::<Vec<_>>(&chunk, Duration::ZERO, most).await?);
         }
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
@@ -87,9 +97,13 @@ impl Transport {
         &self,
         body: &(impl serde::Serialize + Sync),
         wait: Duration,
+        bytes_max: usize,
     ) -> Result<T, Error> {
-        let limit =
-            Limit { time: self.timeout.saturating_add(wait), is_of_silence: self.is_patient };
+        let limit = Limit {
+            time: self.timeout.saturating_add(wait),
+            is_of_silence: self.is_patient,
+            bytes_max,
+        };
         let mut choice = self.nodes.choice();
         loop {
             let chosen = *choice.borrow_and_update();
@@ -138,6 +152,10 @@ impl<T: DeserializeOwned> Reply<T> {
 
 fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
     T::deserialize(from).map(Some)
+}
+
+fn bytes_max(method: &str) -> usize {
+    if LISTS.contains(&method) { LIST_BYTES_MAX } else { ANSWER_BYTES_MAX }
 }
 
 fn request(id: usize, method: &str, params: Value) -> Value {

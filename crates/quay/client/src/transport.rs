@@ -40,7 +40,10 @@ impl Transport {
     ) -> Result<Self, Error> {
         let parse = |url: &str| match Url::parse(url) {
             Ok(parsed) if params::after_scheme(url).is_some() => Ok(parsed),
-            _ => Err(Error::Setup(format!("`{url}` is not an http:// or https:// address"))),
+            _ => Err(Error::Setup(format!(
+                "`{}` is not an http:// or https:// address",
+                tls::without_login(url)
+            ))),
         };
         let urls: Vec<_> =
             urls.into_iter().map(|url| parse(url.as_ref())).collect::<Result<_, _>>()?;

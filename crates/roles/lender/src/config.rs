@@ -38,7 +38,7 @@ pub struct Config {
     #[serde(default)]
     pub console_listen: Option<SocketAddr>,
     /// Its own Keelchain node.
-    pub keelchain_url: String,
+    pub keelchain_url: keel_client::NodeUrls,
     /// Sequencers or relays. None of them is trusted.
     pub quay_urls: Vec<String>,
     /// How much it risks.

@@ -51,7 +51,7 @@ pub struct Config {
     #[serde(default)]
     pub console_listen: Option<SocketAddr>,
     /// Its Keelchain node's RPC URL.
-    pub keelchain: String,
+    pub keelchain: keel_client::NodeUrls,
     /// Each sequencer's API URL, in the order of the genesis.
     pub sequencers: Vec<String>,
     /// Each founding operator's API URL, by id. A node doesn't start without them, since Quay knows

@@ -5,6 +5,7 @@
 //! [`Duty`]s come out. It works them out afresh each time, so its key and its configuration are all
 //! that it needs after a crash. Its [`Vetoer`] sends Vetoes, independently of the rest. [`run`]
 //! joins both to the network.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod bookkeeping;
 pub mod cli;

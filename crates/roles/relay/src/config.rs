@@ -32,7 +32,7 @@ pub struct Config {
     /// Users then need only a browser, a gain that has no figure. It is unset by default because
     /// strangers' calls then reach that node, and users must trust this site for the app's code.
     /// Set it, with `tls`, on a relay that is meant for them. See `journal/web-app.md`.
-    pub keelchain_url: Option<String>,
+    pub keelchain_url: Option<keel_client::NodeUrls>,
     /// Whether it keeps the history, and every finished crossing with its proof.
     ///
     /// Unless this is false it does, since Quay forgets a crossing two hours after it ends. That takes

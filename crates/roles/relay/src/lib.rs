@@ -57,14 +57,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     if let Some(url) = config.keelchain_url.clone() {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
-        let (overview, refreshing) = web::overview::start(replica.clone(), &url, monitor.clone());
+        let (overview, refreshing) = web::overview::start(replica.clone(), url.clone(), monitor.clone());
         monitor.spawn("the overview", shutdown.clone().run_until_cancelled_owned(refreshing));
         let known = follower::keelchain_known(replica.clone());
         let watching = monitor.clone().watch_keelchain(keel_client::Client::new(&url), known);
         monitor.spawn("checking Keelchain", shutdown.clone().run_until_cancelled_owned(watching));
         coins = Some(index_coins(&url, &config, &monitor, &shutdown));
-        let public = Public::new(network, head.state(), Vec::new(), url);
-        (documented, site) = (overview, web::site(public));
+        let public = Public::new(network, head.state(), Vec::new(), url.without_logins());
+        (documented, site) = (overview, web::site_for(public, url));
     }
     let mut routes =
         quay_api::router_with(replica, sink, &monitor, index.clone(), documented).merge(site);
@@ -86,7 +86,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
 }
 
 /// Without its index the relay passes scans on to its node again, and `/health` says that it stopped.
-fn index_coins(url: &str, config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> CoinIndex {
+fn index_coins(
+    url: &keel_client::NodeUrls,
+    config: &Config,
+    monitor: &Monitor,
+    shutdown: &Shutdown,
+) -> CoinIndex {
     let index = CoinIndex::new(keel_client::Client::new(url));
     let coins_max = config.coins_max;
     let following = index.clone().follow(config.data_dir.join(COINS_FILE), coins_max);

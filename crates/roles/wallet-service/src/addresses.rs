@@ -20,6 +20,16 @@ use crate::{
 /// The most references in one call.
 pub(crate) const REFERENCES_MAX: u32 = 1_000;
 
+/// The account has all the addresses that it may, so asking again is no use.
+#[derive(Debug)]
+pub(crate) struct TooManyAddresses(pub u64);
+
+impl std::fmt::Display for TooManyAddresses {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Quay keeps {} of an account's addresses open at most", self.0)
+    }
+}
+
 pub(crate) struct AddressBook {
     bridge: Bridge,
     database: Database,
@@ -122,10 +132,7 @@ impl AddressBook {
         }
         let added = first..first + new.len() as u32;
         let most = self.bridge.settings().addresses_max / 2;
-        ensure!(
-            u64::from(added.end) <= most + 1,
-            "Quay keeps {most} of an account's addresses open at most"
-        );
+        ensure!(u64::from(added.end) <= most + 1, TooManyAddresses(most));
         let terms = self.terms(added.clone().collect()).await?;
         let rows = json(&Vec::from_iter(new.into_iter().zip(terms.iter().map(terms_id))));
         let insert =

@@ -12,6 +12,7 @@
 //! | `statement`, `reserves` | make documents that others can check |
 //! | `batch` | reads and writes spreadsheets |
 //! | `http`, `cli` | are the two ways in |
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod account;
 mod addresses;

@@ -26,7 +26,7 @@ pub struct Arguments {
     network: PathBuf,
     /// Your own Keelchain node [default: the one that the network file names]
     #[arg(long, value_name = "URL")]
-    keelchain: Option<String>,
+    keelchain: Option<keel_client::NodeUrls>,
     /// A key file, from `ferryd keys new`. It is needed only to collect bounties.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,

@@ -28,7 +28,7 @@ pub struct Config {
     /// Where `/health` and `/metrics` are served.
     pub listen: SocketAddr,
     /// A Keelchain node.
-    pub keelchain_url: String,
+    pub keelchain_url: keel_client::NodeUrls,
     /// Relays, operators or sequencers. None of them is trusted.
     pub quay_urls: Vec<String>,
     /// Keep only one in this many graphs, and fetch the rest when they are claimed. Above 1, the
@@ -49,7 +49,7 @@ pub struct Config {
 pub(crate) struct NetworkFile {
     pub(crate) network: Network,
     pub(crate) quay_urls: Vec<String>,
-    pub(crate) keelchain_url: String,
+    pub(crate) keelchain_url: keel_client::NodeUrls,
 }
 
 impl NetworkFile {

@@ -68,7 +68,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let (watching, _open_claims) = watcher.start(&monitor);
     let listener = node_runtime::listen(config.listen)?;
     let (keelchain, listen) = (&config.keelchain_url, config.listen);
-    tracing::info!(keelchain, %listen, "watcher started");
+    tracing::info!(?keelchain, %listen, "watcher started");
     tokio::select! {
         () = node_runtime::serve(listener, monitor.router(), shutdown) => Ok(()),
         stopped = watching => stopped,

@@ -4,14 +4,18 @@
 //! own. `https://` adds privacy, and protects what has no proof: the web app's code, an indexer's
 //! lists, and a Keelchain node's answers.
 
+mod answers;
 mod common;
+mod logins;
 pub mod member;
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+pub use answers::{Unread, read_at_most};
 use common::{client_with, provider};
+pub use logins::without_login;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{

@@ -12,6 +12,7 @@ mod http;
 mod keelchain;
 pub mod overview;
 mod policy;
+mod upstream;
 
 use axum::http::StatusCode;
 use axum::routing::get;
@@ -27,7 +28,13 @@ use network_file::Public;
 /// The app's files, `/network.json` and `/keelchain`. None of them waits for Quay, since a refund
 /// must work without it.
 pub fn site(public: Public) -> Router {
-    site_with(public, Vec::new(), Vec::new())
+    let node = public.keelchain_url.as_str().into();
+    site_for(public, node)
+}
+
+/// As [`site`], in front of this Keelchain node.
+pub fn site_for(public: Public, node: keel_client::NodeUrls) -> Router {
+    site_with(public, Vec::new(), Vec::new()).merge(keelchain(node))
 }
 
 /// The whole app, for a server that has no copy of Quay.
@@ -36,13 +43,15 @@ pub fn standalone(public: Public) -> Router {
         gateway::to_each(&[&public.quay_urls[..], &public.index_urls].concat());
     let indexers = paths.split_off(public.quay_urls.len());
     let unrouted = async || problem(StatusCode::NOT_FOUND, "not_found", "there is no such route");
-    let quay = gateway(public.quay_urls.clone()).merge(nodes);
+    let quay = gateway(public.quay_urls.clone())
+        .merge(nodes)
+        .layer(axum::middleware::from_fn(upstream::charge))
+        .merge(keelchain(&public.keelchain_url));
     quay.merge(site_with(public, paths, indexers)).fallback(unrouted)
 }
 
 /// The page is told only paths: the addresses of this node's own sources are nobody else's business.
 fn site_with(public: Public, quay_urls: Vec<String>, index_urls: Vec<String>) -> Router {
-    let keelchain = keelchain(&public.keelchain_url);
     let public = Public { quay_urls, index_urls, keelchain_url: keelchain::PATH.into(), ..public };
-    files().merge(keelchain).route("/network.json", get(async move || Json(public)))
+    files().route("/network.json", get(async move || Json(public)))
 }

@@ -161,7 +161,7 @@ pub fn passage() -> Target {
     let served = Arc::new(runtime.block_on(Served::start()));
     let (address, choices) = damaging_front(&runtime, &served);
     let (arguments, calls) = valid_calls(&served);
-    let router = web::keelchain(&format!("http://{address}"));
+    let router = web::keelchain(format!("http://{address}"));
     Box::new(move |tape| {
         let first = tape.pick(&calls);
         let valid = if tape.one_in(8) { json!([first, tape.pick(&calls)]) } else { first.clone() };

@@ -115,7 +115,7 @@ impl<'a> Layout<'a> {
             peer_listen: peers[&id],
             peers: others.map(peer).collect::<Result<_, _>>()?,
             bridge: Some(sequencer::bridge::Config {
-                keelchain_url: self.keelchain_url(id)?,
+                keelchain_url: self.keelchain_url(id)?.into(),
                 sequencer_urls: self.urls(id, &self.sequencers)?,
                 operator_urls: self.urls(id, &self.operators)?,
                 ..bridge
@@ -139,7 +139,7 @@ impl<'a> Layout<'a> {
             data_dir: DATA_FOLDER.into(),
             api_listen: self.api[&id],
             console_listen: Some(self.cluster.new_address_of(id)?),
-            keelchain: self.keelchain_url(id)?,
+            keelchain: self.keelchain_url(id)?.into(),
             sequencers: self.urls(id, &self.sequencers)?,
             operators: self.urls(id, &self.operators)?,
             ..shipped
@@ -157,7 +157,7 @@ impl<'a> Layout<'a> {
             data_dir: DATA_FOLDER.into(),
             listen: self.cluster.new_address_of(id)?,
             console_listen: Some(self.cluster.new_address_of(id)?),
-            keelchain_url: self.keelchain_url(id)?,
+            keelchain_url: self.keelchain_url(id)?.into(),
             quay_urls: self.urls(id, &self.sequencers)?,
             ..shipped
         };
@@ -178,7 +178,7 @@ impl<'a> Layout<'a> {
             network_file: shared(PUBLIC_FILE),
             data_dir: DATA_FOLDER.into(),
             listen: self.cluster.new_address_of(id)?,
-            keelchain_url: self.keelchain_url(id)?,
+            keelchain_url: self.keelchain_url(id)?.into(),
             quay_urls: self.urls(id, &sources.concat())?,
             mirror_one_in,
             ..shipped::watcher()?

@@ -136,7 +136,7 @@ pub fn add_relay(
         api_listen: cluster.new_address()?,
         upstream,
         index: Some(keelchain_url.is_some()),
-        keelchain_url,
+        keelchain_url: keelchain_url.map(Into::into),
         ..shipped::relay()?
     };
     cluster.add(id, config.api_listen, &Secret::generate(), &config)

@@ -27,7 +27,7 @@ pub struct Arguments {
     key: PathBuf,
     /// Your own Keelchain node's URL.
     #[arg(long, value_name = "URL")]
-    keelchain: String,
+    keelchain: keel_client::NodeUrls,
     /// Only where veto_operators is 1: your copy of the key file that all operators share.
     #[arg(long, value_name = "FILE")]
     veto_key: Option<PathBuf>,
@@ -94,8 +94,9 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();
     let public =
-        Public::new(genesis.network(), &genesis.state()?, quay_urls, without_login(&keelchain));
+        Public::new(genesis.network(), &genesis.state()?, quay_urls, keelchain.without_logins());
     let public = Public { index_urls: indexers, ..public };
+    let mode = if keelchain.has_login() { files::PRIVATE } else { files::PUBLIC };
     let site = Site {
         key_file: std::path::absolute(key)?,
         veto_key_file: veto_key.map(std::path::absolute).transpose()?,
@@ -120,7 +121,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     files::write(&dir.join(GENESIS_FILE), &genesis_file)?;
     files::write_json(&dir.join("network.json"), &public)?;
-    files::write(&config_file, config.as_bytes())?;
+    files::write_as(&config_file, config.as_bytes(), mode)?;
 
     show(&deed.genesis_spec)?;
     println!(
@@ -158,21 +159,4 @@ fn show(genesis_spec: &GenesisSpec) -> anyhow::Result<()> {
     }
     println!("\n{}", toml::to_string(&genesis_spec.terms)?);
     Ok(())
-}
-
-/// `network.json` is made to be handed round, so a node's `user:password@` stays out of it.
-fn without_login(url: &str) -> String {
-    let start = url.find("://").map_or(0, |at| at + "://".len());
-    let authority = url[start..].split('/').next().unwrap_or_default();
-    let host = authority.rfind('@').map_or(0, |at| at + 1);
-    [&url[..start], &url[start + host..]].concat()
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_password_stays_out_of_the_file() {
-        assert_eq!(super::without_login("http://ann:secret@node:8332/"), "http://node:8332/");
-        assert_eq!(super::without_login("https://relay/a@b"), "https://relay/a@b");
-    }
 }

@@ -28,7 +28,7 @@ pub struct Arguments {
     wallet: PathBuf,
     /// Your Keelchain node's URL.
     #[arg(long, value_name = "URL")]
-    keelchain: String,
+    keelchain: keel_client::NodeUrls,
     /// Change one of the bridge's settings from its default for 10-minute blocks, such as `lanes=8`.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,

@@ -26,7 +26,7 @@ pub(super) struct Sources {
     old: OldFiles,
     /// Your own Keelchain node's URL.
     #[arg(long, value_name = "URL")]
-    keelchain: String,
+    keelchain: keel_client::NodeUrls,
 }
 
 #[derive(clap::Args)]
@@ -57,7 +57,11 @@ impl Sources {
 }
 
 impl Review {
-    pub fn new(deed: FundedGenesis, old: &OldFiles, keelchain: &str) -> anyhow::Result<Self> {
+    pub fn new(
+        deed: FundedGenesis,
+        old: &OldFiles,
+        keelchain: &keel_client::NodeUrls,
+    ) -> anyhow::Result<Self> {
         let predecessor = deed.predecessor.clone().context("the deed replaces no bridge")?;
         let (old, network, blocks) =
             old.read()?.context("the deed replaces a bridge, so give --old-network and --state")?;

@@ -67,7 +67,7 @@ impl Peers {
             let keelchain_height = shown.and_then(serde_json::Value::as_u64);
             let clock_ahead_ms = health.ok().and_then(|answer| answer.clock_ahead_ms);
             Peer {
-                url: url.clone(),
+                url: tls::without_login(url),
                 standing,
                 is_subject,
                 seat,
@@ -211,7 +211,7 @@ pub(super) fn rules(state: &State, known: u32) -> Finding {
 }
 
 /// Says nothing of a node that doesn't answer, since [`keelchain`] does.
-pub(super) async fn indexes(url: &str) -> Option<Finding> {
+pub(super) async fn indexes(url: &keel_client::NodeUrls) -> Option<Finding> {
     const REMEDY: &str = "Start it with -txindex and -txospenderindex, and let it build them.";
     match keel_client::Client::new(url).with_timeout(crate::PATIENCE).missing_indexes().await {
         Ok(missing) if missing.is_empty() => {
@@ -226,12 +226,16 @@ pub(super) async fn indexes(url: &str) -> Option<Finding> {
     }
 }
 
-pub(super) async fn keelchain(url: &str, state: Option<&State>, height_elsewhere: u32) -> Finding {
+pub(super) async fn keelchain(
+    url: &keel_client::NodeUrls,
+    state: Option<&State>,
+    height_elsewhere: u32,
+) -> Finding {
     const SYNC: &str =
         "Let it sync. If it gets no further, it has no peers or is on another chain.";
     let silent = |error: anyhow::Error| {
         let remedy = "Start your Keelchain node, or correct its URL.";
-        Finding::failure(format!("can't use {url}: {error:#}"), remedy)
+        Finding::failure(format!("can't use {}: {error:#}", url.without_logins()), remedy)
     };
     let Some(state) = state else {
         let node = keel_client::Client::new(url).with_timeout(crate::PATIENCE);

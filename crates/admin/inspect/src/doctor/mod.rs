@@ -82,8 +82,8 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     if let Some(state) = &state {
         findings.add("rules", ledgers::rules(state, subject.known_rules));
     }
-    let urls = subject.keelchain_url.iter().flat_map(|urls| keel_client::split_urls(urls));
-    for (nth, url) in Vec::from_iter(urls).into_iter().enumerate() {
+    let urls = subject.keelchain_url.iter().flat_map(keel_client::NodeUrls::each);
+    for (nth, url) in Vec::from_iter(urls).iter().enumerate() {
         let name = if nth == 0 { "keelchain" } else { "spare" };
         findings.add(name, ledgers::keelchain(url, state.as_ref(), height_elsewhere).await);
         ledgers::indexes(url).await.into_iter().for_each(|it| findings.add("indexes", it));

@@ -114,7 +114,11 @@ fn bond(operator: &Operator, state: &State, source: Source) -> Finding {
     )
 }
 
-async fn float(url: &str, key: XOnlyPublicKey, state: &State) -> anyhow::Result<Finding> {
+async fn float(
+    url: &keel_client::NodeUrls,
+    key: XOnlyPublicKey,
+    state: &State,
+) -> anyhow::Result<Finding> {
     let wallet = KeyOutput::wallet(key);
     let address = Address::from_script(wallet.script_pubkey(), keel_client::NETWORK)?;
     let keelchain = keel_client::Client::new(url).with_timeout(crate::PATIENCE);

@@ -70,7 +70,7 @@ pub(crate) struct Subject {
     pub quay_urls: Vec<String>,
     /// Whom it asks for the sequencers of today, if none of those answers.
     pub handover_urls: Vec<String>,
-    pub keelchain_url: Option<String>,
+    pub keelchain_url: Option<keel_client::NodeUrls>,
     /// A member's addresses of the founding sequencers and operators.
     pub founder_urls: (Vec<String>, Vec<String>),
     /// The newest version of the rules that it would execute.

@@ -126,7 +126,7 @@ impl Seat {
 impl Node {
     pub fn new(health: anyhow::Result<Health>, url: String) -> Self {
         let answer = health.map_or_else(|error| Heard::Error(error.to_string()), Heard::Health);
-        Self { url, answer }
+        Self { url: tls::without_login(&url), answer }
     }
 
     /// One of the figures that it shows in `/health`.

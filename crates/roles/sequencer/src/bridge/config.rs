@@ -11,7 +11,7 @@ use tx_graph::OperatorId;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Its own Keelchain node, which it believes.
-    pub keelchain_url: String,
+    pub keelchain_url: keel_client::NodeUrls,
     /// Each sequencer's API, in the order of the genesis, its own included.
     pub sequencer_urls: Vec<String>,
     /// Each founding operator's API, by id. An address that an operator gives Quay overrides it.

@@ -91,7 +91,7 @@ impl Serve {
         let service = Service::new(account, addresses, sender);
         let routes = router(service.clone(), tokens);
         let serving =
-            tokio::spawn(node_runtime::serve_with(listener, certificate, routes, shutdown));
+            node_runtime::spawn(node_runtime::serve_with(listener, certificate, routes, shutdown));
         tokio::select! {
             never = service.work() => match never {},
             stopped = serving => Ok(stopped?),

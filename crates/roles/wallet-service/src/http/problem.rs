@@ -70,7 +70,8 @@ impl IntoResponse for Problem {
 
 impl From<anyhow::Error> for Problem {
     fn from(error: anyhow::Error) -> Self {
-        Self::new(Code::Unavailable, error)
+        let is_for_good = error.is::<crate::addresses::TooManyAddresses>();
+        Self::new(if is_for_good { Code::Invalid } else { Code::Unavailable }, error)
     }
 }
 
@@ -97,3 +98,15 @@ pub(super) struct Path<T>(pub T);
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Query), rejection(Problem))]
 pub(super) struct Query<T>(pub T);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_failure_that_can_pass_says_to_try_again() {
+        let status = |error: anyhow::Error| Problem::from(error).into_response().status();
+        assert_eq!(status(anyhow::anyhow!(crate::addresses::TooManyAddresses(250_000))), 422);
+        assert_eq!(status(anyhow::anyhow!("no node answers")), 503);
+    }
+}

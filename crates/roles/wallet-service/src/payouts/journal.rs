@@ -49,7 +49,7 @@ impl Journal {
     pub fn start(database: Database) -> Self {
         let (changes, mut queue) = mpsc::channel::<Change>(CHANGES_A_COMMIT_MAX);
         let own = database.clone();
-        tokio::spawn(async move {
+        node_runtime::spawn(async move {
             let mut group = Vec::new();
             while queue.recv_many(&mut group, CHANGES_A_COMMIT_MAX).await > 0 {
                 let keys = Vec::from_iter(group.iter_mut().flat_map(|it| it.keys.drain(..)));

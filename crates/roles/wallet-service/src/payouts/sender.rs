@@ -62,7 +62,7 @@ impl Sender {
         for record in self.journal.records(&keys).await? {
             if record.payout.state == PayoutState::Pending {
                 self.sending.lock().entry(canonical_key(&record.payout.key)).or_insert_with(|| {
-                    tokio::spawn(self.clone().finish(record));
+                    node_runtime::spawn(self.clone().finish(record));
                     watch::Sender::new(())
                 });
             }

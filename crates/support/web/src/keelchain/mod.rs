@@ -37,7 +37,7 @@ struct Passage {
 
 /// `POST /keelchain`, in front of the node at `url`. Pages of other origins may use it too.
 /// A [`CoinIndex`] among the request's extensions spares the node its scans.
-pub fn keelchain(url: &str) -> Router {
+pub fn keelchain(url: impl Into<keel_client::NodeUrls>) -> Router {
     let passage = Arc::new(Passage {
         node: keel_client::Client::new(url),
         requests: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),

@@ -56,11 +56,11 @@ struct OverviewCache {
 }
 
 /// `GET /overview.json`, and the work that keeps it fresh once `monitor` is ready.
-pub fn start(
+pub fn start<U: Into<keel_client::NodeUrls>>(
     replica: Replica,
-    keelchain_url: &str,
+    keelchain_url: U,
     monitor: Monitor,
-) -> (OpenApiRouter, impl Future<Output = ()> + Send + use<>) {
+) -> (OpenApiRouter, impl Future<Output = ()> + Send + use<U>) {
     let (sender, latest) = watch::channel(None::<Bytes>);
     let gauge = |name, help| monitor.metrics().gauge(name, help);
     let mut overview_cache = OverviewCache {

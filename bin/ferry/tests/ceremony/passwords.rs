@@ -1,0 +1,91 @@
+//! Every role and command is given a marked password, which must turn up in nothing that it prints or publishes.
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use super::Founders;
+use super::party::PATIENCE;
+
+const MARK: &str = "marked-password";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_output_log_or_public_file_has_a_password() {
+    let founders = Founders::gather(1, 1).await;
+    let (organiser, sequencer, operator) =
+        (&founders.organiser, &founders.sequencers[0], &founders.operators[0]);
+    let address = || founders.addresses.new_address().unwrap();
+    let (plain, login) = (founders.keelchain.rpc_url(), format!("://ann:{MARK}@"));
+    let nobody = format!("http{login}{}", address());
+    let keelchain = format!("{},{nobody}", plain.replace("://", &login));
+
+    let mut said = vec![organiser.output(&founders.found().replace(&plain, &keelchain), &[]).await];
+    for party in founders.all() {
+        organiser.give("deed.json", party);
+        let accept = format!("{} --bind {}", founders.accept(), address().ip());
+        said.push(party.output(&accept.replace(&plain, &keelchain), &[]).await);
+    }
+    let public: serde_json::Value = serde_json::from_str(&operator.read("network.json")).unwrap();
+    let quay = format!("[{}, '{nobody}']", public["quay_urls"][0]);
+    let common = |role| format!("data_dir = '{role}-data'\nkeelchain_url = '{keelchain}'");
+    let [relay, watcher, lender] = [
+        ("relay", format!("genesis_file = 'genesis'\nupstream = {quay}\napi_listen")),
+        ("watcher", format!("network_file = 'network.json'\nquay_urls = {quay}\nlisten")),
+        (
+            "lender",
+            format!("genesis_file = 'genesis'\nkey_file = 'key'\nquay_urls = {quay}\nlisten"),
+        ),
+    ]
+    .map(|(role, own)| {
+        operator
+            .write(&format!("{role}.toml"), &format!("{}\n{own} = '{}'", common(role), address()));
+        (operator, role)
+    });
+
+    let mut nodes = Vec::new();
+    for (party, role) in [(sequencer, "sequencer"), (operator, "operator"), relay, watcher, lender]
+    {
+        let mut node = party.start(&format!("{role} --config {role}.toml"));
+        let config: toml::Table = party.read(&format!("{role}.toml")).parse().unwrap();
+        let listen = config.get("api_listen").or(config.get("listen")).unwrap().as_str().unwrap();
+        let listening = async {
+            while tokio::net::TcpStream::connect(listen).await.is_err() {
+                assert!(node.try_wait().unwrap().is_none(), "{}", party.read("log"));
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, listening).await.unwrap();
+        said.push(party.output(&format!("doctor --config {role}.toml"), &[]).await);
+        nodes.push(node);
+    }
+    operator.write("unquoted.toml", &format!("keelchain_url = {nobody}"));
+    operator.write("no-list.toml", &format!("upstream = '{nobody}'"));
+    let database = nobody.replace("http", "postgres");
+    said.push(
+        operator
+            .output("doctor --config relay.toml", &[("FERRY_RELAY_INDEX_URL", &database)])
+            .await,
+    );
+    for line in [
+        "relay --config unquoted.toml".to_owned(),
+        "relay --config no-list.toml".to_owned(),
+        "wallet new".to_owned(),
+        format!("wallet balance --keelchain {nobody}"),
+        format!("status --keelchain {nobody}"),
+        format!("status --json --keelchain {keelchain}"),
+    ] {
+        said.push(operator.output(&line, &[]).await);
+    }
+    drop(nodes);
+
+    for (party, config) in [(sequencer, "sequencer.toml"), (operator, "operator.toml")] {
+        said.extend([party.read("log"), party.read("network.json")]);
+        assert!(party.read(config).contains(MARK));
+        assert_eq!(
+            party.folder.join(config).metadata().unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+    }
+    let lines = said.iter().flat_map(|it| it.lines());
+    assert_eq!(Vec::from_iter(lines.filter(|line| line.contains(MARK))), [""; 0]);
+    assert!(said.concat().contains(&nobody.replace(&login, "://")), "the node is still named");
+}

@@ -1,0 +1,90 @@
+//! Where a Keelchain node is, and its password.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::net::SocketAddr;
+
+/// One node's URL, or several with commas between them, the preferred one first. Each may have a
+/// `user:password@`, or be just a host and a port.
+///
+/// It has no `Display`, and its `Debug` leaves logins out. Only serialising it shows them.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct NodeUrls(String);
+
+impl NodeUrls {
+    /// Each URL in the list. There is at least one.
+    pub fn each(&self) -> Vec<Self> {
+        let (mut urls, mut rest) = (Vec::new(), self.0.trim().trim_end_matches(','));
+        // A comma in a password ends nothing: what comes before it has no host and port yet.
+        let is_whole =
+            |url: &str| reqwest::Url::parse(&Self::from(url.trim()).with_login()).is_ok();
+        while let Some(end) = (rest.match_indices(',').map(|(at, _)| at))
+            .find(|&at| is_whole(&rest[..at]) || !rest[at..].contains('@'))
+        {
+            urls.push(rest[..end].trim().into());
+            rest = &rest[end + 1..];
+        }
+        urls.push(rest.trim().into());
+        urls
+    }
+
+    /// The list as it may be shown or handed round.
+    pub fn without_logins(&self) -> String {
+        Vec::from_iter(self.each().iter().map(|url| tls::without_login(&url.0))).join(",")
+    }
+
+    /// Whether it holds a secret.
+    pub fn has_login(&self) -> bool {
+        self.0.contains('@')
+    }
+
+    /// What to call, if this is one URL.
+    pub(crate) fn with_login(&self) -> String {
+        if self.0.contains("://") { self.0.clone() } else { format!("http://{}", self.0) }
+    }
+}
+
+impl fmt::Debug for NodeUrls {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.without_logins().fmt(formatter)
+    }
+}
+
+impl From<&Self> for NodeUrls {
+    fn from(urls: &Self) -> Self {
+        urls.clone()
+    }
+}
+
+macro_rules! from_text {
+    ($($source:ty),*) => {$(
+        impl From<$source> for NodeUrls {
+            fn from(urls: $source) -> Self {
+                Self(urls.to_string())
+            }
+        }
+    )*};
+}
+
+from_text!(&str, &String, String, SocketAddr);
+
+#[cfg(test)]
+mod tests {
+    use super::NodeUrls;
+
+    #[test]
+    fn no_part_of_any_password_is_shown() {
+        for (urls, shown) in [
+            ("http://ann:secret@node:8332/", "http://node:8332/"),
+            ("https://relay/a@b", "https://relay/a@b"),
+            ("node:1, http://spare:2,", "node:1,http://spare:2"),
+            ("ann:secret@node:1, https://bob:secret@spare", "http://node:1/,https://spare/"),
+            ("http://ann:sec,r@t@node,spare:2", "http://node/,spare:2"),
+            ("http://ann:sec/ret@node", "(an invalid URL)"),
+        ] {
+            assert_eq!(NodeUrls::from(urls).without_logins(), shown);
+            assert_eq!(format!("{:?}", NodeUrls::from(urls)), format!("{shown:?}"));
+        }
+    }
+}
