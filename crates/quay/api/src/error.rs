@@ -63,6 +63,7 @@ impl From<TurnedAway> for ApiError {
             TurnedAway::Rejected(why @ Rejection::Overloaded { .. }) => Self::new(Code::Busy, why),
             TurnedAway::Rejected(rejection) => Self::new(Code::Rejected, rejection),
             TurnedAway::Busy => Self::new(Code::Busy, "the node has no room for more requests"),
+            TurnedAway::Waits(why) => Self::new(Code::Busy, why),
         }
     }
 }

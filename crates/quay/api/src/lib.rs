@@ -2,6 +2,7 @@
 //!
 //! It has a JSON side for people and programs, described at `/openapi.json`, and a binary side for
 //! the Rust client, described in [`quay_client::wire`]. Both ask the same `service` module.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod binary;
 mod bridge;

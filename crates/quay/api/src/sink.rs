@@ -10,6 +10,14 @@ pub enum TurnedAway {
     Rejected(Rejection),
     /// The node has no room for it now.
     Busy,
+    /// It must wait for the outcome of another request of its account's, for the reason given.
+    Waits(&'static str),
+}
+
+impl TurnedAway {
+    /// For one more than [`quay_state::Urgent::COPIES_MAX`].
+    pub const COPY: Self =
+        Self::Waits("a reclaim or a cancel of this withdrawal is waiting already");
 }
 
 /// Where requests go: a sequencer's pool, or a relay's forwarder to the sequencers.

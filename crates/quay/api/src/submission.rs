@@ -87,7 +87,7 @@ impl Submission {
         match verdict {
             Ok(()) => self.awaited.push((position, id)),
             Err(reason) => {
-                self.service.rejected.inc_by((reason != TurnedAway::Busy).into());
+                self.service.rejected.inc_by(matches!(reason, TurnedAway::Rejected(_)).into());
                 self.turned_away.push((position, reason));
             }
         }

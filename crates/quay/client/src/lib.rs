@@ -14,6 +14,7 @@
 //! let left = client.account(&wallet.id()).await?.value.balance;
 //! # Ok(()) }
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod archive;
 mod bandwidth;

@@ -85,7 +85,7 @@ impl OnTheirWay {
         if let Some(Urgent::Reclaim(withdrawal)) = Urgent::of(request) {
             let copies = self.reclaims.entry(withdrawal).or_default();
             if *copies == Urgent::COPIES_MAX {
-                return Err(TurnedAway::Busy);
+                return Err(TurnedAway::COPY);
             }
             *copies += 1;
         }
@@ -203,7 +203,7 @@ mod tests {
         let sign = |action| key.sign(NetworkId([0; 32]), Nonce(0), Amount::ZERO, action);
         let cancel = |id| sign(BridgeAction::Cancel { withdrawal: WithdrawalId(id) }.into());
         let transfer = sign(Action::transfer(key.id(), Amount::ONE_SAT));
-        for (flood, refusal) in [(transfer, TurnedAway::Busy), (cancel(0), TurnedAway::Busy)] {
+        for (flood, refusal) in [(transfer, TurnedAway::Busy), (cancel(0), TurnedAway::COPY)] {
             let mut held = OnTheirWay::default();
             let mut copies = (0..).map(|nonce| Request { nonce: Nonce(nonce), ..flood.clone() });
             assert_eq!(copies.find_map(|it| held.insert(it.id(), &it).err()), Some(refusal));

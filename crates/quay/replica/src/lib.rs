@@ -7,6 +7,7 @@
 //! No call needs a runtime, so the same code runs in a seeded simulator.
 //! [`Replica::open`], [`Replica::confirm`] and [`Replica::install`] wait for the disk, and reads of
 //! old blocks may.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod checkpoints;
 mod confirm;

@@ -57,7 +57,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     if let Some(url) = config.keelchain_url.clone() {
         let (network, head) = (replica.network().clone(), replica.head());
         anyhow::ensure!(head.state().has_bridge(), "this Quay has no bridge: drop `keelchain_url`");
-        let (overview, refreshing) = web::overview::start(replica.clone(), url.clone(), monitor.clone());
+        let (overview, refreshing) =
+            web::overview::start(replica.clone(), url.clone(), monitor.clone());
         monitor.spawn("the overview", shutdown.clone().run_until_cancelled_owned(refreshing));
         let known = follower::keelchain_known(replica.clone());
         let watching = monitor.clone().watch_keelchain(keel_client::Client::new(&url), known);

@@ -287,11 +287,17 @@ fn overloaded(wait: Duration) -> Rejection {
     Rejection::Overloaded { retry_seconds }
 }
 
-/// Reports every such reason as `Busy`. Each passes with the next blocks, after which Quay's state
-/// decides.
+/// No such reason is a rejection. Each passes with the next blocks, after which Quay's state decides.
 fn busy(reason: Unpooled) -> TurnedAway {
     tracing::debug!(?reason, "turned a request away");
-    TurnedAway::Busy
+    match reason {
+        Unpooled::Full => TurnedAway::Busy,
+        Unpooled::Rival => TurnedAway::Waits("another request with this nonce is waiting"),
+        Unpooled::Copy => TurnedAway::COPY,
+        Unpooled::FeesPromised => {
+            TurnedAway::Waits("the balance is promised as the fees of requests that are waiting")
+        }
+    }
 }
 
 /// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
@@ -355,7 +361,8 @@ mod tests {
     #[test]
     fn nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does() {
         let (intake, sign, _folder) = overloaded_intake();
-        assert_eq!(intake.take(vec![sign(1_000)]), [Err(TurnedAway::Busy)], "its nonce is taken");
+        let rival = TurnedAway::Waits("another request with this nonce is waiting");
+        assert_eq!(intake.take(vec![sign(1_000)]), [Err(rival)]);
         assert!(intake.take((0..ROOM).map(&sign).collect()).iter().all(Result::is_ok));
         let next = intake.take(vec![sign(ROOM)]).remove(0);
         assert!(matches!(next, Err(TurnedAway::Rejected(Rejection::Overloaded { .. }))));

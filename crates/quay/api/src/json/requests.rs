@@ -144,7 +144,9 @@ impl Closed {
 /// Whether a newer state might take the request, or show that it has landed.
 fn may_come_of_lag(reason: &TurnedAway) -> bool {
     match reason {
-        TurnedAway::Rejected(Rejection::Overloaded { .. }) | TurnedAway::Busy => false,
+        TurnedAway::Rejected(Rejection::Overloaded { .. })
+        | TurnedAway::Busy
+        | TurnedAway::Waits(_) => false,
         TurnedAway::Rejected(rejection) => rejection.can_pass(),
     }
 }

@@ -111,8 +111,8 @@ impl Hearing {
 /// Starts the task that gathers requests into batches. It ends with the last clone of the client.
 pub(crate) fn spawn(core: Arc<Core>) -> mpsc::Sender<Pending> {
     let (outbox, queue) = mpsc::channel(MAX_BATCH);
-    tokio::spawn(async move {
-        let deliver = |batch| _ = tokio::spawn(Delivery::new(core.clone(), batch).run());
+    tasks::spawn(async move {
+        let deliver = |batch| _ = tasks::spawn(Delivery::new(core.clone(), batch).run());
         gather(queue, || core.submissions.usual(), deliver).await
     });
     outbox
