@@ -28,3 +28,30 @@ This build did not yet close a caller's idle connections to make room. All 20 pa
 | 18 | 142 | 56 | 59 | 66 | 50 | 72 | 92 | 80 | 46 | 70 | 36 |
 | 19 | 151 | 52 | 78 | 98 | 52 | 75 | 74 | 76 | 48 | 72 | 33 |
 | 20 | 142 | 58 | 77 | 94 | 54 | 71 | 99 | 82 | 36 | 78 | 39 |
+
+## With idle connections closed to make room
+
+All 20 passed.
+
+| run | bodies that never end | heads that never end | documents on every connection | documents once all have connected | idle after a byte a frame | idle after many calls | refusals that nobody takes | headers of one byte | bodies that never begin | reads of empty keys | a peer's largest messages |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 144 | 50 | 74 | 63 | 79 | 63 | 100 | 84 | 36 | 80 | 32 |
+| 2 | 145 | 52 | 78 | 74 | 79 | 76 | 102 | 82 | 38 | 76 | 33 |
+| 3 | 140 | 56 | 100 | 82 | 78 | 72 | 110 | 80 | 48 | 78 | 36 |
+| 4 | 150 | 58 | 76 | 104 | 68 | 71 | 88 | 84 | 48 | 72 | 34 |
+| 5 | 145 | 56 | 84 | 54 | 54 | 71 | 116 | 82 | 52 | 74 | 35 |
+| 6 | 144 | 58 | 92 | 84 | 52 | 68 | 98 | 84 | 50 | 84 | 46 |
+| 7 | 138 | 58 | 68 | 81 | 54 | 73 | 90 | 84 | 35 | 75 | 32 |
+| 8 | 144 | 52 | 76 | 86 | 84 | 69 | 96 | 84 | 40 | 92 | 33 |
+| 9 | 148 | 56 | 89 | 88 | 52 | 76 | 82 | 80 | 30 | 78 | 66 |
+| 10 | 142 | 56 | 64 | 78 | 68 | 66 | 88 | 90 | 44 | 84 | 32 |
+| 11 | 145 | 52 | 64 | 118 | 52 | 72 | 100 | 79 | 38 | 78 | 32 |
+| 12 | 144 | 60 | 80 | 72 | 52 | 66 | 86 | 83 | 34 | 76 | 32 |
+| 13 | 139 | 54 | 66 | 68 | 82 | 65 | 75 | 83 | 42 | 82 | 34 |
+| 14 | 145 | 54 | 64 | 82 | 52 | 58 | 86 | 83 | 48 | 76 | 32 |
+| 15 | 142 | 56 | 91 | 74 | 51 | 76 | 78 | 85 | 25 | 70 | 36 |
+| 16 | 149 | 54 | 61 | 89 | 80 | 72 | 84 | 81 | 48 | 84 | 35 |
+| 17 | 139 | 52 | 75 | 70 | 52 | 63 | 74 | 76 | 38 | 72 | 33 |
+| 18 | 139 | 56 | 54 | 55 | 57 | 65 | 80 | 80 | 40 | 70 | 39 |
+| 19 | 146 | 56 | 60 | 90 | 52 | 67 | 76 | 76 | 36 | 82 | 37 |
+| 20 | 146 | 58 | 66 | 84 | 79 | 64 | 82 | 78 | 48 | 78 | 32 |

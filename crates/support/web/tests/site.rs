@@ -197,7 +197,7 @@ async fn the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip() {
     let once_off = web::overview::Sample::take_within(<_>::default(), head.state(), &client).await;
     assert_eq!(once_off.unwrap_err().to_string(), "the Keelchain node is behind Quay");
     let (routes, refreshing) =
-        web::overview::start(replica, &node.rpc_url(), node_runtime::Monitor::new("test"));
+        web::overview::start(replica, node.rpc_url(), node_runtime::Monitor::new("test"));
     tokio::spawn(refreshing);
     let url = serve(routes.into()).await + "/overview.json";
     let once = async |holds: fn(&Value) -> bool| loop {
