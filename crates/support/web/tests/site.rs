@@ -50,12 +50,12 @@ async fn an_unchanged_file_is_not_sent_again() {
 #[tokio::test]
 async fn only_a_wallets_calls_reach_keelchain() {
     let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
-    let wallets = serve(web::keelchain(&node.rpc_url())).await + "/keelchain";
+    let wallets = serve(web::keelchain(node.rpc_url())).await + "/keelchain";
     let answer = http().post(&wallets).json(&json!([{ "method": "getblockcount" }])).send().await;
     assert_eq!(answer.unwrap().json::<Value>().await.unwrap()[0]["result"], 0);
 
     // Even a relay that was pointed at the controls by mistake.
-    let controls = serve(web::keelchain(&node.control_url())).await + "/keelchain";
+    let controls = serve(web::keelchain(node.control_url())).await + "/keelchain";
     let mine = json!({ "method": "mine", "params": [1] });
     let refused = [
         mine.to_string(),
@@ -141,7 +141,7 @@ async fn a_gateway_passes_over_a_failing_node_and_never_serves_a_nodes_page() {
 #[tokio::test]
 async fn requests_that_never_finish_arriving_hold_up_no_other() {
     let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
-    let url = serve(web::keelchain(&node.rpc_url())).await;
+    let url = serve(web::keelchain(node.rpc_url())).await;
     let mut stalled = Vec::new();
     for bytes in [100, 100_000].repeat(100) {
         let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
@@ -263,7 +263,7 @@ async fn a_relay_answers_a_scan_as_its_node_would_while_the_node_finishes_none()
     while !index.is_level().await {
         tokio::task::yield_now().await;
     }
-    let routes = web::keelchain(&node.rpc_url()).layer(axum::Extension(index));
+    let routes = web::keelchain(node.rpc_url()).layer(axum::Extension(index));
     let relay = keel_client::Client::new(serve(routes).await + "/keelchain");
 
     let amount = bitcoin::Amount::from_sat;
