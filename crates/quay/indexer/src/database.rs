@@ -122,8 +122,9 @@ impl Index {
             log_file = Some(Path::new(&name).into());
         }
         let readers = pool(READERS, for_readers).connect_lazy_with(options);
-        let (damaged, refusal, lasting_gaps) = <_>::default();
-        let index = Self { readers, writer, log_file, damaged, refusal, lasting_gaps };
+        let (damaged, refusal, lasting_gaps, rival_height) = <_>::default();
+        let index =
+            Self { readers, writer, log_file, damaged, refusal, lasting_gaps, rival_height };
         index.convert_entries().await?;
         Ok(index)
     }
@@ -178,6 +179,9 @@ impl Index {
         entries: usize,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
+        if let Some(height) = self.rival_height.get() {
+            return Err(Error::OtherChain(*height));
+        }
         let deadline = match self.log_file {
             Some(_) => Duration::MAX,
             None => DEADLINE + DEADLINE_AN_ENTRY * entries as u32,

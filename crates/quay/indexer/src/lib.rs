@@ -19,7 +19,7 @@ mod writing;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use quay_state::bridge::Cursor;
@@ -44,6 +44,10 @@ pub enum Error {
     Silent,
     #[error("the index is of another network")]
     OtherNetwork,
+    #[error(
+        "the index's block {0} is not Quay's, so its history is of a lost side: give it an empty database"
+    )]
+    OtherChain(u64),
     #[error("the index is damaged, or of another fork: its hashes don't lead to Quay's peaks")]
     Damaged,
     #[error(
@@ -76,6 +80,8 @@ pub struct Index {
     /// Why the latest of the writes that following waits for failed, if it did.
     refusal: Arc<Mutex<Option<String>>>,
     lasting_gaps: Arc<Mutex<Vec<history::Gap>>>,
+    /// A height at which it was shown another block than its own.
+    rival_height: Arc<OnceLock<u64>>,
 }
 
 impl Index {

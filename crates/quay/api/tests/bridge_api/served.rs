@@ -68,6 +68,11 @@ impl Served {
 
     /// Confirms what has been played since the last call.
     pub async fn catch_up(&mut self) {
+        self.try_catching_up().await.unwrap();
+    }
+
+    /// The same, if the index takes it.
+    pub async fn try_catching_up(&mut self) -> Result<(), indexer::Error> {
         let (mut applied, mut batch) = (self.replica.subscribe(), None);
         for played in self.world.played.replace(Vec::new()).unwrap() {
             let (parent, body) = (self.replica.head().executed, played.body);
@@ -85,8 +90,9 @@ impl Served {
             Batch::add(&mut batch, &Executed { before, after, block, outcomes, events, runs });
         }
         if let Some((index, batch)) = self.index.as_ref().zip(batch) {
-            index.record(batch).await.unwrap();
+            index.record(batch).await?;
         }
+        Ok(())
     }
 
     /// Shows the index each Keelchain block that Quay has buried.

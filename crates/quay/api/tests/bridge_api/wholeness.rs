@@ -3,6 +3,7 @@
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Request, Version};
 use indexer::history::{Gap, Position};
+use testkit::world::coins;
 use tower::ServiceExt;
 
 use crate::databases::{Engine, on_both};
@@ -59,4 +60,33 @@ async fn a_replay_passes_no_event_that_is_still_to_be_sent() {
         index.replay("shop", after).await.unwrap();
         assert_eq!(index.next_for("shop").await.unwrap().0, place);
     }
+}
+
+/// A node that follows one side of a fork, and an indexer of the other.
+async fn two_sides() -> (Served, Served) {
+    let (mut kept, mut lost) = (Served::new(), Served::new().indexed(Engine::Sqlite).await);
+    lost.world.withdraw(coins(7));
+    lost.catch_up().await;
+    kept.world.withdraw(coins(3));
+    kept.world.land(Vec::new());
+    (kept, lost)
+}
+
+#[tokio::test]
+async fn an_index_of_blocks_that_quay_dropped_takes_no_more_and_answers_nothing() {
+    let (mut kept, mut lost) = two_sides().await;
+    kept.index = lost.index.clone();
+    assert!(kept.try_catching_up().await.is_err());
+    assert_eq!(lost.call("/v1/history/items").await.status(), 500);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it lists what Quay dropped")] // Known issue TC5.
+async fn nor_does_one_whose_replica_skipped_past_it() {
+    let (mut kept, mut lost) = two_sides().await;
+    kept.catch_up().await;
+    kept.index = lost.index.clone();
+    kept.world.land(Vec::new());
+    _ = kept.try_catching_up().await;
+    assert_ne!(lost.call("/v1/history/items").await.status(), 200, "it lists what Quay dropped");
 }

@@ -10,6 +10,7 @@ mod carried;
 mod cells;
 mod challenges;
 mod changes;
+mod continuity;
 mod conversion;
 mod damage;
 mod entry;
