@@ -3,9 +3,9 @@
 use std::fs::copy;
 
 use quay_client::wire::{Call, Submit};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::firm::{ADDRESS, FUNDS, Firm, Server, payee};
+use super::firm::{ADDRESS, FUNDS, Firm, Server, payee, until};
 use super::liar::gate;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,7 +31,8 @@ async fn a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled(
         server.api.payout_when(key, |it| it["state"] == key).await;
     }
     firm.receive(FUNDS, "enough for both").await;
-    let feed = server.api.feed_of(4).await;
+    let is_whole = |feed: &Vec<Value>| feed.last().unwrap()["memo"] == "enough for both";
+    let feed = until(async || Some(server.api.feed_of(1).await).filter(is_whole)).await;
     server.stop().await;
 
     let restored = Server::start(&firm.user, &format!("--database {backup}")).await;
@@ -41,7 +42,7 @@ async fn a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled(
             key
         );
     }
-    assert_eq!(restored.api.feed_of(4).await, feed);
+    assert_eq!(restored.api.feed_of(feed.len()).await, feed);
     assert_eq!(firm.balance_of(payee(0)).await, 1_000);
 }
 

@@ -3,6 +3,7 @@
 
 mod addresses;
 mod lots;
+mod payouts;
 mod refusals;
 mod stakes;
 mod town;

@@ -33,7 +33,8 @@ export class WholeBlocks {
 
   async #fetch(height: number, id: Hex, indexer: () => Node): Promise<Set<Hex>> {
     const [node, path] = [indexer(), `/v1/history/request/${id}/proof`];
-    const status: Status & { encoded_outcomes: Hex } = await node.call(path, { whole_block: true });
+    const query = { whole_block: true, framed: true };
+    const status: Status & { encoded_outcomes: Hex } = await node.call(path, query);
     const outcome = await this.quay.checkOutcome(node, id, status);
     demand(!(outcome instanceof RefusedError) && outcome.height === height, "it is another block");
     const from = new Reader(hex.decode(status.encoded_outcomes));

@@ -268,10 +268,8 @@ impl History {
     async fn block_at(&self, url: &str, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
         let answer = self.get(url, &format!("request/{id}/proof?whole_block=true")).await?;
         let Some(TransferProof { proof, encoded_outcomes }) = answer else { return Ok(None) };
-        let mut outcomes = HashMap::new();
-        for (id, outcome) in codec::decode::<Vec<(RequestId, Blob)>>(&encoded_outcomes)? {
-            outcomes.insert(id, codec::decode::<Outcome>(&outcome)?);
-        }
+        let outcomes: HashMap<_, _> =
+            codec::decode::<Vec<_>>(&encoded_outcomes)?.into_iter().collect();
         // A path that is worked out from the list leads to the root only if all of the list is true.
         let path = replica::prove_outcome(&Vec::from_iter(outcomes.clone()), id);
         let proof =

@@ -196,11 +196,13 @@ async fn a_transfer_is_proven_from_the_index_alone(engine: Engine) {
         assert_eq!((json!(height), outcomes[0].0), (items[0]["height"].clone(), id));
     }
     let whole = format!("/v1/history/request/{}/proof?whole_block=true", requests[0].id());
-    let list: quay_state::Blob =
-        serde_json::from_value(served.get(&whole).await["encoded_outcomes"].take()).unwrap();
-    // The TypeScript client reads these bytes.
-    let leaves = requests.iter().flat_map(|it| [&[32], &it.id().0[..], &[2, 0, 0]].concat());
-    assert_eq!(*list, [vec![2], leaves.collect()].concat());
+    // The wallet service reads the first form, and the TypeScript client the second.
+    for (form, outcome) in [("", &[0, 0][..]), ("&framed=true", &[2, 0, 0])] {
+        let list = served.get(&format!("{whole}{form}")).await["encoded_outcomes"].take();
+        let list: quay_state::Blob = serde_json::from_value(list).unwrap();
+        let leaves = requests.iter().flat_map(|it| [&[32], &it.id().0[..], outcome].concat());
+        assert_eq!(*list, [vec![2], leaves.collect()].concat());
+    }
     let unknown = format!("/v1/history/request/{}/proof", pay(7).id());
     assert_eq!(served.call(&unknown).await.status(), 404);
 }

@@ -21,7 +21,6 @@ pub(super) struct TransferProof {
     #[schema(value_type = Object)]
     proof: ProvenOutcomes,
     /// With `whole_block`: the encoded list of each request in the block, by its id, with its outcome.
-    /// Each outcome follows its length, so a client can hash one that it can't decode.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Hex>, nullable = false)]
     encoded_outcomes: Option<Blob>,
@@ -35,6 +34,9 @@ pub(super) struct Extent {
     /// every transfer in the block.
     #[serde(default)]
     whole_block: bool,
+    /// Whether each of those follows its length, so that a client can hash one that it can't decode.
+    #[serde(default)]
+    framed: bool,
 }
 
 /// The proof of a transfer, which an indexer keeps after other nodes have dropped its block.
@@ -60,8 +62,10 @@ pub(super) async fn proof(
     let CertifiedOutcomes { ancestors, head, outcomes } =
         index.outcomes_at(height).await?.ok_or_else(lacking)?;
     let leaves = outcomes.iter().map(|(id, outcome)| (id, Blob::from(codec::encode(outcome))));
-    let encoded_outcomes =
-        extent.whole_block.then(|| codec::encode(&Vec::from_iter(leaves)).into());
+    let encoded_outcomes = extent.whole_block.then(|| match extent.framed {
+        true => codec::encode(&Vec::from_iter(leaves)).into(),
+        false => codec::encode(&outcomes).into(),
+    });
     // A full block's outcomes take milliseconds to hash.
     let proving = seat.work(move |_, _| replica::prove_outcome(&outcomes, id));
     let proven = proving.await?.ok_or_else(lacking)?;
