@@ -54,3 +54,8 @@ So two copies that had already diverged under version 1 are as unsafe for those 
 
 An `--id` of a `send` or a `withdraw` is its key. The wallet's file still keeps what each id printed, and the ids from before keys.
 At first a repeat that found its key paid skipped the check for a command that is still running. An existing test of three at once showed two of them waiting for each other's locks.
+
+## The seeded test
+
+`business::faults` gives the same keys to two services on any of their backups, to `pay-batch` and to `--id`, through kills, pauses, cancels and halts of Quay. Only its default seed has been run.
+It has no TypeScript client, no withdrawals and no stepped clocks. `scripts/bugs/paid-key-is-forgotten.patch` is its planted bug, which has not been run yet.

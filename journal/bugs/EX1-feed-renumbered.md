@@ -16,3 +16,5 @@ The feed skips a stretch in which the account's row is unchanged. So a running s
 No change of nothing is stored. `verify` takes a statement with or without one, since older databases may hold some, and those keep their numbers.
 
 One case is past mending. If version 1 numbered such a transfer, and every copy that has it is lost, a rebuilt feed's later numbers are one lower. Nothing else records whether it was numbered.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

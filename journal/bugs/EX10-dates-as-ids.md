@@ -15,3 +15,5 @@ The check knew slashes and English months.
 
 No list of languages is whole, so an id that a spreadsheet could take for a date is refused at its first use. The months of five languages are refused too, for ids that were paid before.
 Files with such ids stop working, and must leave out their paid rows. The first case paid those ids by `pay-batch` in its set-up, so it was rerun with the service paying them.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

@@ -14,3 +14,5 @@ The expiry came from the later of two clocks, and a cancel had to wait for it.
 ## Fix
 
 The expiry comes from Quay's certified time alone, and a cancel closes the key without waiting. After a halt the first request is dated too early, and is made again.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

@@ -15,3 +15,5 @@ In an independent test a customer paid less than the least deposit. The wallet o
 
 It asks Quay how far customers' addresses go, a thousand at a step, as [EX14](EX14-address-given-twice.md) allows, and refunds those too. `--range` names them while Quay is down.
 A wallet with no customers pays for one more read. The service still has no list of payments that were never minted.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

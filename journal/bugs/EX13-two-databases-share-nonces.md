@@ -14,3 +14,5 @@ Both databases counted nonces from one start, and the first's pending payouts he
 ## Fix
 
 [Payment keys](../payment-keys.md). A spent nonce whose key is free only means that the payout needs another nonce.
+
+The first of its tests fails without the fix, though only because the second database refuses to start. The case that first showed it passes.

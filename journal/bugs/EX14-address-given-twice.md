@@ -15,3 +15,5 @@ The search for forgotten addresses ended after 1,001 unopened keys, on the guess
 
 Every thousandth key below an address is opened before that is given. Each call also looks whether another database has gone ahead, since two may run at once.
 Two that are asked in the same moment can still give one address. It costs a few reads a call.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

@@ -15,3 +15,5 @@ Signers were judged by the policy in the proof's own block, and nothing dates a 
 
 They are judged by the present policy too, and `verify` shows the present balance. So an honest proof stops verifying once its signers are replaced.
 The first try took that policy from the state that `verify` downloads. The test still failed, since a snapshot can be older than the newest block.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

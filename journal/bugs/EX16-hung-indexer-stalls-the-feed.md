@@ -15,3 +15,5 @@ It was asked first for each block's proof, for 20 s each. A duty that hadn't ret
 
 An indexer that fails is asked last for 2 minutes, and a duty that takes over a minute is a problem. Keeping to whichever last answered would be quicker, but owners name the one they trust first.
 So a hung first indexer holds the feed up for 20 s in every 140.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

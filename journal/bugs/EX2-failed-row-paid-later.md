@@ -15,3 +15,5 @@ One state stood for two things: a call's failure was final, and a file's was not
 
 Such a row is `stopped`, and `failed` means only that Quay has closed the key. A call that repeats a stopped row takes it over. See [Payment keys](../payment-keys.md).
 That adds a state to the API, and the service leaves an interrupted file's rows until the file is run again.
+
+The first of its tests fails without the fix, though at an earlier step than this bug's. The case that first showed it passes.

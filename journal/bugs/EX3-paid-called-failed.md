@@ -14,3 +14,5 @@ A row with no request was taken for proof that none had been made. A later copy 
 ## Fix
 
 [Payment keys](../payment-keys.md), which also has the cost. The steps are deleted.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

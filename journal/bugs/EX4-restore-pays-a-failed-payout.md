@@ -15,3 +15,5 @@ A failure left no trace on Quay.
 
 A payout fails only by closing its key there, which costs two least fees. See [Payment keys](../payment-keys.md).
 The first case checks in its set-up that nothing has left the account, so it was rerun with those fees allowed.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

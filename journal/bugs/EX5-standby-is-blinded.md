@@ -14,3 +14,5 @@ The option jumped a million nonces ahead, and only nonces above that counted as 
 ## Fix
 
 [Payment keys](../payment-keys.md). The option is deleted, so the first case was rerun with it left out of its set-up.
+
+The first of its tests fails without the fix, though only because the second database refuses to start. The case that first showed it passes.

@@ -14,3 +14,5 @@ Only the last attempt was reported.
 ## Fix
 
 After an attempt with no answer, a refusal is raised as `Unavailable`, unless it judges the call itself. So a wrong token that follows an outage is also reported as doubt.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

@@ -14,3 +14,5 @@ The file stored its own cap on the fee in the order, and a call compared that to
 ## Fix
 
 The cap is left out when either side is a file. The first call that repeats a row sets the cap that later calls must match.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

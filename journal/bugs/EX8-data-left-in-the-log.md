@@ -14,3 +14,5 @@ No command closed its connections, so SQLite's last checkpoint raced with the ex
 ## Fix
 
 Every command that opened the database checkpoints and closes it, and fails if it can't. The reference says how to put a backup in place.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

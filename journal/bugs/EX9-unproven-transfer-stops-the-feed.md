@@ -15,3 +15,5 @@ A copied index has no proofs of transfers, and the feed allowed an unproven paym
 
 If every indexer says that it has no proof, the transfer is entered with `proven: false`, and so with no sender or memo, for good. That gives a liar nothing: it could already call a transfer an adjustment.
 A deposit still waits for its proof, since the archive has one, and without it the customer's reference would be lost.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

@@ -14,3 +14,5 @@ An independent test replaced two seats of four. The owner's next statement was "
 ## Fix
 
 Either side may have had a proof that the other lacks. Sender and memo are still compared, by the request's id, and `verify` says how many entries it couldn't prove.
+
+The first of its tests fails without the fix, though at an earlier step than this bug's. The case that first showed it passes.

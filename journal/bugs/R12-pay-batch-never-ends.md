@@ -14,3 +14,5 @@ It shared the service's loop, which tries for ever.
 ## Fix
 
 Once Quay proves that its key can't pay, it writes its results and fails. Running the file with the new key pays the rest.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

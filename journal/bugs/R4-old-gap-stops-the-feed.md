@@ -17,3 +17,5 @@ A list with a gap is taken if it adds up, and has a request for each nonce that 
 Entering the difference as an opening balance was dropped: a rebuilt feed would then number its entries in another way.
 
 An account that has sent free requests, other than reclaims, still waits for an indexer with no gap. So does one that is over 2,000,000 changes behind, since no node proves a past balance at which to cut the stretch. That half was not reached.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

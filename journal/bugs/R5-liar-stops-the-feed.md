@@ -14,3 +14,5 @@ That list had no unproven credit, so it was taken at once. Storing it then faile
 ## Fix
 
 A list that repeats an entry is refused before one is chosen, and unproven debits count against a list. So a stretch with a fee in it is asked of every indexer.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

@@ -14,3 +14,5 @@ A review found it by reading, and an independent test showed it. After a reclaim
 ## Fix
 
 A repeat reads each withdrawal that it hasn't seen paid, and fails if one came back, or if no indexer says. Such a repeat needs Quay.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

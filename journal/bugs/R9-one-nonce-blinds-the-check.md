@@ -15,3 +15,5 @@ A review found it by reading, and an independent test showed it. A leaked key sp
 
 [Payment keys](../payment-keys.md). The first case was rerun with `--forget-old-keys` in place of the deleted option.
 A thief who spends a nonce in that range can still make a new database ask for that option once. It blinds nothing.
+
+The first of its tests fails without the fix, though only because the second database refuses to start. The case that first showed it passes.

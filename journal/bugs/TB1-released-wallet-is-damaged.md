@@ -15,3 +15,5 @@ An independent test opened such a file with the next commit's program. Every com
 
 The database is deleted, and the file has its released shape. It refused every id after a restore of the file alone, which [payment keys](../payment-keys.md) make safe.
 The cost is [its gain](../wallet-timings.md): every command reads and saves all of a wallet's ids.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

@@ -14,3 +14,5 @@ Ids were compared only if both commands had one.
 ## Fix
 
 The wallet can't tell which is meant, so it sends nothing and fails. `--again` pays, and the first command still finishes its own.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

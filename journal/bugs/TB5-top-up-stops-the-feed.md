@@ -14,3 +14,5 @@ Indexers list a block's changes by kind, and the feed wanted no balance below ze
 ## Fix
 
 In a block where that would happen, credits go first. Sorting every block would have renumbered existing feeds.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

@@ -14,3 +14,5 @@ Extra cells were allowed if they were empty.
 ## Fix
 
 A row with an extra cell is refused if digits follow its amount. A row that also leaves out its last, empty cell can't be told from one with a memo of digits.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

@@ -14,3 +14,5 @@ Any failure to make the lock was taken to mean a folder that can't be written.
 ## Fix
 
 The lock is opened for reading if need be. One that exists and can't be opened at all is an error.
+
+Its tests were not seen to fail for this cause. The case that first showed it passes.

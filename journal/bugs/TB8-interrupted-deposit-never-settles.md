@@ -14,3 +14,5 @@ In an independent test such a deposit lost to another spend. Its other coin stay
 ## Fix
 
 It marks the others as settled too. They are kept for their command's next run, and hold up nothing.
+
+The first of its tests was seen to fail without the fix. The case that first showed it passes.

@@ -14,3 +14,5 @@ Each noticed the other only after Quay had executed its payments.
 ## Fix
 
 [Payment keys](../payment-keys.md): Quay accepts only the first.
+
+Without the fix these tests end early, since a second database refuses or exits, so none was seen to pay twice. It had no script of its own.

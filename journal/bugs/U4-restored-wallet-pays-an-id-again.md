@@ -20,3 +20,5 @@ For `pay` and `deposit` it is open, and the second test is expected to fail. Tho
 - Closing the id on Quay first needs a balance there, which a first depositor lacks, and would stop `pay` while Quay is down.
 - An `OP_RETURN` with the id's hash can't be found again, since nodes index only unspent outputs.
 - A small unspent output as a marker can be found. It costs dust for good, and needs a search of the mempool too. This is the one to try.
+
+The first of its tests was seen to fail without the fix. The case that first showed it, a `send`, passes.
