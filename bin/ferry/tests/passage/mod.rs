@@ -177,7 +177,12 @@ async fn check_what_was_there(town: &Town) {
         |page: &Value| Vec::from_iter(items(page).iter().map(|it| keys.map(|key| it[key].clone())));
     for kind in ["transfer", "deposit", "withdrawal", "claim"] {
         let now = town.get("relay", &history_of(kind)).await;
-        assert_eq!(gist(&now), gist(&old[&history_of(kind)]), "{now}");
+        let (mut listed, before) = (gist(&now), gist(&old[&history_of(kind)]));
+        // Operators may have begun more claims, which are listed first.
+        if kind == "claim" {
+            listed.drain(..listed.len().saturating_sub(before.len()));
+        }
+        assert_eq!(listed, before, "{now}");
         assert_eq!(now["gaps"], Value::Array(Vec::new()));
     }
     for transfer in items(&old[&history_of("transfer")]) {

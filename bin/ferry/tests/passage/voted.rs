@@ -88,6 +88,9 @@ async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
     // A mark's name ends with the newest block that the engine has confirmed.
     let marks = town.party("s1").folder.join("data/engine.v1/original");
     let mark = fs::read_dir(marks).unwrap().next().unwrap().unwrap().path();
-    fs::rename(&mark, mark.with_extension("1000000")).unwrap();
+    let later = mark.with_extension("1000000");
+    fs::rename(&mark, &later).unwrap();
     assert!(state_at("s1", "sequencer").await.unwrap_err().contains("it confirmed block 1000000"));
+    fs::remove_file(later).unwrap();
+    assert!(state_at("s1", "sequencer").await.unwrap_err().contains("a copy"));
 }

@@ -1,10 +1,10 @@
 //! Getting the last state of a Quay that has halted, from running nodes or from a stopped one's
 //! folder. Upgrading and refounding both start from it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use quay_client::{Client, SnapshotDownload};
 use quay_proof::Succession;
@@ -12,7 +12,7 @@ use quay_state::{Network, QuayHeight};
 use replica::{FinalState, conversion};
 use tokio::time::timeout;
 
-use crate::doctor::subject::Subject;
+use crate::doctor::subject::{Role, Subject};
 
 /// Quay counts as halted once it has made no block for this long. By then every follower has also
 /// written its last blocks, which a relay of the earlier release doesn't do as it stops.
@@ -29,17 +29,22 @@ pub fn from_folder(config: PathBuf, network: Network) -> anyhow::Result<FinalSta
         let last = conversion::last_state(&folder, &genesis)?;
         let last = last.context("it has no block that this release can execute")?;
         last.check(&mut Succession::new(network))?;
-        // A sequencer's newest blocks are only in its engine's files, until it next flushes.
-        let (height, newest) = (last.head.header.height, sequencer::newest_height(&node.data_dir));
-        if let Some(newest) = newest.filter(|it| *it > height.0) {
-            bail!(
-                "it confirmed block {newest}, and has saved its state only up to {height}: \
-                 take the state from a node that has block {newest}, or start this one and ask it"
-            );
+        if node.role == Role::Sequencer {
+            check_is_level_with_the_engine(&node.data_dir, last.head.header.height)?;
         }
         anyhow::Ok(last)
     };
     read().with_context(|| format!("can't read the state in {}", folder.display()))
+}
+
+/// A sequencer's newest blocks are only in its engine's files, until its replica next flushes.
+fn check_is_level_with_the_engine(data_dir: &Path, saved: QuayHeight) -> anyhow::Result<()> {
+    const REMEDY: &str = "start it and ask it, or read an operator's or a relay's folder";
+    let newest = sequencer::newest_height(data_dir).with_context(|| {
+        format!("a copy of a sequencer's folder may hold blocks above its saved {saved}: {REMEDY}")
+    })?;
+    ensure!(newest <= saved.0, "it confirmed block {newest}, and has saved only {saved}: {REMEDY}");
+    Ok(())
 }
 
 /// A client for each of `urls`, which knows the handovers that any of `client`'s nodes does.
