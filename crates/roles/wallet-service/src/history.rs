@@ -36,6 +36,8 @@ pub(crate) const ROWS_A_READ: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long an indexer that has failed is asked last.
 const PASSED_OVER: Duration = Duration::from_secs(120);
+/// Several times the longest honest answer, which is a full block's outcomes in hexadecimal.
+const ANSWER_BYTES_MAX: usize = 16 << 20;
 const LAG_POLL: Duration = Duration::from_millis(50);
 /// Bounds the memory that an indexer can fill with one list.
 const CHANGES_MAX: usize = 2_000_000;
@@ -333,12 +335,16 @@ impl History {
         let is_busy = |it: &reqwest::Error| it.status() == Some(StatusCode::TOO_MANY_REQUESTS);
         let answer = call.retry(ExponentialBuilder::default()).when(is_busy).await?;
         if answer.status() != StatusCode::NOT_FOUND {
-            return Ok(Some(answer.json().await?));
+            return Ok(Some(json_of(answer).await?));
         }
-        let is_own = answer.json::<Problem>().await.is_ok_and(|it| it.code == Code::NotFound);
+        let is_own = json_of::<Problem>(answer).await.is_ok_and(|it| it.code == Code::NotFound);
         ensure!(is_own, "something other than Quay's API, such as a proxy, answers 404");
         Ok(None)
     }
+}
+
+async fn json_of<T: DeserializeOwned>(answer: reqwest::Response) -> anyhow::Result<T> {
+    Ok(serde_json::from_slice(&tls::read_at_most(answer, ANSWER_BYTES_MAX).await?)?)
 }
 
 #[cfg(test)]
@@ -346,6 +352,15 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[tokio::test]
+    async fn an_answer_is_read_only_up_to_a_bound() {
+        let padded =
+            |size_bytes| axum::http::Response::new(" ".repeat(size_bytes - 1) + "7").into();
+        assert_eq!(json_of::<u8>(padded(ANSWER_BYTES_MAX)).await.unwrap(), 7);
+        let error = json_of::<u8>(padded(ANSWER_BYTES_MAX + 1)).await.unwrap_err();
+        assert_eq!(error.to_string(), "its answer is too long");
+    }
 
     fn page_after(list: &[Position], cursor: Position, limit: usize) -> Page {
         let rest = &list[list.partition_point(|it| *it <= cursor)..];
