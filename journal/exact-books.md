@@ -46,7 +46,8 @@ A mark in the Payout would change the ids of those that are approved across an u
 ## What is left
 
 Rules 3 kept none of this. For that time, changes on Quay have no date, the owner's fees count as taken out, and a Payout's last output is still guessed at. A bond lost on a bridge that was since refounded counts as moved on Quay.
-The simulation doesn't compare the books with its own accounts, since they read Keelchain over RPC. The audit does, on real processes.
+After a refounding the longest period has both bridges' profit, but its length counts from the new founding, so its yearly rate is too large.
+The simulation doesn't compare the books with its own accounts, since they read Keelchain over RPC. The audit does, on real processes: all 337 statements of a run of `bin/ferry/tests/books.toml` agreed with it.
 
 ## Wrong guesses
 

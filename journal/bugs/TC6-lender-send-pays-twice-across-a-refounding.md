@@ -15,4 +15,6 @@ The command's note held the signed request. A refounded Quay has no nonces, so i
 
 Both keep a [payment key](../payment-keys.md) in the note, and a refounding carries its row over. That also replaced the second request with the same nonce that `withdraw` signed when fees had risen. A note that b1c5baa3 left is finished as before, unless it was signed for another bridge.
 
-Each payment costs one more least fee. A withdrawal that the old bridge accepted is reported as unknown, since it may have been paid or returned. The test has no refounding: it shows that the note is a key, and that another bridge's request is refused. The test was written after the fix, and was not run without it. The case that first showed it passes on real processes.
+Each payment costs one more least fee. A withdrawal that the old bridge accepted is reported as unknown, since it may have been paid or returned. The test has no refounding: it shows that the note is a key, and that another bridge's request is refused. The test was written after the fix, and was not run without it.
+
+The case that first showed it reruns the command twice, since the first rerun used to fail. That one now reports the old payment and ends well, so the second is a new payment, and the unchanged case still counts 6 coins. With one rerun, before or after the expiry, the payee has 3.
