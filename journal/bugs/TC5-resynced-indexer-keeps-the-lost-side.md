@@ -13,7 +13,7 @@ The index knew its place only by height, and skipped every block at or under tha
 
 ## What was tried
 
-Each write compares its blocks with the newest header that the index has among them, or just before. If they differ, the index takes nothing and answers nothing. The first test was written with the fix, and was not seen to fail.
+Each write compares its blocks with the newest header that the index has among them, or just before. If they differ, the index takes nothing and answers nothing. The first test was written with the fix, and was not seen to fail. The first case, run again on real processes, passes.
 
 A replica that skips past the index by a snapshot shows it no block to compare. The index then declares a gap and raises its alarm, but still lists the dropped blocks, and a trusted indexer would fill that gap. Nor is there a header to compare if the newest was just packed, or was copied. Checking a gap's far end needs the headers across it, which no node keeps.
 
