@@ -7,3 +7,5 @@ An independent check of the promises saw it in nearly every run. While a request
 
 The sequencer gave one answer for every reason not to pool a request. It now says that a rival is waiting, or that the balance is promised as fees. The code is still `busy`, since none of these is a verdict.
 [U24](U24-no-retry-after.md) added the header. It costs nothing.
+
+The tests were not run without the fix, and the case that showed it has not been rerun.

@@ -12,3 +12,5 @@ The owner of one withdrawal can do the same with cancels, under different nonces
 
 It costs up to 2 MiB more for each sequencer's reports. A flood of valid reports can still turn away another report for a block, by which time one of them has landed.
 Over 4,000 reclaims of as many withdrawals, or half as many if each is sent twice, still fill one sequencer's queue until blocks drain it.
+
+The tests were not run without the fix, and the case that showed it has not been rerun.

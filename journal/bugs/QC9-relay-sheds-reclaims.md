@@ -9,3 +9,5 @@ A node with no vote had one budget of 16 MiB for all that it passed on. Now tran
 limited as [at a sequencer](QC12-free-flood-sheds-cancels.md). A repeat of a request that is already on its way was also refused when the budget was full, and no longer is.
 
 The cost is memory: 52 MiB if all kinds are flooded at once.
+
+The tests were not run without the fix, and the case that showed it has not been rerun.

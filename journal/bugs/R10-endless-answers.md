@@ -10,3 +10,5 @@ A patient call must also average a kilobyte a second, after its timeout's grace.
 
 It costs a scan of more than about 1.5 million coins, which now fails. A hostile node can still hold a patient call for hours, at just over that rate, though the client leaves one that falls behind its spare.
 We read the other clients too. Only the wallet service's, which is ST2, lacked a bound on a server that isn't its owner's.
+
+The tests were not run without the fix, and the case that showed it has not been rerun.

@@ -14,3 +14,5 @@ It costs one more check of admission and one encoding for each request, in place
 We did not end answers that go unread for long, as the report suggested: a snapshot's piece on a thin link rightly takes minutes.
 
 The case that showed it now leaves the sequencer 20 MiB above its neighbour.
+
+The tests were written after the fix, and were not run without it.

@@ -13,3 +13,5 @@ A wallet's stream had the same shape with a page of payments, and is now charged
 The cost is that proofs are loaded one at a time, and other pages of history wait for that too.
 
 The case that showed it now grows the relay by 124 MiB.
+
+The tests were written after the fix, and were not run without it.

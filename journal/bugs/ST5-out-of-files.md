@@ -9,3 +9,5 @@ A member took 4,096 connections whatever its limit. Every server now leaves 1,02
 The cost is those connections: 3,072 under that default.
 
 In the case that showed it, both sequencers now go on.
+
+The tests were written after the fix, and were not run without it.

@@ -14,3 +14,5 @@ A comma in a password also split the URL in two, so that its first half looked l
 The network file's `keelchain_url`, the `--keelchain` of wallets, `index_url` and Quay's URLs are still plain strings, which only the test guards.
 
 It costs the quoted line in a syntax error, which now gives the line and the column. A node that runs as another user than the one who ran `accept` can't read a private configuration; the page on deploying says what to do.
+
+The tests were not run without the fix, and the case that showed it has not been rerun.

@@ -13,3 +13,5 @@ One of our own tests leant on the bug: it filled a node's memory with over 10,00
 In the case that showed it, the member now takes 2,048.
 
 `ferry web` made a connection to a node for each stream, uncharged, and used up its files. It now charges the caller 64 KiB for a wallet's stream, and 512 KiB for any other call. So it passes on about 1,700 streams, or 250 other calls, at once.
+
+The tests were written after the fix, and were not run without it.
