@@ -103,7 +103,7 @@ fn a_stall_excuses_no_room_only_if_more_sequencers_report_it_than_can_cheat() {
         for seat in 0..reporters {
             world.ask(By::Sequencer(seat), BridgeAction::ReportStall { reached }).unwrap();
         }
-        (0..4).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+        (0..5).for_each(|_| _ = world.keelchain.mine(world.time_ms));
         world.withdraw(coins(1));
         assert_eq!(is_no_room_caught(&world), reporters == 1);
     }
