@@ -23,3 +23,7 @@ A large depositor still pays for an Escape that it had no part in, though it is 
 ## Weighed, and not built
 
 Leaving them to migrations would charge an operator instead. But a migration needs a lot, and a refounded vault starts as escape outputs alone. No fee may come out of the vault.
+
+## The first case again
+
+The deposit was minted for 5,223 without the fix, and for 88,257 with it, exactly as quoted.

@@ -29,3 +29,7 @@ A flat tenth would take that much at the first jump in fees, though most spikes 
 ## A wrong test
 
 The second test first failed for the wrong reason. Its blocks had room, so the stuck Sweep was simply mined.
+
+## The first case again
+
+The deposit timed out without the fix, and was minted in 7 blocks with it.

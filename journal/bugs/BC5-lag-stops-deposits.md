@@ -24,3 +24,7 @@ Such a plan starts 5 blocks old, of the 102 after which signers refuse it (18 wi
 ## Weighed, and not built
 
 Committing to the deposit's own block would save up to 4 of those 5. But Quay has no hash for a block that a stride skipped, and facts don't say which earlier tips a reorg took.
+
+## The first case again
+
+The deposit was still unsigned after 20 blocks without the fix, and was swept in 3 with it.

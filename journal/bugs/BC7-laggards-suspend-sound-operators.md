@@ -23,3 +23,7 @@ A cheat can plead the same, and hold up the replacement of a Sweep for two block
 ## Weighed, and not built
 
 Giving every Sweep four blocks would cost the same two blocks with no cheat at all.
+
+## The first case again
+
+There were 7 false accusations without the fix, and none with it.

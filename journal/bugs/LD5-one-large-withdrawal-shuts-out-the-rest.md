@@ -26,3 +26,7 @@ For the few blocks that it takes them to be late, small withdrawals are confirme
 
 Leaving overdue batches out of the count would let in more of the very size that has just gone unpaid. A new table of exceptions would be unknown to released wallets, which read the backlog's row and refuse by themselves.
 So the room is written in that row, as what its last batch has to spare.
+
+## The first case again
+
+One withdrawal of 45 was still refused, where 42 had been. The room falls when batches are 3 blocks old, but they count as unoffered only at 4. The tests waited 4, and so missed that block.

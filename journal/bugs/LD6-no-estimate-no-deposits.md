@@ -22,3 +22,7 @@ While a node has no estimate, its sequencer lists its mempool once a block.
 ## Weighed, and not built
 
 A ceiling that rises while Sweeps go unmined would let coordinators burn a deposit by withholding them. Blocks don't carry their inputs' values, so their rates would take a call for each input.
+
+## The first case again
+
+The deposit timed out without the fix, and was minted in 6 blocks with it. The test itself was not run without the fix.

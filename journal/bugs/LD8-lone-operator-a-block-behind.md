@@ -19,3 +19,7 @@ The first test was seen to fail. The second was written with the rule, whose pla
 ## Cost
 
 Those plans lapse, which puts their coordinators in cooldown and narrows the signing window. A cheat that is the last unsuspended operator can hold a deposit for two blocks before the others are recalled.
+
+## The first case again
+
+Without the fix there were 50 accusations and no Sweep. With it there was no accusation, and a Sweep in 2 blocks.

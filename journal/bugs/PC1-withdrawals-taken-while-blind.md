@@ -30,3 +30,7 @@ If all but three sequencers' nodes are stuck and still answer, too few can tell.
 
 Refusing whenever quotes say `following_keelchain: false` needs no request. But that takes eight usual gaps, which is 80 of the promise's 120 minutes, and one sound block in 3,000 is that slow.
 A check at each sequencer's door misses the doors whose own nodes are stuck.
+
+## The first case again
+
+Without the fix, Quay confirmed all 100 withdrawals, and 85 were late. With it, Quay confirmed none.
