@@ -52,7 +52,7 @@ Either a follower learns to read a run of any length, or consensus makes no long
 confirms a run whole, so memory would still be the cheat's to choose. So voters refuse a block that isn't empty on top of 8 MiB with no certificate.
 The review suggested 16 MiB. A node reads four runs at once for strangers, and a run can take 11 times its size once decoded, so I took less.
 
-A sequencer that was away fetches blocks without their certificates, and can still hold a long run. It answers `behind` for that height. Any block past the limit had
+A sequencer that was away fetches blocks without their certificates, and can still hold a long run. It answers [`pruned`](bugs/QC4-relay-stuck-behind-a-long-run.md) for that height. Any block past the limit had
 six honest voters with a nearer certificate, and followers move on to them.
 
 ## The dearest message

@@ -20,7 +20,7 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 | Any quorum of sequencers | The old rule |
 | All sequencers | Restoring all of them is the likeliest mistake, and one cheat could stop every comeback |
 | A quorum, and all or most operators | Only one operator is sure to be honest and live. The rest could stop every comeback, and with it every reclaim |
-| **A quorum, and one operator that was following** | Built. It is the largest set that the first trust row guarantees, so any stricter rule breaks the promise to come back unaided inside that row |
+| **A quorum, and one operator that was following** | Built. It is the least that could know of a later block. The first trust row guarantees it, unless the honest operator was itself down or lagging when the sequencers stopped |
 
 | other evidence | why not |
 | --- | --- |
@@ -33,7 +33,7 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 [The guide](../docs/operating/sequencer.md#after-most-have-restarted) lists who must answer. The code is `Members::is_enough`.
 
 - **Peers that are caught up** have not restarted with this node, or have passed the rule themselves. So a restart of up to five of 12 needs no operator.
-- **An operator that stopped long before the sequencers** knows nothing of the end, as in [N146](bugs/N146-stale-operator-ends-the-wait.md). It counts only once all operators have answered, and nobody is left to ask.
+- **An operator that stopped long before the sequencers** knows nothing of the end, as in [N146](bugs/N146-stale-operator-ends-the-wait.md). It counts only once all operators and all sequencers have answered, and nobody is left to ask.
 - **A new bridge** may start before any operator does. It then needs all of its sequencers, so that a quorum can't [begin again](bugs/U25-first-start-again.md) behind the back of the rest.
 - No timer ends the wait. No consent overrides a block that anyone has proved.
 
@@ -45,7 +45,10 @@ It now asks for the child of the block that it left, and raises the same alarm. 
 ## Cost
 
 After a power cut of most sequencers, Quay stays halted while every operator that was following is away, until a quorum's owners consent. Transfers and reclaims wait with it. Before, it resumed in 2 s.
+If no operator was following at the end, one absent member is enough for that: see [TD1](bugs/TD1-operators-stopped-first.md).
 
 ## Wrong guesses
 
 The first version asked the replica at once whether an operator had run. But a sequencer flushes its replica lazily, and executes its last blocks again after a start. On images of a young bridge some sequencers so took it for new.
+It also let the answers of all operators suffice, however little they held: see [TD3](bugs/TD3-empty-operators-pass-for-witnesses.md).
+An independent test found the argument above sound, but refuted our claim that the first trust row always has an operator that was following.

@@ -1,7 +1,7 @@
 # Q8: A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 
-Status: fixed
-Tests: `a_sequencer_that_says_it_lost_its_disk_is_not_accused_of_skipping_a_view_that_it_finalized`
+Status: open
+Tests: `a_sequencer_that_says_it_lost_its_disk_is_not_accused_of_skipping_a_view_that_it_finalized`, and `a_sequencer_that_lost_its_disk_signs_no_second_vote`, which is expected to fail
 
 ## How it shows
 
@@ -55,3 +55,5 @@ A sequencer [now knows](../original-folders.md) when its disk is new or a copy, 
 A vote to finalize and one to skip, at most one view beyond that, are kept with `follows_lost_disk`, and the alarm says that an honest node may sign them. No other pair is ever explained so.
 
 The alarm still rises, since a cheat can claim a lost disk, and such pairs have their own four places in the evidence. A node that came back on an image of its whole disk says nothing, and is named as before.
+
+It is open because the votes are still signed. The first of the two ways above has not been tried.

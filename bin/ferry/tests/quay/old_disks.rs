@@ -197,6 +197,41 @@ async fn a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_
     assert!(timeout(PATIENCE, says_so).await.is_ok(), "it is silent: {}", cluster.log(holder));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operators_that_know_nothing_make_up_for_no_silent_sequencer() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let (cluster, quorum) = (&bridge.cluster, &sequencers[1..]);
+    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    cluster.start(&operators, Disk::Empty).unwrap();
+    cluster.start(quorum, Disk::Kept).unwrap();
+    hold_back(cluster, quorum, LACKS_A_WITNESS).await;
+    cluster.start(&sequencers[..1], Disk::Kept).unwrap();
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+}
+
+/// They can't tell this from images whose later blocks the absent operator holds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Quay waits for consent")] // Known issue TD1.
+async fn quay_resumes_unaided_with_one_operator_that_had_not_kept_up() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    until_an_operator_has_run(&bridge).await;
+    cluster.kill(&operators);
+    let quay = Client::new(bridge.public.network.clone(), [cluster.url(sequencers[0])]).unwrap();
+    let later_ms = quay_client::wall_clock_ms() + 8_000;
+    while quay.head().await.unwrap().value.time_ms < later_ms {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.kill(&sequencers);
+    cluster.start(&[&sequencers[..], &operators[..1]].concat(), Disk::Kept).unwrap();
+    while !cluster.health(sequencers[0]).await.is_ok_and(|health| {
+        assert!(!health.alarms.contains_key("history_lost"), "Quay waits for consent");
+        health.ready
+    }) {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// They can't tell this from a power cut after which the other operator never returns.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it has begun a second chain")] // Known issue N422.

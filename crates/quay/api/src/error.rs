@@ -45,7 +45,7 @@ impl From<HistoryError> for ApiError {
     fn from(error: HistoryError) -> Self {
         match error {
             HistoryError::Pruned { .. } => Self::new(Code::Pruned, error),
-            HistoryError::LongRun(_) => Self::new(Code::Behind, error),
+            HistoryError::LongRun(_) => Self::new(Code::Pruned, error),
             HistoryError::Store(_) => Self::new(Code::Internal, error),
         }
     }

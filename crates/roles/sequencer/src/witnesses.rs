@@ -135,17 +135,24 @@ impl Members {
     ) -> bool {
         let time_ms =
             |head: &Option<CertifiedHeader>| head.as_ref().map_or(0, |it| it.header.time_ms);
+        let round = |head: &Option<CertifiedHeader>| match head {
+            Some(it) if it.header.successor.is_some() => (it.certificate.epoch + 1, 0),
+            Some(it) => (it.certificate.epoch, it.certificate.view),
+            None => (0, 0),
+        };
         let own = self.replica.head();
         let peers_ms = sequencers.iter().flatten().map(|it| time_ms(&it.head));
         let newest_ms = peers_ms.fold(time_ms(&own.certified()), u64::max);
-        // A replica that is still executing its last blocks may not show an operator's first request.
-        let executed =
-            own.certified().map_or((0, 0), |it| (it.certificate.epoch, it.certificate.view));
-        let is_new = executed >= proven && !has_an_operator_run(own.state());
+        // A replica that is still executing its last blocks would make a stale operator look level,
+        // or the bridge look new.
+        let executed = round(&own.certified());
+        let is_new = !has_an_operator_run(own.state());
         let all_answer = |members: &[Option<Held>]| members.iter().all(Option::is_some);
-        operators.iter().flatten().any(|it| time_ms(&it.head) + LEVEL_MS >= newest_ms)
-            || all_answer(operators)
-            || (all_answer(sequencers) && is_new)
+        let is_level = |it: &Held| {
+            round(&it.head).max(executed) >= proven && time_ms(&it.head) + LEVEL_MS >= newest_ms
+        };
+        operators.iter().flatten().any(is_level)
+            || (all_answer(sequencers) && (all_answer(operators) || is_new && executed >= proven))
             || self.are_running(sequencers).await
     }
 

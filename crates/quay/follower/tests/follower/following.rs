@@ -202,3 +202,27 @@ async fn a_follower_that_gets_blocks_but_stays_far_behind_is_not_ready() {
     }
     grow_until(true).await;
 }
+
+#[tokio::test]
+async fn a_follower_gets_past_blocks_that_its_only_source_cannot_serve() {
+    let (leader, follower) = (Chain::at_genesis(), Chain::at_genesis());
+    let memo = "m".repeat(quay_state::MAX_MEMO_BYTES);
+    let action = Action::Transfer { to: payer().id(), amount: FEE, memo: memo.as_str().into() };
+    // Signing is slow, and neither building a block nor a snapshot checks signatures.
+    let model = quay_state::Request { action, fee: FEE * 3, ..leader.pay(0, 1) };
+    let mut requests = (0..).map(|it| quay_state::Request { nonce: Nonce(it), ..model.clone() });
+    let (mut parent, mut blocks) = (leader.replica.head().executed, Vec::new());
+    while quay_state::codec::encoded_bytes(&blocks) <= quay_proof::MAX_RUN_BYTES {
+        let (seat, body) = (quay_state::SequencerIndex(0), requests.by_ref().take(8_000));
+        let built = leader.replica.build(&parent, 0, seat, None, body).unwrap();
+        parent = built.executed;
+        blocks.push(built.block);
+    }
+    let last = leader.certify(blocks.last().unwrap().clone());
+    leader.replica.confirm(vec![quay_proof::Run { blocks, ..last }]).unwrap();
+
+    let (client, monitor) = (leader.client(&[leader.serve()]), Monitor::new("test"));
+    tokio::spawn(follower::follow(follower.replica.clone(), client, &monitor));
+    let caught_up = reaches(&follower.replica, &leader.replica);
+    tokio::time::timeout(Duration::from_secs(90), caught_up).await.expect("it is stuck");
+}

@@ -1,0 +1,12 @@
+# U31: The test of a backup with old blocks fails now and then
+
+Status: open
+Tests: none that is expected to fail; `a_backup_whose_blocks_are_older_than_its_votes_ends_a_halt` showed it
+
+## How it showed
+
+In earlier runs of the whole suite. [N590](N590-a-halt-taken-for-overload.md) is the likeliest cause, and is fixed.
+
+## What was tried
+
+It passed all of eight runs on a machine with a load of 45 to 180 on 24 cores, which is too few to rule it out. Reading the governor showed no other way for so light a load to be refused. Nothing was changed.
