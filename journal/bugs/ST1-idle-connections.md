@@ -10,3 +10,6 @@ The HTTP library's tables never shrink, and the limiter charged a flat 24 KiB. A
 
 Both tests were seen to fail first.
 In the case that showed it, the three nodes now grow by 57, 37 and 56 MiB.
+
+Hanging up on a caller's idle connections at first took any that had no call at that instant. `a_stranger_cant_stop_a_sequencers_calls_with_bodies_that_are_slow_to_read` then failed with a reset connection, whose address it shares with a flood.
+A connection is spared if it has had a call in the last 5 s, and since the one that needs the room was opened.

@@ -13,7 +13,7 @@ A node judged by whatever state it had.
 
 ## Fix
 
-If a JSON call names no `min_height`, and a later state could take its request, the node waits for a block that is dated after the call and judges again. If no block comes in 3 s it answers `behind`.
+If a JSON call names no `min_height`, and a later state could take its request, the node waits for a block that is dated after the call and judges again. If none comes in 3 s it answers `behind`.
 Our own clients name a height, and count several nodes' rejections. The test failed before the fix. The check's runs were not repeated.
 
 ## Cost

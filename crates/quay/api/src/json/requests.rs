@@ -151,15 +151,11 @@ fn may_come_of_lag(reason: &TurnedAway) -> bool {
     }
 }
 
-/// Waits for a block that is dated `time_ms` or later. This machine's clock may be fast, so in the end
-/// any new block will do.
+/// Waits for a block that is dated `time_ms` or later.
 async fn catch_up_to(service: &Service, time_ms: u64) -> Result<(), ApiError> {
-    let (height, mut heads) = (service.replica.head().height(), service.replica.watch());
-    let fresh = heads.wait_for(|head| head.header().time_ms >= time_ms);
-    if timeout(FRESH_WAIT, fresh).await.is_err() && service.replica.head().height() == height {
-        return Err(service.behind(height.next()));
-    }
-    Ok(())
+    let mut heads = service.replica.watch();
+    let fresh = timeout(FRESH_WAIT, heads.wait_for(|head| head.header().time_ms >= time_ms));
+    fresh.await.map(drop).map_err(|_| service.behind(service.replica.head().height().next()))
 }
 
 /// Sends a request, and waits up to ten seconds for its outcome.

@@ -182,14 +182,16 @@ async fn a_node_that_may_be_behind_rejects_nothing_for_want_of_a_balance() {
     let (status, problem) = send().await;
     assert_eq!((status, &problem["code"]), (503, &json!("behind")));
 
-    let keep_growing = async {
-        loop {
-            chain.grow_dated(0, Vec::new());
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    for (age_ms, status, code) in [(10_000, 503, "behind"), (0, 422, "rejected")] {
+        let keep_growing = async {
+            loop {
+                chain.grow_dated(age_ms, Vec::new());
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+                (answered, problem) = send() => assert_eq!((answered, &problem["code"]), (status, &json!(code))),
+                () = keep_growing => {}
         }
-    };
-    tokio::select! {
-        (status, problem) = send() => assert_eq!((status, &problem["code"]), (422, &json!("rejected"))),
-        () = keep_growing => {}
     }
 }

@@ -104,6 +104,7 @@ impl Caller {
             return Either::Left(std::future::ready(self.refuse(&Refusal::Unreadable)));
         }
         (self.listening, self.in_use) = (Arc::default(), Some(self.line.in_use.clone()));
+        *self.line.called_at.lock() = std::time::Instant::now();
         self.line.is_new.fetch_and(head.uri.path() == "/health", Ordering::Relaxed);
         let Some(share) = self.reserve(head_bytes(&head)) else {
             return Either::Left(std::future::ready(self.refuse(&Refusal::NoRoom)));

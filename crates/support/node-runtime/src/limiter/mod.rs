@@ -52,6 +52,8 @@ const MEMBER_CONNECTIONS: usize = 8;
 const REFUSALS_MAX: usize = 4096;
 /// For the calls of a connection that was hung up on to end.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection whose last call came this long ago is not just between two calls.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// A party is hung up on only for one that holds this many times less, so equals leave each other be.
 const GREED: usize = 2;
 /// The most addresses that a member can count for. Strangers can get them by the hundred.
@@ -105,6 +107,9 @@ struct Line {
     listeners: AtomicUsize,
     /// Whatever its calls hold has a clone of this.
     in_use: Arc<()>,
+    opened_at: Instant,
+    /// When its last call came.
+    called_at: Mutex<Instant>,
     hung_up: CancellationToken,
 }
 
@@ -269,6 +274,8 @@ impl Limiter {
             streams: AtomicUsize::new(0),
             listeners: AtomicUsize::new(0),
             in_use: Arc::default(),
+            opened_at: Instant::now(),
+            called_at: Mutex::new(Instant::now()),
             hung_up: CancellationToken::new(),
         });
         account.lines.insert(line.serial, line.clone());
@@ -407,7 +414,8 @@ impl Caller {
     }
 
     /// Hangs up on enough of this party's other connections to free `size_bytes`, if those with no
-    /// call hold that much. Returns whether it did.
+    /// call hold that much. Returns whether it did. One that is used side by side with this one may
+    /// only be between two calls, so it is spared.
     fn close_idle(&self, size_bytes: usize) -> bool {
         let mut accounts = self.limiter.accounts.lock();
         let party = self.line.owner.lock().0.clone();
@@ -416,7 +424,11 @@ impl Caller {
             return false;
         };
         let is_idle = |it: &&Arc<Line>| {
-            it.serial != self.line.serial && !it.is_new() && Arc::strong_count(&it.in_use) == 1
+            let called_at = *it.called_at.lock();
+            it.serial != self.line.serial
+                && !it.is_new()
+                && Arc::strong_count(&it.in_use) == 1
+                && (called_at < self.line.opened_at || called_at.elapsed() > IDLE_AFTER)
         };
         let (mut idle, mut oldest, mut freed_bytes) =
             (lines.values().filter(is_idle), Vec::new(), 0);
