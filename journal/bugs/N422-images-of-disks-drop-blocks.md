@@ -20,4 +20,4 @@ Sequencers that restart together [wait for an operator that was following](../ol
 ## What is left
 
 An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, their blocks are dropped as before.
-So they are if all sequencers come back on images from before any operator ran. The entry shows that these can't be told from a power cut. A holder that returns raises `quay_forked`.
+So they are if all sequencers come back on images, and those are from before any operator ran, or every operator is back without the blocks. The entry shows that these can't be told from a power cut. A holder that returns raises `quay_forked`.

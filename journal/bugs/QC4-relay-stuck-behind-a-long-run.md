@@ -13,7 +13,7 @@ The engine fetches the newest missing blocks without their certificates, and a r
 
 ## Fix
 
-The answer is `pruned`. A follower tries its other sources, and failing those takes a snapshot.
+The answer is `pruned`. A follower tries its other sources, and failing those takes a snapshot. The test failed before the fix, and the first case passes after it.
 
 ## Cost
 

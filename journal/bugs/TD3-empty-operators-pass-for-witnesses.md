@@ -13,6 +13,6 @@ Answers from all operators were taken to leave nobody to ask, though a sequencer
 
 ## Fix
 
-With no operator that kept up, every sequencer must answer too. That widens [TD1](TD1-operators-stopped-first.md) from an absent operator to any absent member.
+With no operator that kept up, every sequencer must answer too. That widens [TD1](TD1-operators-stopped-first.md) from an absent operator to any absent member. The first case passes. The test was written with the fix.
 
 Reading found a sibling. An operator was compared with replicas that might still be executing their last blocks, so a stale one could look level. The comparison waits for those blocks.
