@@ -34,6 +34,16 @@ impl NodeUrls {
         Vec::from_iter(self.each().iter().map(|url| tls::without_login(&url.0))).join(",")
     }
 
+    /// Whether every URL is valid, and no part of a password could be read as a port, a path or another node.
+    pub fn is_unambiguous(&self) -> bool {
+        self.each().iter().enumerate().all(|(nth, url)| {
+            let may_end_a_password = nth > 0 && url.has_login() && !url.0.contains("://");
+            reqwest::Url::parse(&url.with_login()).is_ok()
+                && !tls::without_login(&url.0).contains('@')
+                && !may_end_a_password
+        })
+    }
+
     /// Whether it holds a secret.
     pub fn has_login(&self) -> bool {
         self.0.contains('@')
@@ -72,6 +82,25 @@ from_text!(&str, &String, String, SocketAddr);
 #[cfg(test)]
 mod tests {
     use super::NodeUrls;
+
+    #[test]
+    fn a_password_that_reads_as_something_else_is_noticed() {
+        let spare = |password| NodeUrls::from(format!("node:1,http://ann:{password}@spare:2"));
+        for password in ["2024#secret", "7/secret=", "/secret", "ab/secret", "12,secret", "p@ss,x"]
+        {
+            assert!(!spare(password).is_unambiguous(), "{password}");
+        }
+        for password in ["secret", "2024%23secret", "sec,r@t"] {
+            assert!(spare(password).is_unambiguous(), "{password}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "http://ann:2024/#secret@spare")] // Known issue TF2.
+    fn nor_is_such_a_password_shown() {
+        let shown = NodeUrls::from("http://ann:2024#secret@spare").without_logins();
+        assert!(!shown.contains("secret"), "{shown}");
+    }
 
     #[test]
     fn no_part_of_any_password_is_shown() {

@@ -65,6 +65,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         old,
         abandon,
     } = arguments;
+    ensure!(
+        keelchain.is_unambiguous(),
+        "--keelchain has a URL that is invalid, or whose password could end up in network.json: \
+        begin each with its scheme, and percent-encode the signs in passwords"
+    );
     let deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;
