@@ -12,7 +12,7 @@ use node_runtime::Caller;
 use crate::http::problem;
 
 /// What a connection to a node takes. It also bounds their number, and so the open files.
-const CONNECTION_BYTES: usize = 64 << 10;
+const CONNECTION_BYTES: usize = 96 << 10;
 /// What its buffer can grow to while it reads a long answer.
 const BUFFER_BYTES_MAX: usize = 448 << 10;
 

@@ -324,7 +324,11 @@ async fn a_claim_that_has_lapsed_is_not_over() {
         |it: &mut Arc<Lot>| std::mem::replace(&mut Arc::make_mut(it).status, LotStatus::Free);
     let claim = after.lots.update(&lot, free).unwrap();
     after.lapsed_claims.insert((lot, OperatorId(0)), claim);
-    let header = Header { height: head.height().next(), ..head.header().clone() };
+    let header = Header {
+        height: head.height().next(),
+        parent: head.header().digest(),
+        ..head.header().clone()
+    };
     let block = &Block { header, body: <_>::default() };
     Batch::add(
         &mut batch,
