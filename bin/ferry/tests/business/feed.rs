@@ -241,3 +241,19 @@ async fn the_wallet_of_the_descriptor_refunds_a_customers_deposit() {
     firm.user.until("refund", |it| it["refunds"] != json!([])).await;
     firm.user.until("balance", |it| it["keelchain"].as_u64() > Some(0)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_keeps_its_memo_if_one_of_the_indexers_behind_a_url_has_its_proof() {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    };
+    let (firm, calls) = (Firm::start().await, Arc::new(AtomicUsize::new(0)));
+    let pool = liar(firm.town.bridge.cluster.url(RELAY_NODE), move |path, _, answer| {
+        if path.ends_with("/proof") && calls.fetch_add(1, Ordering::Relaxed) % 3 < 2 {
+            let problem = json!({ "code": "not_found", "message": "" });
+            *answer = (axum::http::StatusCode::NOT_FOUND, problem.to_string().into());
+        }
+    });
+    assert_eq!(entries_by(&firm, "a", &[&pool]).await.unwrap()[0]["memo"], "capital");
+}

@@ -35,7 +35,9 @@ export class PaymentKey {
     if (typeof name !== "string" || name === "") {
       throw new FerryError("a payment's key must be some text");
     }
-    this.digest = hex.encode(digest("quay/payment-key", id32(account), text(name)));
+    // A spreadsheet saves 00101 as 101, so those are one key.
+    const canonical = name.replace(/^0+(?=[0-9]+$)/, "");
+    this.digest = hex.encode(digest("quay/payment-key", id32(account), text(canonical)));
     const place = digest("quay/payment-key/row", id32(account), id32(this.digest));
     this.#row = row(228, [blob(place)], (from) =>
       from.variant<KeyUse>(

@@ -62,3 +62,8 @@ test("a request that a node held back can't land once its key is paid or closed"
     await assert.rejects(bridge.quay.submit(request), RejectedError);
   assert.equal(await balanceOf(shop), 1_000);
 });
+
+test("a number with leading zeros is the same key", async () => {
+  await wallet.closeKey("101");
+  assert.equal((await wallet.keyStanding("00101")).is, "closed");
+});

@@ -19,7 +19,17 @@ pub fn key_fee(fee: Amount) -> Amount {
 impl PaymentKey {
     /// The key that `account` calls `name`.
     pub fn named(account: AccountId, name: &str) -> Self {
-        Self(Digest::of("quay/payment-key", &(account, name)).0)
+        Self(Digest::of("quay/payment-key", &(account, Self::canonical(name))).0)
+    }
+
+    /// A name in its one spelling. A spreadsheet saves 00101 as 101, so those are one key.
+    pub fn canonical(name: &str) -> &str {
+        let is_number = name.bytes().all(|it| it.is_ascii_digit());
+        match name.trim_start_matches('0') {
+            "" if !name.is_empty() => "0",
+            digits if is_number => digits,
+            _ => name,
+        }
     }
 
     /// Its row, for a provable read.

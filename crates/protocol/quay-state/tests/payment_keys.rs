@@ -92,3 +92,10 @@ fn a_hot_key_keeps_to_its_limit_and_its_payees_under_a_key() {
     assert_eq!(by_hot_key(2, payment(60).plain().clone().under(key)), Ok(60));
     assert_eq!(by_hot_key(3, Action::CloseKey { key }), Ok(60));
 }
+
+#[test]
+fn only_the_leading_zeros_of_a_number_make_no_other_key() {
+    let [padded, bare] = [["00101", "00", "0a", "0-1"], ["101", "0", "a", "-1"]]
+        .map(|names| names.map(|it| PaymentKey::named(payee(), it)));
+    assert_eq!([0, 1, 2, 3].map(|nth| padded[nth] == bare[nth]), [true, true, false, false]);
+}

@@ -38,6 +38,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PASSED_OVER: Duration = Duration::from_secs(120);
 /// Several times the longest honest answer, which is a full block's outcomes in hexadecimal.
 const ANSWER_BYTES_MAX: usize = 16 << 20;
+/// Several indexers may share a URL, so this many answers must agree that a proof is gone.
+const DENIALS: usize = 16;
 const LAG_POLL: Duration = Duration::from_millis(50);
 /// Bounds the memory that an indexer can fill with one list.
 const CHANGES_MAX: usize = 2_000_000;
@@ -253,9 +255,38 @@ impl History {
 
     /// The outcomes of the block that holds a request, unless nobody can prove them.
     pub async fn block_of(&self, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
+        self.block_from_any(id, "").await
+    }
+
+    /// The same, for a request that is listed at `height`. It fails if an indexer may have the proof
+    /// later, since the feed stores the lack of one for good.
+    pub async fn listed_block_of(
+        &self,
+        id: RequestId,
+        height: u64,
+    ) -> anyhow::Result<Option<BlockOutcomes>> {
+        let mut answer = self.block_of(id).await;
+        if !matches!(answer, Ok(None)) || height < self.quay.succession().believed_from().0 {
+            return answer;
+        }
+        for _ in 1..DENIALS {
+            match self.block_from_any(id, &format!("&min_height={height}")).await {
+                Ok(None) => {}
+                Ok(found) => return Ok(found),
+                failure => answer = failure,
+            }
+        }
+        answer
+    }
+
+    async fn block_from_any(
+        &self,
+        id: RequestId,
+        floor: &str,
+    ) -> anyhow::Result<Option<BlockOutcomes>> {
         let mut answer = Ok(None);
         for url in self.urls() {
-            match self.block_at(url, id).await {
+            match self.block_at(url, id, floor).await {
                 Ok(None) => {}
                 Ok(found) => return Ok(found),
                 failure => {
@@ -267,8 +298,13 @@ impl History {
         answer
     }
 
-    async fn block_at(&self, url: &str, id: RequestId) -> anyhow::Result<Option<BlockOutcomes>> {
-        let answer = self.get(url, &format!("request/{id}/proof?whole_block=true")).await?;
+    async fn block_at(
+        &self,
+        url: &str,
+        id: RequestId,
+        floor: &str,
+    ) -> anyhow::Result<Option<BlockOutcomes>> {
+        let answer = self.get(url, &format!("request/{id}/proof?whole_block=true{floor}")).await?;
         let Some(TransferProof { proof, encoded_outcomes }) = answer else { return Ok(None) };
         let outcomes: HashMap<_, _> =
             codec::decode::<Vec<_>>(&encoded_outcomes)?.into_iter().collect();

@@ -205,4 +205,5 @@ async fn a_transfer_is_proven_from_the_index_alone(engine: Engine) {
     }
     let unknown = format!("/v1/history/request/{}/proof", pay(7).id());
     assert_eq!(served.call(&unknown).await.status(), 404);
+    assert_eq!(served.call(&format!("{unknown}?min_height=1000000")).await.status(), 503);
 }

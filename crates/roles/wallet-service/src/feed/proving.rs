@@ -162,15 +162,15 @@ impl Span<'_> {
                 by_block.entry(change.height).or_default().push(it.request);
             }
         }
-        let prove = |mut ids: Vec<RequestId>| async move {
-            let Some((header, outcomes)) = self.history.block_of(ids[0]).await? else {
+        let prove = |(height, mut ids): (u64, Vec<RequestId>)| async move {
+            let Some((header, outcomes)) = self.history.listed_block_of(ids[0], height).await?
+            else {
                 return anyhow::Ok(Vec::new());
             };
             ids.retain(|id| outcomes.get(id).is_some_and(Outcome::is_accepted));
             Ok(ids.into_iter().map(|id| (id, (header.height.0, header.time_ms))).collect())
         };
-        let blocks =
-            stream::iter(by_block.into_values()).map(prove).buffer_unordered(CALLS_AT_ONCE);
+        let blocks = stream::iter(by_block).map(prove).buffer_unordered(CALLS_AT_ONCE);
         Ok(blocks.try_concat().await?.into_iter().collect())
     }
 

@@ -94,15 +94,9 @@ impl Order {
     }
 }
 
-/// What a payout is found by. A spreadsheet saves 00101 as 101, so those are one key.
+/// What a payout is found by.
 pub(crate) fn canonical_key(key: &str) -> String {
-    let is_number = key.bytes().all(|it| it.is_ascii_digit());
-    match key.trim_start_matches('0') {
-        "" if !key.is_empty() => "0",
-        digits if is_number => digits,
-        _ => key,
-    }
-    .to_owned()
+    quay_state::PaymentKey::canonical(key).to_owned()
 }
 
 /// Checks an idempotency key or a reference, which is called `what` in the error.

@@ -37,6 +37,9 @@ pub(super) struct Extent {
     /// Whether each of those follows its length, so that a client can hash one that it can't decode.
     #[serde(default)]
     framed: bool,
+    /// The transfer's block. An indexer that hasn't reached it answers `behind`, and not 404.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<quay_state::QuayHeight>,
 }
 
 /// The proof of a transfer, which an indexer keeps after other nodes have dropped its block.
@@ -55,8 +58,9 @@ pub(super) async fn proof(
     Path(id): Path<RequestId>,
     Query(extent): Query<Extent>,
 ) -> Answer<TransferProof> {
+    let index = service.index_from(extent.min_height).await?;
     // The seat comes first, so that no call waits for it with a whole block in hand.
-    let (index, seat) = (service.index()?, service.history_worker.sit(&service.replica).await);
+    let seat = service.history_worker.sit(&service.replica).await;
     let lacking = || ApiError::new(Code::NotFound, format!("this indexer has no proof of {id}"));
     let height = index.first(Term::Request(id)).await?.ok_or_else(lacking)?.height;
     let CertifiedOutcomes { ancestors, head, outcomes } =
