@@ -63,3 +63,27 @@ async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing()
     Server::start(&firm.user, "--forget-old-keys").await.stop().await;
     Server::start(&firm.user, "").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more() {
+    let firm = Firm::start().await;
+    let (network, account, file) =
+        (firm.quay.network().id, firm.user.key().id(), firm.user.file("old.sqlite"));
+    let body = json!({
+        "payout": {
+            "key": "a", "order": { "to": payee(0), "amount": 1_000 }, "state": "failed",
+            "created_ms": 1, "parts": [],
+        },
+        "origin": "file", "nonce": FIRST_NONCE, "is_cancelled": false,
+    });
+    let sql = format!(
+        "{SCHEMA} INSERT INTO account (network, account) VALUES ('{network}', '{account}');
+        INSERT INTO payouts (key, state, body) VALUES ('a', 'failed', '{body}');"
+    );
+    run_sql(&file, sql).await;
+    let rows = firm.write("rows.csv", format!("id,address,coins\na,{},0.00001", payee(0)));
+    firm.user.run(&format!("pay-batch {rows} --database {file}")).await;
+    assert_eq!(firm.balance_of(payee(0)).await, 1_000);
+    let pool = sqlx::SqlitePool::connect(&format!("sqlite://{file}")).await.unwrap();
+    assert!(sqlx::query("SELECT next_nonce FROM account").fetch_one(&pool).await.is_err());
+}

@@ -40,7 +40,8 @@ impl State {
         for key @ (_, id) in reviewed {
             self.emptied.remove(&key);
             // One that was used since has a later place in the queue, if it is empty again.
-            let idle_from = self.accounts.get(&id).and_then(|it| it.idle_from());
+            let account = self.accounts.get(&id).filter(|it| !it.nonces.has_unkeyed_payouts());
+            let idle_from = account.and_then(|it| it.idle_from());
             let Some(day) = idle_from.filter(|day| *day <= due && !self.policies.contains(&id))
             else {
                 continue;

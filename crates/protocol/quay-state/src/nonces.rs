@@ -5,7 +5,7 @@
 //! a gap. A run can be forgotten [`crate::MAX_LIFETIME`] after its last request expired, since no request
 //! with one of its nonces can land any more. See `journal/replay-protection.md` and `journal/expiry.md`.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -25,6 +25,10 @@ impl Nonce {
     /// A hot key may spend only nonces below this, so a thief with one can't use up the nonce of a
     /// request that the owners are signing.
     pub const OWNERS: Self = Self(3 << 51);
+
+    /// Those of a wallet service's payouts from before payment keys. An account keeps its last run
+    /// among these, since nothing else tells a new database that it lacks such payouts.
+    pub const UNKEYED_PAYOUTS: Range<u64> = 5 << 50..(5 << 50) + (1 << 32);
 
     /// One that no hot key can spend, given random bits. JavaScript's numbers hold it.
     pub fn for_owners(random: u64) -> Self {
@@ -155,6 +159,11 @@ impl Nonces {
         })
     }
 
+    /// Whether it has spent any of [`Nonce::UNKEYED_PAYOUTS`].
+    pub(crate) fn has_unkeyed_payouts(&self) -> bool {
+        self.read(last_unkeyed_run).is_some()
+    }
+
     /// How many spent nonces it remembers.
     pub fn count(&self) -> u64 {
         self.read(|runs| runs.iter().map(|run| run.last - run.first + 1).sum())
@@ -238,11 +247,21 @@ impl Record {
     /// that no rival lands, and a sender who was away still gets its proof.
     fn make_room(&mut self, time_ms: u64) {
         if self.runs.len() >= NONCE_RUNS_KEPT {
-            for run in self.runs.extract_if(.., |run| run.expiry.has_no_rival_at(time_ms)) {
+            let kept = last_unkeyed_run(&self.runs);
+            let may_go = |run: &mut Run| run.expiry.has_no_rival_at(time_ms) && Some(*run) != kept;
+            for run in self.runs.extract_if(.., may_go) {
                 self.known_from = self.known_from.max(run.known_after());
             }
         }
     }
+}
+
+fn last_unkeyed_run(runs: &[Run]) -> Option<Run> {
+    let Range { start, end } = Nonce::UNKEYED_PAYOUTS;
+    runs[..runs.partition_point(|run| run.first < end)]
+        .last()
+        .copied()
+        .filter(|it| it.last >= start)
 }
 
 /// The index of the first run that doesn't end below `nonce`.

@@ -99,3 +99,16 @@ fn only_the_leading_zeros_of_a_number_make_no_other_key() {
         .map(|names| names.map(|it| PaymentKey::named(payee(), it)));
     assert_eq!([0, 1, 2, 3].map(|nth| padded[nth] == bare[nth]), [true, true, false, false]);
 }
+
+#[test]
+fn an_account_still_shows_its_payouts_from_before_keys_when_it_is_old_busy_or_empty() {
+    let (mut ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS.start);
+    let nonces = (0..NONCE_RUNS_KEPT as u64).map(|it| 2 * it).chain([old]);
+    ledger.block(START_S, &ledger.requests(nonces, START_S + 60)).unwrap();
+    let (later_s, all) = (START_S + 2 * MONTH_S, ledger.state.balance(&ledger.model.account) - FEE);
+    let last =
+        Request { action: Action::transfer(payee(), all), ..ledger.request(99, later_s + 60) };
+    ledger.block(later_s, &[last]).unwrap();
+    ledger.block(later_s + 2 * MONTH_S, &[]).unwrap();
+    assert_eq!([0, old].map(|it| ledger.nonces().is_spent(Nonce(it))), [false, true]);
+}

@@ -78,7 +78,7 @@ impl Database {
             write.execute(include_str!("schema_2.sql")).await?;
         }
         // Another copy of this file may have gone on from the stored nonce.
-        let count = sqlx::query("UPDATE account SET next_nonce = ?");
+        let count = sqlx::query("UPDATE account SET next_keyed_nonce = ?");
         count.bind(Nonce::first(rand::random()).0.cast_signed()).execute(&mut *write).await?;
         let select = sqlx::query_as::<_, (String, String)>("SELECT network, account FROM account");
         let found = select.fetch_one(&mut *write).await?;

@@ -238,7 +238,8 @@ async fn commit(
     let mut write = database.write().await?;
     let before = read(&mut *write, keys).await?.into_iter();
     let before = HashMap::from_iter(before.map(|it| (canonical_key(&it.payout.key), it)));
-    let next_nonce = query_scalar("SELECT next_nonce FROM account").fetch_one(&mut *write).await?;
+    let next_nonce =
+        query_scalar("SELECT next_keyed_nonce FROM account").fetch_one(&mut *write).await?;
     let mut rows = Rows { records: before.clone(), next_nonce };
     apply(&mut rows);
     let changed = rows.records.iter().filter(|(key, it)| before.get(*key) != Some(it));
@@ -249,7 +250,8 @@ async fn commit(
         FROM json_each(?) WHERE true ON CONFLICT (key) \
         DO UPDATE SET state = excluded.state, request = excluded.request, body = excluded.body";
     query(upsert).bind(json(&changed)).execute(&mut *write).await?;
-    let count = query("UPDATE account SET next_nonce = ?").bind(rows.next_nonce.cast_signed());
+    let count =
+        query("UPDATE account SET next_keyed_nonce = ?").bind(rows.next_nonce.cast_signed());
     count.execute(&mut *write).await?;
     Ok(write.commit().await?)
 }

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The nonces of version 1 of the database, whose requests had no key.
-pub(super) const UNKEYED_NONCES: Range<u64> = 5 << 50..(5 << 50) + (1 << 32);
+pub(super) const UNKEYED_NONCES: Range<u64> = Nonce::UNKEYED_PAYOUTS;
 
 /// How a payout was asked for. The service carries out a call's by itself. A file's row is sent only
 /// by a run of a file that has it, so no restored database pays one that its payer has given up.

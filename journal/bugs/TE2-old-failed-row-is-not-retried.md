@@ -1,0 +1,19 @@
+# TE2: A file's row that failed under version 1 is never tried again
+
+Status: fixed
+Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`
+
+## How it showed
+
+An independent test failed a row under release b1c5baa3, upgraded, and ran the file again. No release had this.
+
+## Cause
+
+The migration kept every `failed` final on purpose, since [a call may have been told so](EX2-failed-row-paid-later.md). That was too wide for someone who uses only files.
+
+## Fix
+
+Such rows become `stopped` if the database has no payout from a call. Otherwise they stay `failed` and need a new id, since paying twice is worse.
+A failure of version 1 has no closed key on Quay, so only its own database holds to it.
+
+Its test was not seen to fail.

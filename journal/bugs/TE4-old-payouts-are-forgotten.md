@@ -1,0 +1,19 @@
+# TE4: A month after the upgrade, a new database pays old keys again
+
+Status: fixed
+Tests: `an_account_still_shows_its_payouts_from_before_keys_when_it_is_old_busy_or_empty`
+
+## How it showed
+
+An independent test paid a file under release b1c5baa3, upgraded, and paid it again from a new database 31 days later. No release had this.
+
+## Cause
+
+The [check for payouts with no keys](../payment-keys.md#what-version-1-of-the-database-left) reads their nonces. Nothing renews that run, and each start begins another, so Quay forgot it.
+
+## Fix
+
+An account keeps its last run in that range, and isn't deleted while it has one. That costs one run, and a range of one client's in Quay's rules. A mark made by the conversion was dropped, since converting a state twice must change nothing.
+An account that fills all 8,192 of its runs still loses that one.
+
+Its test was not seen to fail.
