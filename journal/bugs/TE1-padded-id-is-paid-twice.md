@@ -15,4 +15,4 @@ The clients share an account's keys, but only the service dropped a number's lea
 
 That is part of how a key is made from its name, in Rust and in TypeScript.
 
-Its test was not seen to fail.
+Its test was not seen to fail. The case that first showed it passes.

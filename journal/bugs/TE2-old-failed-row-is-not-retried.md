@@ -16,4 +16,4 @@ The migration kept every `failed` final on purpose, since [a call may have been 
 Such rows become `stopped` if the database has no payout from a call. Otherwise they stay `failed` and need a new id, since paying twice is worse.
 A failure of version 1 has no closed key on Quay, so only its own database holds to it.
 
-Its test was not seen to fail.
+Its test was not seen to fail. The case that first showed it passes.

@@ -15,4 +15,4 @@ The new program stored a random next nonce, which the old one took for its very 
 
 The column has another name, so the old service's writes fail, and it takes no order until it is replaced.
 
-Its test was not seen to fail.
+Its test was not seen to fail. The case that first showed it passes.

@@ -16,4 +16,4 @@ The [check for payouts with no keys](../payment-keys.md#what-version-1-of-the-da
 An account keeps its last run in that range, and isn't deleted while it has one. That costs one run, and a range of one client's in Quay's rules. A mark made by the conversion was dropped, since converting a state twice must change nothing.
 An account that fills all 8,192 of its runs still loses that one.
 
-Its test was not seen to fail.
+Its test was not seen to fail. The case that first showed it passes.

@@ -15,4 +15,4 @@ An independent test put two honest indexers behind one URL, one of them a little
 
 The route takes `min_height`, so an indexer that lags says so, and the feed waits. A proof counts as gone only after 16 denials, in case another indexer at that URL has it. That costs 16 calls for each such block.
 
-Its test was not seen to fail.
+Its test was not seen to fail. The case that first showed it passes.
