@@ -1,4 +1,4 @@
-//! The index that release bb0feab3 wrote, opened by today's code.
+//! The indexes that earlier releases wrote, opened by today's code.
 
 use std::process::Command;
 
@@ -7,7 +7,7 @@ use indexer::history::{Kind, Order, Page, Paging, Term};
 use quay_state::{AccountAddress, AccountId, Network};
 use serde_json::{Value, json};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../stored/bb0feab3.tar.xz");
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../stored");
 const ALL: Paging = Paging { cursor: None, limit: 100, order: Order::Newest };
 
 struct Stored {
@@ -19,8 +19,13 @@ struct Stored {
 
 impl Stored {
     async fn open() -> Self {
+        Self::by("bb0feab3").await
+    }
+
+    async fn by(release: &str) -> Self {
+        let archive = format!("{STORED}/{release}.tar.xz");
         let folder = tempfile::tempdir().unwrap();
-        let unpacked = Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&folder).status();
+        let unpacked = Command::new("tar").args(["-xf", &archive]).current_dir(&folder).status();
         assert!(unpacked.unwrap().success());
         let read = |name| {
             serde_json::from_slice::<Value>(&std::fs::read(folder.path().join(name)).unwrap())
@@ -60,4 +65,11 @@ async fn an_index_of_the_last_release_keeps_every_item_and_adds_up_to_each_users
         users += 1;
     }
     assert_eq!(users, 4);
+}
+
+#[tokio::test]
+async fn an_index_keeps_no_block_of_rules_3_for_a_replica_to_execute() {
+    let stored = Stored::by("b1c5baa3").await;
+    assert!(stored.index.coverage().await.unwrap().height > 0);
+    assert!(stored.index.blocks_after(0).await.unwrap().is_empty());
 }
