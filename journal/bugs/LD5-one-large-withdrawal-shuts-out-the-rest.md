@@ -29,4 +29,4 @@ So the room is written in that row, as what its last batch has to spare.
 
 ## The first case again
 
-One withdrawal of 45 was still refused, where 42 had been. The room falls when batches are 3 blocks old, but they count as unoffered only at 4. The tests waited 4, and so missed that block.
+One withdrawal of 45 was still refused, where 42 had been. The room falls when batches are 3 blocks old, but the first fix passed them only at 4. The tests waited 4, and so missed that block. Both now go by one rule, and the tests wait 3.

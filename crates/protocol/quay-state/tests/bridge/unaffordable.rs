@@ -7,12 +7,13 @@ use testkit::{
     world::{By, Size, World, coins},
 };
 
-/// A batch holds 2 coins here. Nobody has offered to pay these `batches` for 4 blocks.
+/// A batch holds 2 coins here. Nobody has offered to pay these `batches` for 3 blocks, so the limit has
+/// just fallen.
 fn behind(batches: u64, lanes: usize) -> World {
     let size = Size { lots: vec![coins(500)], lanes, stake_outputs: 16 };
     let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |it| it.batch_max = coins(2), &size);
     world.withdraw(coins(2 * batches));
-    world.mine(4);
+    world.mine(3);
     world
 }
 

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     State,
-    bridge::{Backlog, Lane, LanePace, Traffic},
+    bridge::{Backlog, Batch, Lane, LanePace, Traffic},
 };
 
 impl State {
@@ -87,8 +87,12 @@ impl State {
     /// they find none either, as when operators are away.
     fn room_past_unaffordable(&self, backlog: Backlog) -> Option<(Amount, usize)> {
         let unmined = self.operators_lanes().flat_map(|lane| self.unmined_batches(lane));
-        let (unoffered, others): (Vec<_>, Vec<_>) =
-            unmined.partition(|(id, it)| !it.withdrawals.is_empty() && self.is_unoffered(*id, it));
+        let (unoffered, others): (Vec<_>, Vec<_>) = unmined.partition(|(id, it)| {
+            !it.withdrawals.is_empty()
+                && self.is_overdue_batch(it)
+                && self.attempts_at(*id).next().is_none()
+                && self.baton_for(*id).is_some()
+        });
         let is_crowded = others.len() >= backlog.limit()
             || self.queued.len() > backlog.ceiling + BATCH_WITHDRAWALS;
         let means = unoffered.iter().map(|(_, it)| it.amount / it.withdrawals.len() as u64);
@@ -114,10 +118,12 @@ impl State {
     /// those blocks paid. Operators then lack coins or time, so idle lanes say nothing of the pace.
     fn paid_while_behind(&self) -> Option<usize> {
         let paid = self.batches.iter().filter(|(id, _)| self.mined_payout(**id).is_some()).count();
-        let overdue = self.batches.iter().filter(|(_, it)| {
-            it.mined.is_none() && self.tip().since(it.made) > LONE_BLOCKS_A_ROUND.into()
-        });
+        let overdue = self.batches.iter().filter(|(_, it)| self.is_overdue_batch(it));
         (overdue.count() * usize::from(self.params().burial_blocks) > paid).then_some(paid)
+    }
+
+    fn is_overdue_batch(&self, batch: &Batch) -> bool {
+        batch.mined.is_none() && self.tip().since(batch.made) > LONE_BLOCKS_A_ROUND.into()
     }
 
     pub(super) fn operators_lanes(&self) -> impl Iterator<Item = &Lane> {
