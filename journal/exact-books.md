@@ -46,10 +46,10 @@ A mark in the Payout would change the ids of those that are approved across an u
 ## What is left
 
 Rules 3 kept none of this. For that time, changes on Quay have no date, the owner's fees count as taken out, and a Payout's last output is still guessed at. A bond lost on a bridge that was since refounded counts as moved on Quay.
-After a refounding the longest period has both bridges' profit, but its length counts from the new founding, so its yearly rate is too large.
 The simulation doesn't compare the books with its own accounts, since they read Keelchain over RPC. The audit does, on real processes: all 337 statements of a run of `bin/ferry/tests/books.toml` agreed with it.
 
 ## Wrong guesses
 
+- Our first fix spread both bridges' profit over the new bridge's age alone, so the yearly rate was still too large. Reading the rerun's output showed that.
 - The report took N941 for OT11. They are different bugs.
 - We thought that the audit's agreement to the unit showed the books right. It had been written to count batons and migration fees the same wrong way.

@@ -155,6 +155,8 @@ async fn an_earlier_bridges_payouts_are_payouts_and_its_upkeep_is_not_the_owners
         [Item::Fronted, Item::PayoutFees, Item::BumpFees, Item::PaidOut, Item::MovedOnQuay];
     assert_eq!(figures.map(|it| books.get(it)), [units(coins(5)), -fee, 0, 0, units(BOND)]);
     assert_eq!([unexplained(&books), dated(&books, "unexplained")], [-units(upkeep); 2]);
+    let age = books.block - books.entries.last().unwrap().block;
+    assert_eq!(books.periods.last().unwrap().blocks, age, "the profit is of both bridges");
 }
 
 #[tokio::test]

@@ -175,9 +175,14 @@ impl Bookkeeper {
         lines
     }
 
+    fn has_paid_on_earlier_bridge(&self) -> bool {
+        self.journal.postings().iter().any(|it| it.block <= self.founded_at.0 && it.credit() > 0)
+    }
+
     fn periods(&self, tip: u32, entries: &[Entry], (profit, capital): (i64, i64)) -> Vec<Period> {
         let funded = self.journal.postings().first().map_or(tip, |it| it.block);
-        let start = funded.max(self.founded_at.0);
+        let start =
+            if self.has_paid_on_earlier_bridge() { funded } else { funded.max(self.founded_at.0) };
         let age = tip.saturating_sub(start);
         let recent =
             PERIODS.into_iter().filter(|(_, blocks)| *blocks < age).map(|(label, blocks)| {
@@ -199,8 +204,7 @@ impl Bookkeeper {
         let buried = state.keelchain().buried.height;
         let mut notes =
             vec![start, format!("A reorg may still change what was mined after block {buried}.")];
-        if self.journal.postings().iter().any(|it| it.block <= self.founded_at.0 && it.credit() > 0)
-        {
+        if self.has_paid_on_earlier_bridge() {
             notes.push(
                 "This key served an earlier bridge. A bond or a bounty that it lost or won there \
                  counts as moved on Quay."
