@@ -180,7 +180,10 @@ async fn check_what_was_there(town: &Town) {
         let (mut listed, before) = (gist(&now), gist(&old[&history_of(kind)]));
         // Operators may have begun more claims, which are listed first.
         if kind == "claim" {
-            listed.drain(..listed.len().saturating_sub(before.len()));
+            let is_new = |it: &&Value| it["height"].as_u64().unwrap() > last;
+            listed.drain(..items(&now).iter().take_while(is_new).count());
+            let txids = BTreeSet::from_iter(items(&now).iter().map(|it| it["txid"].as_str()));
+            assert_eq!(txids.len(), items(&now).len(), "{now}");
         }
         assert_eq!(listed, before, "{now}");
         assert_eq!(now["gaps"], Value::Array(Vec::new()));

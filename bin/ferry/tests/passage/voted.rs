@@ -94,3 +94,24 @@ async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
     fs::remove_file(later).unwrap();
     assert!(state_at("s1", "sequencer").await.unwrap_err().contains("a copy"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_the_old_release_has_only_begun_stops_no_conversion() {
+    let town = Town::stored_by("b1c5baa3");
+    let begin_a_log = |name| {
+        let replica = town.party(name).folder.join("data/replica");
+        let _may_be_aside = fs::remove_file(replica.join("checkpoint.v2.redb"));
+        fs::remove_file(replica.join("blocks.v2.redb")).unwrap();
+        drop(store::Store::open(&replica.join("blocks.v2.redb")).unwrap());
+        replica
+    };
+    // Its unit started it after a crash in the middle of the conversion.
+    let report = town.upgrade("s0", "").await.unwrap();
+    fs::create_dir(begin_a_log("s0").join("converting")).unwrap();
+    assert_eq!(town.upgrade("s0", "").await.unwrap(), report);
+
+    // A young sequencer has yet to flush a block.
+    begin_a_log("s1");
+    let young = town.upgrade("s1", FROM_S0).await.unwrap();
+    assert_eq!(field(&young, "New root"), field(&report, "New root"));
+}

@@ -45,11 +45,11 @@ pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> any
     let failure = || format!("can't convert {shown}");
     let written_by = node.genesis_file.as_ref().map(|_| conversion::written_by(&folder));
     let written_by = written_by.transpose().with_context(failure)?.flatten();
-    let Some((genesis_file, release)) = node.genesis_file.as_ref().zip(written_by) else {
+    let genesis = node.genesis_file.as_deref().map(follower::read_genesis).transpose()?;
+    let Some((genesis, release)) = genesis.filter(|it| it.is_converted()).zip(written_by) else {
         println!("{shown} needs no converting. Start the node.");
         return Ok(());
     };
-    let genesis = follower::read_genesis(genesis_file)?;
     let last = if let Some(file) = from {
         FinalState::read(&file)?.with_context(|| format!("there is no {}", file.display()))?
     } else if release == Release::Rules3

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint};
 use operator::{Keys, Mempool, Observation, Operator, Policy, Spending};
+use quay_state::bridge::Tallied;
 use quay_state::{
     Action, Blob, Body, Execution, Nonce, QuayHeight, Request, SequencerIndex, Slot, State,
     bridge::{Facts, WithdrawalStatus},
@@ -202,8 +203,14 @@ impl Fork {
                 .iter()
                 .rfind(|((_, id), _)| is_empty && *id == request.account);
             let queued = queued.map(|(key, _)| quay_state::keys::emptied(key));
+            // The fee of an operator or a lender is tallied for its books, in all and by date.
+            let tally = quay_state::keys::tallies(&(request.account, Tallied::RequestFees));
+            let dated = (request.account, (Tallied::RequestFees, params::KeelHeight(0)));
+            let tallies = [tally.bytes()[0], quay_state::keys::dated_tallies(&dated).bytes()[0]];
             let is_cost = |key: &[u8]| {
-                fees.contains(&key[0]) || queued.as_ref().is_some_and(|it| **it.bytes() == *key)
+                fees.contains(&key[0])
+                    || (tallies.contains(&key[0]) && key[1..].starts_with(&tally.bytes()[1..]))
+                    || queued.as_ref().is_some_and(|it| **it.bytes() == *key)
             };
             let [written, idle] = [&effects.writes, &idle.writes]
                 .map(|writes| Vec::from_iter(writes.iter().filter(|it| !is_cost(it.key))));

@@ -65,7 +65,13 @@ pub(super) fn disk(subject: &Subject) -> Finding {
         Finding::failure(found, MAKE_ROOM)
     } else if let Err(error) = node_runtime::check_writable(folder) {
         Finding::failure(format!("{error:#}"), ALLOW)
-    } else if let Ok(Some(_)) = replica::conversion::written_by(&subject.replica_folder()) {
+    } else if let Ok(Some(_)) = replica::conversion::written_by(&subject.replica_folder())
+        && subject
+            .genesis_file
+            .iter()
+            .flat_map(|it| follower::read_genesis(it))
+            .any(|it| it.is_converted())
+    {
         Finding::failure(
             format!("{shown} holds an earlier release's copy of Quay"),
             "Run `ferryd upgrade`, as docs/operating/upgrading.md says.",

@@ -86,12 +86,14 @@ pub fn written_by(folder: &Path) -> Result<Option<Release>, ConversionError> {
     Ok((is_cut_short || named != NEW || is_under_last_rules(folder)?).then_some(named))
 }
 
-/// The log says so, and so does the checkpoint if the log is lost.
+/// The log says so, and so does the checkpoint if the log is lost. A replica that never saved a block
+/// may be any release's, and converting it does no harm.
 fn is_under_last_rules(folder: &Path) -> Result<bool, ConversionError> {
     let logged = peek(&folder.join(NEW.log()))?.and_then(|it| Log(Arc::new(it)).rules().ok());
     Ok(match logged {
         Some(rules @ LAST_RULES..) => rules == LAST_RULES,
-        _ => checkpointed(folder)?.is_some_and(|it| it.next_rules() == LAST_RULES),
+        Some(_) => checkpointed(folder)?.is_none_or(|it| it.next_rules() == LAST_RULES),
+        None => checkpointed(folder)?.is_some_and(|it| it.next_rules() == LAST_RULES),
     })
 }
 
@@ -138,10 +140,12 @@ pub fn convert(
 pub fn undo(folder: &Path) -> Result<(), ConversionError> {
     let aside = folder.join(OLD_FILES_FOLDER);
     if let Some(old) = Release::named_in(&aside) {
-        if is_under_last_rules(folder)? {
+        if folder.join(DRAFTS_FOLDER).exists() {
+            // Only the earlier release can have run here since, on files that it began afresh.
+            drop(lock(&folder.join(NEW.log()))?);
+        } else if is_under_last_rules(folder)? {
             return Err(ConversionError::Mixed);
-        }
-        if has_gone_on(folder)? {
+        } else if has_gone_on(folder)? {
             return Err(ConversionError::GoneOn);
         }
         drop(lock(&aside.join(old.log()))?);

@@ -7,12 +7,13 @@ use params::KeelHeight;
 use quay_state::bridge::{BridgeAction, TreeId};
 
 use super::{
-    StakeOutputStatus, stakes,
+    Reburials, StakeOutputStatus, stakes,
     turn::{DecisionTurn, Outcome},
 };
 
 #[derive(Debug, Default)]
 pub(super) struct LostTrees {
+    reburials: Reburials,
     looked_at: Option<KeelHeight>,
     missing_since: BTreeMap<TreeId, KeelHeight>,
 }
@@ -21,7 +22,9 @@ impl LostTrees {
     /// A missing tree gets the time of a burial to be mined again.
     pub(super) fn run(&mut self, turn: &mut DecisionTurn) -> Outcome {
         let (state, tip) = (turn.observation.state, turn.observation.tip());
-        if self.looked_at.replace(tip) == Some(tip) {
+        let is_waiting = self.looked_at.replace(tip) != Some(tip) && !self.missing_since.is_empty();
+        spend_those_that_came_back(turn)?;
+        if !self.reburials.may_have_happened(state) && !is_waiting {
             return Ok(());
         }
         let since = |id| (id, self.missing_since.get(&id).copied().unwrap_or(tip));
@@ -34,7 +37,7 @@ impl LostTrees {
                 turn.request(action);
             }
         }
-        spend_those_that_came_back(turn)
+        Ok(())
     }
 }
 

@@ -2,28 +2,25 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use quay_state::{State, bridge::KeelBlockId};
+use quay_state::State;
 use replica::Replica;
 use tokio::sync::watch;
 use tx_graph::RosterAnnouncement;
+
+use crate::decide::Reburials;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// The announcements that lie at or below a block which Quay took as buried.
 #[derive(Default)]
 struct Buried {
-    under: Option<KeelBlockId>,
+    reburials: Reburials,
     announcements: BTreeSet<RosterAnnouncement>,
 }
 
 impl Buried {
-    /// Forgets them unless Quay's record of buried blocks still has that block.
     fn follow(&mut self, state: &State) {
-        let now = state.keelchain().buried;
-        let is_kept = |old: KeelBlockId| {
-            old == now || state.settled.get(&old.height).is_some_and(|it| it.hash == old.hash)
-        };
-        if !self.under.replace(now).is_some_and(is_kept) {
+        if self.reburials.may_have_happened(state) {
             self.announcements.clear();
         }
     }
