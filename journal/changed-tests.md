@@ -760,3 +760,18 @@ An independent review read their changes since bb0feab3. It ran none.
 Three setups let a signed migration run out of time, and then claim one of its lots. Since [it is planned again at once](retrying-a-migration.md), the lot was not free.
 Each now lets the retry run out too, unsigned. No assertion changed. They are `Unreleased::migrated` in `quay-state`, and in the operator's tests, the setup of `attacks::migrated` and
 `m7_a_leaver_is_not_gone_while_its_stake_waits_in_a_take_connector`. [An independent review](runs/review-of-wallets-and-restarts.md#changed-tests) found them as strict.
+
+## Rules 4
+
+Independent reviews read these changes, and ran none of the tests.
+
+| change | verdict |
+| --- | --- |
+| `a_bare_quorum_resumes_unaided_after_a_power_cut_…` starts one operator, and `sequencers_that_all_start_from_too_early_a_state_…` consents | **Weaker.** Their old forms demanded what [N422](bugs/N422-images-of-disks-drop-blocks.md) exploits. A new test covers consent with every operator away |
+| The simulation lets an operator's payment to itself cost up to the documented 0.5 coin, not 0.1, when fees have stayed that high | **Narrowly looser**, and changed after two new seeds of `--hard-times` failed. BC2's fix needs it. Any unmined batch excuses a spike, even an empty one |
+| The audit excuses "no room" once more sequencers report a stall than can cheat | **Looser.** It doesn't check that the stall was real, so honest nodes' false reports would pass |
+| The passage's comparison of old claims allowed for new ones | Its first form was looser, since a repeated claim passed. It now checks heights and txids, as the review asked |
+| The stored bridge of b1c5baa3 gets new marks as it is unpacked | So no test reads that release's own marks. A live upgrade by hand did |
+| The test of idle streams fills memory with streams of blocks | It had needed ST8. A new test counts wallets' streams exactly |
+| `a_long_list_says_…` keeps finished rows, so that it doesn't race the archive | As strict |
+| The growth test, the passage's other tests, the audit's books, and the tests that asserted U6, N920 and N941 | As strict, or stricter |
