@@ -1,7 +1,7 @@
 # BC8: Operators are not repaid from a vault of middling lots
 
-Status: fixed
-Tests: `credit_is_repaid_from_lots_that_are_each_a_tenth_of_it`
+Status: open
+Tests: none for what is left. For the rest, `credit_is_repaid_from_lots_that_are_each_a_tenth_of_it`
 
 ## How it showed
 
@@ -19,3 +19,7 @@ Our first rule took them whenever no batch was open. We dropped it by reasoning:
 The second rule had 120 coins of credit claim a lone lot of 2, which an older test caught.
 
 The test was seen to fail first. On real processes the first case has a lot back 8 blocks after burial.
+
+## What is left open
+
+While the vault has a larger lot for each operator, credit waits for one and not for a middling lot, and is cashed after a day. That was not reached: no fix has been tried.

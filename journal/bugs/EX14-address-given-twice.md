@@ -1,7 +1,7 @@
 # EX14: A restored database gives one address to two customers
 
-Status: fixed
-Tests: `no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases`
+Status: open
+Tests: none for what is left. For the rest, `no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases`
 
 ## How it showed
 
@@ -17,3 +17,7 @@ Every thousandth key below an address is opened before that is given. Each call 
 Two that are asked in the same moment can still give one address. It costs a few reads a call.
 
 The first of its tests was seen to fail without the fix. The case that first showed it passes.
+
+## What is left open
+
+Two databases of one wallet service that are asked at the same moment can give one address to two customers. That was not reached: no fix has been tried.

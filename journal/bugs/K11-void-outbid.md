@@ -1,7 +1,7 @@
 # K11: Above about 45 times normal fees, a reclaim waited until fees fell
 
-Status: fixed
-Tests: `a_reclaim_ends_at_seventyfold_fees`, `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`, `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
+Status: open
+Tests: none for what is left. For the rest, `a_reclaim_ends_at_seventyfold_fees`, `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`, `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
 
 ## How it showed
 
@@ -25,3 +25,7 @@ Such a Void is 13 vbytes larger. A user with no Keelchain coins still waits for 
 ## Review
 
 An independent tester ran it on real processes at about 1,500 times normal fees, where a child on the anchored Void worked, but did not park a Payout. When fees doubled between two Voids, with nobody cheating, the wallet paid 2 coins to replace Quay's adequate Void with the older one that a sequencer still listed. The two changed tests keep their limits and assertions but now need the user's coin, and their child is made by a test helper, not by the wallet's code.
+
+## What is left open
+
+Above about 40 times normal fees, a reclaim waits if its user has no Keelchain coins, or only the web wallet. That was not reached: no fix has been tried.

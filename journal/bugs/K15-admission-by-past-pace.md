@@ -1,7 +1,7 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
-Status: fixed
-Tests: `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
+Status: open
+Tests: none for what is left. For the rest, `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
 
 ## How it showed
 
@@ -39,3 +39,7 @@ An independent tester read the retry, and ran nothing against it. Nothing was fo
 ## Fix
 
 As that review proposed: the least limit always applies, and [a request with no deadline](../partial-payouts.md#a-request-with-no-deadline) keeps the timeout path open. Admission no longer looks at offers.
+
+## What is left open
+
+Quay admits withdrawals by past pace, so those that it accepts as operators run out of coins time out. That was not reached: no fix has been tried.

@@ -1,7 +1,7 @@
 # K30: A disk that hangs stops a node's Challenges and Vetoes
 
-Status: fixed
-Tests: `while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones`, `a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim`
+Status: open
+Tests: none for what is left. For the rest, `while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones`, `a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim`
 
 ## How it showed
 
@@ -31,3 +31,7 @@ A graph that is only on the hung disk, because Quay is down or withholds it, can
 ## Review
 
 An independent tester hung the disk of a real operator, and then of a watcher, paused the other guards, and had a cheat claim falsely. Each sent its Challenge in time, including a watcher that lacked the graph and fetched it once `disk_failed` was raised. Vetoes under a hung disk were only read.
+
+## What is left open
+
+With a hung disk, and Quay withholding graphs, a node can't challenge or veto. That was not reached: no fix has been tried.

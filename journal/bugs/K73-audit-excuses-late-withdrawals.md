@@ -1,7 +1,7 @@
 # K73: The audit excused late withdrawals that an honest operator could have paid
 
-Status: fixed
-Tests: `promise_3_is_judged_by_each_withdrawals_own_amount`, `promise_3_holds_while_operators_restart_in_turn`, `a_late_withdrawal_fails_the_run_though_no_operator_was_live`
+Status: open
+Tests: none for what is left. For the rest, `promise_3_is_judged_by_each_withdrawals_own_amount`, `promise_3_holds_while_operators_restart_in_turn`, `a_late_withdrawal_fails_the_run_though_no_operator_was_live`
 
 ## How it showed
 
@@ -34,3 +34,7 @@ The audit and the verdict of `ferry bench` only became stricter. No existing lim
 ## Review
 
 An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. It did not measure the scenarios' limits.
+
+## What is left open
+
+The checkers excuse late withdrawals in 18 scenarios, and any pause of the machine. That was not reached: no fix has been tried.

@@ -1,7 +1,7 @@
 # K75: The simulation still excuses a late payout after a lost mempool, and a stuck deposit or leaver after any fault or cheat
 
-Status: fixed
-Tests: `nor_do_two_shallow_reorgs`, `nor_do_two_deep_reorgs_restart_the_12_blocks`, `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
+Status: open
+Tests: none for what is left. For the rest, `nor_do_two_shallow_reorgs`, `nor_do_two_deep_reorgs_restart_the_12_blocks`, `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
 
 ## How it showed
 
@@ -49,3 +49,7 @@ The books only became stricter.
 An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. Two seeds were still played by the old rule. That switch is gone: see N29 and N30.
 
 An independent tester read the later changes and ran nothing. None of them moves a deadline later.
+
+## What is left open
+
+The simulation lets a leaver wait for ever beside a cheat, and expires no request. That was not reached: no fix has been tried.

@@ -1,7 +1,7 @@
 # K77: Some tests were loosened and never restored
 
-Status: fixed
-Tests: the audit's and the simulation's `unsweeps::`, `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
+Status: open
+Tests: none for what is left. For the rest, the audit's and the simulation's `unsweeps::`, `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
 
 ## How it showed
 
@@ -39,3 +39,7 @@ None to a bridge.
 ## Review
 
 An independent tester read these changes and ran only the second checker's unit tests. The check of an overdue Sweep now bounds its depositors' losses together, and no longer asks that each address gets an output. Nothing else was found looser, but for the block that ends a lasting lag.
+
+## What is left open
+
+The audit excuses a stuck Keelchain node that has a spare, and takes reports of a stall on trust. No Unsweep has run on real processes. That was not reached: no fix has been tried.

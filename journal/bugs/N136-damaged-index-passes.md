@@ -1,7 +1,7 @@
 # N136: `doctor` passes a built-in index that can't be opened, and `/health` passes one that has lost an archived crossing
 
-Status: fixed
-Tests: `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
+Status: open
+Tests: none for what is left. For the rest, `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
 
 ## How it showed
 
@@ -26,3 +26,7 @@ It also looks each leaf up through the database's own two indexes, and raises th
 ## Review
 
 An independent tester reran the first case, which passes. It saw no false alarm from healthy indexers. It did not try damaged archives.
+
+## What is left open
+
+An index doesn't fetch a damaged leaf of its archive again. That was not reached: no fix has been tried.

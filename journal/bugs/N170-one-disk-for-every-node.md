@@ -1,7 +1,7 @@
 # N170: The fault tests fail when the one disk that all their nodes share is slow
 
-Status: fixed
-Tests: `bad_week`, `committee_turns_over`
+Status: open
+Tests: none for what is left. For the rest, `bad_week`, `committee_turns_over`
 
 ## How it showed
 
@@ -59,3 +59,7 @@ Another independent tester timed 1,500 syncs under that last form: 1.6 ms at the
 
 - **The library is stricter than its second form**, and still faster at the median than the busy disk was. It has no long stalls, and PostgreSQL still gets no delay.
 - **The scheduling is looser.** On 32 cores a heavy scenario now runs beside one other cluster, where it ran beside a second scenario, so its limits are met with more CPU. The two light scenarios go the other way: they get 8 cores, where they had 16. No limit, timeout or retry has changed.
+
+## What is left open
+
+Fault tests keep their files in memory, since some failed on a slow disk. That was not reached: no fix has been tried.

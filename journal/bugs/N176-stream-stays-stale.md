@@ -1,7 +1,7 @@
 # N176: An open stream of crossings stays on an old state for good
 
-Status: fixed
-Tests: `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`, `a_stream_says_when_a_crossing_began_and_left_the_state_between_two_looks`
+Status: open
+Tests: none for what is left. For the rest, `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`, `a_stream_says_when_a_crossing_began_and_left_the_state_between_two_looks`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ It errs towards sending one too many.
 
 An independent tester ran the first case again on real processes at 1c67f301. After a pause of 25 blocks the stream's last event was `paid`, in 2 runs of 2.
 The event `gone` was not run. By reading, the TypeScript client takes it, like any event, as a sign to read again.
+
+## What is left open
+
+The stream of crossings reports only a gap for one that began and was archived between two looks. That was not reached: no fix has been tried.

@@ -1,7 +1,7 @@
 # N600: Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 
-Status: fixed
-Tests: `a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf`
+Status: open
+Tests: none for what is left. For the rest, `a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf`
 
 ## How it shows
 
@@ -25,3 +25,7 @@ In a roster that has lost a seat to an ejection, the leaves take as many sequenc
 | Allow a few ejections | Each lowers the 27, and the allowance never comes back. It is worth weighing once the leaves have a use. |
 | No leaf on a lot that has substitutes | That is a third of all lots, and [N601](N601-fork-and-27-operators.md) stays. |
 | Count only ejections that Keelchain doesn't prove, as the veto does | The likely cure, but a roster's row would have to hold the proof. |
+
+## What is left open
+
+With the seal lost, one missing operator or any earlier ejection freezes lots. That was not reached: no fix has been tried.

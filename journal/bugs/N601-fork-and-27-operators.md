@@ -1,7 +1,7 @@
 # N601: Six sequencers and 27 operators can rob the vault, though an honest operator is running
 
-Status: fixed
-Tests: `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
+Status: open
+Tests: none for what is left. For the rest, `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
 
 ## How it shows
 
@@ -28,3 +28,7 @@ That is bb0feab3's bound again. Stake outputs keep two thirds, since their roste
 | A leaf only on lots that every operator signed | An operator gives its shares of a graph on one side, and only the other stores their sum. There a cheat has just left, so the same Sweep's fee and lots are all rescued without it. |
 | Two thirds only on lots whose Sweep spends no coin of the vault | It seems sound, since a fork can already take new deposits. But a lot's row must then say which it is, and every migration would lose the gain. |
 | No leaf on the escape output | As safe, and no lost seal could be survived at all. |
+
+## What is left open
+
+A bridge with the veto on can't be refounded. That was not reached: no fix has been tried.

@@ -1,7 +1,7 @@
 # TE2: A file's row that failed under version 1 is never tried again
 
-Status: fixed
-Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`
+Status: open
+Tests: none for what is left. For the rest, `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`
 
 ## How it showed
 
@@ -17,3 +17,7 @@ Such rows become `stopped` if the database has no payout from a call. Otherwise 
 A failure of version 1 has no closed key on Quay, so only its own database holds to it.
 
 Its test was not seen to fail. The case that first showed it passes.
+
+## What is left open
+
+A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. That was not reached: no fix has been tried.

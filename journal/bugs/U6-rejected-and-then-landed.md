@@ -1,7 +1,7 @@
 # U6: A client says "rejected" of a payment that a paused node lands later
 
-Status: fixed
-Tests: `a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected`
+Status: open
+Tests: none for what is left. For the rest, `a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected`
 
 ## How it showed
 
@@ -20,3 +20,7 @@ Waiting for the expiry inside `submit` would turn each typing mistake into two m
 ## Cost
 
 A silent node can turn a rejection into no answer yet. Free requests, which cost nothing if they land, are still called rejected.
+
+## What is left open
+
+The TypeScript client can call a request rejected that a paused node lands later. That was not reached: no fix has been tried.
