@@ -27,7 +27,9 @@ async fn a_full_backlog_shows_beforehand_and_so_does_a_bridge_on_which_nobody_pa
     assert!(String::from_utf8_lossy(&problem).contains("try again after the next Keelchain block"));
 
     served.world.mine(7);
-    assert_eq!(served.call(QUOTE).await.status(), StatusCode::UNPROCESSABLE_ENTITY);
+    // Only what is far smaller than the unpaid ones may pass them.
+    let as_large = QUOTE.replace("=100000000", "=500000000");
+    assert_eq!(served.call(&as_large).await.status(), StatusCode::UNPROCESSABLE_ENTITY);
     let quote = served.get(&format!("{QUOTE}&no_deadline=true")).await;
     assert!(quote["operators_paying"] == false && quote["promised_blocks"].is_null(), "{quote}");
 }

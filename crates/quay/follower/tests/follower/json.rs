@@ -141,7 +141,7 @@ async fn streams_taken(
     let is_open = |it: &reqwest::Result<reqwest::Response>| {
         it.as_ref().is_ok_and(|it| it.status().is_success())
     };
-    while idle.last().is_none_or(is_open) {
+    while idle.iter().all(is_open) {
         let stranger = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let stranger = stranger.local_address(IpAddr::from([127, 0, 0, 2])).build().unwrap();
         for _ in 0..1_000 {
