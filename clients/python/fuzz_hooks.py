@@ -65,7 +65,10 @@ def before_call(ctx, case, kwargs):
     # A schema can't say that a key must be a point on the curve, and half of all are not.
     for action in ("open_address", "open_address_for"):
         try:
-            opening = case.body["action"]["bridge"][action]
+            plain = case.body["action"]
+            while "keyed" in plain:
+                plain = plain["keyed"]["action"]
+            opening = plain["bridge"][action]
             if HEX32.fullmatch(opening["refund_key"]):
                 opening["refund_key"] = KNOWN["refund_key"]
         except (KeyError, TypeError):

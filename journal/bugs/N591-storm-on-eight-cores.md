@@ -21,3 +21,7 @@ We first blamed the small stake. But the cheats bid 20 times normal fees and a C
 ## What to try
 
 Each operator's view of Keelchain takes 8% of the storm's CPU, and its vetoer's review another 8%. The watcher could also send each block's Challenges without waiting for the last round's answers.
+
+## Under rules 4
+
+Three runs failed while builds or two other scenarios shared the machine, with a least slack of 4, -9 and -2. In the last two, false claims matured. Commit 936030d4 ran beside the third, and gave -5 for the same CPU, so the fixes since then are not the cause. No fix was tried.

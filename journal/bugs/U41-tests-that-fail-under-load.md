@@ -6,3 +6,6 @@ Tests: none
 `bad_week`, two tests of changing members and a test of halts have failed on a crowded machine.
 
 A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+
+Under rules 4, beside other builds and scenarios, `bad_week` failed its one run with a p99 of 13, `bad_week_on_slow_disks` failed all three, and `with_the_setting_off_every_take_waits` paid late. Both weeks then passed with only the test suite running.
+`a_long_list_says_…` raced the archive, and now keeps its rows.
