@@ -1,7 +1,7 @@
 # LD5: One withdrawal that no operator can afford has Quay refuse all others
 
-Status: fixed
-Tests: `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
+Status: open
+Tests: none for what is left. For the rest, `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
 
 ## How it showed
 
@@ -30,3 +30,7 @@ So the room is written in that row, as what its last batch has to spare.
 ## The first case again
 
 One withdrawal of 45 was still refused, where 42 had been. The room falls when batches are 3 blocks old, but the first fix passed them only at 4. The tests waited 4, and so missed that block. Both now go by one rule, and the tests wait 3.
+
+## What is left open
+
+The first case still fails. It refused 42 small withdrawals of 45 before the fix, and 1 after its first form. A second change was meant to close that block's gap, and the one run with it, on two shared cores, refused 8. That was not traced, so the second change may have made it worse.

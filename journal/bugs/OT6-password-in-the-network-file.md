@@ -8,3 +8,5 @@ An independent test of the tools found it. `ceremony accept --keelchain A,B` too
 It now uses `NodeUrls::without_logins`, which is the one way to show such a list. [ST6](ST6-password-in-the-log.md) has the rest, and the cost. Change any password that is in a network file from an earlier release.
 
 The tests were not run without the fix, and the case that showed it has not been rerun.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.

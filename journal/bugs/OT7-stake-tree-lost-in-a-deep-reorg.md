@@ -19,3 +19,5 @@ The tree leaves its stock, and its lots can be redeemed. If the root is mined af
 Adding the roots to `settled` would have been less code. But a root needs no proof, so one cheat's imaginary tree would then have kept the bridge stopped for good.
 
 Our first form walked over the lots in every block, which the test of idle operators in a large vault caught. It now costs an operator one walk at its start and after a deep reorg, and Quay one row for each lost tree. With the veto on there is no Redeem, so a lot that was made in those 6 blocks stays closed to that operator, as in [H1](H1-left-out-of-lots.md).
+
+The first case was later rerun on a release build of da0c9fd5, and passed.

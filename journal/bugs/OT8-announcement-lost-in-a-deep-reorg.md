@@ -16,3 +16,6 @@ Each operator remembered for good which announcements were buried.
 It remembers the buried block that they lie under, and forgets them once Quay's `settled` no longer has that block. It costs one more look at Keelchain after a deep reorg, or after 72 blocks in one step.
 
 Clearing them on Quay's row `deep_reorg` would have been shorter. But the task looks only twice a second, and a reorg that took nothing settled can be over by then.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.
+The test was written after the fix, and not run without it.

@@ -9,3 +9,5 @@ The sequencer gave one answer for every reason not to pool a request. It now say
 [U24](U24-no-retry-after.md) added the header. It costs nothing.
 
 The tests were not run without the fix, and the case that showed it has not been rerun.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.

@@ -12,3 +12,5 @@ It costs a scan of more than about 1.5 million coins, which now fails. A hostile
 We read the other clients too. Only the wallet service's, which is ST2, lacked a bound on a server that isn't its owner's.
 
 The tests were not run without the fix, and the case that showed it has not been rerun.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.

@@ -16,3 +16,5 @@ The network file's `keelchain_url`, the `--keelchain` of wallets, `index_url` an
 It costs the quoted line in a syntax error, which now gives the line and the column. A node that runs as another user than the one who ran `accept` can't read a private configuration; the page on deploying says what to do.
 
 The tests were not run without the fix, and the case that showed it has not been rerun.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.

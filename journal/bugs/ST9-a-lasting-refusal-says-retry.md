@@ -8,3 +8,5 @@ An independent stress test found it. Past an account's limit, `POST /v1/addresse
 It has a type of its own now, which gets 422, and the reference states the limit. It costs nothing. The test covers the answer to that error, and not the count that raises it.
 
 The tests were not run without the fix, and the case that showed it has not been rerun.
+
+The first case was later rerun on a release build of da0c9fd5, and passed.
