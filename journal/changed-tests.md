@@ -778,6 +778,7 @@ Independent reviews read these changes, and ran none of the tests.
 | Two tests of a lost wallet database expect it to pay nothing twice, where they expected a refusal | **Looser**, since a refusal is still promised for keys from before rules 4 |
 | The unit tests of a payout's record follow the design with keys | **Slightly looser**: the cases of a retry under the same nonce are gone |
 | The API's test of a bridge on which nobody pays asks for a larger withdrawal, since [LD5](bugs/LD5-one-large-withdrawal-shuts-out-the-rest.md) admits small ones | **Looser**, and not reviewed |
+| TypeScript's test of the passage waits until its stand-ins listen. It failed once within a second with "no node answers", most likely because the command started first, and then hung | Not reviewed |
 | The fuzzer lets a refused request tally its fee. The API's fuzzer swaps in a real refund key inside a keyed action too. The flood of idle streams ends at its first refusal | Not reviewed |
 
 The copies of outside scripts whose set-up had to change were reviewed too. All keep their verdicts but PR3's, which is weaker: its kill may come before the export begins.

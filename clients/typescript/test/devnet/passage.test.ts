@@ -53,6 +53,7 @@ function replayTheHalt(party: string) {
 
 async function convertAndStart(): Promise<void> {
   const halted = ["s0", "s1"].map(replayTheHalt);
+  await Promise.all(halted.map((it) => once(it.unref(), "listening")));
   for (const [party, role] of Object.entries(ROLES)) {
     await run("ferry", ["upgrade", "--config", `${role}.toml`], as(party));
   }
