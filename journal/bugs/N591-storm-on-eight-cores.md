@@ -1,27 +1,38 @@
-# N591: On 8 cores, Challenges can fall far enough behind a storm of claims to miss its limit
+# N591: On a busy machine, Challenges fall ever further behind a storm of claims
 
-Status: open
-Tests: none that is sure to fail; `claim_storm` fails now and then
+Status: fixed
+Tests: `the_oldest_challenge_is_ready_before_a_flood_of_newer_claims_is_worked_off`, and `claim_storm`
 
-## How it shows
+## How it showed
 
-All three runs had seed 1, and no false claim matured in any.
-
-| commit | cores | least slack, in blocks | open claims from block 35 to 65 |
-| --- | --- | ---: | --- |
-| f08b7490 | 8, beside other tests and builds | 6 or more | not kept |
-| e5f2bf3e | the same | **5**, under the limit of 6 | 43,000 to 60,000 |
-| e5f2bf3e | any of 32, beside other tests | 23, the most that there can be | 23,000 to 35,000 |
+`claim_storm` failed now and then on its 8 cores, with a least slack of 5 or 4 blocks against its limit of 6. It failed once in CI. Beside builds it gave -9 and -2, and false claims matured.
 
 ## Cause
 
-Lack of CPU, as [before](../swamped-node.md#shorter-calls). The run takes about 1,700 CPU seconds, two thirds of them the operators', and the watcher's 26 show that it mostly waits, probably for the shared Keelchain node.
-We first blamed the small stake. But the cheats bid 20 times normal fees and a Challenge pays 100, and the third run had all of its slack. We haven't measured whether the storm costs more CPU than it did.
+A watcher's round built every missing Challenge on one thread, and only then sent any, or looked at the tip again. It also woke the mirror's thread for each lot, and waited for it, some 4,000 times a round.
 
-## What to try
+A longer round lets more claims in, which makes the next longer still. Held to 4 cores, rounds took 12 to 20 blocks. Early in that run the watcher's threads had run for 11 s, and waited 141 s for a core. Keelchain mostly answered within 0.1 s.
 
-Each operator's view of Keelchain takes 8% of the storm's CPU, and its vetoer's review another 8%. The watcher could also send each block's Challenges without waiting for the last round's answers.
+## Fix
 
-## Under rules 4
+Challenges are built oldest first, 4,000 at a time, on every core. Each step's are sent while the next is built, and the tip is read again between steps. A round's graphs are asked of the mirror's thread together.
 
-Three runs failed while builds or two other scenarios shared the machine, with a least slack of 4, -9 and -2. In the last two, false claims matured. Commit 936030d4 ran beside the third, and gave -5 for the same CPU, so the fixes since then are not the cause. No fix was tried.
+## What was measured
+
+`claim-storm`, unchanged, on seed 1, with builds on the machine's other cores. Every run:
+
+| code | cores | least slack, of 23 | false claims that matured | the watcher's CPU seconds |
+| --- | ---: | ---: | ---: | ---: |
+| before | 4 | **-8** | 31,981 | 21.7 |
+| after | 4 | 14 | 0 | 24.7 |
+
+The unit test fails if a step takes every claim, as the round used to.
+
+## Cost
+
+During a flood a watcher can use every core, where it used one. It sent 116,834 Challenges in place of 85,409, so each costs no more.
+
+## Wrong guesses
+
+We blamed the small stake, then the shared Keelchain node, then the operators' CPU. The watcher's 26 CPU seconds seemed to show that it mostly waited for answers. The scheduler's own figures for each thread showed that it waited for a core.
+We also put three failures down to load, and tried no fix. The load was only the trigger.

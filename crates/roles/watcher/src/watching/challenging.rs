@@ -1,22 +1,17 @@
 //! The loop that feeds the [`Guard`] with blocks and sends its Challenges. It never waits for Quay.
 
-use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
-};
+use std::{collections::HashSet, sync::Arc};
 
 use anyhow::Context;
 use bitcoin::Transaction;
 use keel_client::{Event, Follower, Mode};
 use node_runtime::Alarm;
 use params::KeelHeight;
-use quay_state::bridge::LotId;
 use tokio::sync::mpsc;
 use tx_graph::{Claimant, OperatorId};
 
-use super::{Findings, IDLE, Outputs, RETRY, Watcher};
-use crate::{Found, Guard, Mirror, challenge, waves::Waves};
+use super::{Findings, IDLE, Outputs, RETRY, Watcher, arming::Arming};
+use crate::{Guard, waves::Waves};
 
 const EVENTS_MAX: usize = 128;
 
@@ -74,7 +69,7 @@ impl Watcher {
                     }
                     Event::Disconnected { block, .. } => guard.disconnect(KeelHeight(block.height)),
                 });
-                (guard, is_busy) = self.round(guard, &mut waves, outputs).await?;
+                is_busy = self.round(&mut guard, &mut waves, outputs).await?;
                 if at_tip && !outputs.following.is_met() {
                     tracing::info!(height = %guard.tip(), "watching for claims");
                     outputs.following.set(true);
@@ -102,15 +97,15 @@ impl Watcher {
         Ok((guard, Follower::new(self.keelchain.clone(), cursor, Mode::Transactions(scripts))))
     }
 
-    /// One pass: looks up connectors, builds Challenges and sends those that are due. Gives the
-    /// guard back, with whether to run again before the next block. A call that fails holds up
-    /// nothing that the other calls' answers allow.
+    /// One pass: looks up connectors, builds Challenges and sends those that are due. Says whether
+    /// to run again before the next block. A call that fails holds up nothing that the other calls'
+    /// answers allow.
     async fn round(
         &self,
-        mut guard: Guard,
+        guard: &mut Guard,
         [sends, look_ups]: &mut [Waves; 2],
         outputs: &Outputs,
-    ) -> anyhow::Result<(Guard, bool)> {
+    ) -> anyhow::Result<bool> {
         // Challenges that are built and due don't wait for the look-up, which a flood of new claims
         // could delay.
         let (due, release_connectors) = (guard.due(), guard.release_connectors_to_check());
@@ -136,24 +131,41 @@ impl Watcher {
         let looked = outputs.monitor.note_round("looking up claims", heard.and(looked));
         early.accepted.iter().for_each(|challenge| guard.sent(challenge));
 
-        let mirror = self.mirror.clone();
-        let (lacking, mut guard) =
-            tokio::task::spawn_blocking(move || (arm(&mut guard, &mirror), guard)).await?;
-        let newly_due = without(guard.due(), &due);
-        let late = self.send(&newly_due, sends, outputs).await;
-        late.accepted.iter().for_each(|challenge| guard.sent(challenge));
+        let mut tried: HashSet<_> = due.iter().map(|it| it.input[0].previous_output).collect();
+        let mut is_unfinished = early.is_unfinished;
+        let mut arming = Arming::begin(guard, &self.mirror).await?;
+        arming.step(guard).await?;
+        loop {
+            let (mut newly_due, is_last) = (guard.due(), arming.is_done());
+            newly_due.retain(|it| tried.insert(it.input[0].previous_output));
+            // More Challenges come due while a backlog is worked off.
+            let go_on = async {
+                if !is_last {
+                    let (stepped, tip) = tokio::join!(arming.step(guard), self.keelchain.tip());
+                    stepped?;
+                    tip.into_iter().for_each(|tip| _ = guard.hear_tip(KeelHeight(tip.height)));
+                }
+                anyhow::Ok(())
+            };
+            let (went_on, late) = tokio::join!(go_on, self.send(&newly_due, sends, outputs));
+            went_on?;
+            late.accepted.iter().for_each(|challenge| guard.sent(challenge));
+            is_unfinished |= late.is_unfinished;
+            if is_last {
+                break;
+            }
+        }
 
-        let open = guard.open();
-        outputs.gauges.show(&guard, &open);
+        let (open, lacking) = (guard.open(), arming.lacking());
+        outputs.gauges.show(guard, &open);
         outputs.open.send_replace(open.into());
-        let is_busy =
-            early.is_unfinished || late.is_unfinished || looked.is_none() || !lacking.is_empty();
+        let is_busy = is_unfinished || looked.is_none() || !lacking.is_empty();
         outputs.findings.send_replace(Findings {
             tip: guard.tip(),
             lacking,
             suspects: guard.suspects(),
         });
-        Ok((guard, is_busy))
+        Ok(is_busy)
     }
 
     async fn send(&self, due: &[Arc<Transaction>], waves: &mut Waves, outputs: &Outputs) -> Sent {
@@ -184,29 +196,4 @@ impl Watcher {
         outputs.challenges.inc_by(sent.accepted.len() as u64);
         sent
     }
-}
-
-fn without(mut due: Vec<Arc<Transaction>>, tried: &[Arc<Transaction>]) -> Vec<Arc<Transaction>> {
-    let tried: HashSet<_> = tried.iter().map(Arc::as_ptr).collect();
-    due.retain(|challenge| !tried.contains(&Arc::as_ptr(challenge)));
-    due
-}
-
-/// Builds the Challenges that the mirror has graphs for, and returns the lots that it lacks.
-pub(super) fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
-    let (mut lacking, mut graphs) = (BTreeSet::new(), HashMap::new());
-    guard.arm(|claim| {
-        let found = graphs.entry(claim.lot).or_insert_with(|| mirror.find(claim.lot));
-        let built =
-            found.as_ref().and_then(|Found { state, graph: (lot, signatures), is_kept }| {
-                // A captured Quay can add a lot with any row at all. A panic on that one must not stop
-                // the other Challenges.
-                let build = AssertUnwindSafe(|| challenge(state, (lot, signatures), claim));
-                // Only the node's own copy may dismiss a claim.
-                Some(catch_unwind(build).unwrap_or(None)).filter(|it| *is_kept || it.is_some())
-            });
-        lacking.extend(built.is_none().then_some(claim.lot));
-        built
-    });
-    lacking.into_iter().collect()
 }

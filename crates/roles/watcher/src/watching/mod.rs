@@ -1,6 +1,7 @@
 //! The watcher's loops: challenging, copying graphs, reporting, and checking that Quay keeps up.
 //! The first never waits for Quay.
 
+mod arming;
 mod challenging;
 mod quay_lag;
 #[cfg(test)]

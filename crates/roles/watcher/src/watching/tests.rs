@@ -1,4 +1,4 @@
-//! A guard whose disk hangs, or has lost a file.
+//! A guard that is flooded, or whose disk hangs or has lost a file.
 
 use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
@@ -11,7 +11,10 @@ use store::{Store, Table};
 use testkit::world::World;
 use tokio::sync::watch;
 
-use super::{Watcher, challenging::arm};
+use super::{
+    Watcher,
+    arming::{Arming, STEP_CLAIMS},
+};
 use crate::{Guard, Mirror, Source, copying::Copier};
 
 const NOBODY: &str = "http://127.0.0.1:1";
@@ -95,22 +98,50 @@ fn guard_of_claims(world: &mut World, lots: &[LotId]) -> Guard {
     guard
 }
 
+/// One pass, which gives the lots that it lacked.
+async fn arm(guard: &mut Guard, mirror: &Mirror) -> Vec<LotId> {
+    let mut arming = Arming::begin(guard, mirror).await.unwrap();
+    while !arming.is_done() {
+        arming.step(guard).await.unwrap();
+    }
+    arming.lacking()
+}
+
 /// Runs passes of the challenging loop until it lacks no graph, and says how many Challenges it has.
 /// The time limits only keep a failure from being a hang.
 async fn armed(mut guard: Guard, mirror: &Mirror) -> usize {
     for _ in 0..600 {
-        let mirror = mirror.clone();
-        let pass =
-            tokio::task::spawn_blocking(move || (arm(&mut guard, &mirror).is_empty(), guard));
-        let passed = tokio::time::timeout(Duration::from_secs(60), pass).await;
-        let is_done;
-        (is_done, guard) = passed.expect("challenging hangs with the disk").unwrap();
-        if is_done {
+        let passed = tokio::time::timeout(Duration::from_secs(60), arm(&mut guard, mirror)).await;
+        if passed.expect("challenging hangs with the disk").is_empty() {
             break;
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     guard.open().iter().filter(|claim| claim.challenge.is_some()).count()
+}
+
+#[tokio::test]
+async fn the_oldest_challenge_is_ready_before_a_flood_of_newer_claims_is_worked_off() {
+    let (mut world, lot) = world_with_a_lot();
+    let (mirror, _) = mirror_of(&world.state).await;
+    let (claim, height) = (world.claim(1, lot).1, world.view.tip().unwrap().height);
+    let newer = Vec::from_iter((1..=2 * STEP_CLAIMS as u32).map(|shift| {
+        let mut poser = claim.clone();
+        poser.input[0].previous_output.vout += shift;
+        poser
+    }));
+    let mut guard = Guard::new(world.state.params().clone());
+    guard.connect(height, &[claim]);
+    guard.connect(height + world.state.params().release_blocks, &newer);
+    for connector in guard.release_connectors_to_check() {
+        guard.saw(connector, None, guard.tip());
+    }
+
+    let mut arming = Arming::begin(&guard, &mirror).await.unwrap();
+    arming.step(&mut guard).await.unwrap();
+    assert_eq!(guard.due().len(), 1);
+    assert!(guard.open().len() > STEP_CLAIMS, "it waited for the newer claims");
+    assert_eq!(armed(guard, &mirror).await, 1);
 }
 
 #[tokio::test]
@@ -146,10 +177,10 @@ async fn a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim() {
     forged.graphs.update(&lot, |it| Arc::make_mut(it).claims.clear());
 
     let hung = hang.write();
-    assert_eq!(arm(&mut guard, &mirror), [lot]);
+    assert_eq!(arm(&mut guard, &mirror).await, [lot]);
     mirror.fetch_stand_ins(&[source(&forged)]).await;
     assert!(!mirror.find(lot).unwrap().is_kept);
-    assert_eq!(arm(&mut guard, &mirror), [lot]);
+    assert_eq!(arm(&mut guard, &mirror).await, [lot]);
     drop(hung);
     assert_eq!(armed(guard, &mirror).await, 1);
 }
