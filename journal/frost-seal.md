@@ -46,7 +46,7 @@ deal its points in NaCl boxes, confirm. The arithmetic is the DKG of `frost-secp
 - **A key is used only once all 12 have confirmed their shares.** So one sequencer can keep it from being made. The others' logs name a
   bad dealer, and addresses keep the seal in script, which costs bytes and nothing else. There is no complaint round.
 - **A replaced sequencer retires the key.** The new roster starts in script and its sequencers make a new one. A reshare would leave old shares good.
-  Older addresses need 9 of their own sequencers, as they would in script.
+  For older addresses, the newcomer [gets its seat's share](share-repair.md).
 
 Rounds of files in the founding ceremony would have given the first roster a key. But they would have cost the founders two more exchanges, and done nothing
 after a replacement. A devnet runs the DKG in its one process and puts the result in the genesis.

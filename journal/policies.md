@@ -57,7 +57,7 @@ The id covers no signature, so anyone with a key can sign a request that others 
 | Fill the account's 8,192 runs of nonces, so that the rotation has no room | A hot key may keep half of them unexpired. |
 | Turn `fast` on, and collect lenders' fees outside the limit | A hot key may not. |
 | Withdraw and cancel, to get the limit back | A cancel gives none back. |
-| Empty the account, so that the rotation can't pay its fee | Not stopped. The owners pay in more than the limit has left. |
+| Empty the account, so that the rotation can't pay its fee | [A hot key must leave that fee](bugs/U17-a-replaced-key-takes-refunds.md). |
 | With an operator's key: set a policy, so that the operator can't finish rotating its seat | A member can't take a first policy. |
 | With a key that was rotated out: accept a seat for the account, so that it is a member and its policy is frozen | [Refused](bugs/N823-replaced-key-accepts-a-seat.md). |
 | Wait for an earlier proposal to land, which still names the key | [Proposals that replace one policy share a nonce](bugs/N820-stale-rotation-brings-a-key-back.md). |

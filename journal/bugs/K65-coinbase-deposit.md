@@ -10,4 +10,4 @@ It doesn't. In the test a coinbase and an ordinary payment reach one address in 
 
 ## Cause
 
-The finding was out of date: `View::connect` leaves out a coinbase, so no plan can hold one. Such a payment is never minted, and its owner takes it back by a Refund.
+The finding was out of date: `View::connect` leaves out a coinbase, so no plan can hold one. Such a payment is never minted, and its owner takes it back by a Refund. That was [a bug of its own](N1100-coinbase-deposit-is-never-seen.md).

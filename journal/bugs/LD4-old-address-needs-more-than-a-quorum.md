@@ -1,17 +1,26 @@
 # LD4: After a sequencer is replaced, older deposit addresses need more than a quorum
 
 Status: open
-Tests: `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement` (expected to fail), `control_a_quorum_and_an_operator_sweep_a_new_address_after_a_replacement`
+Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`
 
-## How it shows
+The case that showed it is fixed.
+
+## How it showed
 
 In an independent test, one seat of four was replaced. Another sequencer and an operator then stopped. A deposit to an address from before timed out, and was left to its Refund.
 
 ## Cause
 
-With an operator away, a Sweep needs a quorum of the address's own seal, in which the newcomer has no part. `ferry_seal_margin` doesn't count addresses.
+With an operator away, a Sweep needs a quorum of the address's own seal, in which the newcomer had no part. `ferry_seal_margin` doesn't count addresses.
 
-## Not reached
+## Fix
 
-No fix was built. An address with the seal in script names the old keys for good, so nothing can mend it. For a FROST key, the others could repair the lost share for the newcomer, in two more rounds of requests.
-But the replaced holder keeps its copy, so a share would be a cheat's if any of its holders ever was. That needs a refresh of all the shares too, and a review.
+The others [repair the seat's share](../share-repair.md) of each earlier FROST key for the newcomer. The test that is still expected to fail is the same case with the repair left out.
+On real processes the first case is now minted after 6 blocks.
+
+We had thought that this needs a refresh of all the shares too. It doesn't: the newcomer gets only what the replaced holder had, and a bound on the seats keeps a succession of cheats short of a quorum.
+
+## What is left open
+
+A replacement still costs an older address a spare if a helper spoils the repair, if five other seats have been repaired already, or if the address has the seal in script.
+Nor can a newcomer among the operators rescue an address from before it joined. Those last two are written in the address, so nothing can mend them.

@@ -1,18 +1,26 @@
 # R13: After signers are starved, older deposits are minted later than newer ones
 
-Status: open
-Tests: `a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones` (expected to fail)
+Status: fixed
+Tests: `a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones`, `while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits`, `the_oldest_plan_goes_first_and_takes_turns_with_seals`
 
-## How it shows
+## How it showed
 
 An independent review ran `bad-week` on a machine that was loaded five times over. The deposits of one block went through ten plans, and took 32 blocks. Those of the next six were minted nine blocks before them.
 
 ## Cause
 
-That run was not traced, but the test shows one way. The oldest plan lapses first, and a lapse narrows the signing window to the plans that remain. So its deposits get no plan until a newer one is done.
-Signers then take plans by number, so the next one is served last.
+That run was not traced, but the first test shows one way. The oldest plan lapses first, and a lapse narrows the signing window to the plans that remain. So its deposits got no plan until a newer one was done.
+Signers then took plans by number, so the next one was served last.
 
-## Not fixed
+## Fix
 
-Letting older deposits past the window was weighed, and not built. Their plan would still be last in every signer's queue, with its deadline running, so it could lapse where it now waits.
-The order would have to change in the signers' workers and the coordinators' patience too, and that needs runs at full size.
+In the block that gives a plan up, its place goes to any pool that has less than a window of plans ahead of it by age. So no more are signed at once than before, and a narrower window sheds the newest deposits.
+Signers' workers and coordinators' patience both order plans by their oldest deposit's block.
+
+We first meant to let older deposits past the window at any time. But a cheat can open addresses that it paid long ago, each older than the last, and so fill all 48 places.
+
+## Cost
+
+A newer plan can be overtaken while its deadline runs. Old addresses' plans that keep failing now go first too, within their share of the window.
+
+The first test was seen to fail. The starved run of `bad-week` was not repeated.

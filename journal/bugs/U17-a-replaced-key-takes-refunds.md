@@ -1,8 +1,23 @@
 # U17: A replaced key takes refunds
 
 Status: open
-Tests: none
+Tests: `a_replaced_key_cant_take_a_deposit_that_times_out` (expected to fail), `a_stolen_hot_key_cant_spend_the_fee_for_its_own_rotation`
 
-A replaced key can still refund the account's timed-out deposits, and a stolen hot key can spend the fee for its own rotation.
+## How it showed
 
-A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+A review found two things admitted in [the design of policies](../policies.md). A stolen hot key could empty its account, so that the owners' rotation couldn't pay its fee. And a replaced key can still refund timed-out deposits.
+
+## Fix
+
+A hot key must now leave what its owners pay to replace a key. The test was seen to fail with `FeeUnpayable`.
+
+A free rotation was weighed. But its fee is signed hours ahead, offline, and history and the audit take a request's fee as paid.
+
+## Cost
+
+A hot key can't spend the last few least fees of its account. The owners can.
+
+## What is left open
+
+The refund key is in the address's script, where Quay has no say, and a Refund is promised to need nobody else. We see no fix that keeps that promise.
+It takes a deposit that goes unswept for two days. Customers' addresses avoid it by taking their refund keys from a cold wallet.

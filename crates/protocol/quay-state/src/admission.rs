@@ -155,8 +155,11 @@ impl State {
         let authority = self.authority(request).ok_or(Rejection::Unauthorized)?;
         let runs_max = match authority {
             Authority::Owners => MAX_NONCE_RUNS,
-            Authority::HotKey { left } if left < request.fee => {
+            Authority::HotKey { left, .. } if left < request.fee => {
                 return Err(Rejection::OverLimit { left });
+            }
+            Authority::HotKey { spare, .. } if spare < request.fee => {
+                return Err(Rejection::FeeUnpayable { balance: spare });
             }
             Authority::HotKey { .. } => self.hot_runs_max(request.account),
         };
@@ -190,8 +193,11 @@ impl State {
             _ => Amount::ZERO,
         };
         match authority {
-            Authority::HotKey { left } if amount > left - request.fee => {
+            Authority::HotKey { left, .. } if amount > left - request.fee => {
                 Err(Refusal::OverLimit { left: left - request.fee, amount })
+            }
+            Authority::HotKey { spare, .. } if amount > spare - request.fee => {
+                Err(Refusal::Overdraft { balance: spare - request.fee, amount })
             }
             _ => Ok(amount),
         }

@@ -4,7 +4,7 @@ use bitcoin::Amount;
 
 use crate::{
     AccountId, Action, HotKey, MAX_NONCE_RUNS, Nonce, Payee, Policy, PolicyRefusal, Request, State,
-    bridge::BridgeAction,
+    bridge::BridgeAction, policy_fee, signatures_fee,
 };
 
 /// The runs of nonces that are left for the owners, however many hot keys in a row have leaked.
@@ -15,8 +15,9 @@ const OWNERS_RUNS: usize = 64;
 pub(crate) enum Authority {
     /// Enough owners, or the id's own key if the account has no policy.
     Owners,
-    /// The hot key, which has this much of its daily limit left.
-    HotKey { left: Amount },
+    /// The hot key, with what is `left` of its daily limit. It may take only what the account can
+    /// `spare` beyond the fee for replacing it, or its thief could keep the owners from doing that.
+    HotKey { left: Amount, spare: Amount },
 }
 
 impl HotKey {
@@ -53,7 +54,10 @@ impl State {
         });
         let limit = hot?.daily_limit;
         let spending = self.hot_spending.get(&request.account);
+        let fee = self.rules().fee;
+        let kept = policy_fee(fee, policy) + signatures_fee(fee, policy.threshold.into());
         Some(Authority::HotKey {
+            spare: self.balance(&request.account).checked_sub(kept).unwrap_or_default(),
             left: spending.map_or(limit, |it| it.left_of(limit, self.time_ms)),
         })
     }

@@ -254,3 +254,17 @@ fn a_policy_that_nobody_or_anybody_could_meet_is_turned_away() {
         assert_eq!(answer, Err(Rejection::WouldBeRefused(why.into())));
     }
 }
+
+#[test]
+fn a_stolen_hot_key_cant_spend_the_fee_for_its_own_rotation() {
+    let mut ledger = under(policy(HOT, u64::MAX / 2, vec![]));
+    let mut nonces = 1..;
+    for units in (0..27).rev().map(|bit| 1 << bit) {
+        let as_fee = Request { fee: FEE * units, ..pay(&[HOT], nonces.next().unwrap(), 0) };
+        for theft in [pay(&[HOT], nonces.next().unwrap(), units), as_fee] {
+            let _taken_if_it_can_be = ledger.block(START_S, &[theft]);
+        }
+    }
+    assert!(ledger.state.balance(&key(FIRST).id()) < FEE * 20);
+    ledger.block(START_S, &[setting(QUORUM, 1, policy(OTHER, u64::MAX / 2, vec![]))]).unwrap();
+}

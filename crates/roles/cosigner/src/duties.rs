@@ -40,7 +40,8 @@ pub fn work_up_to(state: &State, plan: SweepPlanId) -> Duration {
         COVENANT_SIGNATURE * (graphs.sum::<usize>() + plan.inputs()) as u32
             + SEAL_SIGNATURE * sealed.sum()
     };
-    let ahead = state.signing_plans().filter(|id| *id <= plan);
+    let place = state.signing_place(plan);
+    let ahead = state.signing_plans().filter(|id| state.signing_place(*id) <= place);
     ahead.filter_map(|id| state.plans.get(&id)).map(|plan| work(plan)).sum()
 }
 
@@ -73,6 +74,18 @@ pub fn seal_key_contribution(
     let formation = state.seal_key_in_the_making()?;
     let is_due = formation.missing().contains(&keypair.x_only_public_key().0);
     is_due.then(|| formation.contribution(keypair).map(BridgeAction::MakeSealKey))
+}
+
+/// What the holder of `keypair` still has to send, so that new sequencers get shares of earlier keys.
+pub fn seal_repair_messages(
+    state: &State,
+    keypair: &Keypair,
+) -> impl Iterator<Item = Result<BridgeAction, signing::Error>> {
+    let own = state.seal_repairs_due().filter(|(_, it)| it.awaits(&keypair.x_only_public_key().0));
+    own.filter_map(|((key, seat), repair)| {
+        let message = repair.message(&*state.seal_group(key)?, keypair).map(Box::new);
+        Some(message.map(|message| BridgeAction::RepairSealShare { key, seat, message }))
+    })
 }
 
 /// A sequencer does its block duties whenever this changes: with each Keelchain block, and at a

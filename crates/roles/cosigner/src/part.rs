@@ -101,13 +101,13 @@ impl Part {
             Self::Sweep(roster) => inputs_of(state.context(roster)?.covenant()),
             Self::Seal { sealing, first } => {
                 let key = plan.sealings.get(sealing).ok_or(Refusal::NotMine)?.key;
-                let group = state.seal_groups.get(&key).ok_or(Refusal::WrongSigners)?;
+                let group = state.seal_group(key).ok_or(Refusal::WrongSigners)?;
                 let members = self.members(state, plan)?;
                 let signers = members.into_iter().filter_map(|member| state.key_of(member));
                 let messages =
                     sweep.messages_in(&key, first..first.saturating_add(INPUTS_PER_SEAL));
                 let sighashes = messages.iter().map(|message| message.sighash).collect();
-                Ok(Task::Seal(frost::Batch::new(group.clone(), signers, sighashes)?))
+                Ok(Task::Seal(frost::Batch::new(group, signers, sighashes)?))
             }
         }
     }

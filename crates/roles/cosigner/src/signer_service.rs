@@ -86,6 +86,7 @@ impl SignerService {
         let (cosigner, feed) = (self.cosigner.clone(), self.feed.clone());
         // A heartbeat must not queue behind graphs, or a busy signer would pass for a dead one.
         let (is_slight, plan) = (call == Call::Heartbeat, call.plan());
+        let place = plan.map(|id| head.state().signing_place(id));
         let replica = self.replica.clone();
         let answer = move || {
             // The oldest plans go first, so work for those that Quay gave up while it was queued
@@ -97,7 +98,7 @@ impl SignerService {
             Ok((answer, cosigner.unseen_deposits(head.state(), &feed, caller, &call)?))
         };
         let (answer, unseen) =
-            if is_slight { answer() } else { self.workers.run(plan, answer).await }?;
+            if is_slight { answer() } else { self.workers.run(place, answer).await }?;
         if !unseen.is_empty() {
             let outpoints = Vec::from_iter(unseen.iter().map(|(coin, _)| coin.outpoint));
             let found =

@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quay_state::bridge::SweepPlanId;
+use quay_state::bridge::SigningPlace;
 use tokio::sync::oneshot;
 
 /// Runs a few jobs at a time. Clones share the threads. Each queued job has a caller waiting, so
@@ -18,7 +18,7 @@ pub struct Workers(Arc<Mutex<Queue>>);
 
 type Job = Box<dyn FnOnce() + Send>;
 
-type Place = (Option<SweepPlanId>, u64);
+type Place = (Option<SigningPlace>, u64);
 
 /// Takes a job out of the queue when its caller leaves.
 struct Waiting<'a>(&'a Workers, Place);
@@ -44,13 +44,13 @@ impl Workers {
         Self(Arc::new(Mutex::new(queue)))
     }
 
-    /// Runs `job` on a worker thread. The oldest plan's jobs go first. Every node keeps that order,
+    /// Runs `job` on a worker thread. The oldest deposits' go first. Every node keeps that order,
     /// so under load plans finish one after another, and not all at the end or never. Jobs for no
     /// plan get every other turn: a Payout's seal doesn't wait for graphs, and a flood of seals
     /// doesn't stop them.
     pub async fn run<T: Send + 'static>(
         &self,
-        plan: Option<SweepPlanId>,
+        plan: Option<SigningPlace>,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, result) = oneshot::channel();
@@ -61,7 +61,7 @@ impl Workers {
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn push(&self, plan: Option<SweepPlanId>, job: impl FnOnce() + Send + 'static) -> Waiting<'_> {
+    fn push(&self, plan: Option<SigningPlace>, job: impl FnOnce() + Send + 'static) -> Waiting<'_> {
         let mut queue = self.0.lock();
         queue.arrivals += 1;
         let place = (plan, queue.arrivals);
@@ -78,7 +78,7 @@ impl Workers {
 
     fn next_or_idle(&self) -> Option<Job> {
         let mut queue = self.0.lock();
-        let start = ((!queue.was_for_plan).then_some(SweepPlanId(0)), 0);
+        let start = ((!queue.was_for_plan).then_some(SigningPlace::default()), 0);
         let next = queue.jobs.range(start..).chain(&queue.jobs).next().map(|(place, _)| *place);
         let Some(place @ (plan, _)) = next else {
             queue.idle_threads += 1;

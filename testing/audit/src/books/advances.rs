@@ -1,12 +1,15 @@
 //! Advances. The audit's books have no Sweep plans, so a proven outcome says whether an advance was
 //! accepted. They then check that it could have been, and work out the amounts themselves.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{Amount, OutPoint, Txid};
 use quay_state::bridge::AdvanceOffer;
 use quay_state::{AccountId, RequestId};
 
 use super::{Books, Verdict, rows::Advance};
 use crate::chain::BlockIndex;
+use crate::chain::{Swept, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::units::signed;
 
@@ -81,6 +84,34 @@ impl Books<'_> {
             || (swept > 0 && confirmations <= u32::from(params.refund_blocks) / 3);
         // Its fee and its limit go by the blocks that are left until its mint.
         is_recent.then_some((block, confirmations.min(swept + 1))).ok_or("which is too old")
+    }
+
+    /// Makes what comes back from an overdue Sweep's advanced deposits their lenders'. Its lots hold
+    /// the deposits end to end, and an Unsweep has an output for each that its own lots hold enough of.
+    pub(super) fn pass_on_advances(&mut self, sweep: TransactionIndex, deposits: &[Swept]) {
+        let (chain, mut spans, mut kept) = (self.chain, BTreeMap::new(), 0);
+        for (lot, value) in chain[sweep].overdue_lots() {
+            if let Some((unsweep, _)) = chain.spend_of(&lot) {
+                spans.entry(unsweep).or_insert(kept..kept).end += value.to_sat();
+            }
+            kept += value.to_sat();
+        }
+        let gross: u64 = deposits.iter().map(|it| it.value.to_sat()).sum();
+        let fee_each = gross.saturating_sub(kept) / deposits.len().max(1) as u64;
+        for (unsweep, span) in spans {
+            let mut end = 0;
+            let returned = deposits.iter().filter(|it| {
+                let start = end;
+                end += it.value.to_sat().saturating_sub(fee_each);
+                end.min(span.end) >= start.max(span.start) + 2 * params::DUST_VALUE.to_sat()
+            });
+            for (vout, it) in (0..).zip(returned) {
+                if let Some(&first) = self.advances.get(&it.deposit) {
+                    let advance = Advance { at: self.height, paid: Amount::ZERO, ..first };
+                    self.advances.insert(OutPoint::new(chain[unsweep].txid, vout), advance);
+                }
+            }
+        }
     }
 
     /// Gives a lender its part of a mint, and returns the depositor's. The Sweep now shows whether

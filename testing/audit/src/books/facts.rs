@@ -63,6 +63,7 @@ impl Books<'_> {
         self.page.vault += chain[index].vault_change;
         match chain[index].kind {
             Kind::Sweep { ref deposits, lost, .. } => self.mint(index, deposits, lost, found),
+            Kind::OverdueSweep(ref deposits) => self.pass_on_advances(index, deposits),
             Kind::Payout(_) | Kind::EscapePayout => self.settle_payout(index, found),
             Kind::Take { operator, value, .. } | Kind::Redeem { operator, value, .. }
                 if self.was_asked_for(&chain[index].kind) =>

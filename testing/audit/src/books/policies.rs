@@ -63,6 +63,14 @@ impl Policies {
         })
     }
 
+    /// What the keys on `request` must leave in its account: for a hot key, the fee for replacing it.
+    pub fn kept_from(&self, request: &Request, fee: Amount) -> Amount {
+        let policy = self.hot_signer(request).and(self.current.get(&request.account));
+        policy.map_or(Amount::ZERO, |it| {
+            quay_state::policy_fee(fee, it) + fee * u64::from(it.threshold.saturating_sub(1))
+        })
+    }
+
     pub fn spend(&mut self, request: &Request, amount: Amount) {
         if self.hot_signer(request).is_some() {
             let hours = self.spent.entry(request.account).or_default();

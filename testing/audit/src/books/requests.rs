@@ -121,8 +121,11 @@ impl Books<'_> {
         payer: AccountIndex,
         amount: Amount,
     ) -> bool {
-        let is_paid = self.policies.cover(request, amount) && self.debit(id, payer, amount);
+        let kept = self.policies.kept_from(request, self.founding.network.fee);
+        let needed = amount.checked_add(kept).unwrap_or(amount);
+        let is_paid = self.policies.cover(request, amount) && self.debit(id, payer, needed);
         if is_paid {
+            self.accounts.change(payer).balance += signed(kept);
             self.policies.spend(request, amount);
         }
         is_paid

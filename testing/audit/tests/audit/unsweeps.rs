@@ -88,3 +88,27 @@ fn so_does_one_that_gives_the_miners_too_much() {
     });
     assert_broke(&story(&world, deposits).audit(), &[MintedOnce], "a depositor is short");
 }
+
+#[test]
+fn the_books_give_a_lender_the_mint_of_an_advanced_deposit_that_was_unswept() {
+    let mut world = begin();
+    world.open_fast(coins(50));
+    let deposits = world.deposit([coins(2), coins(3)]);
+    let sweep = world.sign_plan(world.plan_of(deposits[0]));
+    world.advance(&deposits[1..]).unwrap();
+    world.mine(1_100);
+    world.send(&sweep);
+    world.mine(7);
+    world.store_unsweeps(0);
+    let unsweep =
+        world.state.signed_unsweep(world.state.unsweeps.iter().next().unwrap().1).unwrap();
+    world.send(&unsweep);
+    world.mine(1);
+    let outpoint = OutPoint::new(unsweep.compute_txid(), 0);
+    world.sweep(Coin { outpoint, value: unsweep.output[0].value });
+    world.mine(7);
+    let lender = testkit::world::By::Stranger;
+    let all = quay_state::Action::transfer(lender.key().id(), coins(49));
+    assert!(world.request(lender, world.state.rules().fee, all).is_accepted());
+    assert_clean(&story(&world, deposits).audit(), &[]);
+}

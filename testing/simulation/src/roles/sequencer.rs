@@ -191,6 +191,9 @@ impl SequencerRole {
             stage.request(me, contribution);
             stage.coverage.reach("signing: a sequencer helps to make a FROST key");
         }
+        for message in duties::seal_repair_messages(state, &keypair).flatten() {
+            stage.request(me, message);
+        }
         if duties::fee_rate_moved(state, self.index, seen) && stage.reaches_keelchain(me) {
             stage.request(me, BridgeAction::ReportFeeRate(seen));
         }

@@ -65,6 +65,7 @@ impl State {
                     DERIVE * (row.unsweep.sweep.deposits.len() + seals)
                 })
             }
+            RepairSealShare { .. } => WRITE * self.rules().sequencers.len(),
             SetAside(coins) => READ * coins.len(),
             Seat(_) | AddStakeOutputs(_) | GiveUpStakeTree(_) => DERIVE,
             MakeSealKey(_) | StoreTakeSeal { .. } => DERIVE * self.rules().sequencers.len(),

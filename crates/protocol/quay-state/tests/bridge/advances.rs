@@ -438,3 +438,55 @@ fn a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_bu
     assert!(world.state.advance_fees.is_empty() && world.state.advanced.is_empty());
     assert_eq!(world.margin(), Some(Amount::ZERO));
 }
+
+#[test]
+fn the_lender_gets_the_mint_of_what_an_unsweep_returns_and_the_depositor_is_paid_once() {
+    for is_address_closed in [false, true] {
+        let mut world = World::with(|settings| settings.addresses_max = 2);
+        world.open_fast(FLOAT);
+        let [advanced, plain] = world.deposit([coins(5), coins(3)]);
+        let withheld = world.sign_plan(world.plan_of(advanced));
+        world.advance(&[advanced]).unwrap();
+        for _ in 0..11 {
+            world.time_ms += 60_000;
+            world.mine(100);
+        }
+        world.store_unsweeps(0);
+        world.send(&withheld);
+        world.mine(6);
+        for nth in (0..4).filter(|_| is_address_closed) {
+            let refund_key = testkit::keypair(&nth.to_string()).x_only_public_key().0;
+            let opening =
+                BridgeAction::OpenAddress { roster: RosterId(0), refund_key, fast: false };
+            world.ask(By::Operator(0), opening).unwrap();
+            let terms =
+                tx_graph::DepositTerms { account: By::Operator(0).key().id().0, refund_key };
+            let address = DepositOutput::new(&world.cast.context, &terms);
+            let other = world.fund(address.script_pubkey().into(), coins(1));
+            world.sweep(other);
+        }
+        let (_, overdue) = world.state.unsweeps.iter().next().unwrap();
+        let (unsweep, had) =
+            (world.state.signed_unsweep(overdue).unwrap(), world.balance(By::User));
+        let [advanced, plain] = [advanced, plain].map(|old| {
+            let is_its =
+                |it: &bitcoin::TxOut| (old.value - coins(1)..old.value).contains(&it.value);
+            let vout = unsweep.output.iter().position(is_its).unwrap();
+            let outpoint = bitcoin::OutPoint::new(unsweep.compute_txid(), vout as u32);
+            Coin { outpoint, value: unsweep.output[vout].value }
+        });
+        world.send(&unsweep);
+        world.mine(1);
+        if is_address_closed {
+            world.mine(10);
+            assert!(!world.state.deposits.contains(&advanced.outpoint));
+            world.open().unwrap();
+            world.learn();
+        }
+        world.sweep(advanced);
+        assert!(world.advance(&[advanced]).is_err(), "it is advanced a second time");
+        world.mine(6);
+        assert_eq!(world.balance(By::User), had + minted(&world, plain));
+        assert!(world.balance(LENDER) > FLOAT - coins(1) / 100);
+    }
+}

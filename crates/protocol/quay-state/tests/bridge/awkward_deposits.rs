@@ -110,3 +110,49 @@ fn a_coinbase_that_pays_a_deposit_address_joins_no_pool() {
     world.mine(6);
     assert!(crate::bridge::deposits::minted(&world, deposit) > Amount::ZERO);
 }
+
+#[test]
+fn a_coinbase_is_a_deposit_once_it_is_mature_whenever_its_address_was_opened() {
+    for blocks_before_opening in [0, 50, 120] {
+        let mut cast = Cast::new(4, 4, 0).unwrap();
+        let params = params::Params { refund_blocks: 288, ..cast.context.params().clone() };
+        cast.context = tx_graph::Context::new(cast.context.roster().clone(), params).unwrap();
+        let mut world = World::of(cast, |_| {});
+        let output = DepositOutput::new(&world.cast.context, &world.terms()).holding(coins(1));
+        let key = quay_state::OutputKey::of(&output.script_pubkey).unwrap();
+        let mined = world.keelchain.mine(world.time_ms);
+        let mut block: Block = consensus::deserialize(&mined.encode()).unwrap();
+        block.txdata[0].output.insert(0, output);
+        let outpoint = bitcoin::OutPoint::new(block.txdata[0].compute_txid(), 0);
+        world.view.connect(&block);
+        world.learn();
+        let (height, deposit) = (world.state.tip(), Coin { outpoint, value: coins(1) });
+        for blocks in 0..=120 {
+            if blocks == blocks_before_opening {
+                world.open().unwrap();
+                world.learn();
+            }
+            let is_due = blocks >= blocks_before_opening.max(100);
+            assert_eq!(world.state.deposits.contains(&outpoint), is_due, "after {blocks} blocks");
+            world.mine(1);
+        }
+        assert_eq!((world.row(deposit).mined, world.row(deposit).plans.len()), (Some(height), 1));
+        assert!(world.view.pays(key, deposit), "signers would refuse it");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old wallet took it")] // Known issue U17.
+fn a_replaced_key_cant_take_a_deposit_that_times_out() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let policy = quay_state::Policy::of_one_key(By::Stranger.key().id());
+    let fee = quay_state::policy_fee(world.state.rules().fee, &policy);
+    let rotation = quay_state::Action::SetPolicy(policy.into());
+    assert!(world.request(By::User, fee, rotation).is_accepted());
+    let [deposit] = world.deposit([coins(1)]);
+    world.mine(48);
+    crate::bridge::deposits::refund(&mut world, deposit);
+    world.mine(1);
+    assert!(world.view.spender(&deposit.outpoint).is_none(), "the old wallet took it");
+}

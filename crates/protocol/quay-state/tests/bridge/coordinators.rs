@@ -95,7 +95,6 @@ fn a_plan_of_many_lots_gets_more_time_only_as_its_graphs_are_stored() {
 }
 
 #[test]
-#[should_panic(expected = "it has no plan, and 4 newer deposits do")] // Known issue R13.
 fn a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones() {
     let mut world = World::with(|it| it.deposits_per_sweep = 1);
     world.open().unwrap();
@@ -107,4 +106,23 @@ fn a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones() {
     world.pass();
     let newer = world.state.signing_plans().count();
     assert!(!world.row(oldest).plans.is_empty(), "it has no plan, and {newer} newer deposits do");
+    let first = world.state.signing_plans().min_by_key(|id| world.state.signing_place(*id));
+    assert_eq!(first, Some(world.plan_of(oldest)));
+}
+
+#[test]
+fn while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits() {
+    let mut world = World::with(|it| it.deposits_per_sweep = 1);
+    world.open().unwrap();
+    let step_ms = world.state.settings().signing_ms / 10;
+    let deposits = [(); 8].map(|()| {
+        world.time_ms += step_ms;
+        world.deposit([coins(2)])[0]
+    });
+    for _ in 0..40 {
+        world.time_ms += step_ms;
+        world.pass();
+        assert!(!world.row(deposits[0]).plans.is_empty());
+    }
+    assert_eq!(deposits.map(|it| world.row(it).plans.len()), [1, 1, 1, 0, 0, 0, 0, 0]);
 }

@@ -143,3 +143,28 @@ fn the_only_operator_with_stake_outputs_may_return_after_one_block() {
     assert_eq!(answer, Ok(None), "the only claimant is kept out");
     world.sweep(deposit);
 }
+
+/// How many stake outputs Quay gains from so many donations of 12 in one block, each `over` its price.
+fn gained_from_donations(count: usize, over: Amount) -> usize {
+    let mut world = World::new();
+    let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
+    let gift = TxOut { value: world.state.donated_trees()[0].1 + over, script_pubkey: script };
+    let had = quay_stake_outputs_left(&world);
+    world.keelchain.faucet(&vec![gift; count]).unwrap();
+    world.mine(8);
+    (quay_stake_outputs_left(&world) - had) as usize
+}
+
+#[test]
+fn every_donation_counts_however_many_share_a_block() {
+    for count in [64, 150] {
+        assert_eq!(gained_from_donations(count, Amount::ZERO), 12 * count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
+fn a_donation_that_is_a_unit_over_its_price_counts() {
+    let gained = gained_from_donations(1, Amount::ONE_SAT);
+    assert!(gained == 12, "it gave {gained} stake outputs");
+}

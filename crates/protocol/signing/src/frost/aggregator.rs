@@ -77,11 +77,12 @@ impl Aggregator {
     /// broke the first one that fails.
     pub fn finish(&self) -> Result<Vec<Signature>, Error> {
         self.wait_for(&self.shares)?;
-        let (group, public) = (&self.batch.group, self.batch.group.public()?);
+        let public = self.batch.group.public()?;
         let nonces: Vec<_> = self.nonces.values().map(|(_, own)| &own[..]).collect();
-        let blame = |error| match group.holders().culprits(&error) {
-            culprits if culprits.is_empty() => error.into(),
-            culprits => Error::BadShares(culprits),
+        let blame = |error: frost_secp256k1_tr::Error| {
+            let named = self.batch.signers.iter().filter(|(_, it)| error.culprits().contains(it));
+            let culprits = Vec::from_iter(named.map(|(key, _)| *key));
+            if culprits.is_empty() { error.into() } else { Error::BadShares(culprits) }
         };
         let sum = |(nth, package)| {
             let shares = self.shares.values().map(|own| own[nth]);

@@ -2,10 +2,11 @@
 
 use std::sync::OnceLock;
 
+use frost_secp256k1_tr::Identifier;
 use frost_secp256k1_tr::keys::{EvenY, KeyPackage, PublicKeyPackage, reconstruct};
 use serde::{Deserialize, Serialize};
 
-use super::{members::Members, transcript::Transcript};
+use super::{Heir, members::Members, transcript::Transcript};
 use crate::{Error, Keypair, SECP, XOnlyPublicKey};
 
 /// A key that nobody holds whole, with the public record from which each member gets its share.
@@ -15,6 +16,8 @@ pub struct Group {
     transcript: Transcript,
     #[serde(skip)]
     public: OnceLock<Result<PublicKeyPackage, Error>>,
+    #[serde(skip)]
+    heirs: Vec<Heir>,
 }
 
 /// One member's secret part of a group's key.
@@ -28,7 +31,7 @@ impl Group {
     pub(super) fn new(transcript: Transcript) -> Result<Self, Error> {
         let point = transcript.public()?.verifying_key().serialize()?;
         let key = XOnlyPublicKey::from_slice(&point[1..]).expect("it is a compressed point");
-        Ok(Self { key, transcript, public: OnceLock::new() })
+        Ok(Self { key, transcript, public: OnceLock::new(), heirs: Vec::new() })
     }
 
     /// The key that a script names.
@@ -36,7 +39,14 @@ impl Group {
         self.key
     }
 
-    /// Who holds shares.
+    /// The same key, for which these heirs sign too.
+    pub fn with_heirs(&self, heirs: Vec<Heir>) -> Self {
+        // Otherwise each copy would derive it again.
+        let _cached = self.public();
+        Self { heirs, ..self.clone() }
+    }
+
+    /// Who made the key.
     pub fn members(&self) -> &[XOnlyPublicKey] {
         &self.holders().keys
     }
@@ -48,7 +58,10 @@ impl Group {
 
     /// Recovers a member's share. It takes tens of milliseconds, so keep it, in memory only.
     pub fn share(&self, keypair: &Keypair) -> Result<KeyShare, Error> {
-        let package = self.transcript.collect(keypair)?.into_even_y(None);
+        let package = match self.heir(&keypair.x_only_public_key().0) {
+            Some(heir) => heir.collect(&self.holders().mailbox(keypair), self.public()?)?,
+            None => self.transcript.collect(keypair)?.into_even_y(None),
+        };
         Ok(KeyShare { member: keypair.x_only_public_key().0, group: self.key, package })
     }
 
@@ -58,6 +71,19 @@ impl Group {
         let secret = reconstruct(&shares.collect::<Result<Vec<_>, Error>>()?)?;
         Ok(Keypair::from_seckey_slice(&SECP, &secret.serialize())
             .expect("it is a scalar, not zero"))
+    }
+
+    /// A holder's number in FROST.
+    pub(super) fn number(&self, key: &XOnlyPublicKey) -> Result<Identifier, Error> {
+        self.heir(key).map_or_else(|| self.holders().number(key), |heir| Ok(heir.number))
+    }
+
+    pub(super) fn mailbox_of(&self, key: &XOnlyPublicKey) -> Result<[u8; 32], Error> {
+        self.heir(key).map_or_else(|| self.transcript.mailbox_of(key), |heir| Ok(heir.mailbox))
+    }
+
+    fn heir(&self, key: &XOnlyPublicKey) -> Option<&Heir> {
+        self.heirs.iter().find(|heir| heir.key == *key)
     }
 
     pub(super) fn holders(&self) -> &Members {

@@ -45,6 +45,11 @@ impl Members {
         self.numbered().filter(|(number, _)| culprits.contains(number)).map(|it| *it.1).collect()
     }
 
+    /// The key that opens the boxes for `keypair`'s holder.
+    pub(super) fn mailbox(&self, keypair: &Keypair) -> crypto_box::SecretKey {
+        crypto_box::SecretKey::generate(&mut self.stream(keypair, b"mailbox"))
+    }
+
     /// A random stream that only `keypair`'s holder can know, and that it gets again after any
     /// restart.
     ///

@@ -6,14 +6,17 @@
 //!
 //! ```text
 //! once:        Formation ──▶ Group ──(a member's own key)──▶ KeyShare
+//! a newcomer:  Repair ──▶ Heir ──▶ Group::with_heirs
 //! each batch:  Batch::begin ──▶ SecretNonces::sign, with an Aggregator between the rounds
 //! ```
 
 mod aggregator;
 mod formation;
 mod group;
+mod heir;
 mod members;
 mod nonces;
+mod repair;
 mod signer;
 #[cfg(test)]
 mod tests;
@@ -22,4 +25,6 @@ mod transcript;
 pub use aggregator::Aggregator;
 pub use formation::{Contribution, Formation};
 pub use group::{Group, KeyShare};
+pub use heir::Heir;
+pub use repair::{Repair, RepairMessage};
 pub use signer::{Batch, SecretNonces};

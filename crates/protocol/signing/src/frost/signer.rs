@@ -45,7 +45,7 @@ impl Batch {
         signers: impl IntoIterator<Item = XOnlyPublicKey>,
         sighashes: Vec<TapSighash>,
     ) -> Result<Self, Error> {
-        let numbered = signers.into_iter().map(|key| Ok((key, group.holders().number(&key)?)));
+        let numbered = signers.into_iter().map(|key| Ok((key, group.number(&key)?)));
         let signers = numbered.collect::<Result<BTreeMap<_, _>, Error>>()?;
         let threshold = group.holders().threshold;
         if signers.len() != usize::from(threshold) {

@@ -67,7 +67,7 @@ impl Transcript {
     pub(super) fn open(&self, keypair: &Keypair) -> Result<Opening, Error> {
         Ok(Opening {
             commitment: self.polynomial(keypair)?.1.serialize()?.into(),
-            mailbox: self.mailbox(keypair).public_key().to_bytes(),
+            mailbox: self.members.mailbox(keypair).public_key().to_bytes(),
         })
     }
 
@@ -76,7 +76,7 @@ impl Transcript {
         let mut boxes = BTreeMap::new();
         for (number, member) in self.members.numbered() {
             let Some(point) = points.get(&number) else { continue };
-            let mailbox = self.opening(member)?.mailbox;
+            let mailbox = self.mailbox_of(member)?;
             let purpose = [&b"box"[..], &member.serialize(), &mailbox].concat();
             let mut random = self.members.stream(keypair, &purpose);
             let sealed = crypto_box::PublicKey::from(mailbox)
@@ -89,7 +89,7 @@ impl Transcript {
 
     /// Checks all that was dealt to this member, and adds it up.
     pub(super) fn collect(&self, keypair: &Keypair) -> Result<KeyPackage, Error> {
-        let (me, mailbox) = (keypair.x_only_public_key().0, self.mailbox(keypair));
+        let (me, mailbox) = (keypair.x_only_public_key().0, self.members.mailbox(keypair));
         let commitments = self.others_commitments(keypair)?;
         let (own, _) = self.evaluate(keypair, &commitments)?;
         let unbox = |dealer: &XOnlyPublicKey| {
@@ -122,8 +122,8 @@ impl Transcript {
         Ok(dkg::part1(number, keys.len() as u16, *threshold, random)?)
     }
 
-    fn mailbox(&self, keypair: &Keypair) -> crypto_box::SecretKey {
-        crypto_box::SecretKey::generate(&mut self.members.stream(keypair, b"mailbox"))
+    pub(super) fn mailbox_of(&self, member: &XOnlyPublicKey) -> Result<[u8; 32], Error> {
+        Ok(self.opening(member)?.mailbox)
     }
 
     /// Checks the others' proofs, and gives the point for each.

@@ -1,9 +1,10 @@
-use bitcoin::{OutPoint, TxOut};
+use bitcoin::{Amount, OutPoint, TxOut};
 use params::{DUST_VALUE, scale};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Coin, Context, Covenant, Draft, Error, OperatorId, RosterId, Sweep, fee, output::DepositOutput,
+    Coin, Context, Covenant, Draft, Error, OperatorId, RosterId, Sweep, SweptDeposit, fee,
+    output::DepositOutput,
 };
 
 /// The most lots that one Unsweep spends, so that its signatures fit in a request.
@@ -33,6 +34,29 @@ impl Unsweep {
         self.sweep.lots.len().saturating_sub(self.first_vout as usize).min(LOTS_MAX)
     }
 
+    /// For each output, the deposit that it returns and what it holds before the fee. The lots hold
+    /// the deposits end to end, each less its share of the Sweep's fee.
+    pub fn returns(&self) -> Result<Vec<(&SweptDeposit, Amount)>, Error> {
+        let (deposits, lots) = (&self.sweep.deposits, self.sweep.lots.iter().copied());
+        let gross = fee::sum(deposits.iter().map(|it| it.coin.value))?;
+        let sweep_fee = fee::less(gross, fee::sum(lots.clone())?)?;
+        let fee_each =
+            sweep_fee.checked_div(deposits.len() as u64).ok_or(Error::Empty("deposit"))?;
+        let mut before = fee::sum(lots.clone().take(self.first_vout as usize))?;
+        let mut left = fee::sum(lots.skip(self.first_vout as usize).take(LOTS_MAX))?;
+        let mut returns = Vec::new();
+        for deposit in deposits {
+            let net = fee::less(deposit.coin.value, fee_each)?;
+            let skipped = net.min(before);
+            let value = (net - skipped).min(left);
+            (before, left) = (before - skipped, left - value);
+            if value >= DUST_VALUE * 2 {
+                returns.push((deposit, value));
+            }
+        }
+        Ok(returns)
+    }
+
     /// `covenant` is that of the lots. Each output pays an equal share of the fee, but no more than
     /// half of what it would hold.
     pub fn draft<'a>(
@@ -51,24 +75,10 @@ impl Unsweep {
         let inputs = coins.iter().map(|coin| covenant.lot().spend_by_seal(*coin, operator));
         let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
 
-        // The lots hold the deposits end to end, each less its share of the Sweep's fee.
-        let deposits = &self.sweep.deposits;
-        let gross = fee::sum(deposits.iter().map(|it| it.coin.value))?;
-        let sweep_fee = fee::less(gross, fee::sum(lots.iter().copied())?)?;
-        let fee_each =
-            sweep_fee.checked_div(deposits.len() as u64).ok_or(Error::Empty("deposit"))?;
-        let mut before = fee::sum(lots.iter().take(self.first_vout as usize).copied())?;
-        let mut left = fee::sum(coins.iter().map(|coin| coin.value))?;
         let mut outputs = Vec::<TxOut>::new();
-        for deposit in deposits {
-            let net = fee::less(deposit.coin.value, fee_each)?;
-            let skipped = net.min(before);
-            let value = (net - skipped).min(left);
-            (before, left) = (before - skipped, left - value);
-            if value >= DUST_VALUE * 2 {
-                let output = DepositOutput::new(context(deposit.roster)?, &deposit.terms);
-                outputs.push(output.holding(value));
-            }
+        for (deposit, value) in self.returns()? {
+            let output = DepositOutput::new(context(deposit.roster)?, &deposit.terms);
+            outputs.push(output.holding(value));
         }
 
         let rate = scale(context(self.sweep.roster)?.params().normal_fee_rate, FEE_PERCENT);

@@ -65,7 +65,9 @@ impl Entry {
                     let list = Term::Account(lender.id(), Kind::Deposit, Out);
                     self.indexed_terms().any(|term| term == list)
                 };
-                if let Some((lender, paid)) = it.lender.filter(is_new).zip(it.advanced) {
+                // What an Unsweep returns has a lender, who paid for the deposit that it came from.
+                let paid = it.advanced.filter(|paid| *paid > 0);
+                if let Some((lender, paid)) = it.lender.filter(is_new).zip(paid) {
                     add(Cause::Advance, lender, Out, &[paid]);
                     add(Cause::Advance, it.account, In, &[paid]);
                 }

@@ -123,3 +123,38 @@ fn a_sealer_that_is_accused_is_replaced_in_the_next_plan() {
     table.id = table.world.plan_of(table.deposit);
     assert_eq!(table.plan().sealings[0].sequencers, [0, 1, 3].map(SequencerIndex));
 }
+
+/// Runs the rounds of repairs that these seats can.
+fn repair(world: &mut World, seats: &[u8]) {
+    for seat in seats.repeat(4) {
+        let keypair = world.cast.sequencers[usize::from(seat)];
+        for message in Vec::from_iter(duties::seal_repair_messages(&world.state, &keypair)) {
+            world.ask(world.holder(SequencerIndex(seat)), message.unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement() {
+    let mut world = with_frost();
+    world.open().unwrap();
+    let address = tx_graph::output::DepositOutput::new(&world.cast.context, &world.terms());
+    let script = address.script_pubkey().to_owned();
+    world.replace(3).unwrap();
+    repair(&mut world, &[0, 1, 2, 3]);
+    for seat in 0..2 {
+        let members = vec![sequencer(2), operator(0)];
+        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+    }
+    let deposit = world.fund(script, coins(5));
+    assert!(!world.row(deposit).plans.is_empty(), "the deposit gets no plan");
+
+    let mut table = Table::at(world, deposit);
+    assert_eq!(table.plan().sealings[0].sequencers, [0, 1, 3].map(SequencerIndex));
+    table.store_graph(|_| {});
+    table.restart_all();
+    let sweep = rescued(&table).finish().unwrap();
+    table.world.send(&sweep);
+    table.world.mine(6);
+    assert!(matches!(table.world.row(deposit).status, DepositStatus::Minted { .. }));
+}

@@ -45,19 +45,22 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     }
 }
 
+/// Helps to make the new FROST key, and to give new sequencers their shares of earlier ones.
 async fn make_seal_key(bridge: &Bridge, head: &Head) {
-    let mut contribution = None;
-    if head.state().seal_key_in_the_making().is_some() {
+    let (state, mut messages) = (head.state(), Vec::new());
+    if state.seal_key_in_the_making().is_some() || state.seal_repairs_due().next().is_some() {
         let (head, keypair) = (head.clone(), bridge.me.keypair);
-        let contribute = move || duties::seal_key_contribution(head.state(), &keypair);
-        contribution = bridge.signer_service.workers.run(None, contribute).await;
+        let contribute = move || {
+            let repairs = duties::seal_repair_messages(head.state(), &keypair);
+            repairs.chain(duties::seal_key_contribution(head.state(), &keypair)).collect()
+        };
+        messages = bridge.signer_service.workers.run(None, contribute).await;
     }
-    let monitor = &bridge.signer_service.monitor;
-    if let Some(action) =
-        monitor.note_round("making the FROST key", contribution.transpose()).flatten()
-    {
-        bridge.offer(bridge.request(action));
+    let mut outcome = Ok(());
+    for message in messages {
+        outcome = outcome.and(message.map(|action| bridge.offer(bridge.request(action))));
     }
+    bridge.signer_service.monitor.note_round("making the FROST key", outcome);
 }
 
 async fn report_fee_rate(bridge: &Bridge, head: &Head) {

@@ -73,7 +73,7 @@ pub(super) async fn sign(
     let sweep = bridge
         .signer_service
         .workers
-        .run(Some(id), move || state.state().sweep_draft(&drafted))
+        .run(Some(head.state().signing_place(id)), move || state.state().sweep_draft(&drafted))
         .await?;
     let (sweep, alert) = (Arc::new(sweep), Once::new());
     Signing { bridge, lag_grace, id, plan, head, sweep, alert }.run().await
@@ -236,7 +236,8 @@ impl Signing {
             bridge.strain.lock().record(wall.elapsed(), cpu.elapsed());
             result
         };
-        self.bridge.signer_service.workers.run(Some(self.id), timed).await
+        let place = self.head.state().signing_place(self.id);
+        self.bridge.signer_service.workers.run(Some(place), timed).await
     }
 
     async fn or_blame<T>(&self, result: Result<T, Vec<Member>>) -> T {

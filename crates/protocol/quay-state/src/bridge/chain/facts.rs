@@ -19,6 +19,8 @@ use crate::{OutputKey, SequencerIndex, State};
 /// that anyone paid a fair fee for. Those past the limit are left for the next facts, except new
 /// ones that are too small to sweep.
 pub(super) const ARRIVALS_MAX: usize = 16_384;
+/// The most stake donations in one set of facts. The next has the rest.
+pub(super) const STAKE_DONATIONS_MAX: usize = 64;
 /// Reports are capped at a thousand times the normal rate, which keeps fee arithmetic in range.
 const FEE_PERCENT_MAX: u64 = 100_000;
 
@@ -162,6 +164,11 @@ impl State {
         buried.max(self.keelchain().buried.height)
     }
 
+    pub(super) fn first_with_unread_donations(&self) -> KeelHeight {
+        let left = self.unread_donations.get(&()).map(|it| self.first_needed_block().max(*it));
+        left.into_iter().fold(self.last_read_buried() + 1u32, KeelHeight::min)
+    }
+
     pub(crate) fn is_buried(&self, height: KeelHeight) -> bool {
         height <= self.keelchain().buried.height
     }
@@ -184,6 +191,7 @@ impl Step<'_> {
         let risen_blocks = facts.tip.height.since(self.tip());
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
         self.forget_deep_reorg();
+        self.note_donations(facts);
         self.note_settled(facts);
         self.note_arrivals(facts);
         self.keelchain.update(&(), |it| (it.tip, it.buried) = (facts.tip, facts.buried));
@@ -250,6 +258,16 @@ impl Step<'_> {
         }
     }
 
+    /// Facts that are full of stake donations leave their blocks to be searched again.
+    fn note_donations(&mut self, facts: &Facts) {
+        if facts.stake_donations.len() >= STAKE_DONATIONS_MAX {
+            let first = self.first_with_unread_donations();
+            self.unread_donations.insert((), first);
+        } else if self.unread_donations.contains(&()) {
+            self.unread_donations.remove(&());
+        }
+    }
+
     fn see_spend(&mut self, outpoint: OutPoint, new: Option<Mined>) {
         let Some(Watch { subject, spender: old }) = self.watches.get(&outpoint).copied() else {
             return;
@@ -258,6 +276,7 @@ impl Step<'_> {
         match subject {
             Subject::Baton(lane) => self.see_baton_spend(lane, old, new),
             Subject::Deposit if new.is_none() => self.queue_deposit(outpoint),
+            Subject::OverdueLot(id) if let Some(by) = new => self.see_unsweep(id, by.txid),
             _ => {}
         }
     }
@@ -278,7 +297,7 @@ impl Step<'_> {
             Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
             Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
             Subject::EscapeOutput => self.bury_escape_output_spend(outpoint, by),
-            Subject::OverdueLot(id) => _ = self.unsweeps.remove(&id),
+            Subject::OverdueLot(id) => self.bury_unsweep(id),
             Subject::StrandedTakeConnector(operator) => self.forget_stake(operator, outpoint),
             Subject::FalseReleaseConnector(operator) => {
                 self.bury_false_release_connector_spend(operator, by)

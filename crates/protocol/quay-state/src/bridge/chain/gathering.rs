@@ -3,20 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Txid, constants::COINBASE_MATURITY};
 use params::KeelHeight;
 use tx_graph::{Claimant, Coin, OperatorId};
 
-use super::facts::ARRIVALS_MAX;
-use super::view::{Output, Place, Summary};
+use super::facts::{ARRIVALS_MAX, STAKE_DONATIONS_MAX};
+use super::view::{Output, Place, Summary, paying};
 use crate::bridge::{
     Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, SCANNED_MAX, Spend, Subject, View,
 };
 use crate::budget::{Budget, DERIVE, WRITE};
 use crate::{OutputKey, State};
-
-/// A stake donation past this many in one block is lost.
-const STAKE_DONATIONS_MAX: usize = 64;
 
 /// Why a view has no facts to give.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +69,7 @@ impl View {
             || !facts.arrivals.is_empty()
             || state.next_unread(facts.tip.height) != state.first_unread()
             || !state.agenda.is_empty()
+            || state.unread_donations.contains(&())
             || state.unscanned.len() >= SCANNED_MAX;
         Ok(is_news.then_some(facts))
     }
@@ -148,6 +146,17 @@ impl Survey<'_> {
         (from.0..=self.tip.0).map(KeelHeight).filter_map(|at| Some((at, self.view.block(at)?)))
     }
 
+    /// The outputs that each height makes spendable, with the block that holds them. A coinbase's count
+    /// only once they are mature, or they would keep their whole Sweep from being mined.
+    fn spendable_outputs(
+        &self,
+    ) -> impl Iterator<Item = (KeelHeight, (KeelHeight, &Summary), &[Output])> {
+        let all = self.blocks(self.state.first_needed_block()).flat_map(|at @ (mined, block)| {
+            [(mined, at, &block.outputs[..]), (mined + COINBASE_MATURITY, at, &block.coinbase[..])]
+        });
+        all.filter(|(height, _, outputs)| *height <= self.tip && !outputs.is_empty())
+    }
+
     fn spend_of(&self, outpoint: &OutPoint) -> Option<(Place, Mined)> {
         let place = self.view.place_of_spend(outpoint)?;
         let is_known = (self.state.first_needed_block()..=self.tip).contains(&place.height);
@@ -180,23 +189,22 @@ impl Survey<'_> {
             }
         };
         let (mut earlier, unread) = (Vec::new(), self.state.next_unread(self.tip));
-        for (height, block) in self.blocks(self.state.first_needed_block()) {
-            let placed = |output| (height, block, output);
+        for (height, (mined, block), outputs) in self.spendable_outputs() {
+            let placed = |output| (mined, block, output);
             if height >= in_doubt {
                 // A known deposit must be found again even if its address has closed since.
-                let outputs = block.outputs.iter().map(placed).map(arrival);
-                found.extend(outputs.filter(|(outpoint, _)| self.is_watched_deposit(outpoint)));
+                let all = outputs.iter().map(placed).map(arrival);
+                found.extend(all.filter(|(outpoint, _)| self.is_watched_deposit(outpoint)));
             }
             if height >= unseen {
-                let deposits =
-                    block.outputs.iter().filter(|it| self.is_wanted(it.key, height < unread));
+                let deposits = outputs.iter().filter(|it| self.is_wanted(it.key, height < unread));
                 found
                     .extend(deposits.map(placed).map(arrival).filter(|it| !has_ended_before(it.0)));
             } else if height < self.state.first_unread() {
-                let deposits = keys.iter().flat_map(|key| block.paying(*key));
+                let deposits = keys.iter().flat_map(|key| paying(outputs, *key));
                 earlier.extend(deposits.map(placed).filter(may_be_news));
             } else if height < unread {
-                let deposits = block.outputs.iter().filter(|it| self.is_wanted(it.key, true));
+                let deposits = outputs.iter().filter(|it| self.is_wanted(it.key, true));
                 earlier.extend(deposits.map(placed).filter(may_be_news));
             }
             // One address may have been paid in every output of every block, so keep only the
@@ -238,7 +246,7 @@ impl Survey<'_> {
     }
 
     fn stake_donations(&self) -> Vec<Coin> {
-        let newly_buried = self.state.last_read_buried().0 + 1..=self.buried.0;
+        let newly_buried = self.state.first_with_unread_donations().0..=self.buried.0;
         let mut roots = Vec::new();
         for size in self.state.donation_sizes().filter(|_| !newly_buried.is_empty()) {
             let Some(key) = self.state.donation_key_for(size) else { continue };

@@ -34,8 +34,10 @@ pub(super) struct Summary {
     /// For each transaction, whether an input takes a script path.
     by_script: Vec<bool>,
     spent: Vec<OutPoint>,
-    /// Sorted by key.
+    /// All but the coinbase's, sorted by key.
     pub(super) outputs: Vec<Output>,
+    /// The coinbase's, sorted by key.
+    pub(super) coinbase: Vec<Output>,
     /// Transactions that say they are Claims.
     pub(super) claims: Vec<(ClaimTag, Txid)>,
 }
@@ -92,10 +94,13 @@ impl View {
 
     /// Whether these blocks pay `coin` to `key`.
     pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
-        self.blocks.iter().rev().any(|block| block.coins_of(key).any(|paid| paid == coin))
+        self.blocks.iter().rev().any(|block| {
+            let mut paid = paying(&block.outputs, key).chain(paying(&block.coinbase, key));
+            paid.any(|output| block.coin(output) == coin)
+        })
     }
 
-    /// What the block at `height` pays to `key`.
+    /// What the block at `height` pays to `key`, other than by its coinbase.
     pub fn payments(&self, height: KeelHeight, key: OutputKey) -> impl Iterator<Item = Coin> {
         self.block(height).into_iter().flat_map(move |block| block.coins_of(key))
     }
@@ -135,21 +140,27 @@ impl View {
             by_script: block.txdata.iter().map(takes_a_script_path).collect(),
             spent: Vec::new(),
             outputs: Vec::new(),
+            coinbase: Vec::new(),
             claims: Vec::new(),
         };
-        // A coinbase spends nothing, and can't be swept before a deposit's timeout.
-        for (transaction, body) in (0..).zip(&block.txdata).filter(|(_, it)| !it.is_coinbase()) {
+        for (transaction, body) in (0..).zip(&block.txdata) {
+            let outputs = (0..).zip(&body.output).filter_map(|(vout, output)| {
+                let key = OutputKey::of(&output.script_pubkey)?;
+                Some(Output { key, transaction, vout, value: output.value })
+            });
+            if body.is_coinbase() {
+                summary.coinbase.extend(outputs);
+                continue;
+            }
             for (input, spend) in (0..).zip(&body.input) {
                 self.spends.insert(spend.previous_output, Place { height, transaction, input });
                 summary.spent.push(spend.previous_output);
             }
-            summary.outputs.extend((0..).zip(&body.output).filter_map(|(vout, output)| {
-                let key = OutputKey::of(&output.script_pubkey)?;
-                Some(Output { key, transaction, vout, value: output.value })
-            }));
+            summary.outputs.extend(outputs);
             summary.claims.extend(ClaimTag::read(body).map(|tag| (tag, summary.txid(transaction))));
         }
         summary.outputs.sort_by_key(|output| output.key);
+        summary.coinbase.sort_by_key(|output| output.key);
         self.blocks.push_back(summary);
     }
 
@@ -204,14 +215,17 @@ impl Summary {
     }
 
     fn coins_of(&self, key: OutputKey) -> impl Iterator<Item = Coin> {
-        self.paying(key).map(|output| Coin {
-            outpoint: OutPoint::new(self.txid(output.transaction), output.vout),
-            value: output.value,
-        })
+        paying(&self.outputs, key).map(|output| self.coin(output))
     }
 
-    pub(super) fn paying(&self, key: OutputKey) -> impl Iterator<Item = &Output> {
-        let start = self.outputs.partition_point(|output| output.key < key);
-        self.outputs[start..].iter().take_while(move |output| output.key == key)
+    fn coin(&self, output: &Output) -> Coin {
+        let outpoint = OutPoint::new(self.txid(output.transaction), output.vout);
+        Coin { outpoint, value: output.value }
     }
+}
+
+/// Those that pay `key`, among `outputs` that are sorted by key.
+pub(super) fn paying(outputs: &[Output], key: OutputKey) -> impl Iterator<Item = &Output> {
+    let start = outputs.partition_point(|output| output.key < key);
+    outputs[start..].iter().take_while(move |output| output.key == key)
 }

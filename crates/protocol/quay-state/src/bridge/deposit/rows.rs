@@ -87,7 +87,7 @@ impl Deposit {
     /// The block that holds it and what was advanced on it, while its lender waits for the mint.
     pub(crate) fn at_risk(&self) -> Option<(KeelHeight, Amount)> {
         let advance = self.advance.filter(|_| self.status == DepositStatus::Waiting)?;
-        Some((self.mined?, advance.paid))
+        (advance.paid > Amount::ZERO).then_some((self.mined?, advance.paid))
     }
 }
 

@@ -25,7 +25,35 @@ const PAUSES_PER_TIMEOUT: u32 = 16;
 /// deposit before it is split, and one for each cheating coordinator.
 const EXCUSED_PLANS_MAX: u64 = 6;
 
+/// A plan's place in the order in which signers work: the block of its oldest deposit, then its number.
+pub type SigningPlace = (KeelHeight, SweepPlanId);
+
 impl State {
+    /// Where a plan stands among those being signed. One that is made again keeps its place.
+    pub fn signing_place(&self, id: SweepPlanId) -> SigningPlace {
+        let deposits = self.plans.get(&id).map_or(&[][..], |plan| &plan.sweep.deposits);
+        (self.oldest_height(deposits), id)
+    }
+
+    fn oldest_height(&self, deposits: &[SweptDeposit]) -> KeelHeight {
+        let first = deposits.first().and_then(|it| self.deposits.get(&it.coin.outpoint));
+        first.and_then(|it| it.mined).unwrap_or(self.tip())
+    }
+
+    /// Whether the window has room for `pool` once the plans of newer deposits are left out. A lapse
+    /// narrows the window, and it is the newest deposits that should wait for that.
+    pub(super) fn is_within_the_window(&self, pool: &Pool) -> bool {
+        let mined = self.oldest_height(&pool.deposits);
+        let ahead = self.signing_plans().filter(|id| self.signing_place(*id).0 <= mined);
+        ahead.count() < self.usable_window()
+    }
+
+    /// While Quay catches up, signing would take the CPU that it needs, and plans would miss their
+    /// deadlines waiting for its blocks.
+    fn usable_window(&self) -> usize {
+        if self.is_behind_keelchain() { 1 } else { self.signing_window() }
+    }
+
     fn signing_window(&self) -> usize {
         let most = self.settings().signing_plans_max;
         self.signing_window.get(&()).map_or(most, |window| *window) as usize
@@ -41,9 +69,7 @@ impl State {
     pub(super) fn has_room_to_sign(&self) -> bool {
         let plans = self.signing_plans().filter_map(|id| self.plans.get(&id));
         let new = plans.filter(|plan| plan.ordered == self.tip() && plan.migration.is_none());
-        // While Quay catches up, signing would take the CPU that it needs, and plans would miss
-        // their deadlines waiting for its blocks.
-        let window = if self.is_behind_keelchain() { 1 } else { self.signing_window() };
+        let window = self.usable_window();
         self.plans_being_signed() < window.max(self.window_floor()) && new.count() < window
     }
 

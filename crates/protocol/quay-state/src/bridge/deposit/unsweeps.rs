@@ -49,7 +49,10 @@ impl State {
         all.take_while(move |(key, _)| key.0 == deposit).map(|(key, _)| key.1)
     }
 
-    fn unsweeps_of(&self, plan: SweepPlanId) -> impl Iterator<Item = (&UnsweepId, &Overdue)> {
+    pub(super) fn unsweeps_of(
+        &self,
+        plan: SweepPlanId,
+    ) -> impl Iterator<Item = (&UnsweepId, &Overdue)> {
         let all = self.unsweeps.range(UnsweepId { plan, first_vout: 0 }..);
         all.take_while(move |(id, _)| id.plan == plan)
     }
@@ -163,6 +166,7 @@ impl Step<'_> {
         for (id, first_lot) in Vec::from_iter(swept.map(|(id, it)| (*id, it.first_lot()))) {
             self.unsweeps.update(&id, |it| it.is_swept = true);
             self.watch(first_lot, Subject::OverdueLot(id));
+            self.keep_advances_of(id);
         }
     }
 

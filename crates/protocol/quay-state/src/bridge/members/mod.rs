@@ -42,6 +42,7 @@ mod roster_version;
 mod rosters;
 mod rows;
 mod seal_keys;
+mod seal_repairs;
 mod suspension;
 mod turnover;
 mod upgrades;

@@ -27,7 +27,10 @@ impl State {
 
     /// Whether `coordinator` could get the seal on a rescue of one of `roster`'s deposits.
     pub(crate) fn can_seal_rescue(&self, roster: RosterId, coordinator: SequencerIndex) -> bool {
-        self.seal_key(roster).is_none_or(|key| self.sealers(key, coordinator).is_some())
+        match self.seal_key(roster) {
+            Some(key) => self.sealers(key, coordinator).is_some(),
+            None => self.can_seal(roster),
+        }
     }
 
     /// Who would seal these deposits in a plan of `coordinator`'s, for each FROST key among them.
@@ -52,15 +55,13 @@ impl State {
 
     /// The holders of `key`'s shares that would sign in a plan of `coordinator`'s. They are chosen
     /// as substitutes are, so that a plan seldom depends on any extra sequencer.
-    fn sealers(
+    pub(super) fn sealers(
         &self,
         key: XOnlyPublicKey,
         coordinator: SequencerIndex,
     ) -> Option<Vec<SequencerIndex>> {
         let group = self.seal_groups.get(&key)?;
-        let has_share = |index: &SequencerIndex| {
-            self.key_of(Member::Sequencer(*index)).is_some_and(|own| group.members().contains(&own))
-        };
+        let has_share = |index: &SequencerIndex| self.is_share_held((key, *index));
         self.least_accused(self.sequencers().filter(has_share), group.threshold(), coordinator)
     }
 

@@ -5,6 +5,7 @@
 
 use bitcoin::XOnlyPublicKey;
 use params::KeelHeight;
+use tx_graph::RosterId;
 
 use crate::bridge::{Absence, BridgeRefusal, Member, Signers, Step};
 use crate::{SequencerIndex, State};
@@ -15,6 +16,9 @@ const DOUBLINGS_MAX: u8 = 7;
 /// signers that each disrupt only a few coordinators' plans would come back faster than they could
 /// be suspended.
 const UNPROVEN_DOUBLINGS_MAX: u8 = 3;
+/// A suspension that holds up a deposit lasts that deposit's timeout divided by this. It is not cut to
+/// one block, since a cheat can keep such a deposit waiting for next to nothing.
+const RECALLS_PER_TIMEOUT: u16 = 8;
 
 impl State {
     /// Whether `member` is left out of all plans: more sequencers have accused it since it last
@@ -181,6 +185,21 @@ impl Step<'_> {
     fn shorten_every_suspension(&mut self) {
         for member in self.members().collect::<Vec<_>>() {
             self.shorten_suspension(member);
+        }
+    }
+
+    /// Shortens the suspensions of an older roster's members, since a deposit to one of its addresses
+    /// can't be swept by those who are left. A suspension can outlast a deposit's timeout.
+    pub(crate) fn recall_members_of(&mut self, roster: RosterId) {
+        let blocks = self.params().refund_blocks / RECALLS_PER_TIMEOUT;
+        let Ok(then) = self.roster_version(roster) else { return };
+        let long = self.absences.iter().filter(|(member, it)| {
+            !it.accusers.is_empty()
+                && it.until > it.since + blocks
+                && then.key_of(**member).is_some()
+        });
+        for member in Vec::from_iter(long.map(|(member, _)| *member)) {
+            self.absences.update(&member, |it| it.until = it.since + blocks);
         }
     }
 
