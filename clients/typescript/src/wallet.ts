@@ -14,7 +14,8 @@ import {
 import { type Holdings, holdingsOf } from "./keelchain/balance.ts";
 import type { StartWorker } from "./keelchain/bulk.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
-import { Payer } from "./keelchain/payer.ts";
+import { markerOf } from "./keelchain/markers.ts";
+import { Payer, type Raising } from "./keelchain/payer.ts";
 import {
   Deposits,
   type Payment,
@@ -31,7 +32,7 @@ import {
 } from "./keelchain/scripts.ts";
 import { finalized } from "./keelchain/psbts.ts";
 import { exported, feeOf, refund, total, type Unsigned } from "./keelchain/transactions.ts";
-import type { SentPayment } from "./keelchain/unburied.ts";
+import type { ListedPayment, SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
@@ -76,8 +77,9 @@ export interface Paying {
 
 export interface Keyed {
   /**
-   * Your own name for the payment, such as its invoice. Quay pays each key of an account once, so the
-   * same call can be made again after any failure, from anywhere. It costs Quay's least fee once more.
+   * Your own name for the payment, such as its invoice. Each ledger keeps its keys, so the same call
+   * can be made again after any failure, from anywhere. It costs Quay's least fee once more, or on
+   * Keelchain one more output of 330 units.
    */
   key?: string;
 }
@@ -217,11 +219,31 @@ export class Wallet {
   /**
    * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. It conflicts
    * with any payment to that address that failed or was given up, so only one of them can be mined.
+   * If its `key` is paid already, it returns that payment.
    */
-  pay(address: string, amount: number, { feeMax }: Paying = {}): Promise<string> {
+  pay(address: string, amount: number, paying: Paying & Keyed = {}): Promise<string> {
+    return this.#pay(address, amount, paying);
+  }
+
+  /** `aliases` are the payee's other scripts. */
+  #pay(
+    address: string,
+    amount: number,
+    { feeMax, key }: Paying & Keyed,
+    aliases: Hex[] = [],
+  ): Promise<string> {
     return this.#payer.inTurn(async (payer) => {
-      return `${await payer.signAndSend(await payer.draft(address, amount, feeMax))}:0`;
+      if (key === undefined)
+        return `${await payer.signAndSend(await payer.draft(address, amount, feeMax))}:0`;
+      const marker = markerOf(this.keys.refundKey, this.#keyOf(key).digest);
+      const payees = [scriptHexOf(address), ...aliases];
+      return `${await payer.payOnce(marker, { address, amount, payees, feeMax })}:0`;
     });
+  }
+
+  /** The Keelchain payments that this storage has made lately, newest first, each as it stands. */
+  sent(): Promise<ListedPayment[]> {
+    return this.#payer.inTurn((payer) => payer.listed());
   }
 
   /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
@@ -235,43 +257,46 @@ export class Wallet {
   }
 
   /**
-   * Cancels a dropped payment, by spending its coin back to the user. Returns the cancellation's
-   * txid, or null if no coin was left to spend. It refuses a deposit that a lender has advanced.
+   * Cancels a dropped or waiting payment, by spending its coin back to the user. Returns the
+   * cancellation's txid, or null if no coin was left to spend. It refuses an advanced deposit.
    */
-  giveUp(payment: SentPayment, { feeMax }: Paying = {}): Promise<Hex | null> {
+  giveUp({ txid }: Pick<SentPayment, "txid">, { feeMax }: Paying = {}): Promise<Hex | null> {
     return this.#payer.inTurn(async (payer) => {
-      const draft = await payer.giveUp(payment, feeMax);
+      const draft = await payer.giveUp(txid, feeMax);
       return draft && payer.signAndSend(draft);
     });
   }
 
   /** What Keelchain's fee would be if {@link giveUp} were called now. */
-  async giveUpFee(payment: SentPayment): Promise<number> {
-    const draft = await this.#payer.inTurn((payer) => payer.cancellation(payment));
+  async giveUpFee({ txid }: Pick<SentPayment, "txid">): Promise<number> {
+    const draft = await this.#payer.inTurn((payer) => payer.cancellation(txid));
     return draft ? feeOf(draft) : 0;
   }
 
   /** As {@link giveUp}, but it returns the cancellation for an outside wallet to sign. */
-  async giveUpPsbt(payment: SentPayment, { feeMax }: Paying = {}): Promise<Unsigned | null> {
-    const draft = await this.#payer.inTurn((payer) => payer.giveUp(payment, feeMax));
+  async giveUpPsbt(
+    { txid }: Pick<SentPayment, "txid">,
+    { feeMax }: Paying = {},
+  ): Promise<Unsigned | null> {
+    const draft = await this.#payer.inTurn((payer) => payer.giveUp(txid, feeMax));
     return draft && exported(this.keys, draft);
   }
 
   /** Replaces a payment that waits in the mempool by one at the going rate, and returns its outpoint. */
-  speedUp(txid: Hex, { feeMax }: Paying = {}): Promise<string> {
+  speedUp(txid: Hex, raising: Raising = {}): Promise<string> {
     return this.#payer.inTurn(async (payer) => {
-      return `${await payer.signAndSend(await payer.replacement(txid, feeMax))}:0`;
+      return `${await payer.signAndSend(await payer.replacement(txid, raising))}:0`;
     });
   }
 
   /** The whole fee of what {@link speedUp} would send now. */
-  async speedUpFee(txid: Hex): Promise<number> {
-    return feeOf(await this.#payer.inTurn((payer) => payer.replacement(txid)));
+  async speedUpFee(txid: Hex, { amountMin }: Raising = {}): Promise<number> {
+    return feeOf(await this.#payer.inTurn((payer) => payer.replacement(txid, { amountMin })));
   }
 
   /** What {@link speedUp} would send, for an outside wallet to sign and this one to broadcast. */
-  async speedUpPsbt(txid: Hex, { feeMax }: Paying = {}): Promise<Unsigned> {
-    return exported(this.keys, await this.#payer.inTurn((it) => it.replacement(txid, feeMax)));
+  async speedUpPsbt(txid: Hex, raising: Raising = {}): Promise<Unsigned> {
+    return exported(this.keys, await this.#payer.inTurn((it) => it.replacement(txid, raising)));
   }
 
   /** The payments that failed or were given up, and that nothing keeps from being mined yet. */
@@ -314,9 +339,17 @@ export class Wallet {
   }
 
   /** Pays the deposit address, unless the amount is one that would not be minted. */
-  async deposit(amount: number, choice: Paying & { fast?: boolean } = {}): Promise<string> {
+  async deposit(amount: number, choice: Paying & Keyed & { fast?: boolean } = {}): Promise<string> {
     await this.bridge.quoteDeposit(amount);
-    return this.pay(await this.depositAddress(choice), amount, choice);
+    const address = await this.depositAddress(choice);
+    // An earlier try of its key may have paid the address of an earlier roster.
+    const earlier = choice.key === undefined ? [] : this.bridge.rosters.announcements;
+    return this.#pay(
+      address,
+      amount,
+      choice,
+      earlier.map((it) => hex.encode(this.#outputOf(it).script)),
+    );
   }
 
   /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
@@ -595,7 +628,8 @@ export class Wallet {
     // What became of this one request says nothing of the key, which another may have paid.
     const byTheKey = async (error: unknown) => {
       const answers = [RejectedError, RefusedError, ExpiredError, MayHaveLandedError];
-      if (!answers.some((it) => error instanceof it)) throw error;
+      const isDenied = (error as Error).cause instanceof RejectedError;
+      if (!isDenied && !answers.some((it) => error instanceof it)) throw error;
       const confirmed = await key.confirmationOf(action);
       if (confirmed) return confirmed;
       throw error instanceof MayHaveLandedError ? new RefusedError("its key is unpaid") : error;

@@ -33,7 +33,22 @@ export class Chain {
   give(amounts: number[], address = keys.address): Tx {
     const outputs = amounts.map((units) => ({ script: scriptHexOf(address), units }));
     const txid = (++this.#gifts).toString(16).padStart(64, "0");
-    this.blocks.push([{ txid, raw: "", coins: [], outputs }]);
+    const input = {
+      txid: hex.decode(txid),
+      index: 0,
+      finalScriptSig: new Uint8Array(),
+      sequence: 0,
+    };
+    const paid = outputs.map((it) => ({ script: hex.decode(it.script), amount: BigInt(it.units) }));
+    const raw = RawTx.encode({
+      version: 2,
+      lockTime: 0,
+      inputs: [input],
+      outputs: paid,
+      segwitFlag: false,
+      witnesses: undefined,
+    });
+    this.blocks.push([{ txid, raw: hex.encode(raw), coins: [], outputs }]);
     return this.blocks.at(-1)![0]!;
   }
 

@@ -66,7 +66,6 @@ async fn a_wallet_that_is_restored_from_its_words_pays_no_id_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored wallet paid again")] // Known issue U4.
 async fn a_restored_wallet_pays_no_id_on_keelchain_again() {
     let town = crate::wallet::user::Town::with_no_blocks().await;
     let (alice, command) =

@@ -19,11 +19,11 @@ pub async fn lose_the_mempool(town: &Town) {
     cluster.wait_ready(&[KEELCHAIN_NODE], PATIENCE).await.unwrap();
 }
 
-fn txid_of(paid: &Value) -> Txid {
+pub fn txid_of(paid: &Value) -> Txid {
     serde_json::from_value(paid["txid"].clone()).unwrap()
 }
 
-async fn sent(town: &Town, txid: Txid) -> Transaction {
+pub async fn sent(town: &Town, txid: Txid) -> Transaction {
     town.bridge.keelchain.transaction(txid).await.unwrap().unwrap().transaction
 }
 
@@ -34,7 +34,7 @@ async fn drop_for_good(town: &Town, depth: u32, drop: Vec<Txid>) {
     controls.reorg(&keel_client::Reorg { depth, drop, ..<_>::default() }).await.unwrap();
 }
 
-async fn give(town: &Town, user: &User, coins: u64) {
+pub async fn give(town: &Town, user: &User, coins: u64) {
     let gift = TxOut { value: Amount::from_int_btc(coins), script_pubkey: user.script() };
     town.bridge.controls.fund(&[gift]).await.unwrap();
 }
@@ -46,7 +46,7 @@ async fn news(user: &User) -> Vec<String> {
     lines.map(|it| it["state"].as_str().unwrap().into()).collect()
 }
 
-async fn coins_of(user: &User) -> f64 {
+pub async fn coins_of(user: &User) -> f64 {
     units(&user.run("balance").await["keelchain"]) as f64 / 1e8
 }
 

@@ -11,6 +11,7 @@ mod false_announcements;
 mod fees;
 mod files;
 mod lagging_indexer;
+mod markers;
 mod mistakes;
 mod no_deadline;
 mod outages;

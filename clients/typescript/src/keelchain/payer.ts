@@ -1,15 +1,22 @@
 // Paying from the user's own Keelchain coins, so that no payment is ever made twice.
 
 import { hex } from "@scure/base";
-import type { Transaction } from "@scure/btc-signer";
+import { RawTx, type Transaction } from "@scure/btc-signer";
 import { checkUnits, formatCoins } from "../amounts.ts";
-import { DroppedError, FeeRoseError, FerryError, MayHaveLandedError } from "../errors.ts";
+import {
+  DroppedError,
+  FeeRoseError,
+  FerryError,
+  KeyUsedError,
+  MayHaveLandedError,
+} from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
 import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
+import { byAge, findMarked, markerOutputs } from "./markers.ts";
 import { scriptOf } from "./scripts.ts";
 import {
   type Coin,
@@ -22,12 +29,14 @@ import {
   outpointOf,
   payment,
   paymentMax,
+  returning,
   signed,
   total,
   txidOf,
 } from "./transactions.ts";
 import {
   areVersions,
+  type ListedPayment,
   newestOf,
   type SentPayment,
   sentPaymentOf,
@@ -55,11 +64,18 @@ interface Owner {
   isHeard: () => boolean;
 }
 
+export interface Raising {
+  /** The most to pay miners. */
+  feeMax?: number;
+  /** If the wallet has nothing else, the fee comes out of the amount, which stays at least this. */
+  amountMin?: number;
+}
+
 export class Payer {
   readonly #unburied: Unburied;
   readonly #script: Uint8Array;
   /** By the txid of each dearer version that was drafted, the payment that it may replace. */
-  readonly #replacements = new Map<Hex, Hex>();
+  readonly #replacements = new Map<Hex, SentPayment>();
 
   constructor(
     private readonly bridge: Context,
@@ -92,7 +108,7 @@ export class Payer {
       this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
       return sent.txid;
     }
-    if (spender && this.#replacements.get(sent.txid) === spender) return this.#send(sent);
+    if (spender && this.#replacements.get(sent.txid)?.txid === spender) return this.#send(sent);
     if (spender) {
       const how =
         spender === sent.txid
@@ -111,15 +127,60 @@ export class Payer {
     return this.#send(sent);
   }
 
-  async draft(address: string, amount: number, feeMax = Infinity): Promise<Draft> {
+  /**
+   * Pays `address`, unless Keelchain has `marker`, and returns the txid that has it. `payees` are the
+   * scripts that an earlier try may have paid.
+   */
+  async payOnce(
+    marker: Hex,
+    order: { address: string; amount: number; payees: Hex[]; feeMax?: number },
+  ): Promise<Hex> {
+    const earlier = await this.#madeUnder(marker, order);
+    if (earlier) return earlier;
+    const [draft] = await Promise.allSettled([
+      this.draft(order.address, order.amount, order.feeMax, marker),
+    ]);
+    // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
+    const twin = await this.#madeUnder(marker, order);
+    if (twin) return twin;
+    if (draft.status === "rejected") throw draft.reason;
+    const txid = await this.signAndSend(draft.value);
+    this.#unburied.prefer(marker, txid);
+    return txid;
+  }
+
+  async #madeUnder(marker: Hex, order: { amount: number; payees: Hex[] }): Promise<Hex | null> {
+    const found = await findMarked(this.bridge.keelchain, this.#script, marker);
+    if (!found) return null;
+    const { txid, payee, amount, confirmations } = found;
+    const isLowered = this.#unburied.has(
+      (it) => it.txid === txid && it.firstAmount === order.amount,
+    );
+    if (order.payees.includes(payee) && (amount === order.amount || isLowered)) {
+      this.#unburied.prefer(marker, txid);
+      return txid;
+    }
+    if (payee !== hex.encode(this.#script))
+      throw new KeyUsedError(
+        `that key has made another payment, of ${formatCoins(amount)} in ${txid}`,
+      );
+    if (confirmations >= this.bridge.params.burial_blocks)
+      throw new KeyUsedError(`that key was closed unpaid, by ${txid}`);
+    throw new MayHaveLandedError(
+      () => {},
+      `${txid} cancels that key's payment, and is not buried yet`,
+    );
+  }
+
+  async draft(address: string, amount: number, feeMax = Infinity, marker?: Hex): Promise<Draft> {
     const output = { script: scriptOf(address), value: checkUnits(amount) };
     const least = dustOf(output.script);
     if (amount < least)
       throw new FerryError(
         `the least that this address can be paid is ${formatCoins(least)} coins`,
       );
-    const { funds, standing } = await this.#fundsFor(output.script);
-    const draft = payment(funds, [output], feeMax);
+    const { funds, standing } = await this.#fundsFor(output.script, marker);
+    const draft = payment(funds, [output, ...markerOutputs(marker)], feeMax);
     if (!draft) throw await this.#shortfall(funds, amount);
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
   }
@@ -135,6 +196,10 @@ export class Payer {
       : [];
   }
 
+  listed(): Promise<ListedPayment[]> {
+    return this.#unburied.list();
+  }
+
   async givenUp(): Promise<SentPayment[]> {
     const isListed = (it: SentPayment) => !!it.isGivenUp && !it.isExcused && it.transaction !== "";
     return this.#unburied.has(isListed)
@@ -143,42 +208,39 @@ export class Payer {
   }
 
   /** A payment that waits in the mempool, from the same coins and at the going rate. */
-  async replacement(txid: Hex, feeMax = Infinity): Promise<Draft> {
+  async replacement(
+    txid: Hex,
+    { feeMax = Infinity, amountMin = Infinity }: Raising,
+  ): Promise<Draft> {
     const standing = await this.#unburied.look();
-    const sent = standing.payments.find((it) => it.txid === txid);
-    if (!sent) throw new FerryError("another wallet sent that payment, so raise its fee there");
-    const required = standing.unspents.filter((it) => it.spender === txid);
-    const hasChild = standing.payments.some((it) => it.coins.some((it) => it.startsWith(txid)));
-    if (required.length < sent.coins.length || hasChild)
-      throw new FerryError("only a payment that waits by itself in the mempool can be sped up");
-    if (await this.owner.isAdvanced(sent)) throw new FerryError(ADVANCED);
-    const funds = await this.#funds(
-      standing,
-      required,
-      await this.#reserved(standing, () => false),
-    );
-    // Nodes take a replacement that pays a unit a vbyte more than the original.
-    const feeRate = Math.max(
-      funds.feeRate,
-      (await this.bridge.keelchain.feeRatePaidBy(txid)) + 1_000,
-    );
-    const output = { script: hex.decode(sent.payee), value: sent.amount };
-    const draft = payment({ ...funds, feeRate }, [output], feeMax);
-    if (!draft) throw new FerryError("the wallet has nothing left on Keelchain for a higher fee");
-    const dearer = withNewTxid(withinFee(draft, { ...funds, feeRate }, feeMax), standing);
-    this.#replacements.set(txidOf(dearer), txid);
-    return dearer;
+    const sent = await this.#unburied.named(txid, standing);
+    const [script, marker] = [hex.decode(sent.payee), markerOutputs(sent.marker)];
+    return this.#outbid(sent, standing, feeMax, (funds) => {
+      const whole = payment(funds, [{ script, value: sent.amount }, ...marker], feeMax);
+      const same = { ...funds, others: [] };
+      const value = paymentMax(same, script, marker, feeMax);
+      if (whole || value === 0 || value < amountMin) return whole;
+      return payment(same, [{ script, value }, ...marker], feeMax);
+    });
   }
 
   async sendAgain(sent: SentPayment): Promise<void> {
-    await this.bridge.keelchain.send(sent.transaction);
-    this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
+    const found =
+      sent.marker && (await findMarked(this.bridge.keelchain, this.#script, sent.marker));
+    if (found && found.payee === sent.payee) return this.#unburied.prefer(sent.marker!, found.txid);
+    if (found) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
+    await this.#broadcast(sent);
   }
 
   /** Returns the {@link cancellation}, which is yet to be sent. */
-  async giveUp(sent: SentPayment, feeMax?: number): Promise<Draft | null> {
-    const versions = (await this.#unburied.look()).dropped.filter((it) => areVersions(it, sent));
-    const draft = await this.cancellation(sent, feeMax);
+  async giveUp(txid: Hex, feeMax?: number): Promise<Draft | null> {
+    const standing = await this.#unburied.look();
+    const sent = await this.#unburied.named(txid, standing);
+    const draft = await this.cancellation(txid, feeMax);
+    if (!standing.payments.includes(sent)) this.#unburied.put(sent);
+    const versions = standing.payments.filter(
+      (it) => !it.isGivenUp && !standing.isPresent(it) && areVersions(it, sent),
+    );
     this.#unburied.mark([sent, ...versions], { isGivenUp: true, isCancelled: true });
     return draft;
   }
@@ -187,10 +249,13 @@ export class Payer {
    * What spends a payment's coin back to the payer. It is null if a rival does so already, or if a
    * reorg has undone all of its coins.
    */
-  async cancellation({ txid }: SentPayment, feeMax = Infinity): Promise<Draft | null> {
+  async cancellation(txid: Hex, feeMax = Infinity): Promise<Draft | null> {
     const standing = await this.#unburied.look();
-    const sent = standing.payments.find((it) => it.txid === txid);
-    if (!sent || standing.isPresent(sent))
+    const sent = await this.#unburied.named(txid, standing);
+    const make = (funds: Funds) => returning(funds, markerOutputs(sent.marker), feeMax);
+    if (standing.unspents.some((it) => it.spender === txid))
+      return this.#outbid(sent, standing, feeMax, make);
+    if (standing.isPresent(sent))
       throw new FerryError("that payment is no longer dropped, so it can't be given up");
     const reserved = await this.#reserved(standing, (error) => Promise.reject(error));
     const [isReplaced, line] = [standing.rivalsOf(sent).length > 0, standing.lineOf(sent)];
@@ -199,16 +264,62 @@ export class Payer {
       throw new FerryError(ADVANCED);
     if (!coin) return null;
     const funds = await this.#funds(standing, [coin], reserved);
-    const draft = payment(funds, [], feeMax);
+    const draft = make(funds);
     if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
   }
 
+  /** Has `make` draft what replaces a payment that waits in the mempool. */
+  async #outbid(
+    sent: SentPayment,
+    standing: Standing,
+    feeMax: number,
+    make: (funds: Funds) => Draft | null,
+  ): Promise<Draft> {
+    const required = standing.unspents.filter((it) => it.spender === sent.txid).sort(byAge);
+    const hasChild = standing.payments.some((it) =>
+      it.coins.some((it) => it.startsWith(sent.txid)),
+    );
+    if (required.length < sent.coins.length || hasChild)
+      throw new FerryError("only a payment that waits by itself in the mempool can be replaced");
+    if (await this.owner.isAdvanced(sent)) throw new FerryError(ADVANCED);
+    const funds = await this.#funds(
+      standing,
+      required,
+      await this.#reserved(standing, () => false),
+    );
+    // Nodes take a replacement that pays a unit a vbyte more than the original, by rate and in all.
+    const paid = await this.bridge.keelchain.feeRatePaidBy(sent.txid);
+    funds.feeRate = Math.max(funds.feeRate, paid + 1_000);
+    let draft = make(funds);
+    const { outputs } = RawTx.decode(hex.decode(sent.transaction));
+    if (draft && draft.outputs.length < outputs.length) {
+      const fee = total(required) - total(outputs.map((it) => ({ value: Number(it.amount) })));
+      funds.feeRate = Math.max(funds.feeRate, (1_000 * fee) / feeAt(1_000, draft) + 1_000);
+      draft = make(funds);
+    }
+    if (!draft) throw new FerryError("the wallet has nothing left on Keelchain for a higher fee");
+    const dearer = withNewTxid(withinFee(draft, funds, feeMax), standing);
+    this.#replacements.set(txidOf(dearer), sent);
+    return dearer;
+  }
+
   /** A node may have taken a transaction though it said no, or said nothing. */
   async #send(sent: SentPayment): Promise<Hex> {
-    this.#unburied.put({ ...sent, isGivenUp: true });
-    await this.sendAgain(sent);
+    const old = this.#replacements.get(sent.txid);
+    const firstAmount = old?.payee === sent.payee ? (old.firstAmount ?? old.amount) : sent.amount;
+    this.#unburied.put({
+      ...sent,
+      ...(firstAmount !== sent.amount && { firstAmount }),
+      isGivenUp: true,
+    });
+    await this.#broadcast(sent);
     return sent.txid;
+  }
+
+  async #broadcast(sent: SentPayment): Promise<void> {
+    await this.bridge.keelchain.send(sent.transaction);
+    this.#ifHeard(() => this.#unburied.mark([sent], { isGivenUp: false }));
   }
 
   #ifHeard(forget: () => void): void {
@@ -219,13 +330,25 @@ export class Payer {
    * Throws unless `payee` may be paid. Returns the earlier payments that the new one must
    * conflict with, and the coins that it may not spend.
    */
-  async #check(payee: Hex) {
+  async #check(payee: Hex, marker?: Hex) {
     const standing = await this.#unburied.look();
     const reserved = await this.#reserved(standing, () => false);
     const isOpen = (sent: SentPayment) => !sent.coins.some((it) => reserved.has(it));
+    const tries = standing.payments.filter((it) => marker && it.marker === marker);
+    const advanced = tries.find((it) => !isOpen(it));
+    if (advanced) throw new DroppedError(advanced.txid);
+    if (tries.length > 0) {
+      // Other dropped payments keep their coins, so that their own calls can be made again too.
+      const own = tries.flatMap((it) => standing.excluding(it));
+      for (const coin of standing.dropped.flatMap((it) => it.coins))
+        if (!own.includes(coin)) reserved.add(coin);
+      return { standing, reserved, replaced: tries };
+    }
     const dropped = standing.dropped.find(isOpen);
     if (dropped) throw new DroppedError(dropped.txid);
-    const earlier = standing.payments.filter((it) => it.payee === payee);
+    const earlier = standing.payments.filter(
+      (it) => it.payee === payee && (it.isCancelled || !marker || !it.marker),
+    );
     const landed = earlier.filter((it) => it.isGivenUp && standing.isPresent(it));
     if (landed.length > 0) {
       throw new MayHaveLandedError(
@@ -249,17 +372,23 @@ export class Payer {
     return { standing, reserved, replaced };
   }
 
-  async #fundsFor(script: Uint8Array) {
-    const { standing, reserved, replaced } = await this.#check(hex.encode(script));
+  async #fundsFor(script: Uint8Array, marker?: Hex) {
+    const { standing, reserved, replaced } = await this.#check(hex.encode(script), marker);
     const required: Coin[] = [];
     for (const sent of replaced) {
       const coins = standing.excluding(sent).filter((it) => !reserved.has(it));
       if (required.some((it) => coins.includes(outpointOf(it)))) continue;
       const coin = await this.#firstFree(coins);
       if (coin) required.push(coin);
-      else if (!sent.isExcused) throw this.#noConflict(sent, standing);
+      else if (!sent.isExcused || (marker && sent.marker === marker))
+        throw this.#noConflict(sent, standing);
     }
-    return { standing, funds: await this.#funds(standing, required, reserved) };
+    const funds = await this.#funds(standing, required, reserved);
+    // Every try of a key spends the oldest coin, so it conflicts with one that no storage has kept.
+    const oldest = marker && funds.others[0];
+    if (oldest)
+      funds.required = [oldest, ...required.filter((it) => outpointOf(it) !== outpointOf(oldest))];
+    return { standing, funds };
   }
 
   #noConflict(sent: SentPayment, standing: Standing): FerryError {
@@ -277,7 +406,9 @@ export class Payer {
   }
 
   async #funds({ unspents }: Standing, required: Coin[], reserved: Set<string>): Promise<Funds> {
-    const others = unspents.filter((it) => !it.spender && !reserved.has(outpointOf(it)));
+    const others = unspents
+      .filter((it) => !it.spender && !reserved.has(outpointOf(it)))
+      .sort(byAge);
     const feeRate = await this.bridge.keelchain.feeRate(this.bridge.params);
     return { script: this.#script, required, others, feeRate };
   }

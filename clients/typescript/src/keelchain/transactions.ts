@@ -201,8 +201,8 @@ function worthSpending({ required, others, feeRate }: Funds): Coin[] {
 }
 
 /**
- * Pays `outputs` first and any change last, or is null if the coins are too few. With no outputs,
- * it moves as few coins as it can back to the payer. Change never makes the fee exceed `feeMax`.
+ * Pays `outputs` first and any change last, or is null if the coins are too few. Change never
+ * makes the fee exceed `feeMax`.
  */
 export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Draft | null {
   const { script, required, feeRate } = funds;
@@ -227,12 +227,24 @@ export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Dra
   return null;
 }
 
-/** The most that a {@link payment} can pay to `to`. */
-export function paymentMax(funds: Funds, to: Uint8Array): number {
+/** Moves as few coins as it can back to the payer, and pays `after` behind that. */
+export function returning(funds: Funds, after: Output[], feeMax: number): Draft | null {
+  const draft = payment(funds, after, feeMax);
+  const change = draft?.outputs[after.length];
+  return change ? { ...draft, outputs: [change, ...after] } : null;
+}
+
+/** The most that a {@link payment} can pay to `to`, if it also pays `others`. */
+export function paymentMax(
+  funds: Funds,
+  to: Uint8Array,
+  others: Output[] = [],
+  feeMax = Infinity,
+): number {
   const from = { coins: worthSpending(funds), script: funds.script, sequence: REPLACEABLE };
   if (from.coins.length === 0) return 0;
-  const fee = feeAt(funds.feeRate, { from, outputs: [{ script: to, value: 0 }] });
-  const most = total(from.coins) - fee;
+  const fee = feeAt(funds.feeRate, { from, outputs: [{ script: to, value: 0 }, ...others] });
+  const most = total(from.coins) - total(others) - Math.min(fee, feeMax);
   return most < dustOf(to) ? 0 : most;
 }
 

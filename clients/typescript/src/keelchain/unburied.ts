@@ -2,10 +2,12 @@
 // have it mined up to then, so whatever replaces it must conflict with it.
 
 import { hex } from "@scure/base";
-import { RawTx, type Transaction } from "@scure/btc-signer";
+import { RawTx, Transaction } from "@scure/btc-signer";
+import { FerryError } from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
 import type { Keelchain, Spender, Unspent } from "./client.ts";
+import { markerIn } from "./markers.ts";
 import { outpointOf } from "./transactions.ts";
 
 export interface SentPayment {
@@ -16,6 +18,10 @@ export interface SentPayment {
   /** The outpoints that it spends. */
   coins: string[];
   transaction: Hex;
+  /** The script that marks its key, if it has one. */
+  marker?: Hex;
+  /** What its first version paid, if a higher fee has come out of that. */
+  firstAmount?: number;
   /** A height by which a block had spent one of its coins. */
   spentBy?: number;
   /** Whether its payer takes it as not made: it was given up, or no node was seen to take it. */
@@ -33,13 +39,31 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
     return `${hex.encode(txid!)}:${index}`;
   });
   const [payee, transaction] = [hex.encode(script!), signed.hex];
-  return { txid: signed.id, amount: Number(amount), payee, coins, transaction };
+  const marker = markerIn(RawTx.decode(hex.decode(transaction)).outputs);
+  return {
+    txid: signed.id,
+    amount: Number(amount),
+    payee,
+    coins,
+    transaction,
+    ...(marker && { marker }),
+  };
 }
+
+/** A Keelchain payment, in whichever version counts. Only `buried` and `given_up` are final. */
+export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "payee"> {
+  state: "waiting" | "mined" | "buried" | "dropped" | "giving_up" | "given_up";
+}
+
+/** How many payments stay listed once they are final. */
+const ENDED_KEPT = 100;
 
 /** How many buried payments are remembered by txid, since a node that lags shows their coins as free. */
 const BURIED_KEPT = 1_000;
 
-const termsOf = ({ payee, amount }: Pick<SentPayment, "payee" | "amount">) => `${payee} ${amount}`;
+/** What all versions of a payment have in common. */
+const termsOf = (it: Pick<SentPayment, "payee" | "amount" | "firstAmount" | "marker">) =>
+  `${it.payee} ${it.marker ?? it.firstAmount ?? it.amount}`;
 
 const makerOf = (coin: string) => coin.split(":")[0]!;
 
@@ -106,6 +130,25 @@ export class Standing {
     return this.payments.filter((it) => !it.isGivenUp && !this.isPresent(it) && !isRemade(it));
   }
 
+  /** Each payment to another address once, oldest first. */
+  get listed(): ListedPayment[] {
+    const toOthers = this.payments.filter((it) => it.payee !== this.payer && it.transaction);
+    const [present, { dropped }] = [toOthers.filter((it) => this.isPresent(it)), this];
+    const counts = (sent: SentPayment) =>
+      present.includes(sent) || !present.some((it) => areVersions(it, sent));
+    const stateOf = (sent: SentPayment): ListedPayment["state"] => {
+      if (dropped.includes(sent)) return "dropped";
+      if (sent.isGivenUp && !present.includes(sent)) return "giving_up";
+      return sent.coins.some((it) => this.spenders.get(it)?.isMined) ? "mined" : "waiting";
+    };
+    return newestOf(toOthers.filter(counts)).map((it) => ({
+      txid: it.txid,
+      amount: it.amount,
+      payee: it.payee,
+      state: stateOf(it),
+    }));
+  }
+
   /** The outpoints that it and its kept ancestors spend, its own first. */
   lineOf(sent: SentPayment): string[] {
     return this.#familyOf(sent).flatMap((it) => it.coins);
@@ -140,6 +183,7 @@ export class Standing {
 export class Unburied {
   readonly #kept: Kept<SentPayment[]>;
   readonly #buried: Kept<Hex[]>;
+  readonly #ended: Kept<ListedPayment[]>;
 
   /** `script` is the payer's, and `keyOf` names its values in storage. */
   constructor(
@@ -151,6 +195,7 @@ export class Unburied {
   ) {
     this.#kept = new Kept(storage, keyOf("unburied"), []);
     this.#buried = new Kept(storage, keyOf("buried"), []);
+    this.#ended = new Kept(storage, keyOf("ended"), []);
     this.#convert(new Kept(storage, keyOf("doubted"), {}));
   }
 
@@ -164,6 +209,12 @@ export class Unburied {
       }
     }
     if (entries.length > 0) doubted.set({});
+  }
+
+  /** The payments that are open or have lately ended, newest first. */
+  async list(): Promise<ListedPayment[]> {
+    const open = this.has(() => true) ? (await this.look()).listed : [];
+    return [...this.#ended.get(), ...open].reverse();
   }
 
   has(isWanted: (sent: SentPayment) => boolean): boolean {
@@ -187,6 +238,36 @@ export class Unburied {
     );
   }
 
+  /** Takes `txid` as the one try of its key that is made. */
+  prefer(marker: Hex, txid: Hex): void {
+    if (!this.has((it) => it.marker === marker)) return;
+    const judge = (it: SentPayment) =>
+      it.marker === marker ? { ...it, isGivenUp: it.txid !== txid } : it;
+    this.#kept.set(this.#kept.get().map(judge));
+  }
+
+  /** A kept payment, or one that another copy of the wallet has left in the mempool. */
+  async named(txid: Hex, { payments, unspents }: Standing): Promise<SentPayment> {
+    const kept = payments.find((it) => it.txid === txid);
+    if (kept) return kept;
+    if (!unspents.some((it) => it.spender === txid))
+      throw new FerryError("that payment is neither dropped nor waiting for a block");
+    const { confirmations: _, ...found } = await this.keelchain.transaction(txid);
+    const sent = sentPaymentOf(
+      Transaction.fromRaw(RawTx.encode(found), {
+        allowUnknownInputs: true,
+        allowUnknownOutputs: true,
+      }),
+    );
+    const rest = found.outputs.slice(1).map((it) => hex.encode(it.script));
+    if (
+      sent.txid === txid &&
+      rest.every((it) => it === sent.marker || it === hex.encode(this.script))
+    )
+      return sent;
+    throw new FerryError("another kind of wallet sent that payment, so replace it there");
+  }
+
   /** Looks at Keelchain, and forgets the payments that are settled for good. */
   async look(): Promise<Standing> {
     const { height, unspents } = await this.keelchain.scan([this.script]);
@@ -200,9 +281,12 @@ export class Unburied {
       if (!txid || terms.has(txid) || buried.includes(txid) || asked.some((it) => it.txid === txid))
         continue;
       const { outputs } = await this.keelchain.transaction(txid);
+      const marker = markerIn(outputs);
       terms.set(
         txid,
-        outputs.map((it) => termsOf({ payee: hex.encode(it.script), amount: Number(it.amount) })),
+        outputs.map((it) =>
+          termsOf({ payee: hex.encode(it.script), amount: Number(it.amount), marker }),
+        ),
       );
     }
     const standing = new Standing(
@@ -232,6 +316,11 @@ export class Unburied {
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)
       this.#buried.set([...buried, ...made.map((it) => it.txid)].slice(-BURIED_KEPT));
+    if ([...judged.values()].includes(null)) {
+      const ended = standing.listed.filter((it) => judged.get(it.txid) === null);
+      for (const it of ended) it.state = it.state === "mined" ? "buried" : "given_up";
+      this.#ended.set([...this.#ended.get(), ...ended].slice(-ENDED_KEPT));
+    }
     // Other calls may have changed the list during the look.
     const kept = this.#kept
       .get()

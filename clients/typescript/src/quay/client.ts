@@ -8,13 +8,14 @@ import {
   MayHaveLandedError,
   RefusedError,
   RejectedError,
+  UnreachableError,
 } from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
 import { raw32, Reader } from "./codec.ts";
 import { Committees, headerDigest, quorum } from "./committees.ts";
 import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
-import { NoAnswer, Node, Nodes, PATIENCE_MS, wordsIn } from "./nodes.ts";
+import { NoAnswer, Node, Nodes, PATIENCE_MS, Undecided, wordsIn } from "./nodes.ts";
 import {
   bodyOf,
   requestId,
@@ -27,6 +28,9 @@ import { type Proof, shows } from "./trie.ts";
 
 /** How many blocks are remembered, to notice a rival to one of them. */
 const DIGESTS_KEPT = 1_024;
+
+/** For how many unanswered requests the nodes that may hold them are remembered. */
+const HELD_KEPT = 10_000;
 
 /** The pause between two looks at a request whose fate is open. */
 const LOOK_EVERY_MS = 1_000;
@@ -60,6 +64,8 @@ export class Quay {
   readonly #floor: Kept<number>;
   readonly #digests = new Map<number, Hex>();
   readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
+  /** By a request's key or id, the nodes that were sent it and have not rejected it. */
+  readonly #holders = new Map<Hex, Set<string>>();
   readonly #followsSeats: boolean;
   readonly #indexUrls: string[];
   #fork?: ForkError;
@@ -153,12 +159,23 @@ export class Quay {
 
   /**
    * Sends a request until a block holds it. Sending it again gives its first outcome. One that can't
-   * land any more gets the final answer of {@link settle}.
+   * land any more gets the final answer of {@link settle}. One that a node may hold is not called
+   * rejected, since a paused node lands it when it wakes.
    */
   async submit(request: SignedRequest): Promise<Confirmed> {
     const id = requestId(request);
+    const name = "keyed" in request.action ? request.action.keyed.key : id;
+    const holders = this.#holders.get(name) ?? new Set();
     const ask = async (node: Node) => {
-      const status = await node.call("/v1/requests", { min_height: this.floor }, bodyOf(request));
+      const status = await node
+        .call("/v1/requests", { min_height: this.floor }, bodyOf(request))
+        .catch((error) => {
+          if (error instanceof Undecided) this.#holders.set(name, holders.add(node.url));
+          if (error instanceof RejectedError) holders.delete(node.url);
+          if (this.#holders.size > HELD_KEPT)
+            this.#holders.delete(this.#holders.keys().next().value!);
+          throw error;
+        });
       return this.checkOutcome(node, id, status);
     };
     const outcome = await this.nodes.ask("request", ask).catch(async (error) => {
@@ -166,9 +183,15 @@ export class Quay {
       // Nodes also turn away a request that has landed, if they lack its block.
       await this.refresh();
       const fate = await this.fate(request);
-      if (fate === "open") throw error;
-      return this.#verdict(request, fate);
+      if (fate !== "open") return this.#verdict(request, fate);
+      const [holder] = holders;
+      if (!holder || request.fee === 0) throw error;
+      throw new UnreachableError(
+        `${holder} may hold the request, and land it until it expires. Other nodes say: ${error.message}`,
+        { cause: error },
+      );
     });
+    this.#holders.delete(name);
     if (outcome instanceof RefusedError) throw outcome;
     return outcome;
   }

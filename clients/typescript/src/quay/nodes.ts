@@ -18,6 +18,9 @@ const RETRY_MS = 250;
 /** How long an indexer that failed is left alone, so that it doesn't slow every read. */
 const REST_MS = 10_000;
 
+/** Node says why a call failed, as browsers don't. */
+const NEVER_CONNECTED = ["ECONNREFUSED", "ENOTFOUND", "EHOSTUNREACH", "UND_ERR_CONNECT_TIMEOUT"];
+
 const WORDS_CHARACTERS_MAX = 1_000;
 
 /** A node's own words, which nothing checks. */
@@ -27,6 +30,9 @@ export function wordsIn(field: unknown): string {
 
 /** The node is down, busy or behind. It may do better soon. */
 export class NoAnswer extends Error {}
+
+/** The node may have got the call, and may yet act on it. */
+export class Undecided extends NoAnswer {}
 
 /** The node has not reached the height that was asked for. */
 export class Behind extends NoAnswer {}
@@ -60,7 +66,9 @@ export class Node {
       wire = Number.parseInt(response.headers.get(WIRE_HEADER) ?? "");
       [status, answer] = [response.status, await jsonOf(response)];
     } catch (error) {
-      throw error instanceof ProofError ? error : new NoAnswer(messageOf(error));
+      if (error instanceof ProofError) throw error;
+      const { code } = ((error as Error).cause ?? {}) as { code?: string };
+      throw new (NEVER_CONNECTED.includes(code ?? "") ? NoAnswer : Undecided)(messageOf(error));
     }
     if (status === 200) return answer;
     if (wire >= 0 && wire !== WIRE) throw new OtherWire(wire);
@@ -71,7 +79,8 @@ export class Node {
     const isClosed = status === 410 && answer?.code !== "pruned";
     if (isClosed || [400, 413, 422].includes(status)) throw new RejectedError(message);
     if (answer?.code === "behind") throw new Behind(message);
-    throw new NoAnswer(status === 202 ? "the request has not landed yet" : message);
+    if (status === 202) throw new Undecided("the request has not landed yet");
+    throw new (status === 504 ? Undecided : NoAnswer)(message);
   }
 }
 

@@ -125,28 +125,15 @@ test("a payment that was sped up is dropped once, and given up with all its vers
   assert.deepEqual([await wallet().dropped(), await wallet().givenUp()].map(toShop), [0, 1]);
 });
 
-// Known issue U26.
-test("expected to fail: a Keelchain payment that is tried again with no storage is made once", async (context) => {
-  const { bridge, chain } = await node(context);
-  chain.meddle = (method, carryOut) =>
-    method === "sendrawtransaction" ? (carryOut(), null) : undefined;
-  for (const _ of [1, 2])
-    await assert.rejects(new Bridge(bridge().published).wallet(keys).pay(shop, 1e8));
-  chain.mine();
-  assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });
-});
-
 // Known issue U27.
-test("expected to fail: a payment from an undone coin is not mined beside its successor", async (context) => {
-  const { wallet, chain } = await node(context);
+test("expected to fail: with no storage, a payment from an undone coin is not mined beside its successor", async (context) => {
+  const { bridge, chain } = await node(context, []);
+  const pay = () => new Bridge(bridge().published).wallet(keys).pay(shop, 1e8, { key: "a" });
   const gift = chain.give([9e8]);
-  await wallet().pay(shop, 1e8);
+  await pay();
   chain.reorg(1);
-  await giveUpAll(wallet());
-  await wallet()
-    .pay(shop, 1e8)
-    .catch((error) => error.dismiss());
-  await wallet().pay(shop, 1e8);
+  chain.give([8e8]);
+  await pay();
   chain.blocks.push([gift]);
   chain.mineKept(chain.seen);
   assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });

@@ -15,6 +15,7 @@ mod error;
 mod indexers;
 mod keys;
 mod link;
+mod markers;
 mod paying;
 mod policies;
 mod psbt;

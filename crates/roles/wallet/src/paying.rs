@@ -63,14 +63,19 @@ pub(crate) async fn spenders(
 }
 
 pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
-    let found = keelchain.scan(&[keys.script()]).await?.unspents;
+    let mut coins = coins_by_age(keelchain, keys).await?;
+    coins.sort_by_key(|coin| Reverse(coin.value));
+    Ok(coins)
+}
+
+/// The confirmed coins that nothing spends, oldest first. The TypeScript client has the same order.
+pub(crate) async fn coins_by_age(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
+    let mut found = keelchain.scan(&[keys.script()]).await?.unspents;
+    found.sort_by_cached_key(|it| (it.height, Reverse(it.output.value), it.outpoint.to_string()));
     let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
     let spenders = spenders(keelchain, &outpoints).await?;
     let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
-    let mut coins: Vec<_> =
-        free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect();
-    coins.sort_by_key(|coin| Reverse(coin.value));
-    Ok(coins)
+    Ok(free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect())
 }
 
 pub(crate) async fn arriving(
@@ -135,6 +140,8 @@ pub(crate) struct Order<'a> {
     /// Those that it may add, largest first. It adds none that costs as much as it holds.
     pub(crate) spare: Vec<Coin>,
     pub(crate) outputs: Outputs<'a>,
+    /// Its second output, if it has a key.
+    pub(crate) marker: Option<TxOut>,
     pub(crate) fee_rate: FeeRate,
     /// The txids that it must not have, since Keelchain may refuse one for good.
     pub(crate) earlier: BTreeSet<Txid>,
@@ -143,7 +150,14 @@ pub(crate) struct Order<'a> {
 impl<'a> Order<'a> {
     /// A payment's first version.
     pub(crate) fn new(spare: Vec<Coin>, outputs: Outputs<'a>, fee_rate: FeeRate) -> Self {
-        Self { required: Vec::new(), spare, outputs, fee_rate, earlier: BTreeSet::new() }
+        Self {
+            required: Vec::new(),
+            spare,
+            outputs,
+            marker: None,
+            fee_rate,
+            earlier: BTreeSet::new(),
+        }
     }
 
     pub(crate) fn draft(&self, keys: &Keys) -> Result<Draft, Error> {
@@ -197,12 +211,24 @@ impl<'a> Order<'a> {
     fn draft_from(&self, keys: &Keys, coins: &[Coin]) -> Result<Draft, tx_graph::Error> {
         let (wallet, fee_rate) = (keys.output(), self.fee_rate);
         let inputs = || wallet.spend_all(coins).collect();
+        let marked = |outputs: &[TxOut]| {
+            let (first, rest) = outputs.split_at(outputs.len().min(1));
+            [first, self.marker.as_slice(), rest].concat()
+        };
         let mut draft = match self.outputs {
             Outputs::Exactly(outputs) => {
-                Payment { funding: coins.to_vec(), outputs: outputs.to_vec(), fee_rate }
+                Payment { funding: coins.to_vec(), outputs: marked(outputs), fee_rate }
                     .draft(&wallet)?
             }
-            Outputs::Rest(to) | Outputs::All(to) => Draft::emptying(inputs(), to, fee_rate)?,
+            Outputs::Rest(to) | Outputs::All(to) => {
+                let paying = |value| {
+                    Draft::v2(inputs(), marked(&[TxOut { value, script_pubkey: to.into() }]))
+                };
+                let least = paying(to.minimal_non_dust())?;
+                let (held, fee) =
+                    (to.minimal_non_dust() + least.fee(), fee_at(fee_rate, least.vbytes()));
+                paying(held.checked_sub(fee).unwrap_or_default())?
+            }
         };
         // A lock time that is long past changes nothing but the txid.
         while self.earlier.contains(&draft.txid()) {

@@ -11,7 +11,7 @@ use keel_client::Client;
 use serde::{Deserialize, Serialize};
 use tx_graph::Coin;
 
-use crate::{Error, paying};
+use crate::{Error, markers, paying};
 
 /// The versions of one payment, oldest first. There is always one.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -50,6 +50,11 @@ impl Versions {
     /// The first version's txid, by which a payment is known.
     pub(crate) fn id(&self) -> Txid {
         self.0[0].compute_txid()
+    }
+
+    /// The marker of its `--id`, which every version carries.
+    pub(crate) fn marker(&self) -> Option<&TxOut> {
+        markers::carried_by(&self.0[0])
     }
 
     pub(crate) fn last(&self) -> &Transaction {
@@ -147,9 +152,11 @@ pub(crate) fn coins_of(transaction: &Transaction) -> impl Iterator<Item = OutPoi
     transaction.input.iter().map(|input| input.previous_output)
 }
 
-/// The outputs that aren't change. A payment to the wallet's `own` script has its amount first.
+/// The outputs that are neither change nor a marker. A payment to the wallet's `own` script has its
+/// amount first.
 pub(crate) fn payments_of(transaction: &Transaction, own: &Script) -> Vec<TxOut> {
-    let outputs = transaction.output.iter().cloned();
+    let marker = markers::carried_by(transaction);
+    let outputs = transaction.output.iter().filter(|it| Some(*it) != marker).cloned();
     let to_others = Vec::from_iter(outputs.clone().filter(|it| it.script_pubkey != *own));
     if to_others.is_empty() { outputs.take(1).collect() } else { to_others }
 }

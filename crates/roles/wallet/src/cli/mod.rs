@@ -9,6 +9,7 @@ mod customers;
 mod estimates;
 mod file;
 mod keyed;
+mod marked;
 mod memory;
 mod named;
 mod old_requests;

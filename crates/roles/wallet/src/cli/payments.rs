@@ -172,7 +172,7 @@ impl Session {
     }
 
     /// A payment on Keelchain can be mined or undone long after its command is over.
-    fn keep_until_buried(&mut self, record: Record) {
+    pub(super) fn keep_until_buried(&mut self, record: Record) {
         if let Some(Made::OnKeelchain(versions)) = record.made {
             self.memory().unburied.push(versions);
         }
@@ -203,13 +203,23 @@ impl Session {
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
         let Some(id) = self.asked.id else { return Ok(None) };
         let named = self.memory().named.get(id)?;
-        let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
+        let Some(Named { order, result: Some(result), txid, mut failure }) = named else {
             return Ok(None);
         };
         if let (None, Some(txid)) = (&failure, txid) {
             failure = self.why_unmade(txid).await.context("can't check that --id's payment")?;
         }
         if let Some(failure) = failure {
+            // Another copy of the wallet may have paid it since.
+            if txid.is_some()
+                && self
+                    .found_under_id()
+                    .await?
+                    .is_some_and(|it| !self.is_cancellation(&it.transaction))
+            {
+                self.memory().named.set(id, &Named { order, ..<_>::default() });
+                return Ok(None);
+            }
             bail!("nothing was sent, and that --id is not paid. {failure}");
         }
         let withdrawals = result.json["withdrawals"].as_array().into_iter().flatten();

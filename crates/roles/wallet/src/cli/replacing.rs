@@ -41,6 +41,7 @@ impl Session {
             Some(Target::Payment(txid)) => Some(txid),
             None => None,
         };
+        self.adopt_waiting(txid).await?;
         let versions = self.payment_named(txid).await?;
         // A deposit may get ahead of its cancellation, and be advanced.
         let is_cancelled = versions.is_cancelled(&self.keys.script())
@@ -88,6 +89,9 @@ impl Session {
         fee_rate: Option<FeeRate>,
     ) -> anyhow::Result<Resent> {
         let (keelchain, wants_paid) = (&self.bridge.keelchain, aim != Aim::Cancel);
+        if wants_paid {
+            self.check_id_is_unused(versions).await?;
+        }
         let mut standing = self.standing(versions).await?;
         if standing == Standing::Dropped {
             let version = self.advanced(versions).await?.unwrap_or(versions.last());
@@ -127,17 +131,18 @@ impl Session {
         let (payments, required) =
             (versions.payments(&own), versions.funding(keelchain, &own).await?);
         ensure!(!required.is_empty(), "a reorg has undone its coins; see `ferry wallet status`");
+        let marker = versions.marker().cloned();
+        let has_change = versions.last().output.len() > 1 + marker.iter().len();
         let outputs = match (aim, &payments[..]) {
             (Aim::Cancel, _) => Outputs::Rest(&own),
-            (Aim::PayLess, [only]) if versions.last().output.len() == 1 => {
-                Outputs::Rest(&only.script_pubkey)
-            }
+            (Aim::PayLess, [only]) if !has_change => Outputs::Rest(&only.script_pubkey),
             (Aim::Pay | Aim::PayLess, _) => Outputs::Exactly(&payments),
         };
         let order = Order {
             required,
             spare: self.free_coins().await?,
             outputs,
+            marker,
             fee_rate: paying::rate_or_going(keelchain, fee_rate).await?,
             earlier: versions.txids().collect(),
         };
@@ -146,7 +151,7 @@ impl Session {
             None => None,
         };
         let draft = match order.outbidding(&self.keys, rival) {
-            Err(Error::TooFewCoins { .. }) if versions.last().output.len() == 1 => bail!(
+            Err(Error::TooFewCoins { .. }) if !has_change => bail!(
                 "the wallet has no other coin for a higher fee; `ferry wallet bump --from-amount` \
                  takes it out of the amount"
             ),

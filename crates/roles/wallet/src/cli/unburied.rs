@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     paying,
-    versions::{Depth, Standing, Versions},
+    versions::{Depth, Standing, Versions, coins_of},
 };
 
 /// What a user must know of a payment that is not simply on its way.
@@ -178,6 +178,27 @@ impl Session {
             return Ok(None);
         }
         Ok(self.news(versions, standing).await?.map(|news| self.line_of(versions, news).text))
+    }
+
+    /// Takes in what another copy of the wallet has left in the mempool: `wanted`, or else all of it.
+    pub(super) async fn adopt_waiting(&mut self, wanted: Option<Txid>) -> anyhow::Result<()> {
+        let keelchain = self.bridge.keelchain.clone();
+        let mut own_inputs = BTreeMap::<Txid, usize>::new();
+        for spend in keelchain.activity(&[], &[self.keys.script()], true).await? {
+            if let Some(txid) = spend.spent_by.filter(|it| wanted.is_none_or(|txid| txid == *it)) {
+                *own_inputs.entry(txid).or_default() += 1;
+            }
+        }
+        let reserved = self.reserved_coins();
+        for (txid, inputs) in own_inputs {
+            if let Some(found) = keelchain.transaction(txid).await?
+                && found.transaction.input.len() == inputs
+                && !coins_of(&found.transaction).any(|coin| reserved.contains(&coin))
+            {
+                self.memory().unburied.push(Versions::new(found.transaction));
+            }
+        }
+        Ok(())
     }
 
     /// The payment that has a version `txid`, or else the only one that no block has settled.

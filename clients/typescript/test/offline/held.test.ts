@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Bridge, Quay, RejectedError, UnreachableError } from "../../src/index.ts";
+import { keys } from "../keelchain.ts";
+import { serve } from "../liar.ts";
+import { vectors } from "../vectors.ts";
+
+test("a request that one node holds is not called rejected on the others' word", async (context) => {
+  context.mock.method(Quay.prototype, "refresh", async () => {});
+  context.mock.method(Quay.prototype, "fate", async () => "open");
+  for (const [first, expected] of [
+    [{ status: 202, json: {} }, UnreachableError],
+    [null, UnreachableError],
+    [{ status: 503, json: {} }, RejectedError],
+  ] as const) {
+    let holder: number | undefined;
+    const urls = vectors.parameters.network.sequencers.map((_: unknown, seat: number) =>
+      serve(context, async () =>
+        (holder ??= seat) === seat ? first : { status: 422, json: { message: "no" } },
+      ),
+    );
+    const bridge = new Bridge({ ...vectors.parameters, quay_urls: await Promise.all(urls) });
+    const wallet = bridge.wallet(keys);
+    const request = wallet.sign({ transfer: { to: keys.accountKey, amount: 5 } });
+    for (const _ of [1, 2]) await assert.rejects(wallet.submit(request), expected);
+  }
+});

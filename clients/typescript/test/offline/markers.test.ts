@@ -1,0 +1,94 @@
+// Keys of Keelchain payments. `bare()` is a program that has the words and no storage.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Bridge, Keys, KeyUsedError, MayHaveLandedError, newMnemonic } from "../../src/index.ts";
+import { addressOf } from "../../src/keelchain/scripts.ts";
+import { keys, node, params, shop } from "../keelchain.ts";
+
+const [A, B] = [{ key: "a" }, { key: "b" }];
+
+async function town(context: TestContext, coins?: number[]) {
+  const made = await node(context, coins);
+  return { ...made, bare: (own = keys) => new Bridge(made.bridge().published).wallet(own) };
+}
+
+test("a Keelchain payment that is tried again with no storage is made once", async (context) => {
+  const { bare, chain } = await town(context);
+  chain.meddle = (method, carryOut) =>
+    method === "sendrawtransaction" ? (carryOut(), null) : undefined;
+  await assert.rejects(bare().pay(shop, 1e8, A));
+  const first = `${chain.mempool[0]!.txid}:0`;
+  for (const blocks of [0, 1, 100]) {
+    chain.mine(blocks);
+    assert.equal(await bare().pay(shop, 1e8, A), first);
+  }
+  await assert.rejects(bare().pay(shop, 5e7, A), KeyUsedError);
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
+});
+
+test("a try with no storage conflicts with a dropped one, whatever has come since", async (context) => {
+  const { bare, chain } = await town(context);
+  await bare().pay(shop, 1e8, A);
+  chain.mempool = [];
+  chain.give([9e8]);
+  await bare().pay(shop, 1e8, A);
+  chain.mineKept(chain.seen);
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
+});
+
+test("a key whose coin was undone is not paid beside its successor", async (context) => {
+  for (const coins of [[3e8], []]) {
+    const { wallet, chain } = await town(context, coins);
+    const gift = chain.give([9e8]);
+    await wallet().pay(shop, 4e8, A);
+    chain.reorg(1);
+    chain.give([8e8]);
+    for (const _ of [1, 2, 3])
+      await wallet()
+        .pay(shop, 4e8, A)
+        .catch((error) => error.dismiss());
+    assert.equal(chain.mempool.length, coins.length);
+    chain.blocks.push([gift]);
+    chain.mineKept(chain.seen);
+    assert.deepEqual(chain.paidTo(shop), [4e8]);
+  }
+});
+
+test("equal payments under two keys are both made, by the same calls, through any loss", async (context) => {
+  for (const isAnswered of [true, false]) {
+    const { wallet, chain } = await town(context);
+    chain.meddle = (method, carryOut) =>
+      method === "sendrawtransaction" && !isAnswered ? (carryOut(), null) : undefined;
+    for (const key of [A, B]) await wallet().pay(shop, 1e8, key).catch(String);
+    [chain.meddle, chain.mempool] = [() => undefined, []];
+    for (const key of [B, A, B, A]) await wallet().pay(shop, 1e8, key);
+    chain.mine();
+    chain.mineKept(chain.seen);
+    assert.deepEqual([chain.paidTo(shop), await wallet().dropped()], [[1e8, 1e8], []]);
+  }
+});
+
+test("a stranger can't make a key look paid", async (context) => {
+  const { bare, chain } = await town(context);
+  await bare().pay(shop, 1e8, A);
+  const marker = chain.mempool.pop()!.outputs[1]!;
+  const stranger = Keys.fromMnemonic(newMnemonic());
+  chain.give([5e8], stranger.address);
+  await bare(stranger).pay(addressOf(Buffer.from(marker.script, "hex")), marker.units);
+  await bare().pay(shop, 1e8, A);
+  chain.mine();
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
+});
+
+test("a key follows its payment when that is sped up, and is closed when it is given up", async (context) => {
+  const { wallet, bare, chain } = await town(context);
+  const faster = await wallet().speedUp((await wallet().pay(shop, 1e8, A)).split(":")[0]!);
+  assert.equal(await bare().pay(shop, 1e8, A), faster);
+  chain.mempool = [];
+  await wallet().giveUp((await wallet().dropped())[0]!);
+  await assert.rejects(bare().pay(shop, 1e8, A), MayHaveLandedError);
+  chain.mine(params.burial_blocks);
+  await assert.rejects(bare().pay(shop, 1e8, A), KeyUsedError);
+  assert.deepEqual(chain.paidTo(shop), []);
+});
