@@ -241,7 +241,11 @@ export class Payer {
     const versions = standing.payments.filter(
       (it) => !it.isGivenUp && !standing.isPresent(it) && areVersions(it, sent),
     );
-    this.#unburied.mark([sent, ...versions], { isGivenUp: true, isCancelled: true });
+    this.#unburied.mark([sent, ...versions], {
+      isGivenUp: true,
+      isCancelled: true,
+      ...(draft && { cancellationFee: feeOf(draft) }),
+    });
     return draft;
   }
 

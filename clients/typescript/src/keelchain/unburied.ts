@@ -8,6 +8,7 @@ import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
 import type { Keelchain, Spender, Unspent } from "./client.ts";
 import { markerIn } from "./markers.ts";
+import { addressOf } from "./scripts.ts";
 import { outpointOf } from "./transactions.ts";
 
 export interface SentPayment {
@@ -30,6 +31,8 @@ export interface SentPayment {
   isExcused?: boolean;
   /** Whether its payer gave it up, and so may be paying its payee anew, at any address. */
   isCancelled?: boolean;
+  /** What its cancellation pays miners. */
+  cancellationFee?: number;
 }
 
 export function sentPaymentOf(signed: Transaction): SentPayment {
@@ -51,7 +54,8 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
 }
 
 /** A Keelchain payment, in whichever version counts. Only `buried` and `given_up` are final. */
-export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "payee"> {
+export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "cancellationFee"> {
+  address: string;
   state: "waiting" | "mined" | "buried" | "dropped" | "giving_up" | "given_up";
 }
 
@@ -144,7 +148,8 @@ export class Standing {
     return newestOf(toOthers.filter(counts)).map((it) => ({
       txid: it.txid,
       amount: it.amount,
-      payee: it.payee,
+      address: addressOf(hex.decode(it.payee)),
+      cancellationFee: present.includes(it) ? undefined : it.cancellationFee,
       state: stateOf(it),
     }));
   }
@@ -230,7 +235,7 @@ export class Unburied {
 
   mark(
     payments: SentPayment[],
-    change: Pick<SentPayment, "isGivenUp" | "isExcused" | "isCancelled">,
+    change: Pick<SentPayment, "isGivenUp" | "isExcused" | "isCancelled" | "cancellationFee">,
   ): void {
     const txids = payments.map((it) => it.txid);
     this.#kept.set(

@@ -6,6 +6,7 @@ import { withdrawalCrossing } from "../model/withdrawal.ts";
 import { useSite } from "../site.ts";
 import { Button, Card, Loading, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
+import { KeelchainPayment } from "./KeelchainPayment.tsx";
 import { Timeline } from "./Timeline.tsx";
 import { Transfer } from "./Transfer.tsx";
 import { NotifyMe } from "./UnderWay.tsx";
@@ -30,6 +31,12 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
   const { account, crossings, clock } = props;
   const [quay, transfers] = [account.quay.value, account.transfers.value?.items ?? []];
   const { balance, arriving } = account.keelchain.value ?? {};
+  // A deposit that Keelchain has is among the crossings.
+  const sent = (account.keelchain.value?.sent ?? []).filter(
+    ({ txid, address, state }) =>
+      !["waiting", "mined", "buried"].includes(state) ||
+      (address !== account.address.value && !crossings.some((it) => it.id === `${txid}:0`)),
+  );
   const isUnused = account.transfers.value && !quay?.balance && !balance && !arriving;
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
   return (
@@ -43,10 +50,13 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
         </>
       }
     >
-      {crossings.length + transfers.length > 0 ? (
+      {crossings.length + sent.length + transfers.length > 0 ? (
         <ul class="crossings">
           {crossings.map((crossing) => (
             <Timeline key={crossing.id} crossing={crossing} account={account} />
+          ))}
+          {sent.map((item) => (
+            <KeelchainPayment key={item.txid} item={item} />
           ))}
           {transfers.map((item) => (
             <Transfer key={item.request} item={item} own={account.wallet.account} />

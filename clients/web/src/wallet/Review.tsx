@@ -78,6 +78,11 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
     workOut((fresh) => setProposal((open) => open && fresh)).catch(() => {});
   }, [holdsWhile]);
 
+  // "Sent" stops being true once Keelchain drops a payment, or the user gives it up.
+  const [newest] = account.keelchain.value?.sent ?? [];
+  const undone = ["dropped", "giving_up"].includes(newest?.state ?? "") && newest?.txid;
+  useEffect(() => void (undone && task.outcome && task.run(async () => {})), [undone]);
+
   const confirm = (proposal: Proposal) => async () => {
     let next: Proposal | null = null;
     try {

@@ -5,6 +5,7 @@ import {
   type Deposit,
   IncompleteError,
   type Keys,
+  type ListedPayment,
   type Page,
   type Payment,
   scriptHexOf,
@@ -72,6 +73,8 @@ interface OnKeelchain {
   payments: Payment[];
   /** Payments that were dropped, or that failed and are not cancelled. */
   lost: SentPayment[];
+  /** What this browser has signed lately. */
+  sent: ListedPayment[];
   /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
   payouts: Map<number, string>;
 }
@@ -99,7 +102,7 @@ export function useAccount(keys: Keys): Account {
     [wallet],
     () => isAwaited.current,
   );
-  const { payments = [], lost = [] } = coins.value ?? {};
+  const { payments = [], lost = [], sent = [] } = coins.value ?? {};
   isAwaited.current =
     payments.length > 0 ||
     [...(lists.value?.deposits ?? []), ...(lists.value?.withdrawals ?? [])].some((it) =>
@@ -131,7 +134,9 @@ export function useAccount(keys: Keys): Account {
   // What is under way on Keelchain gets deeper with each block, and so does a new roster's announcement.
   const { refund_blocks } = bridge.params;
   const isMoving =
-    lost.length > 0 || payments.some((it) => (it.spender?.confirmations ?? 0) <= refund_blocks);
+    lost.length > 0 ||
+    sent.some((it) => !["buried", "given_up"].includes(it.state)) ||
+    payments.some((it) => (it.spender?.confirmations ?? 0) <= refund_blocks);
   useEffect(() => {
     if (isMoving) coins.refresh();
     if (keeper.isStandIn) address.refresh();
@@ -236,12 +241,13 @@ export async function readKeelchain(
   batched: Withdrawal[],
 ): Promise<OnKeelchain> {
   batched = batched.filter((it) => isSpendable(it.address));
-  const [holdings, unconfirmed, payments, dropped, givenUp] = await Promise.all([
+  const [holdings, unconfirmed, payments, dropped, givenUp, sent] = await Promise.all([
     wallet.keelchainHoldings(),
     bridge.keelchain.unconfirmed(batched.map((it) => scriptOf(it.address))).catch(() => []),
     followPayments(bridge, wallet, settled),
     wallet.dropped(),
     wallet.givenUp(),
+    wallet.sent(),
   ]);
   const to = (address: string) =>
     unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
@@ -250,7 +256,7 @@ export async function readKeelchain(
     const coin = to(address).find((it) => it.value === amount);
     if (coin) payouts.set(id, coin.txid);
   }
-  return { ...holdings, payments, lost: [...dropped, ...givenUp], payouts };
+  return { ...holdings, payments, lost: [...dropped, ...givenUp], sent, payouts };
 }
 
 /** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */
