@@ -257,3 +257,21 @@ async fn a_transfer_keeps_its_memo_if_one_of_the_indexers_behind_a_url_has_its_p
     });
     assert_eq!(entries_by(&firm, "a", &[&pool]).await.unwrap()[0]["memo"], "capital");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_catches_up_by_more_changes_than_it_holds_at_once() {
+    let firm = Firm::start().await;
+    for round in 0..5 {
+        futures::future::join_all((1..=50).map(|nth| firm.receive(50 * round + nth, ""))).await;
+    }
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    let whole = entries_by(&firm, "a", &[&honest]).await.unwrap();
+    assert_eq!(whole.len(), 251);
+    // What it leaves out of an early part shows only in the sum of them all.
+    let liar = editing(&honest, |page| {
+        page["items"].as_array_mut().unwrap().retain(|it| it["change"] != 7);
+    });
+    let in_parts = "b --changes-at-once 20";
+    assert!(entries_by(&firm, in_parts, &[&liar]).await.unwrap_err().contains("adds up to"));
+    assert_eq!(entries_by(&firm, in_parts, &[&liar, &honest]).await.unwrap(), whole);
+}

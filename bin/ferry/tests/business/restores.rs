@@ -93,3 +93,21 @@ async fn no_address_goes_to_two_customers_after_failed_calls_or_from_two_databas
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_databases_that_are_asked_at_once_give_no_address_twice() {
+    let firm = Firm::start().await;
+    let first = Server::start(&firm.user, "").await;
+    let second = Server::start(&firm.user, &format!("--database {}", firm.user.file("2"))).await;
+    let mut given = std::collections::HashSet::new();
+    for round in 0..8 {
+        let [ann, ben] = ["ann", "ben"].map(|name| json!([format!("{name}-{round}")]));
+        let (ann, repeat, ben) = tokio::join!(
+            first.api.addresses(ann.clone()),
+            first.api.addresses(ann),
+            second.api.addresses(ben)
+        );
+        assert_eq!(ann, repeat);
+        assert!(given.insert(ann) && given.insert(ben), "an address was given twice");
+    }
+}

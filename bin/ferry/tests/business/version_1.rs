@@ -64,9 +64,9 @@ async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing()
     Server::start(&firm.user, "").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more() {
-    let firm = Firm::start().await;
+/// A database in which a file's row has failed, and after it one call's payout for each of `calls`.
+/// Returns it, and the command that runs the file again.
+async fn with_a_failed_row(firm: &Firm, calls: &[&str]) -> (String, String) {
     let (network, account, file) =
         (firm.quay.network().id, firm.user.key().id(), firm.user.file("old.sqlite"));
     let body = json!({
@@ -76,13 +76,36 @@ async fn a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more
         },
         "origin": "file", "nonce": FIRST_NONCE, "is_cancelled": false,
     });
-    let sql = format!(
+    let mut sql = format!(
         "{SCHEMA} INSERT INTO account (network, account) VALUES ('{network}', '{account}');
         INSERT INTO payouts (key, state, body) VALUES ('a', 'failed', '{body}');"
     );
+    for key in calls {
+        sql += &format!(
+            "INSERT INTO payouts (key, state, body) VALUES ('{key}', 'failed',
+                json_set('{body}', '$.payout.key', '{key}', '$.origin', 'api'));"
+        );
+    }
     run_sql(&file, sql).await;
     let rows = firm.write("rows.csv", format!("id,address,coins\na,{},0.00001", payee(0)));
-    firm.user.run(&format!("pay-batch {rows} --database {file}")).await;
+    let command = format!("pay-batch {rows} --database {file}");
+    (file, command)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the row was not tried again")] // Known issue TE2.
+async fn a_files_failed_row_is_tried_again_though_its_database_took_calls() {
+    let firm = Firm::start().await;
+    let (_, command) = with_a_failed_row(&firm, &["b"]).await;
+    firm.user.start(&command).wait().await.unwrap();
+    assert!(firm.balance_of(payee(0)).await > 0, "the row was not tried again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more() {
+    let firm = Firm::start().await;
+    let (file, command) = with_a_failed_row(&firm, &[]).await;
+    firm.user.run(&command).await;
     assert_eq!(firm.balance_of(payee(0)).await, 1_000);
     let pool = sqlx::SqlitePool::connect(&format!("sqlite://{file}")).await.unwrap();
     assert!(sqlx::query("SELECT next_nonce FROM account").fetch_one(&pool).await.is_err());

@@ -19,10 +19,16 @@ pub(crate) struct Account {
 
 impl Account {
     /// It makes no network call.
-    pub async fn open(public: Public, id: AccountId, file: &Path) -> anyhow::Result<Self> {
+    pub async fn open(
+        public: Public,
+        id: AccountId,
+        file: &Path,
+        changes_at_once: usize,
+    ) -> anyhow::Result<Self> {
         let database = Database::open(file, public.network.id, id).await?;
         let bridge = Bridge::new(public.clone())?;
-        let history = History::new(bridge.quay.clone(), &public.index_urls)?;
+        let mut history = History::new(bridge.quay.clone(), &public.index_urls)?;
+        history.changes_at_once = changes_at_once;
         let journal = Journal::start(database.clone());
         let feed =
             Feed::open(id, (bridge.clone(), history.clone()), database.clone(), journal.clone())

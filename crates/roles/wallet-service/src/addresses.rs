@@ -3,7 +3,10 @@
 //! A reference gets the next key of the refund descriptor for good. Its address changes with the
 //! operators, and a deposit to an old one still carries the reference.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use anyhow::{Context, ensure};
 use quay_state::{bridge::AddressId, keys};
@@ -34,6 +37,8 @@ pub(crate) struct AddressBook {
     bridge: Bridge,
     database: Database,
     customers: Customers,
+    /// Read while a call has taken numbers and not opened them, so that no renewal opens them first.
+    claiming: tokio::sync::RwLock<()>,
 }
 
 impl AddressBook {
@@ -56,7 +61,12 @@ impl AddressBook {
             chosen.is_none_or(|it| it.to_string() == stored),
             "customers' addresses are made from another --refund-descriptor: {stored}"
         );
-        let book = Self { bridge, database, customers: customers_of(stored.parse()?)? };
+        let book = Self {
+            bridge,
+            database,
+            customers: customers_of(stored.parse()?)?,
+            claiming: <_>::default(),
+        };
         write.commit().await?;
         book.skip_opened().await?;
         Ok(book)
@@ -86,13 +96,7 @@ impl AddressBook {
     /// Each reference's address to pay now. Quay is looking out for all of them when this returns.
     pub async fn give(&self, references: &[String]) -> anyhow::Result<Vec<DepositAddress>> {
         let roster = self.bridge.roster_to_pay().await?;
-        // Another database may have given addresses since this one started.
-        let next = self.next_number().await?;
-        let ahead = [next, next.next_multiple_of(Customers::GAP_MAX)];
-        if self.bridge.is_any_open(&self.customers, &ahead).await? {
-            self.skip_opened().await?;
-        }
-        let numbers = self.numbers_of(references).await?;
+        let numbers = self.numbers_of(roster, references).await?;
         // Calls that fail leave keys unopened, and a search for given ones must not end among those.
         let last = numbers.iter().copied().max().unwrap_or(0);
         let steps = (0..last).step_by(Customers::GAP_MAX as usize).skip(1);
@@ -104,7 +108,9 @@ impl AddressBook {
 
     /// Keeps every customer's address under `roster` open, and reopens older ones that were paid.
     pub async fn renew(&self, roster: RosterId) -> anyhow::Result<()> {
+        let no_claims = self.claiming.write().await;
         let (Self { bridge, customers, .. }, numbers) = (self, 1..self.next_number().await?);
+        drop(no_claims);
         bridge
             .open_all(&bridge.customer_addresses(customers, roster, numbers.clone()).await?)
             .await?;
@@ -116,31 +122,58 @@ impl AddressBook {
         query_scalar("SELECT next_address FROM account").fetch_one(&self.database.readers).await
     }
 
-    async fn numbers_of(&self, references: &[String]) -> anyhow::Result<Vec<u32>> {
-        let mut write = self.database.write().await?;
-        let select = "SELECT reference, number FROM addresses \
-            WHERE reference IN (SELECT value FROM json_each(?))";
-        let known = query_as(select).bind(json(references)).fetch_all(&mut *write).await?;
-        let first: u32 =
-            query_scalar("SELECT next_address FROM account").fetch_one(&mut *write).await?;
-        let (mut numbers, mut new) = (HashMap::<String, u32>::from_iter(known), Vec::new());
-        for reference in references {
-            numbers.entry(reference.clone()).or_insert_with(|| {
-                new.push(reference);
-                first + new.len() as u32 - 1
-            });
+    /// A new reference gets a key whose address this very call has opened. Quay takes only one opening,
+    /// so no other database gives that key too.
+    async fn numbers_of(
+        &self,
+        roster: RosterId,
+        references: &[String],
+    ) -> anyhow::Result<Vec<u32>> {
+        loop {
+            let select = "SELECT reference, number FROM addresses \
+                WHERE reference IN (SELECT value FROM json_each(?))";
+            let known =
+                query_as(select).bind(json(references)).fetch_all(&self.database.readers).await?;
+            let known = HashMap::<String, u32>::from_iter(known);
+            let mut seen = HashSet::new();
+            let new = Vec::from_iter(
+                references.iter().filter(|it| !known.contains_key(*it) && seen.insert(*it)),
+            );
+            if new.is_empty() {
+                return Ok(references.iter().map(|it| known[it]).collect());
+            }
+            // Another database may have given addresses since this one started.
+            let next = self.next_number().await?;
+            let ahead = [next, next.next_multiple_of(Customers::GAP_MAX)];
+            if self.bridge.is_any_open(&self.customers, &ahead).await? {
+                self.skip_opened().await?;
+            }
+            let claiming = self.claiming.read().await;
+            let taken = self.take_numbers(new.len() as u32).await?;
+            let won = self.bridge.open_first(&self.customers, roster, taken).await?;
+            drop(claiming);
+            let terms = self.terms(won.clone()).await?;
+            let rows = won.iter().zip(new).zip(&terms);
+            let rows = json(&Vec::from_iter(
+                rows.map(|((number, reference), it)| (number, reference, terms_id(it))),
+            ));
+            // Another call may have been quicker with the same reference.
+            let insert = "INSERT OR IGNORE INTO addresses \
+                SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?)";
+            let mut write = self.database.write().await?;
+            query(insert).bind(rows).execute(&mut *write).await?;
+            write.commit().await?;
         }
-        let added = first..first + new.len() as u32;
+    }
+
+    async fn take_numbers(&self, count: u32) -> anyhow::Result<Range<u32>> {
+        let mut write = self.database.write().await?;
+        let take = "UPDATE account SET next_address = next_address + ? RETURNING next_address";
+        let end: u32 = query_scalar(take).bind(count).fetch_one(&mut *write).await?;
         let most = self.bridge.settings().addresses_max / 2;
-        ensure!(u64::from(added.end) <= most + 1, TooManyAddresses(most));
-        let terms = self.terms(added.clone().collect()).await?;
-        let rows = json(&Vec::from_iter(new.into_iter().zip(terms.iter().map(terms_id))));
-        let insert =
-            "INSERT INTO addresses SELECT ? + key, value ->> 0, value ->> 1 FROM json_each(?)";
-        query(insert).bind(first).bind(rows).execute(&mut *write).await?;
-        query("UPDATE account SET next_address = ?").bind(added.end).execute(&mut *write).await?;
+        ensure!(u64::from(end) <= most + 1, TooManyAddresses(most));
         write.commit().await?;
-        Ok(references.iter().map(|it| numbers[it]).collect())
+        Ok(end - count..end)
     }
 
     async fn terms(&self, numbers: Vec<u32>) -> anyhow::Result<Vec<DepositTerms>> {

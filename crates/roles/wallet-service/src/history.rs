@@ -1,7 +1,7 @@
 //! Asking indexers about the past. Lists are on their word, and all else here is proven.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
@@ -42,7 +42,18 @@ const ANSWER_BYTES_MAX: usize = 16 << 20;
 const DENIALS: usize = 16;
 const LAG_POLL: Duration = Duration::from_millis(50);
 /// Bounds the memory that an indexer can fill with one list.
-const CHANGES_MAX: usize = 2_000_000;
+pub(crate) const CHANGES_AT_ONCE: usize = 2_000_000;
+/// Far more than one block can do to a balance.
+const CHANGES_A_BLOCK_MAX: usize = 500_000;
+
+/// What one indexer says that some blocks did to a balance.
+pub(crate) struct Changes {
+    /// Oldest first.
+    pub changes: Vec<Change>,
+    pub last_height: u64,
+    /// Blocks that were asked for, and that it lacks.
+    pub gap: Option<Gap>,
+}
 
 /// One change of a balance, as an indexer lists it.
 #[derive(Debug, Clone, Deserialize)]
@@ -153,6 +164,8 @@ pub(crate) type BlockOutcomes = (Header, HashMap<RequestId, Outcome>);
 #[derive(Clone)]
 pub(crate) struct History {
     pub quay: Client,
+    /// A list with more is cut short, between two blocks.
+    pub changes_at_once: usize,
     urls: Arc<[String]>,
     /// When each last gave no answer.
     failures: Arc<Mutex<HashMap<String, Instant>>>,
@@ -166,6 +179,7 @@ impl History {
         let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
         Ok(Self {
             quay,
+            changes_at_once: CHANGES_AT_ONCE,
             urls,
             failures: Arc::default(),
             http: tls::client().timeout(PATIENCE).build()?,
@@ -189,19 +203,37 @@ impl History {
         self.quay.network().address_of(account)
     }
 
-    /// What one indexer says that these blocks did to a balance, oldest first, and any of them that
-    /// it lacks.
+    /// The changes of these blocks or, if those are too many, of the first of them.
     pub async fn changes(
         &self,
         url: &str,
         account: AccountId,
         heights: RangeInclusive<u64>,
-    ) -> anyhow::Result<(Vec<Change>, Option<Gap>)> {
+    ) -> anyhow::Result<Changes> {
         let (after, last) = Position::of_blocks(heights.clone()).into_inner();
         let (mut unread, mut calls) = (vec![Stretch { after, last }], JoinSet::new());
         let (mut pages, mut count, mut lacking) = (BTreeMap::new(), 0, None);
+        // Where each stretch begins that is unread, or being read.
+        let mut open = BTreeSet::from([after]);
         loop {
-            for stretch in unread.drain(..) {
+            let (is_full, first_open) = (count > self.changes_at_once, open.first().copied());
+            let last_height = first_open.map_or(*heights.end(), |it| it.height().saturating_sub(1));
+            if first_open.is_none()
+                || is_full
+                    && pages
+                        .values()
+                        .next()
+                        .is_some_and(|it: &Vec<Change>| it[0].height <= last_height)
+            {
+                let mut changes = Vec::with_capacity(count);
+                changes.extend(
+                    pages.into_values().flatten().take_while(|it| it.height <= last_height),
+                );
+                return Ok(Changes { changes, last_height, gap: lacking });
+            }
+            for stretch in
+                Vec::from_iter(unread.extract_if(.., |it| !is_full || Some(it.after) == first_open))
+            {
                 let (own, url, heights) = (self.clone(), url.to_owned(), heights.clone());
                 calls.spawn(async move {
                     let page = own.page(&url, account, stretch.after, *heights.end()).await;
@@ -212,15 +244,12 @@ impl History {
                     anyhow::Ok((stretch.after, gap, stretch.read(page)?))
                 });
             }
-            let Some(answer) = calls.join_next().await else {
-                let mut all = Vec::with_capacity(count);
-                all.extend(pages.into_values().flatten());
-                return Ok((all, lacking));
-            };
+            let answer = calls.join_next().await.expect("the first open stretch is being read");
             let (after, gap, (changes, rest)) = answer??;
             lacking = lacking.or(gap);
             count += changes.len();
-            ensure!(count <= CHANGES_MAX, "it lists over {CHANGES_MAX} changes");
+            let most = self.changes_at_once.saturating_add(CHANGES_A_BLOCK_MAX);
+            ensure!(count <= most, "it lists too many changes in one block");
             pages.extend((!changes.is_empty()).then_some((after, changes)));
             // Nothing says which blocks hold the changes, so a stretch is halved when a call is free.
             match rest.and_then(Stretch::halves) {
@@ -229,6 +258,8 @@ impl History {
                 }
                 _ => unread.extend(rest),
             }
+            open.remove(&after);
+            open.extend(unread.iter().map(|it| it.after));
         }
     }
 

@@ -121,17 +121,25 @@ impl Statement {
             && self.to_ms <= to.time_ms;
         ensure!(is_enclosed, "its certified balances don't enclose its period");
         let span = Span { bridge, history, account, from, to, journal: None };
-        let all = span.entries(None).await?;
-        let [start, end] =
-            [self.from_ms, self.to_ms].map(|at| all.partition_point(|it| it.time_ms < at));
-        let balance_at = |place: usize| all[..place].last().map_or(from.balance, |it| it.balance);
-        ensure!(is_listed(&self.entries, &all[start..end]), "its entries are not Quay's");
+        let listing = span.entries(None).await?;
+        let (requests, mut opening, mut within) =
+            (listing.doubt.unlisted_requests, from.balance, Vec::new());
+        for part in listing.into_parts()? {
+            for entry in part?.into_iter().filter(|it| it.time_ms < self.to_ms) {
+                match entry.time_ms < self.from_ms {
+                    true => opening = entry.balance,
+                    false => within.push(entry),
+                }
+            }
+        }
+        let closing = within.last().map_or(opening, |it| it.balance);
+        ensure!(is_listed(&self.entries, &within), "its entries are not Quay's");
         let figures = (self.opening_balance, (self.credits, self.debits), self.closing_balance);
-        let proven = (balance_at(start), totals(&self.entries), balance_at(end));
+        let proven = (opening, totals(&self.entries), closing);
         ensure!(figures == proven, "its balances or totals are not those of its entries");
-        let payments = all[start..end].iter().filter(|it| it.change != 0 && it.cause != Cause::Fee);
+        let payments = within.iter().filter(|it| it.change != 0 && it.cause != Cause::Fee);
         let entries = payments.filter(|it| !it.proven).count();
-        Ok(Unproven { entries, requests: span.doubt_of(&all).unlisted_requests })
+        Ok(Unproven { entries, requests })
     }
 }
 

@@ -8,7 +8,7 @@ use std::{collections::HashMap, ops::Range};
 use bitcoin::{Amount, FeeRate, Psbt, ScriptBuf, secp256k1::rand};
 use futures::{StreamExt, TryStreamExt, stream};
 use params::{KeelHeight, Params};
-use quay_state::{AccountId, AccountKey, keys};
+use quay_state::{AccountId, AccountKey, bridge::AddressId, keys};
 use rayon::prelude::*;
 use tx_graph::{Coin, DepositTerms, Refund, RosterAnnouncement, RosterId};
 
@@ -123,10 +123,48 @@ impl Bridge {
             .await
     }
 
+    /// Opens these customers' addresses, and returns the numbers of those that nobody else has opened,
+    /// under any roster. Of two callers that race for a number, at most one gets it.
+    pub async fn open_first(
+        &self,
+        customers: &Customers,
+        roster: RosterId,
+        indexes: Range<u32>,
+    ) -> Result<Vec<u32>, Error> {
+        let addresses = self.customer_addresses(customers, roster, indexes.clone()).await?;
+        let closed = self.closed_under(roster, indexes.zip(addresses).collect()).await?;
+        let signer = self.quay.signer(AccountKey::from_seed(rand::random()));
+        let requests =
+            Vec::from_iter(closed.iter().map(|it| signer.sign(Amount::ZERO, it.1.renewal())));
+        let are_new =
+            futures::future::try_join_all(requests.into_iter().map(|it| self.send_opening(it)))
+                .await?;
+        let mut won =
+            Vec::from_iter(closed.into_iter().zip(are_new).filter(|it| it.1).map(|it| it.0));
+        for other in 0..=self.current_roster().await?.0 {
+            if other != roster.0 && !won.is_empty() {
+                won = self.closed_under(RosterId(other), won).await?;
+            }
+        }
+        Ok(won.into_iter().map(|it| it.0).collect())
+    }
+
+    async fn closed_under(
+        &self,
+        roster: RosterId,
+        numbered: Vec<(u32, DepositAddress)>,
+    ) -> Result<Vec<(u32, DepositAddress)>, Error> {
+        let keys = Vec::from_iter(
+            numbered.iter().map(|it| keys::addresses(&AddressId::of(roster, &it.1.terms))),
+        );
+        let rows = self.quay.read_many(&keys).await?.value;
+        Ok(numbered.into_iter().zip(rows).filter(|it| it.1.is_none()).map(|it| it.0).collect())
+    }
+
     /// Whether any of these customers has an open address, under any roster.
     pub async fn is_any_open(&self, customers: &Customers, indexes: &[u32]) -> Result<bool, Error> {
         for roster in (0..=self.current_roster().await?.0).map(RosterId) {
-            let id = |index| quay_state::bridge::AddressId::of(roster, &customers.terms(index));
+            let id = |index| AddressId::of(roster, &customers.terms(index));
             let keys = Vec::from_iter(indexes.iter().map(|it| keys::addresses(&id(*it))));
             if self.quay.read_many(&keys).await?.value.iter().any(Option::is_some) {
                 return Ok(true);

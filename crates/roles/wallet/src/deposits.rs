@@ -159,7 +159,7 @@ impl Bridge {
         // A hot key may renew a fast address, but not ask for one.
         let opening =
             if self.is_fast(address).await? { address.renewal() } else { address.opening(false) };
-        self.send_opening(signer.sign(Amount::ZERO, opening)).await
+        self.send_opening(signer.sign(Amount::ZERO, opening)).await.map(drop)
     }
 
     /// Whether lenders may advance the deposits that reach an address from now on.
@@ -177,7 +177,9 @@ impl Bridge {
         if self.set_fast_for_free(signer, address, fast).await? {
             return Ok(());
         }
-        self.send_opening(signer.sign(self.quay.network().fee, address.opening(fast))).await
+        self.send_opening(signer.sign(self.quay.network().fee, address.opening(fast)))
+            .await
+            .map(drop)
     }
 
     /// Makes that change only if it costs nothing, and says whether it did.
@@ -191,11 +193,12 @@ impl Bridge {
             Err(Error::Quay(quay_client::Error::Rejected(Rejection::FeeTooLow { .. }))) => {
                 Ok(false)
             }
-            answer => answer.map(|()| true),
+            answer => answer.map(|_| true),
         }
     }
 
-    pub(crate) async fn send_opening(&self, request: Request) -> Result<(), Error> {
+    /// Returns false if the address was open already.
+    pub(crate) async fn send_opening(&self, request: Request) -> Result<bool, Error> {
         const ALREADY_OPEN: Rejection =
             Rejection::WouldBeRefused(Refusal::Bridge(BridgeRefusal::AlreadyDone));
         let mut answer = self.carry_out(request.clone()).await;
@@ -206,9 +209,9 @@ impl Bridge {
             answer = self.carry_out(request.clone()).await;
         }
         match answer {
-            Ok(_) => Ok(()),
+            Ok(_) => Ok(true),
             Err(Error::Quay(quay_client::Error::Rejected(reason))) if reason == ALREADY_OPEN => {
-                Ok(())
+                Ok(false)
             }
             Err(error) => Err(error),
         }

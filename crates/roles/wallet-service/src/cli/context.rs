@@ -14,7 +14,7 @@ use wallet::{Bridge, Keys, Public, cli::WalletFile};
 use crate::{
     account::Account,
     database::{Database, json},
-    history::History,
+    history::{CHANGES_AT_ONCE, History},
     payouts::{Outlook, Sender, check_unkeyed_payouts},
 };
 
@@ -62,6 +62,9 @@ pub(super) struct Place {
     /// The account's database. By default it is beside the wallet's file, and named for the account.
     #[arg(long, value_name = "FILE", env = "FERRY_DATABASE")]
     database: Option<PathBuf>,
+    /// About how many changes a feed that is behind holds in memory. The rest wait in a temporary file.
+    #[arg(long, value_name = "COUNT", default_value_t = CHANGES_AT_ONCE)]
+    changes_at_once: usize,
 }
 
 impl Place {
@@ -78,7 +81,7 @@ impl Place {
         let name = format!("{address:.20}.sqlite");
         let wallet = context.wallet.canonicalize().unwrap_or(context.wallet.clone());
         let file = self.database.clone().unwrap_or(wallet.with_file_name(name));
-        let account = Account::open(public, id, &file).await?;
+        let account = Account::open(public, id, &file, self.changes_at_once).await?;
         context.database.get_or_init(|| account.database.clone());
         account.bridge.quay.refresh().await.context(UNREACHABLE)?;
         Ok((account, file))

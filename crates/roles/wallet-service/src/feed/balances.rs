@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, ensure};
 use bitcoin::Amount;
 use indexer::history::AdjustmentReason;
+use quay_state::Digest;
 
 use super::checkpoint::Checkpoint;
 use crate::history::{Change, Subject};
@@ -12,13 +13,15 @@ use crate::history::{Change, Subject};
 /// An indexer lists the credit that the first release didn't itemise, such as a balance from the genesis,
 /// at the upgrade. It may have been spent long before, so it goes first here.
 pub(super) fn bring_forward_old_credit(changes: &mut [Change]) {
-    let is_old = |it: &Change| {
-        matches!(it.subject, Subject::Adjustment { reason: Some(AdjustmentReason::BeforeUpgrade) })
-    };
-    if let Some(place) = changes.iter().position(|it| is_old(it) && it.change > 0) {
+    if let Some(place) = changes.iter().position(is_old_credit) {
         (changes[place].height, changes[place].time_ms) = (changes[0].height, changes[0].time_ms);
         changes[..=place].rotate_right(1);
     }
+}
+
+pub(super) fn is_old_credit(it: &Change) -> bool {
+    matches!(it.subject, Subject::Adjustment { reason: Some(AdjustmentReason::BeforeUpgrade) })
+        && it.change > 0
 }
 
 /// An indexer lists a block's changes by kind, so a debit may come before the credit that paid for it.
@@ -37,28 +40,43 @@ pub(super) fn put_needed_credits_first(opening: u64, changes: &mut [Change]) {
     }
 }
 
-/// The balance after each change. It fails unless they lead from one checkpoint to the other, in
-/// order of time, with none listed twice.
-pub(super) fn running_balances(
-    from: &Checkpoint,
-    changes: &[Change],
-    to: &Checkpoint,
-) -> anyhow::Result<Vec<u64>> {
-    let (mut balance, mut time_ms) = (from.balance, from.time_ms);
-    let (mut balances, mut seen) = (Vec::new(), HashSet::with_capacity(changes.len()));
-    for change in changes {
-        ensure!((time_ms..=to.time_ms).contains(&change.time_ms), "its times are out of order");
-        let id = change.subject.names().0;
-        ensure!(id.is_none() || seen.insert((change.cause as u8, id)), "it lists a change twice");
-        let next = balance.checked_add_signed(change.change);
-        let next = next.filter(|it| *it <= Amount::MAX_MONEY.to_sat());
-        (balance, time_ms) =
-            (next.context("its list gives an impossible balance")?, change.time_ms);
-        balances.push(balance);
+/// Follows a list from one checkpoint to another, a part at a time.
+pub(super) struct Tally<'a> {
+    pub balance: u64,
+    time_ms: u64,
+    seen: HashSet<Digest>,
+    to: &'a Checkpoint,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(from: &Checkpoint, to: &'a Checkpoint) -> Self {
+        Self { balance: from.balance, time_ms: from.time_ms, seen: HashSet::new(), to }
     }
-    let proven = to.balance;
-    ensure!(balance == proven, "its list adds up to {balance} units, and Quay proves {proven}");
-    Ok(balances)
+
+    /// The balance after each change. It fails unless they are in order of time, with none listed twice.
+    pub fn add(&mut self, changes: &[Change]) -> anyhow::Result<Vec<u64>> {
+        let mut balances = Vec::new();
+        for change in changes {
+            let is_in_order = (self.time_ms..=self.to.time_ms).contains(&change.time_ms);
+            ensure!(is_in_order, "its times are out of order");
+            let name = |id| Digest::of("wallet/change", &(change.cause as u8, id));
+            let id = change.subject.names().0;
+            ensure!(id.is_none_or(|id| self.seen.insert(name(id))), "it lists a change twice");
+            let next = self.balance.checked_add_signed(change.change);
+            let next = next.filter(|it| *it <= Amount::MAX_MONEY.to_sat());
+            (self.balance, self.time_ms) =
+                (next.context("its list gives an impossible balance")?, change.time_ms);
+            balances.push(self.balance);
+        }
+        Ok(balances)
+    }
+
+    /// Fails unless the list has led to the certified balance.
+    pub fn finish(self) -> anyhow::Result<()> {
+        let (balance, proven) = (self.balance, self.to.balance);
+        ensure!(balance == proven, "its list adds up to {balance} units, and Quay proves {proven}");
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -66,6 +84,16 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    fn running_balances(
+        from: &Checkpoint,
+        changes: &[Change],
+        to: &Checkpoint,
+    ) -> anyhow::Result<Vec<u64>> {
+        let mut tally = Tally::new(from, to);
+        let balances = tally.add(changes)?;
+        tally.finish().map(|()| balances)
+    }
 
     #[test]
     fn a_debit_follows_the_credit_in_its_block_only_if_it_needs_that() {

@@ -16,6 +16,16 @@ pub(crate) struct Doubt {
 }
 
 impl Doubt {
+    /// It, once the `entries` of further blocks are listed too.
+    pub(super) fn and(self, entries: &[Entry]) -> Self {
+        let more = Self::of(entries, self.unlisted_requests);
+        Self {
+            unproven_credit: self.unproven_credit + more.unproven_credit,
+            unproven_debit: self.unproven_debit + more.unproven_debit,
+            ..more
+        }
+    }
+
     /// The account has spent the nonces of so many `requests` meanwhile.
     pub(super) fn of(entries: &[Entry], requests: u64) -> Self {
         let debits = entries.iter().filter(|it| it.change < 0);

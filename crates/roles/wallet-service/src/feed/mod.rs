@@ -8,6 +8,7 @@ mod balances;
 mod checkpoint;
 mod doubt;
 mod entry;
+mod listing;
 mod proving;
 mod stored;
 

@@ -14,16 +14,20 @@ use sqlx::query_scalar;
 use wallet::Bridge;
 
 use super::{
-    balances::{bring_forward_old_credit, put_needed_credits_first, running_balances},
+    balances::{Tally, bring_forward_old_credit, is_old_credit, put_needed_credits_first},
     checkpoint::Checkpoint,
     doubt::Doubt,
     entry::{Entry, terms_id},
+    listing::Listing,
 };
 use crate::{
     database::{Database, json},
-    history::{CALLS_AT_ONCE, Change, History, Subject, Transfer},
+    history::{CALLS_AT_ONCE, Change, Changes, History, Subject, Transfer},
     payouts::{Journal, KeyRows, Payout, PayoutState},
 };
+
+/// Bounds the disk and the time that an indexer can take with changes that it has made up.
+const UNPROVEN_MAX: usize = 2_000_000;
 
 /// The blocks after one checkpoint, up to and with another.
 pub(crate) struct Span<'a> {
@@ -50,48 +54,63 @@ struct Evidence {
 impl Span<'_> {
     /// Its entries, not yet numbered. An indexer could pass a payment off as an adjustment, or hide two
     /// that cancel out, so the list that leaves least in doubt is taken. It must repeat nothing in `feed`.
-    pub async fn entries(&self, feed: Option<&Database>) -> anyhow::Result<Vec<Entry>> {
-        let mut best = Err(anyhow!("the network file names no indexer"));
+    pub async fn entries(&self, feed: Option<&Database>) -> anyhow::Result<Listing> {
+        let mut best: anyhow::Result<Listing> = Err(anyhow!("the network file names no indexer"));
         for url in self.history.urls() {
-            let listed = async {
-                let entries = self.listed_by(url).await?;
-                if let Some(feed) = feed {
-                    check_new(feed, self.from.height, &entries).await?;
-                }
-                anyhow::Ok((self.doubt_of(&entries), entries))
-            };
-            best = match (
-                best,
-                listed.await.with_context(|| format!("can't use the indexer {url}")),
-            ) {
-                (_, Ok((doubt, new))) if doubt == Doubt::default() => return Ok(new),
-                (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| it.0)),
+            let listed = self.listed_by(url, feed).await;
+            best = match (best, listed.with_context(|| format!("can't use the indexer {url}"))) {
+                (_, Ok(new)) if new.doubt == Doubt::default() => return Ok(new),
+                (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| it.doubt)),
                 (Ok(old), Err(_)) => Ok(old),
                 (Err(_), new) => new,
             };
         }
-        best.map(|(_, entries)| entries)
+        best
     }
 
-    pub fn doubt_of(&self, entries: &[Entry]) -> Doubt {
-        Doubt::of(entries, self.to.requests_since(self.from))
-    }
-
-    async fn listed_by(&self, url: &str) -> anyhow::Result<Vec<Entry>> {
-        let heights = self.from.height + 1..=self.to.height;
-        let (changes, gap) = self.history.changes(url, self.account, heights).await?;
-        let Some(gap) = gap else { return self.prove_all(changes).await };
+    async fn listed_by(&self, url: &str, feed: Option<&Database>) -> anyhow::Result<Listing> {
+        let mut lacking = None;
+        let listed = async {
+            let mut listing = Listing::new(self.to.requests_since(self.from));
+            let (mut tally, mut height, mut unproven) =
+                (Tally::new(self.from, self.to), self.from.height, 0);
+            while height < self.to.height {
+                let Changes { mut changes, last_height, gap } =
+                    self.history.changes(url, self.account, height + 1..=self.to.height).await?;
+                lacking = lacking.or(gap);
+                // Anywhere but first, it would give this copy of the feed numbers of its own.
+                ensure!(
+                    height == self.from.height || !changes.iter().any(is_old_credit),
+                    "its credit from before an upgrade comes too late; raise --changes-at-once"
+                );
+                bring_forward_old_credit(&mut changes);
+                let entries = self.prove_all(changes, &mut tally).await?;
+                unproven += entries.iter().filter(|it| !it.proven).count().max(1);
+                ensure!(unproven <= UNPROVEN_MAX, "it proves too little of its list");
+                if let Some(feed) = feed {
+                    check_new(feed, self.from.height, &entries).await?;
+                }
+                listing.push(entries)?;
+                height = last_height;
+            }
+            tally.finish().map(|()| listing)
+        };
+        let listed = listed.await;
+        let Some(gap) = lacking else { return listed };
         // Blocks that it lacks don't matter if its list explains the balance and the spent nonces.
         let lacks = || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
-        let entries = self.prove_all(changes).await.with_context(lacks)?;
-        ensure!(self.doubt_of(&entries).unlisted_requests == 0, lacks());
-        Ok(entries)
+        let listing = listed.with_context(lacks)?;
+        ensure!(listing.doubt.unlisted_requests == 0, lacks());
+        Ok(listing)
     }
 
-    async fn prove_all(&self, mut changes: Vec<Change>) -> anyhow::Result<Vec<Entry>> {
-        bring_forward_old_credit(&mut changes);
-        put_needed_credits_first(self.from.balance, &mut changes);
-        let balances = running_balances(self.from, &changes, self.to)?;
+    async fn prove_all(
+        &self,
+        mut changes: Vec<Change>,
+        tally: &mut Tally<'_>,
+    ) -> anyhow::Result<Vec<Entry>> {
+        put_needed_credits_first(tally.balance, &mut changes);
+        let balances = tally.add(&changes)?;
         let evidence = &self.gather(&changes).await?;
         let mut entries = Vec::with_capacity(changes.len());
         for (change, balance) in changes.iter().zip(balances) {

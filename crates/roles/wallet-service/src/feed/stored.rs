@@ -8,7 +8,7 @@ use quay_state::{AccountId, QuayHeight};
 use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
 use wallet::Bridge;
 
-use super::{checkpoint::Checkpoint, entry::Entry, proving::Span};
+use super::{checkpoint::Checkpoint, entry::Entry, listing::Listing, proving::Span};
 use crate::{
     database::{BODIES_A_ROW, Database, json, parse_all, parse_joined},
     history::History,
@@ -58,16 +58,18 @@ impl Feed {
             }
             let span = Span { bridge, history, account, from, to, journal: Some(journal) };
             let listed = match to.has_row_of(from) {
-                true => Vec::new(),
+                true => Listing::default(),
                 false => span.entries(Some(&self.database)).await?,
             };
-            // A change of nothing leaves the row as it was, so only some copies would ever see it.
-            let changes = listed.into_iter().filter(|it| it.change != 0);
-            let entries = changes.map(Entry::without_hearsay).collect();
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
-                append(&mut write, entries).await?;
+                for part in listed.into_parts()? {
+                    // A change of nothing leaves the row as it was, so only some copies would see it.
+                    let changes = part?.into_iter().filter(|it| it.change != 0);
+                    let entries = changes.map(Entry::without_hearsay).collect();
+                    append(&mut write, entries).await?;
+                }
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
             }
