@@ -1,7 +1,7 @@
 # EX14: A restored database gives one address to two customers
 
-Status: open
-Tests: none for what is left. For the rest, `no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases`
+Status: fixed
+Tests: `no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases`, `two_databases_that_are_asked_at_once_give_no_address_twice`
 
 ## How it showed
 
@@ -14,10 +14,11 @@ The search for forgotten addresses ended after 1,001 unopened keys, on the guess
 ## Fix
 
 Every thousandth key below an address is opened before that is given. Each call also looks whether another database has gone ahead, since two may run at once.
-Two that are asked in the same moment can still give one address. It costs a few reads a call.
 
-The first of its tests was seen to fail without the fix. The case that first showed it passes.
+That look left a race between two that are asked in the same moment. Quay takes only one opening of an address, so a reference now gets a key only if this very call's request opened it, and no other roster has it open. The loser takes the next key.
 
-## What is left open
+Both tests were seen to fail without their fixes. The case that first showed it passes.
 
-Two databases of one wallet service that are asked at the same moment can give one address to two customers. That was not reached: no fix has been tried.
+## Cost
+
+A few reads a call. The keys of a call that fails or loses are never given, and count towards the account's limit.

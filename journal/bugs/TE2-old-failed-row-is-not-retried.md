@@ -1,7 +1,7 @@
 # TE2: A file's row that failed under version 1 is never tried again
 
 Status: open
-Tests: none for what is left. For the rest, `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`
+Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`, `a_files_failed_row_is_tried_again_though_its_database_took_calls`
 
 ## How it showed
 
@@ -20,4 +20,6 @@ Its test was not seen to fail. The case that first showed it passes.
 
 ## What is left open
 
-A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. That was not reached: no fix has been tried.
+A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. The second test is expected to fail.
+
+No fix seems possible. A call that was told of a row's failure changed nothing in a database of version 1, so the two histories leave the same file. In one the row is still owed, and in the other its payee has been paid under a new key. Nobody has yet tried to refute this.

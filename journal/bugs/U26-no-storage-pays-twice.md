@@ -1,7 +1,7 @@
 # U26: With no storage, a retry after a crash pays twice
 
-Status: open
-Tests: `programs that share no storage pay a key once, and are all told of that payment`, `expected to fail: a Keelchain payment that is tried again with no storage is made once`
+Status: fixed
+Tests: `programs that share no storage pay a key once, and are all told of that payment`, `a Keelchain payment that is tried again with no storage is made once`, `a try with no storage conflicts with a dropped one, whatever has come since`
 
 ## How it showed
 
@@ -11,11 +11,9 @@ The guide admitted it, and a review of known issues listed it.
 
 The client's own storage, which by default is memory, was the only record of a payment.
 
-## What was tried
+## Fix
 
-Transfers and withdrawals take [a key](../typescript-keys.md), which needs no storage. That part is fixed.
-Keelchain payments are left. A key could go in an `OP_RETURN`, but a node can't be asked for one, and a marker coin for each payment would be dust for good. Refusing to pay without a storage would break every first example, and a lost storage would still pay twice.
+Transfers and withdrawals take [a key](../typescript-keys.md) that Quay keeps, and `pay` and `deposit` one that [Keelchain keeps](../keelchain-keys.md). Neither needs a storage.
+The marker was at first turned down as dust for good. That is still its cost, and paying twice is worse. The last two tests were seen to fail without it.
 
-## Cost
-
-`pay` and `deposit` still need a storage to survive a crash.
+Two calls with no key and no storage are two payments, since nothing tells them from two that are meant.

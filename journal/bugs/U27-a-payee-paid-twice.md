@@ -1,7 +1,7 @@
 # U27: A payee is paid twice by a mended amount, at a second address, or when a coin returns
 
 Status: open
-Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `expected to fail: a payment from an undone coin is not mined beside its successor`
+Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `a key whose coin was undone is not paid beside its successor`, `expected to fail: with no storage, a payment from an undone coin is not mined beside its successor`
 
 ## How it showed
 
@@ -17,6 +17,13 @@ Two cases are fixed, and their tests were seen to fail. A payment that could sta
 
 The same rule for a Keelchain payment that merely had no answer was dropped on paper: each lost answer would make the next payee's payment fail with `MayHaveLandedError`. So that one is guarded only at its own address.
 If a payment's only coin was a stranger's and a reorg undid it, nothing can conflict with it. The wallet refuses once and says so. Spending only buried coins would close that, at an hour's wait on every coin received, and was not built.
+
+A payment with [a key](../keelchain-keys.md) now also spends the wallet's oldest coin, so a reorg of a newer one leaves it exposed no longer. If all of its coins are undone, no dismissal lets that key be signed again. Its test failed before that.
+
+## What is left open
+
+A keyed payment can be mined beside its second try if three things hold: every record of it is lost, Keelchain has dropped it, and the wallet's oldest free coin is another by then. The command line shares this.
+The second try then sees just what it would see had there been no first, so it can be safe only if every first try is made safe beforehand. The two ways to do that, a chain of payments or an hour's wait for each, are weighed in the design.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # U4: A restored wallet pays a used `--id` again
 
-Status: open
-Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`, `a_restored_wallet_pays_no_id_on_keelchain_again`
+Status: fixed
+Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`, `a_restored_wallet_pays_no_id_on_keelchain_again`, `a_restored_wallet_finds_each_id_in_the_mempool_and_in_blocks`, `a_restored_wallets_payment_conflicts_with_a_dropped_one_that_it_never_saw`, `every_copy_of_a_wallet_gives_an_id_the_same_ending`
 
 ## How it showed
 
@@ -13,12 +13,13 @@ The wallet's file was the only record of its ids.
 
 ## Fix
 
-For `send` and `withdraw` it is fixed: the id is a [payment key](../payment-keys.md), for one more least fee. Ids that were paid before Quay kept keys are still only in the file.
+The id of a `send` or a `withdraw` is a [payment key](../payment-keys.md), for one more least fee. That of a `pay` or a `deposit` is [a marker on Keelchain](../keelchain-keys.md), which has the options and the cost.
+A payment that is found by its marker is entered in the wallet's file as interrupted, so the code that finishes those does the rest.
 
-For `pay` and `deposit` it is open, and the second test is expected to fail. Those are made on Keelchain, which has no keys. Three cures were weighed, and none was built:
+The file could also be wrong the other way. It called an id unpaid once its own transaction had lost, though another copy had paid it since. It now asks Keelchain before it says so.
 
-- Closing the id on Quay first needs a balance there, which a first depositor lacks, and would stop `pay` while Quay is down.
-- An `OP_RETURN` with the id's hash can't be found again, since nodes index only unspent outputs.
-- A small unspent output as a marker can be found. It costs dust for good, and needs a search of the mempool too. This is the one to try.
+Each test was seen to fail without the fix. The case that first showed it, a `send`, passes.
 
-The first of its tests was seen to fail without the fix. The case that first showed it, a `send`, passes.
+## What no fix can reach
+
+An id that b1c5baa3 paid left no trace of its name on either ledger, so only a wallet file can know it. The changelog says to keep that file. A dropped payment can still be mined beside its successor in [one narrow case](U27-a-payee-paid-twice.md).

@@ -1,7 +1,7 @@
 # U6: A client says "rejected" of a payment that a paused node lands later
 
-Status: open
-Tests: none for what is left. For the rest, `a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected`
+Status: fixed
+Tests: `a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected`, `a request that one node holds is not called rejected on the others' word`
 
 ## How it showed
 
@@ -21,6 +21,7 @@ Waiting for the expiry inside `submit` would turn each typing mistake into two m
 
 A silent node can turn a rejection into no answer yet. Free requests, which cost nothing if they land, are still called rejected.
 
-## What is left open
+## In TypeScript
 
-The TypeScript client can call a request rejected that a paused node lands later. That was not reached: no fix has been tried.
+The same case gives an `UnreachableError`, whose `cause` is the others' rejection. Programs already treat that as no answer yet. Its test was seen to fail first.
+The client remembers the holders by the request's key or id, since a second try asks the silent node last, and would never meet it. That memory ends with the process. A browser can't tell a refused connection from a broken one, so there both count.

@@ -1,8 +1,18 @@
 # WW2: A restored wallet cant bump
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a restored wallet speeds up a payment that waits`, `a_restored_wallet_raises_the_fee_of_a_payment_that_waits`
 
 A restored wallet can't speed up a stuck deposit.
 
-An independent test of the web pages saw it in a browser. It was not reached: no fix has been tried, and no test shows it yet.
+An independent test of the web pages saw it in a browser.
+
+## Cause
+
+Both wallets replaced only the payments in their own records.
+
+## Fix
+
+They read a payment that spends only the wallet's coins from the mempool. Both tests were seen to fail without the fix. It was not repeated in a browser.
+
+The copy that sent it takes a replacement with a lower amount for a rival, as it does any other program's, unless the payment has an `--id`.

@@ -275,3 +275,22 @@ async fn a_feed_catches_up_by_more_changes_than_it_holds_at_once() {
     assert!(entries_by(&firm, in_parts, &[&liar]).await.unwrap_err().contains("adds up to"));
     assert_eq!(entries_by(&firm, in_parts, &[&liar, &honest]).await.unwrap(), whole);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_past_the_end_of_the_feed_is_refused() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    assert_eq!(server.api.get("/v1/feed?after=1").await["entries"], json!([]));
+    server.api.feed_of(1).await;
+    assert_eq!(server.api.get("/v1/feed?after=2").await["code"], "invalid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_counts_the_entries_whose_details_a_statement_leaves_out() {
+    let firm = Firm::start().await;
+    let mut statement = firm.user.run("statement").await;
+    let entry = &mut statement["entries"][0];
+    (entry["proven"], entry["address"], entry["memo"]) = (false.into(), Value::Null, Value::Null);
+    let verdict = firm.user.run(&format!("verify {}", firm.write("erased.json", statement))).await;
+    assert_eq!(verdict["entries_without_details"], 1);
+}

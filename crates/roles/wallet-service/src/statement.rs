@@ -48,6 +48,8 @@ pub(crate) struct Statement {
 pub(crate) struct Unproven {
     /// Entries other than fees that have no proof of their own.
     pub entries: usize,
+    /// Entries that are proven, and whose address, memo and fee the statement leaves out.
+    pub without_details: usize,
     /// The account's requests that no entry explains.
     pub requests: u64,
 }
@@ -139,7 +141,11 @@ impl Statement {
         ensure!(figures == proven, "its balances or totals are not those of its entries");
         let payments = within.iter().filter(|it| it.change != 0 && it.cause != Cause::Fee);
         let entries = payments.filter(|it| !it.proven).count();
-        Ok(Unproven { entries, requests })
+        let [listed, stated] =
+            [&within, &self.entries].map(|it| it.iter().filter(|it| it.change != 0));
+        let without_details =
+            listed.zip(stated).filter(|(listed, it)| listed.proven && !it.proven).count();
+        Ok(Unproven { entries, without_details, requests })
     }
 }
 

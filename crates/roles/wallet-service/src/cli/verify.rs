@@ -40,6 +40,11 @@ async fn statement(statement: Statement, context: &Context) -> anyhow::Result<()
         doubts +=
             &format!("\n{count} of them have no proof of their own, and are on an indexer's word.");
     }
+    if let count @ 1.. = unproven.without_details {
+        doubts += &format!(
+            "\nThe statement leaves out the address, memo and fee of {count} of them, which Quay proves."
+        );
+    }
     if let count @ 1.. = unproven.requests {
         doubts += &format!(
             "\nNo entry shows {count} of the account's requests. That they moved nothing is on an indexer's word."
@@ -57,6 +62,7 @@ async fn statement(statement: Statement, context: &Context) -> anyhow::Result<()
             "account": account, "from_ms": from_ms, "to_ms": to_ms, "entries": entries,
             "opening_balance": opening_balance, "closing_balance": closing_balance,
             "unproven_entries": unproven.entries, "unlisted_requests": unproven.requests,
+            "entries_without_details": unproven.without_details,
         }),
     );
     Ok(())

@@ -131,6 +131,11 @@ impl Feed {
         newest(&self.database.readers).await
     }
 
+    /// The number of its last entry.
+    pub async fn last_number(&self) -> anyhow::Result<u64> {
+        Ok(last_number(&self.database.readers).await?)
+    }
+
     /// How many withdrawals have come back.
     pub async fn count_reclaims(&self) -> anyhow::Result<u64> {
         let count = query_scalar("SELECT COUNT(*) FROM entries WHERE cause = 'reclaim'");
@@ -208,10 +213,13 @@ async fn newest(from: impl SqliteExecutor<'_>) -> anyhow::Result<Checkpoint> {
     Ok(parse_all(select.fetch_all(from).await?)?.pop().unwrap_or_default())
 }
 
+async fn last_number(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
+    query_scalar("SELECT COALESCE(MAX(number), 0) FROM entries").fetch_one(from).await
+}
+
 /// Numbers the entries, gives deposits their references, and stores them.
 async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow::Result<()> {
-    let count = "SELECT COALESCE(MAX(number), 0) FROM entries";
-    let count: u64 = query_scalar(count).fetch_one(&mut *write).await?;
+    let count = last_number(&mut *write).await?;
     let terms = json(&Vec::from_iter(entries.iter().filter_map(|it| it.terms)));
     let select =
         "SELECT terms, reference FROM addresses WHERE terms IN (SELECT value FROM json_each(?))";

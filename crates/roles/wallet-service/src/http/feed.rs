@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -12,12 +12,15 @@ use super::{
     service::{Shared, page_size, patience},
 };
 use crate::{
+    account::Account,
     feed::Entry,
     statement::{Statement, period_ms},
 };
 
 /// Another process may add to the feed, so a caller that waits looks at the database.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long a call from past the feed's end waits to learn whether the feed is merely behind.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 /// Some 25 MB of JSON.
 const STATEMENT_ENTRIES_MAX: u32 = 50_000;
 
@@ -85,8 +88,22 @@ pub(super) struct Entries {
 pub(super) async fn entries(service: Shared, Query(asked): Query<Following>) -> Answer<Entries> {
     let (limit, deadline) = (page_size(asked.limit)?, Instant::now() + patience(asked.wait_s)?);
     let (after, reference) = (asked.after.unwrap_or(0), asked.reference.as_deref());
+    let Account { feed, bridge, .. } = &service.account;
+    let catch_up = async {
+        bridge.quay.refresh().await?;
+        feed.catch_up().await
+    };
+    if after > feed.last_number().await?
+        && matches!(timeout(CATCH_UP_PATIENCE, catch_up).await, Ok(Ok(())))
+        && let last = feed.last_number().await?
+        && after > last
+    {
+        return Err(Problem::invalid(format!(
+            "the feed ends at entry {last}, so {after} is another feed's, such as one from before a refounding"
+        )));
+    }
     loop {
-        let entries = service.account.feed.page(after, limit, reference).await?;
+        let entries = feed.page(after, limit, reference).await?;
         if !entries.is_empty() || Instant::now() >= deadline {
             return Ok(Json(Entries { entries }));
         }
