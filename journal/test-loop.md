@@ -21,7 +21,7 @@ Builds, lints, the tests, a second build and the clients' tests then each had th
 - **One test binary for each crate.** 122 binaries became 69, most of them the libraries' own. `ferry` had 20, each of which compiled and linked the harness again. The operator keeps a second, since its attacks are compiled twice with one constant changed.
 - **The development profile is for work.** It is incremental, at `opt-level = 1`, with dependencies at 3. Overflow checks and assertions are as in a release build, so both give the same verdicts. CI still tests the release build.
 - **A test with a deadline gets cores of its own.** `threads-required` only counts. `scripts/pin` takes a lock for each core and sets the affinity, so a flood in one test can't starve another.
-- **Tests that only compute, the lints and the shipped build run at idle priority**, in what the pinned tests leave unused.
+- **The lints and the shipped build run at idle priority**, in what the pinned tests leave unused. So did the tests that only compute, until [U32](bugs/U32-idle-tests-get-forty-minutes.md).
 - **The two builds share their compiled crates**, through cargo's `build-dir`, and keep their programs apart. Otherwise the guide's own `cargo build` would replace `ferry` under the running tests.
 - **Each run keeps** its steps' times, each pinned test's cores and CPU, the logs and the failing records, in `target/runs/`.
 
