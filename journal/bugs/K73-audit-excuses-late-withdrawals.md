@@ -35,6 +35,10 @@ The audit and the verdict of `ferry bench` only became stricter. No existing lim
 
 An independent review compared the old rules with the new by reading, and found nothing that failed before and passes now. It did not measure the scenarios' limits.
 
+## Pauses of the machine
+
+They were left out of every wait, however long. A run now fails if they come to over 20 s, the longest stall that the audit allows. `a_pause_that_could_hide_a_stall_fails_the_run` stops every process for 23 s.
+
 ## What is left open
 
-The checkers excuse late withdrawals in 18 scenarios, and any pause of the machine. That was not reached: no fix has been tried.
+The 18 scenarios' limits on excused withdrawals were worked out, and never measured. That was not reached.

@@ -40,6 +40,13 @@ None to a bridge.
 
 An independent tester read these changes and ran only the second checker's unit tests. The check of an overdue Sweep now bounds its depositors' losses together, and no longer asks that each address gets an output. Nothing else was found looser, but for the block that ends a lasting lag.
 
+## Spares and stalls
+
+The audit excused a member whose Keelchain node was stuck or split, though it had a spare. The record now says whether members have spares. It also believed sequencers' reports of a stall, and now checks that Keelchain really was ahead.
+`a_stuck_or_split_keelchain_node_excuses_only_a_member_with_no_spare` and `reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain` were both seen to fail first. The audit no longer reads records of older runs.
+
 ## What is left open
 
-The audit excuses a stuck Keelchain node that has a spare, and takes reports of a stall on trust. No Unsweep has run on real processes. That was not reached: no fix has been tried.
+No Unsweep has run on real processes, and no scenario gives members spares.
+
+Both checkers accept "no room" behind 15 batches, where Quay's least room is 46. The other 31 may be empty batches, which Quay counts and no client sees. To be exact, the audit would have to keep the lanes in its books. None of these was reached.

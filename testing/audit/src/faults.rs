@@ -16,10 +16,12 @@ const KEELCHAIN: &str = "keelchain";
 pub struct Faults(Vec<Fault>);
 
 impl Faults {
-    pub fn new(mut faults: Vec<Fault>) -> Self {
+    pub fn new(mut faults: Vec<Fault>, has_spare_nodes: bool) -> Self {
         use FaultKind::{Cheat, Cut, Kill, Pause, Split, Stick};
-        faults.retain(|it| {
-            matches!(it.kind, Kill { .. } | Pause | Cut { .. } | Cheat { .. } | Stick | Split)
+        faults.retain(|it| match it.kind {
+            Kill { .. } | Pause | Cut { .. } | Cheat { .. } => true,
+            Stick | Split => !has_spare_nodes,
+            _ => false,
         });
         // Only a fault on the miner, which is node 0, takes Keelchain away from everyone.
         faults.retain(|it| it.role != KEELCHAIN || it.victims.iter().all(|index| *index == 0));

@@ -260,11 +260,11 @@ impl Draft {
         let has_deadlines = params.sealed_takes && params.veto_operators == 0;
         Ok(Notes {
             late_txids: if has_deadlines { self.late_txids } else { HashSet::new() },
+            faults: Faults::new(self.faults, start.has_spare_nodes),
             pauses: Pauses::among(&self.absences_ms, &self.mined_ms, start.block_ms),
             clock_stepped_ms: self.clock_stepped_ms,
             start,
             end_ms: self.end_ms.context("the record has no end")?,
-            faults: Faults::new(self.faults),
             deposits: self.deposits,
             refunds_due_ms: self.refunds_due_ms,
             addresses: self.addresses.into_par_iter().filter_map(address).collect(),

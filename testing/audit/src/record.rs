@@ -85,6 +85,8 @@ pub struct Start {
     pub block_ms: u64,
     /// What users pay deposits from, and where their change and refunds go.
     pub users_script: ScriptBuf,
+    /// Whether each member has a second Keelchain node to fall back on.
+    pub has_spare_nodes: bool,
 }
 
 /// A user's payment to a deposit address.

@@ -18,9 +18,13 @@ const SCENARIO: &str = "
     traffic = [{ transfers = 100, withdrawals = 2 }]
 ";
 
-/// Calls `befall` with the run's process group at block 5. Returns the report of a run that passed,
-/// as text and as JSON.
-fn play(folder: &Path, mut ferry: Command, befall: impl FnOnce(u32)) -> (String, Value) {
+/// Calls `befall` with the run's process group at block 5. Returns the report, as text and as JSON.
+fn play_to(
+    is_passed: bool,
+    folder: &Path,
+    mut ferry: Command,
+    befall: impl FnOnce(u32),
+) -> (String, Value) {
     let file = folder.join("scenario.toml");
     std::fs::write(&file, SCENARIO).unwrap();
     ferry.arg("bench").arg(file).arg("--out").arg(folder);
@@ -33,7 +37,7 @@ fn play(folder: &Path, mut ferry: Command, befall: impl FnOnce(u32)) -> (String,
     lines.for_each(drop);
     let ended = bench.wait_with_output().unwrap();
     let printed = String::from_utf8(ended.stdout).unwrap();
-    assert!(ended.status.success(), "{printed}");
+    assert_eq!(ended.status.success(), is_passed, "{printed}");
     (printed, serde_json::from_slice(&std::fs::read(folder.join("report.json")).unwrap()).unwrap())
 }
 
@@ -46,7 +50,7 @@ fn a_step_of_the_wall_clock_is_named_and_is_no_stall() {
     let mut ferry = Command::new(env!("CARGO_BIN_EXE_ferry"));
     ferry.env("LD_PRELOAD", libfaketime()).env("FAKETIME_TIMESTAMP_FILE", &clock);
     ferry.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-    let (printed, report) = play(folder.path(), ferry, |_| {
+    let (printed, report) = play_to(true, folder.path(), ferry, |_| {
         std::fs::write(&draft, "+45").unwrap();
         std::fs::rename(&draft, &clock).unwrap();
     });
@@ -57,24 +61,30 @@ fn a_step_of_the_wall_clock_is_named_and_is_no_stall() {
     );
 }
 
+fn paused_for(seconds: u64, is_passed: bool) -> (String, Value) {
+    let folder = tempfile::tempdir().unwrap();
+    play_to(is_passed, folder.path(), Command::new(env!("CARGO_BIN_EXE_ferry")), |group| {
+        let signal = |name| {
+            let mut kill = Command::new("sh");
+            assert!(
+                kill.args(["-c", &format!("kill -{name} -{group}")]).status().unwrap().success()
+            );
+        };
+        signal("STOP");
+        std::thread::sleep(Duration::from_secs(seconds));
+        signal("CONT");
+    })
+}
+
 #[test]
 fn a_pause_of_every_process_is_named() {
-    let folder = tempfile::tempdir().unwrap();
-    let (printed, report) =
-        play(folder.path(), Command::new(env!("CARGO_BIN_EXE_ferry")), |group| {
-            let signal = |name| {
-                let mut kill = Command::new("sh");
-                assert!(
-                    kill.args(["-c", &format!("kill -{name} -{group}")])
-                        .status()
-                        .unwrap()
-                        .success()
-                );
-            };
-            signal("STOP");
-            std::thread::sleep(Duration::from_secs(4));
-            signal("CONT");
-        });
+    let (printed, report) = paused_for(4, true);
     assert!(printed.contains("NOTE the whole machine stood still"), "{printed}");
     assert!(report["machine_paused_ms"].as_u64() > Some(3_000), "{printed}");
+}
+
+#[test]
+fn a_pause_that_could_hide_a_stall_fails_the_run() {
+    let (printed, _) = paused_for(23, false);
+    assert!(printed.contains("FAILED machine_paused_ms is"), "{printed}");
 }

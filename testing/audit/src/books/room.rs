@@ -39,6 +39,7 @@ impl Books<'_> {
         }
     }
 
+    /// Likewise for reports of a stall.
     fn enter_stalls(&mut self, now_ms: u64) {
         let lag = &mut self.lag;
         let near = lag.learnt + FAR_BEHIND_BLOCKS;
@@ -54,7 +55,8 @@ impl Books<'_> {
         let lasting =
             lag.stalls.values().filter(|(_, since_ms)| since_ms + CATCHING_UP_MS <= now_ms);
         let seats = (0..).map_while(|seat| self.committee.key(SequencerIndex(seat))).count();
-        lag.is_stalled = lasting.count() > seats - params::quorum(seats);
+        lag.is_stalled = lasting.count() > seats - params::quorum(seats)
+            && self.chain.height_at(self.notes.confirmed_ms(self.height)) >= near;
     }
 
     /// Whether Quay refused a withdrawal of these parts for want of room. If no client heard the

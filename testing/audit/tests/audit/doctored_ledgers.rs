@@ -165,6 +165,19 @@ fn promise_3_is_excused_only_by_no_quorum_or_no_able_operator() {
 }
 
 #[test]
+fn a_stuck_or_split_keelchain_node_excuses_only_a_member_with_no_spare() {
+    for kind in [FaultKind::Stick, FaultKind::Split] {
+        let story = paid_after(13).with_fault("operator", &[0], kind);
+        assert_clean(&story.audit(), &[("withdrawals_late_excused", 1.0)]);
+        let with_spares = story.audit_doctored(|entries| {
+            let Entry::Start(start) = &mut entries[0] else { panic!("the start comes first") };
+            start.has_spare_nodes = true;
+        });
+        assert_broke(&with_spares.unwrap(), &[Paid], "was due by Keelchain block");
+    }
+}
+
+#[test]
 fn promise_3_holds_while_operators_restart_in_turn() {
     let late = |second_stops_at: u64| {
         let mut world = begin();

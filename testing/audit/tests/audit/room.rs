@@ -109,6 +109,18 @@ fn a_stall_excuses_no_room_only_if_more_sequencers_report_it_than_can_cheat() {
     }
 }
 
+#[test]
+fn reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain() {
+    let mut world = begin();
+    let reached = Some(world.state.tip() + 100u32);
+    for seat in 0..2 {
+        world.ask(By::Sequencer(seat), BridgeAction::ReportStall { reached }).unwrap();
+    }
+    world.mine(5);
+    world.withdraw(coins(1));
+    assert!(is_no_room_caught(&world));
+}
+
 /// Under overload many requests land unheard. Their rows are in no read, and soon in no snapshot.
 /// Operator 0 pays them, and goes on `then` with its receipts.
 fn taken_and_archived_unheard(then: impl FnOnce(&mut World, &[Coin])) -> Findings {

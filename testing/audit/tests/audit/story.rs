@@ -87,7 +87,13 @@ impl Story {
     pub fn entries(&self) -> Vec<Entry> {
         let network = self.genesis.network();
         let (at_ms, users_script) = ((self.quay[0].mined as u64 - 1) * BLOCK_MS, ScriptBuf::new());
-        let start = record::Start { at_ms, blocks: 20, block_ms: BLOCK_MS, users_script };
+        let start = record::Start {
+            at_ms,
+            blocks: 20,
+            block_ms: BLOCK_MS,
+            users_script,
+            has_spare_nodes: false,
+        };
         let mut entries = vec![Entry::Start(start)];
         let (mut header, mut now_ms) = (network.genesis_block().header, 0);
         for played in &self.quay {

@@ -22,6 +22,8 @@ pub const REPORT_FILE: &str = "report.json";
 const ENDLESS: f64 = 1e18;
 /// Must be 0, unless a scenario whose faults suspend the two hours gives it a limit.
 const LATE_EXCUSED: &str = "withdrawals_late_excused";
+/// Pauses are left out of every wait. More than this could hide a stall that breaks a promise.
+const PAUSES_LIMIT: (&str, f64) = ("machine_paused_ms", 20_000.0);
 const MACHINE_EVENTS: [(&str, &str); 2] = [
     ("machine_paused_ms", "the whole machine stood still for"),
     ("machine_clock_stepped_ms", "the machine's wall clock was stepped, as after a pause, by"),
@@ -107,7 +109,7 @@ impl Report {
         let unless_allowed = (!scenario.expect.contains_key(LATE_EXCUSED)).then_some(LATE_EXCUSED);
         let must_be_zero = must_be_zero.chain(unless_allowed);
         let limits = scenario.expect.iter().map(|(key, most)| (key.as_str(), *most));
-        for (key, most) in must_be_zero.map(|key| (key, 0.0)).chain(limits) {
+        for (key, most) in must_be_zero.map(|key| (key, 0.0)).chain(limits).chain([PAUSES_LIMIT]) {
             if numbers[key].partial_cmp(&most).is_none_or(|order| order.is_gt()) {
                 failures.push(format!("{key} is {}, over its limit of {most}", numbers[key]));
             }

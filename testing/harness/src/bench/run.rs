@@ -257,6 +257,7 @@ fn record_start(BenchStage { scenario, recorder, clock, .. }: &BenchStage, users
         blocks: scenario.blocks,
         block_ms: scenario.keelchain.block_ms,
         users_script: users.script(),
+        has_spare_nodes: scenario.keelchain.spare_node,
     }));
 }
 

@@ -73,7 +73,11 @@ pub(super) fn check_spending(stage: &SimulationStage, chain: &Reading) -> Result
             let (fee, allowed) = (it.fee, forced_fee(stage, operator, it));
             let quoted = Vec::from_iter(stage.keel.quoted.iter().rev().take(12));
             tracing::info!(%fee, ?allowed, ?quoted, "wasted: {:?}", it.body);
-            return Err(Violation::Wronged { operator, reason: "gave its coins away" });
+            let reason = match it.prevouts.contains(&anchor::output()) {
+                true => "gave its coins away in a bump",
+                false => "gave its coins away",
+            };
+            return Err(Violation::Wronged { operator, reason });
         }
     }
     Ok(())

@@ -86,7 +86,9 @@ fn assert_a_full_queue_is_in_time_under(times: i64) {
     let ids = fill_the_queue(&mut crew, usize::MAX);
     run_bribed(&mut crew, times, 48);
     let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
-    assert!(waits.iter().all(|blocks| *blocks <= 12), "at {times} times the waits were {waits:?}");
+    let (late, all) = (waits.iter().filter(|blocks| **blocks > 12).count(), waits.len());
+    let longest = waits.iter().max().unwrap();
+    assert!(late == 0, "at {times} times, {late} of {all} waited up to {longest} blocks");
 }
 
 #[test]
@@ -96,7 +98,7 @@ fn and_through_other_bribes_of_up_to_600_times() {
 
 /// That is 0.1 coin against each Payout.
 #[test]
-#[should_panic(expected = "at 2500 times the waits were")] // Known issue N82. Known issue K68.
+#[should_panic(expected = "at 2500 times, 22 of 33 waited up to 32 blocks")] // Known issue N82. Known issue K68.
 fn and_through_bribes_of_2500_times() {
     assert_a_full_queue_is_in_time_under(2_500);
 }
