@@ -1,10 +1,15 @@
 //! Finished crossings, from a client whose nodes are indexers. None can misstate a crossing, and
 //! Quay's count of an account's crossings shows if one is left out.
 
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
 use params::KeelHeight;
 use parking_lot::Mutex;
 use quay_proof::ProvenRead;
-use quay_state::bridge::{Archive, Cursor, Finished, FinishedCounts, Keelchain, Stretch};
+use quay_state::bridge::{
+    Archive, CrossingId, Cursor, Finished, FinishedCounts, Keelchain, Stretch,
+};
 use quay_state::{AccountId, Blob, QuayHeight, codec};
 use serde::de::DeserializeOwned;
 
@@ -14,6 +19,21 @@ use crate::wire::{
     Code, CopyHistory, FillGap, GapEnds, ListDeposits, ListGapEnds, Problem, Search,
 };
 use crate::{Client, Error};
+
+/// How often a node that is behind is asked for one crossing. It may catch up, or another may share its URL.
+const TRIES: usize = 16;
+const TRY_GAP: Duration = Duration::from_millis(25);
+
+/// What indexers have of one crossing.
+#[derive(Debug)]
+pub enum Lookup {
+    /// One of them proves how it ended.
+    Proven(Box<Finished>),
+    /// Every one of them has reached the block that was asked about, and lacks it.
+    Lacked,
+    /// None gave it, but one is behind or silent, for this reason.
+    Unknown(String),
+}
 
 /// What indexers have proved of finished crossings.
 #[derive(Debug, Default)]
@@ -36,6 +56,8 @@ struct Page {
     leaves: u64,
     /// Whether Quay had then seen the Keelchain block that the caller asks for.
     is_recent: bool,
+    /// The block that the node had reached.
+    height: QuayHeight,
 }
 
 impl Client {
@@ -43,6 +65,28 @@ impl Client {
     /// any header that is still believed may prove it. A list is whole as of that header.
     pub async fn finished(&self, search: &Search) -> Result<Found, Error> {
         Ok(self.page(search, KeelHeight(0)).await?.found)
+    }
+
+    /// A crossing that was not in Quay's state at `height`.
+    pub async fn look_up(&self, id: CrossingId, height: QuayHeight) -> Result<Lookup, Error> {
+        let (core, search) = (&self.core, Search::One(id));
+        if let Some(crossing) = self.finished(&search).await?.crossings.pop() {
+            return Ok(Lookup::Proven(crossing.into()));
+        }
+        let ask = |node| {
+            tokio::time::timeout(core.options.timeout, core.look_up_at(node, &search, height))
+        };
+        let mut answers = FuturesUnordered::from_iter((0..core.transport.nodes()).map(ask));
+        let mut lookup = Lookup::Lacked;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Ok(Some(crossing))) => return Ok(Lookup::Proven(crossing.into())),
+                Ok(Ok(None)) => {}
+                Ok(Err(failure)) => lookup = Lookup::Unknown(failure.to_string()),
+                Err(_) => lookup = Lookup::Unknown("it gave no answer".into()),
+            }
+        }
+        Ok(lookup)
     }
 
     /// An account's finished crossings of the kind of `from`. It reads them all if there are at most
@@ -136,6 +180,25 @@ impl Client {
 }
 
 impl Core {
+    async fn look_up_at(
+        &self,
+        node: usize,
+        search: &Search,
+        height: QuayHeight,
+    ) -> Result<Option<Finished>, Failure> {
+        for _ in 0..TRIES {
+            let (mut page, _) = self.search_at(node, search, KeelHeight(0)).await?;
+            if page.height >= height || !page.found.crossings.is_empty() {
+                return Ok(page.found.crossings.pop());
+            }
+            tokio::time::sleep(TRY_GAP).await;
+        }
+        Err(Failure::Refused(Problem::new(
+            Code::NotFound,
+            format!("it has not reached block {height}"),
+        )))
+    }
+
     /// A node's answer, and whether another node may have a better one.
     async fn search_at(
         &self,
@@ -183,7 +246,8 @@ impl Core {
             }
         };
         let found = Found { crossings: found, is_whole, total };
-        Ok((Page { found, indexes, leaves, is_recent }, is_lacking))
+        let height = answer.peaks.head.header.height;
+        Ok((Page { found, indexes, leaves, is_recent, height }, is_lacking))
     }
 }
 

@@ -40,7 +40,7 @@ mod tally;
 mod transport;
 pub mod wire;
 
-pub use archive::Found;
+pub use archive::{Found, Lookup};
 pub use blocks::Blocks;
 pub use client::{Client, wall_clock_ms};
 pub use error::{Error, Fork};

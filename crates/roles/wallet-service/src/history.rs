@@ -14,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexer::history::Position;
 use parking_lot::Mutex;
 use quay_client::{
-    Client,
-    wire::{Code, Problem, Search},
+    Client, Lookup,
+    wire::{Code, Problem},
 };
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
@@ -381,11 +381,18 @@ impl History {
         }
         let Some(archive) = &self.archive else { return Ok(rows) };
         archive.resume(self.quay.succession().since(0), QuayHeight::GENESIS)?;
+        let height = self.quay.floor();
         let complete = |(row, id): (Option<V>, CrossingId)| async move {
             if row.is_some() {
                 return Ok(row);
             }
-            Ok(archive.finished(&Search::One(id)).await?.crossings.pop().and_then(row_of))
+            match archive.look_up(id, height).await? {
+                Lookup::Proven(crossing) => Ok(row_of(*crossing)),
+                Lookup::Lacked => Ok(None),
+                Lookup::Unknown(why) => {
+                    anyhow::bail!("an indexer may yet prove a crossing, but {why}")
+                }
+            }
         };
         let rows = stream::iter(rows.into_iter().zip(ids));
         rows.map(complete).buffered(CALLS_AT_ONCE).try_collect().await

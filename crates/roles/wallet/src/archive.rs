@@ -2,8 +2,7 @@
 //! archive. The wallet does without them when no indexer answers.
 
 use params::KeelHeight;
-use quay_client::Found;
-use quay_client::wire::Search;
+use quay_client::{Found, Lookup};
 use quay_state::AccountId;
 use quay_state::bridge::{CrossingId, Cursor, Finished};
 
@@ -15,8 +14,11 @@ pub(crate) const CHECKED_MAX: u64 = 1_000;
 impl Bridge {
     /// A finished crossing, if an indexer proves it.
     pub async fn finished(&self, id: CrossingId) -> Option<Finished> {
-        let found = self.indexers.client(&self.quay)?.finished(&Search::One(id)).await;
-        self.indexers.note(found.ok())?.crossings.pop()
+        let found = self.indexers.client(&self.quay)?.look_up(id, self.quay.floor()).await;
+        match self.indexers.note(found.ok())? {
+            Lookup::Proven(crossing) => Some(*crossing),
+            Lookup::Lacked | Lookup::Unknown(_) => None,
+        }
     }
 
     /// At least `wanted` of an account's finished crossings of the kind of `from`, if it has so many,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quay_client::{Client, Found, Options};
+use quay_client::{Client, Options};
 use quay_state::QuayHeight;
 use tokio::time::Instant;
 
@@ -35,7 +35,7 @@ impl Indexers {
     }
 
     /// Notes whether they have answered.
-    pub(crate) fn note(&self, found: Option<Found>) -> Option<Found> {
+    pub(crate) fn note<T>(&self, found: Option<T>) -> Option<T> {
         *self.failed_at.lock() = found.is_none().then(Instant::now);
         found
     }

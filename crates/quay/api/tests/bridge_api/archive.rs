@@ -26,6 +26,7 @@ on_both!(
     an_index_refuses_another_network_and_another_forks_leaves,
     a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for,
     an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged,
+    a_crossing_is_lacked_only_if_every_indexer_has_caught_up_and_lacks_it,
 );
 
 /// Five deposits and five withdrawals end, and only the newest of each kind is still in the state.
@@ -300,6 +301,26 @@ async fn an_index_refuses_another_network_and_another_forks_leaves(engine: Engin
     assert!(matches!(index.absorb(&forks[1].state).await, Err(indexer::Error::Damaged)));
     let found = index.find(forks[1].state.archive(), CrossingId::Withdrawal(WithdrawalId(0))).await;
     assert!(!matches!(found, Ok(Some(_))));
+}
+
+async fn a_crossing_is_lacked_only_if_every_indexer_has_caught_up_and_lacks_it(engine: Engine) {
+    use quay_client::Lookup;
+    let served = busy(engine).await;
+    let (head, id) = (served.replica.head(), CrossingId::Withdrawal(WithdrawalId(0)));
+    let peaks = head.read(&Search::One(id).keys()).unwrap();
+    let (earlier, leaves) = Default::default();
+    let denial = wire::frames(&[ProvenFinished { peaks, earlier, leaves, is_whole: true }]);
+    let denier = serve(axum::Router::new().route(Search::PATH, post(async || denial)));
+    let (honest, broken) = (serve(served.router.clone()), serve(axum::Router::new()));
+    let look_up = async |urls: &[&String], height| {
+        let client = Client::preferring_first(served.replica.network().clone(), urls).unwrap();
+        client.look_up(id, height).await.unwrap()
+    };
+    let (now, later) = (head.height(), head.height().next());
+    assert!(matches!(look_up(&[&denier], later).await, Lookup::Unknown(_)));
+    assert!(matches!(look_up(&[&denier, &broken], now).await, Lookup::Unknown(_)));
+    assert!(matches!(look_up(&[&denier, &honest], now).await, Lookup::Proven(_)));
+    assert!(matches!(look_up(&[&denier], now).await, Lookup::Lacked));
 }
 
 async fn a_client_takes_no_forged_crossing_and_none_that_it_did_not_ask_for(engine: Engine) {
