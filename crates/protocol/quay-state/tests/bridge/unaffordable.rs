@@ -44,3 +44,20 @@ fn that_room_closes_if_the_smaller_ones_go_unpaid_too() {
         assert!(taken[0] && !taken[6..].contains(&true), "{taken:?} with {lanes} lanes");
     }
 }
+
+/// A split's batch is backdated, so the block finds it old, and with no offer yet.
+#[test]
+fn that_room_stays_when_a_block_comes_between_a_split_and_its_offer() {
+    for lanes in [191, 33] {
+        let mut world = behind(96, lanes);
+        world.mine(1);
+        let (batch, most) = (*world.state.batches.iter().next().unwrap().0, coins(1));
+        let small = world.withdraw(coins(1) / 2);
+        world.ask(By::Operator(0), BridgeAction::Split { batch, most }).unwrap();
+        assert!(world.state.batches.get(&world.batch_of(small)).unwrap().is_split());
+        world.mine(1);
+        assert_eq!(ask_for(&mut world, coins(1) / 2), Ok(()), "with {lanes} lanes");
+        world.mine(2);
+        assert_eq!(ask_for(&mut world, coins(1) / 2), Err(BridgeRefusal::NoRoom));
+    }
+}

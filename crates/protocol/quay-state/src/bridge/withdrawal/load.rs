@@ -6,11 +6,12 @@ use super::{
     BLOCK_BATCHES,
     backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks, floor},
     rows::{BATCH_WITHDRAWALS, ESCAPE_LANE, USER_BYTES_MAX},
+    splits::BACKDATED_BLOCKS,
     traffic::BLOCKS_AVERAGED,
 };
 use crate::{
     State,
-    bridge::{Backlog, Batch, Lane, LanePace, Traffic},
+    bridge::{Backlog, Batch, BatchId, Lane, LanePace, Traffic},
 };
 
 impl State {
@@ -87,12 +88,8 @@ impl State {
     /// they find none either, as when operators are away.
     fn room_past_unaffordable(&self, backlog: Backlog) -> Option<(Amount, usize)> {
         let unmined = self.operators_lanes().flat_map(|lane| self.unmined_batches(lane));
-        let (unoffered, others): (Vec<_>, Vec<_>) = unmined.partition(|(id, it)| {
-            !it.withdrawals.is_empty()
-                && self.is_overdue_batch(it)
-                && self.attempts_at(*id).next().is_none()
-                && self.baton_for(*id).is_some()
-        });
+        let (unoffered, others): (Vec<_>, Vec<_>) =
+            unmined.partition(|(id, it)| self.has_found_no_payer(*id, it));
         let is_crowded = others.len() >= backlog.limit()
             || self.queued.len() > backlog.ceiling + BATCH_WITHDRAWALS;
         let means = unoffered.iter().map(|(_, it)| it.amount / it.withdrawals.len() as u64);
@@ -102,6 +99,17 @@ impl State {
         queued.filter(|it| it.amount <= most).try_fold((most, bytes), |(amount, bytes), it| {
             Some((amount.checked_sub(it.amount)?, bytes.checked_sub(it.output().size())?))
         })
+    }
+
+    /// Whether operators have had the time to offer for a batch, and none has. One that was split off
+    /// for an operator is backdated, so its time counts from the split.
+    fn has_found_no_payer(&self, id: BatchId, batch: &Batch) -> bool {
+        let is_split_off = batch.is_split() && batch.assigned.is_some();
+        let cut = batch.made + if is_split_off { BACKDATED_BLOCKS } else { 0 };
+        !batch.withdrawals.is_empty()
+            && self.tip().since(cut) > LONE_BLOCKS_A_ROUND.into()
+            && self.attempts_at(id).next().is_none()
+            && self.baton_for(id).is_some()
     }
 
     /// The unmined batches that a new withdrawal may have to wait for. The ceiling counts on

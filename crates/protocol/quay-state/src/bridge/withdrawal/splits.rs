@@ -18,6 +18,8 @@ use crate::budget::{READ, WRITE};
 
 /// By this age every operator that can afford a batch has made an offer, whatever its place in line.
 pub(super) const LATE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32 / 3;
+/// A split's batches are made this old, a block short of late.
+pub(super) const BACKDATED_BLOCKS: u32 = LATE_BLOCKS - 1;
 /// A split looks this far down the queue.
 const QUEUED_MAX: usize = 1_024;
 /// It also looks at this many withdrawals of other late batches.
@@ -156,7 +158,7 @@ impl Step<'_> {
         assigned: Option<OperatorId>,
     ) {
         let id = self.make_batch(lane, withdrawals);
-        let made = KeelHeight(self.tip().0.saturating_sub(LATE_BLOCKS - 1));
+        let made = KeelHeight(self.tip().0.saturating_sub(BACKDATED_BLOCKS));
         self.batches.update(&id, |batch| {
             (batch.made, batch.assigned, batch.passes) = (made, assigned, Batch::SPLIT_PASSES);
         });
