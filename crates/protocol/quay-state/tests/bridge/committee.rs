@@ -244,6 +244,25 @@ fn so_does_a_reorg_that_takes_five_blocks_of_those_moves() {
 }
 
 #[test]
+fn a_batch_that_nobody_pays_leaves_the_earlier_seal_once_its_two_hours_are_over() {
+    for is_offered in [false, true] {
+        let mut world = World::new();
+        let coin = world.operator_coin(0);
+        let id = world.withdraw(coins(5));
+        world.mine(1);
+        is_offered.then(|| world.payout(0, world.batch_of(id), coin).unwrap());
+        let first = world.batch_of(id);
+        world.replace(0).unwrap();
+        world.mine_with_sequencers(10);
+        assert!(!world.state.batches.get(&first).unwrap().is_reclaimed, "it is still in time");
+        world.mine_with_sequencers(9);
+        let mut batches = world.state.batches.iter();
+        assert!(batches.all(|(_, it)| it.baton_roster == RosterId(1)), "the old seal is in use");
+        assert_ne!(world.batch_of(id), first);
+    }
+}
+
+#[test]
 fn a_withdrawal_does_not_wait_for_voids_that_are_held_back() {
     let mut world = World::new();
     world.replace(0).unwrap();
