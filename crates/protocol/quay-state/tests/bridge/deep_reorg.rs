@@ -2,6 +2,7 @@
 
 use keelchain::Reorg;
 use quay_state::bridge::{Aftermath, BridgeAction, BridgeRefusal, LotId, Reburial, Unknown};
+use quay_state::bridge::{ReclaimForm, WithdrawalStatus};
 use testkit::world::{Answer, By, World, coins};
 
 fn report(world: &mut World, by: By) -> Answer {
@@ -33,6 +34,34 @@ fn more_reports_than_cheats_stop_withdrawals_until_quay_learns_of_keelchain_agai
 
     world.mine(1);
     withdraw(&mut world).unwrap();
+}
+
+/// The reorg may have taken the Void that let it out of its batch, and a Payout could then be mined.
+#[test]
+fn a_withdrawal_that_a_void_let_out_is_not_returned_until_quay_learns_of_keelchain_again() {
+    let reclaim = |world: &mut World, withdrawal, form| {
+        world.ask(By::User, BridgeAction::Reclaim { withdrawal, form })
+    };
+    for status in [WithdrawalStatus::Queued, WithdrawalStatus::Escaping] {
+        let mut world = World::new();
+        let ids = world.withdraw_together(&[coins(1); 2]);
+        world.mine(18);
+        reclaim(&mut world, ids[0], ReclaimForm::OnQuay).unwrap();
+        if status == WithdrawalStatus::Escaping {
+            reclaim(&mut world, ids[1], ReclaimForm::FromVault).unwrap();
+        }
+        // Others take both lanes meanwhile.
+        for _ in 0..2 {
+            world.withdraw(coins(1));
+            world.mine_with_sequencers(5);
+        }
+        assert_eq!(world.status(ids[1]), status);
+        (0..2).for_each(|seat| _ = report(&mut world, By::Sequencer(seat)).unwrap());
+        let answer = reclaim(&mut world, ids[1], ReclaimForm::OnQuay);
+        assert_eq!(answer, Err(BridgeRefusal::DeepReorg));
+        world.mine(1);
+        reclaim(&mut world, ids[1], ReclaimForm::OnQuay).unwrap();
+    }
 }
 
 #[test]

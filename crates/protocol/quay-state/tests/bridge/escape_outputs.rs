@@ -377,8 +377,22 @@ fn control_eight_small_lots_pay_one_withdrawal() {
 }
 
 #[test]
-#[should_panic(expected = "it is still Escaping")] // Known issue BC1.
 fn more_than_eight_small_lots_pay_one_withdrawal() {
     let status = after_an_escape_of_small_lots(coins(200));
     assert!(matches!(status, WithdrawalStatus::Paid(_)), "it is still {status:?}");
+}
+
+#[test]
+fn so_do_ninety_through_reorgs_while_smaller_withdrawals_are_paid_beside_it() {
+    let size = Size { lots: vec![coins(2); 120], lanes: 3, stake_outputs: 128 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let ids = leave(&mut world, &[coins(180), coins(1), coins(18)]);
+    for _ in 0..30 {
+        world.mine_with_sequencers(5);
+        world.reorg(keelchain::Reorg { depth: 2, ..Default::default() });
+    }
+    for id in ids {
+        assert!(is_paid(&world, id), "{id:?} is still {:?}", world.status(id));
+    }
+    assert!(world.state.alarms.is_empty());
 }

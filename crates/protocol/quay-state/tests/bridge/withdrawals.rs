@@ -151,7 +151,7 @@ fn a_late_payout_that_beats_the_void_is_paid_and_not_reclaimed() {
 fn reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another() {
     let size = Size { lots: vec![coins(100)], lanes: 2, stake_outputs: 16 };
     let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
-    let first = world.withdraw(coins(1));
+    let (withheld, first) = (world.operator_coin(2), world.withdraw(coins(1)));
     let funding = [0, 1].map(|operator| (operator, world.operator_coin(operator)));
     let [payout, rival] =
         funding.map(|(by, coin)| world.payout(by, world.batch_of(first), coin).unwrap());
@@ -163,6 +163,9 @@ fn reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another() {
             world.ask(By::Sequencer(index), report).unwrap();
         }
         world.mine(1);
+        if block == 3 {
+            let _withheld = world.payout(2, world.batch_of(id), withheld).unwrap();
+        }
         let _too_early_or_done = reclaim(&mut world, id, ReclaimForm::OnQuay);
         if block % 5 == 0 {
             let conflicts = Vec::from_iter((block == 400).then(|| rival.clone()));

@@ -17,7 +17,7 @@ pub struct EscapePayout {
     pub baton: Coin,
     /// Escape outputs that hold at least what the users get, and their fees.
     pub escape_outputs: Vec<Coin>,
-    /// The batch.
+    /// The batch. With none, the payout only joins its escape outputs.
     pub users: Vec<TxOut>,
     /// What they paid on top, on Quay.
     pub user_fees: Amount,
@@ -48,7 +48,7 @@ impl EscapePayout {
         made_under: impl Fn(&Coin) -> Result<(&'a Context, EscapeKind), Error>,
         new: &Context,
     ) -> Result<Draft, Error> {
-        if self.users.is_empty() {
+        if self.users.is_empty() && self.escape_outputs.len() < 2 {
             return Err(Error::Empty("user"));
         }
         let (baton, mut kinds) = (new.baton(), Vec::new());

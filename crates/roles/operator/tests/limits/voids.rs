@@ -157,3 +157,44 @@ fn a_payout_that_follows_the_void_keeps_its_users_in_their_batch() {
     world.mine(6);
     assert!(matches!(world.status(second), WithdrawalStatus::Paid(_)));
 }
+
+/// Not even a whole baton pays for a Void at these fees.
+#[test]
+fn a_batch_that_nobody_offered_to_pay_lets_its_users_out_though_no_void_is_mined() {
+    let mut world = production_world(vec![coins(100)]);
+    let ids = world.withdraw_together(&[coins(1); 2]);
+    world.mine(18);
+    let batch = world.batch_of(ids[0]);
+    world.keelchain.set_strangers(Strangers::new(1.2, 6_000.0).unwrap());
+    reclaim(&mut world, ids[0]);
+    world.mine_with_sequencers(37);
+    assert_eq!(world.state.batches.get(&batch).unwrap().mined, None);
+    assert!(has_ended(&world, ids[0]), "it is {:?}", world.status(ids[0]));
+    world.mine(1);
+    assert_ne!(world.batch_of(ids[1]), batch);
+}
+
+#[test]
+#[should_panic(expected = "a day after the reclaim it is Batched")] // Known issue K11.
+fn a_user_with_no_coins_gets_past_a_parked_payout_at_sixty_times_normal_fees() {
+    let (world, id) = parked_at(60);
+    assert!(has_ended(&world, id), "a day after the reclaim it is {:?}", world.status(id));
+}
+
+#[test]
+#[should_panic(expected = "60 blocks after the reclaim it is Batched")] // Known issue U22.
+fn a_reclaim_ends_though_a_cheat_offers_and_bribes_against_every_void() {
+    let mut world = production_world(vec![coins(100)]);
+    let (coin, id) = (world.operator_coin(CHEAT), world.withdraw(coins(1)));
+    world.mine(18);
+    world.payout(CHEAT, world.batch_of(id), coin).unwrap();
+    reclaim(&mut world, id);
+    for _ in 0..60 {
+        for approval in world.state.own_approvals() {
+            let Approval::Attempt { txid, .. } = approval else { continue };
+            world.keelchain.prioritise(txid, -SignedAmount::ONE_BTC).unwrap();
+        }
+        world.mine_with_sequencers(1);
+    }
+    assert!(has_ended(&world, id), "60 blocks after the reclaim it is {:?}", world.status(id));
+}

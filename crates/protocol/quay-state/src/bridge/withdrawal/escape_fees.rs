@@ -20,6 +20,9 @@ use crate::bridge::{Batch, Lane, Payer};
 /// The baton's floor is at most a full baton divided by this. It pays for an announcement, which
 /// is mined before the users' fees reach the baton.
 const FULL_PER_RESERVE: u64 = 2;
+/// A batch that only joins escape outputs has no users' fees. It may draw the baton down to a full
+/// one divided by this, and the large withdrawal that it serves then pays that back.
+const FULL_PER_JOINING_FLOOR: u64 = 4;
 /// The baton may dip below its floor by the floor divided by this, until the users' fees repay it.
 const RESERVE_PER_LOAN: u64 = 2;
 
@@ -115,6 +118,14 @@ impl State {
         if let Some(floor) = self.fresh_escape_floor() {
             self.escape_floor.insert((), floor);
         }
+    }
+
+    /// The baton's floor for a batch that joins this many escape outputs, if the lane is free and
+    /// its baton can pay the going rate for that.
+    pub(super) fn joining_floor(&self, inputs: usize) -> Option<Amount> {
+        let baton = self.last_baton(self.lanes.get(&ESCAPE_LANE)?)?;
+        let floor = self.settings().baton_value / FULL_PER_JOINING_FLOOR;
+        (floor + self.prices(FIRST_FEE_PERCENT)?.payout(inputs, 0) <= baton.value).then_some(floor)
     }
 
     pub(super) fn user_bytes(&self, batch: &Batch) -> usize {

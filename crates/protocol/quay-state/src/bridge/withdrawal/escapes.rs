@@ -23,7 +23,7 @@ use crate::bridge::{
 use crate::budget::{Budget, DERIVE, READ, WRITE};
 
 /// The most escape outputs in one transaction.
-const ESCAPE_OUTPUTS_MAX: usize = 8;
+pub(super) const ESCAPE_OUTPUTS_MAX: usize = 8;
 /// Room for one escape output as an input, with a seal of 32 sequencers.
 const ESCAPE_INPUT_VBYTES: usize = 700;
 
@@ -61,7 +61,10 @@ impl State {
         self.watch(coin.outpoint, Subject::EscapeOutput);
     }
 
-    fn largest_escape_outputs(&self, wanted: impl Fn(&EscapeOutput) -> bool) -> Vec<Coin> {
+    pub(super) fn largest_escape_outputs(
+        &self,
+        wanted: impl Fn(&EscapeOutput) -> bool,
+    ) -> Vec<Coin> {
         let escape_outputs =
             self.escape_outputs.iter().filter(|(_, escape_output)| wanted(escape_output));
         let mut coins: Vec<_> = escape_outputs
@@ -119,7 +122,9 @@ impl State {
 
     /// The front of the escape queue, as far as one block's budget goes. Later withdrawals come
     /// into reach as these are paid.
-    fn waiting_for_escape_output(&self) -> impl Iterator<Item = (WithdrawalId, &Withdrawal)> {
+    pub(super) fn waiting_for_escape_output(
+        &self,
+    ) -> impl Iterator<Item = (WithdrawalId, &Withdrawal)> {
         let mut budget = Budget::TASK;
         let ids = self.escape_queue.iter().take_while(move |_| budget.allows(2 * READ));
         ids.filter_map(|((_, id), _)| Some((*id, self.withdrawals.get(id)?)))
@@ -188,8 +193,11 @@ impl Step<'_> {
     }
 
     /// Returns the escrow of every escaping withdrawal to its account on Quay, unless it is already
-    /// in an escape batch.
+    /// in an escape batch. Like a reclaim, that waits out a deep reorg.
     pub(crate) fn give_up_escaping(&mut self) {
+        if self.has_deep_reorg() {
+            return;
+        }
         let send_back = |step: &mut Self, id| {
             let account = step.withdrawals.get(&id).map(|it| it.account);
             if account.is_some_and(|it| step.may_reclaim(it, id, ReclaimForm::OnQuay).is_ok()) {
@@ -213,6 +221,7 @@ impl Step<'_> {
     pub(crate) fn cut_escape_batch(&mut self) {
         if !self.escaping.is_empty()
             && !self.has_rogue_seal()
+            && self.cut_join().is_none()
             && let Some(withdrawals) = self.next_escape_batch()
         {
             self.note_escape_floor();

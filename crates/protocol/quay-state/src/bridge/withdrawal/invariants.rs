@@ -87,7 +87,8 @@ impl State {
         for (key, _) in self.remainders.iter() {
             agrees(self.attempts.contains(key), Row::Batch(key.0))?;
         }
-        for (id, _) in self.mined_parts.iter() {
+        let voiding = self.voiding_since.iter().map(|(id, _)| id);
+        for id in self.mined_parts.iter().map(|(id, _)| id).chain(voiding) {
             present(self.batches.get(id), Row::Batch(*id))?;
         }
         self.attempts.iter().try_for_each(|(&(id, txid), _)| {

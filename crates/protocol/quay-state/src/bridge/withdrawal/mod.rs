@@ -2,7 +2,8 @@
 //!
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
 //! `traffic`, `load`), unless its owner gives up the 2 hours. Its owner may reclaim it once it has
-//! timed out (`reclaims`), either on Quay or out of the vault (`escapes`, `escape_fees`).
+//! timed out (`reclaims`), either on Quay or out of the vault (`escapes`, `escape_fees`,
+//! `escape_joins`).
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
@@ -53,12 +54,13 @@
 //! Kept by the transitions:
 //! - A withdrawal is settled once on any branch of Keelchain, since the attempts that would settle
 //!   it conflict.
-//! - Once a batch has an attempt, a withdrawal leaves it only by a buried spend of one of its
+//! - Once a batch has a payout, a withdrawal leaves it only by a buried spend of one of its
 //!   lane's batons, which rules out all of its payouts. So none is both paid and reclaimed.
 
 mod backlog;
 mod cancels;
 mod escape_fees;
+mod escape_joins;
 mod escapes;
 mod funding_locks;
 mod invariants;

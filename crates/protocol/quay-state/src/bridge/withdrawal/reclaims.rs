@@ -1,8 +1,8 @@
 //! The timeout path. It needs no operator, and none of the user's coins.
 //!
 //! A withdrawal in a batch leaves it only through a buried Void, which conflicts with every payout
-//! of that batch, or once a buried spend earlier in its lane has left no approved payout of it that
-//! could be mined. So it is never both paid and reclaimed.
+//! of that batch, or once no approved payout of it could be mined on top of its lane's buried baton.
+//! So it is never both paid and reclaimed.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +30,9 @@ const BATON_PER_ESCAPE_VOID: u64 = 8;
 const ESCAPE_DOUBLINGS_MAX: usize = 2;
 /// Quay's own attempts start a little above the going rate.
 pub(crate) const FIRST_FEE_PERCENT: u64 = 125;
+/// A Void that is still unmined after this long is priced out, or lacks its seal. Until then even a
+/// batch with no offer waits for it, since only a Void rules out a Payout by the other side of a fork.
+const VOID_WAIT_BLOCKS: u32 = 36;
 /// Bounds the attempts kept for a batch that stays unmined while the going rate moves.
 const OWN_ATTEMPTS_MAX: usize = 256;
 
@@ -45,7 +48,11 @@ impl State {
             return Err(BridgeRefusal::NotYours);
         }
         let is_open = match withdrawal.status {
-            WithdrawalStatus::Queued | WithdrawalStatus::Escaping => true,
+            WithdrawalStatus::Queued | WithdrawalStatus::Escaping => {
+                // A deep reorg may have undone the Void that let it out of a batch.
+                self.check_no_deep_reorg()?;
+                true
+            }
             WithdrawalStatus::Batched(batch) => {
                 self.batches.get(&batch).is_some_and(|batch| !batch.is_from_vault())
             }
@@ -167,10 +174,30 @@ impl Step<'_> {
 
     /// Approves Voids and escape payouts, again each block at a higher fee until one is mined.
     pub(crate) fn approve_own_attempts(&mut self) {
+        self.time_voids();
         let due = self.lanes.iter().filter_map(|(_, lane)| self.own_attempt(lane));
         for (batch, payer) in due.collect::<Vec<_>>() {
             // If this one can't be built, the earlier attempts still stand.
             let _ = self.approve_attempt(batch, payer, None);
+        }
+    }
+
+    /// Notes since when each reclaimed batch has awaited its Void. Once that is overdue, only an
+    /// approved Payout keeps its users waiting.
+    fn time_voids(&mut self) {
+        let reclaimed = self
+            .batches
+            .iter()
+            .filter(|(_, it)| it.is_reclaimed && it.mined.is_none() && !it.withdrawals.is_empty());
+        let tip = self.tip();
+        for (id, lane) in Vec::from_iter(reclaimed.map(|(id, it)| (*id, it.lane))) {
+            match self.voiding_since.get(&id) {
+                None => _ = self.voiding_since.insert(id, tip),
+                Some(since) if tip.since(*since) >= VOID_WAIT_BLOCKS => {
+                    self.empty_unpayable_batches(lane)
+                }
+                Some(_) => {}
+            }
         }
     }
 
@@ -181,8 +208,8 @@ impl Step<'_> {
         batch.withdrawals.iter().for_each(|id| self.leave_batch(*id));
     }
 
-    /// Lets the users out of each reclaimed batch in a lane that no approved Payout can pay any more,
-    /// now that an earlier batch is settled. They need not then wait for each Void ahead of theirs.
+    /// Lets the users out of each reclaimed batch in a lane that no approved Payout can pay any more.
+    /// They need not then wait for each Void ahead of theirs, nor for one that can't be mined.
     /// The empty batch keeps its place, since a Void of it may be sealed or mined.
     pub(super) fn empty_unpayable_batches(&mut self, lane: LaneId) {
         let Some(Lane { baton, mut batches, .. }) = self.lanes.get(&lane).cloned() else { return };

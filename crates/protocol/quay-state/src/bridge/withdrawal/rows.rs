@@ -118,7 +118,7 @@ pub struct Lane {
 }
 
 /// Withdrawals that are paid together. A batch of none asks an operator to refill its lane's baton,
-/// and perhaps to add lanes.
+/// and perhaps to add lanes. In the escape lane it may join escape outputs instead.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Its lane.
@@ -163,9 +163,10 @@ impl Batch {
         self.amount + self.fees
     }
 
-    /// Whether Quay cut it to be paid out of the vault, so that no operator may pay it.
+    /// Whether Quay cut it to be paid out of the vault, or to join escape outputs, so that no
+    /// operator may pay it.
     pub fn is_from_vault(&self) -> bool {
-        self.lane == ESCAPE_LANE && !self.withdrawals.is_empty()
+        self.lane == ESCAPE_LANE && !(self.withdrawals.is_empty() && self.escape_outputs.is_empty())
     }
 
     /// Whether it is an escape batch whose announcement is not yet buried. Its Voids are then
