@@ -46,7 +46,7 @@ enum Merit {
     Inherited,
     /// Like those, but it can only be redeemed. A claim is the normal way.
     Redeemable,
-    /// It is worth its fees but not the credit that it ties up, and no better lot is to be waited for.
+    /// It is worth its fees but not the credit that it ties up, though others like it add up to that.
     Middling,
     /// A small lot that is better than nothing to an operator that is short of coins, or a stuck
     /// lot that is worth little more than its fees.
@@ -94,7 +94,7 @@ impl Bars {
             fees,
             stuck_lot: in_need,
             sound,
-            middling: if has_only_middling(state, worth_fees, sound) { worth_fees } else { sound },
+            middling: if has_middling(state, worth_fees, sound) { worth_fees } else { sound },
             small_coin: (is_short && reach >= worth_fees).then_some(small_coin),
             can_save: !is_short,
         })
@@ -120,16 +120,13 @@ impl Bars {
     }
 }
 
-/// Whether the vault has too few lots of `sound` value for each operator to save up for one, while
-/// its smaller ones of at least `least` add up to that.
-fn has_only_middling(state: &State, least: Amount, sound: Amount) -> bool {
-    let (vault, operators) = (state.vault(), state.sitting_operators().count());
+/// Whether the lots that are worth from `least` to `sound` add up to `sound`.
+fn has_middling(state: &State, least: Amount, sound: Amount) -> bool {
     let mut total = Amount::ZERO;
-    vault.free_worth(sound..=Amount::MAX).take(operators).count() < operators
-        && vault.free_worth(least..=sound).any(|(_, lot)| {
-            total += lot.output.value;
-            total >= sound
-        })
+    state.vault().free_worth(least..=sound).any(|(_, lot)| {
+        total += lot.output.value;
+        total >= sound
+    })
 }
 
 #[derive(Clone, Copy)]
