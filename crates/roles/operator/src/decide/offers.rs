@@ -21,10 +21,13 @@ use super::{
     turn::{DecisionTurn, Outcome, Unfunded},
 };
 
-/// Before splitting a batch, an operator keeps back the fee for a Payout of this size at
-/// `TOP_BID_PERCENT` of the going rate, the top of the fee ladder.
-const PAYOUT_VBYTES_MAX: u64 = 10_000;
+/// Before splitting a batch, an operator keeps back a Payout's fee at this share of the going rate,
+/// the top of the fee ladder.
 const TOP_BID_PERCENT: u64 = 3_600;
+const PAYOUT_VBYTES_MAX: u64 = 10_000;
+/// All of a Payout but its users, with the largest seal, the most coins and the batons of new lanes.
+const BARE_PAYOUT_VBYTES_MAX: u64 = 2_000;
+const USER_VBYTES_MAX: u64 = 43;
 
 /// This operator's best-paying approved Payout that could be mined on this branch.
 pub(super) fn best_offer<'a>(
@@ -127,7 +130,7 @@ fn affordable_part(
     {
         return None;
     }
-    let beyond_ladder = fee_at(minus(fee_rate, top_rate(turn)), PAYOUT_VBYTES_MAX);
+    let beyond_ladder = fee_at(minus(fee_rate, top_rate(turn)), payout_vbytes_max(turn));
     let mut left =
         affordable(turn, open).checked_sub(beyond_ladder.min(turn.policy.payout_fee_max))?;
     let fitting = state.smallest_first(open.batch).into_iter().map_while(|id| {
@@ -244,7 +247,13 @@ pub(super) fn affordable(turn: &DecisionTurn, open: OpenBatch) -> Amount {
 
 /// What a Payout may come to need beyond its batch's amount.
 pub(super) fn overhead(turn: &DecisionTurn, batch: &Batch) -> Amount {
-    fee_at(top_rate(turn), PAYOUT_VBYTES_MAX) + turn.observation.state.refill_max(batch)
+    fee_at(top_rate(turn), payout_vbytes_max(turn)) + turn.observation.state.refill_max(batch)
+}
+
+/// The size of a Payout of every withdrawal that Quay has, or of a full one. A split may draw on any.
+fn payout_vbytes_max(turn: &DecisionTurn) -> u64 {
+    let users = turn.observation.state.withdrawals.len() as u64;
+    PAYOUT_VBYTES_MAX.min(BARE_PAYOUT_VBYTES_MAX + USER_VBYTES_MAX * users)
 }
 
 fn top_rate(turn: &DecisionTurn) -> FeeRate {

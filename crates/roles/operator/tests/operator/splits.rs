@@ -166,6 +166,11 @@ fn an_operator_that_is_down_to_its_last_coin_pays_a_withdrawal_of_less() {
 }
 
 #[test]
+fn and_one_that_leaves_too_little_for_a_full_batchs_fee() {
+    assert_its_last_coin_pays(coins(93) / 100);
+}
+
+#[test]
 #[should_panic(expected = "it holds enough, but has not paid")] // Known issue N878.
 fn and_one_that_needs_its_last_coin_for_fees() {
     assert_its_last_coin_pays(coins(96) / 100);
