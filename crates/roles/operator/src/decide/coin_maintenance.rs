@@ -131,7 +131,7 @@ impl CoinMaintenance {
     }
 
     fn unmined(&self, turn: &DecisionTurn) -> impl Iterator<Item = &Payment> {
-        self.under_way.iter().map(|it| &it.payment).filter(|it| turn.wallet.has(&it.funding))
+        self.under_way.iter().map(|it| &it.payment).filter(|it| turn.funds.has(&it.funding))
     }
 
     pub(super) fn run(&mut self, turn: &mut DecisionTurn) -> Outcome {

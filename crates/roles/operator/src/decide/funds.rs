@@ -17,7 +17,10 @@ use quay_state::{
 use tx_graph::{Coin, OperatorId};
 
 use super::{
-    Mempool, Observation, Spending, Wallet, merge_terms::Terms, observation::exposed_stakes,
+    Mempool, Observation, Spending, Wallet,
+    merge_terms::Terms,
+    observation::exposed_stakes,
+    unseen::{self, Unseen},
 };
 
 /// What one more of the wallet's coins adds to a transaction.
@@ -71,6 +74,9 @@ pub(super) struct Funds<'a> {
     wallet: &'a Wallet,
     mempool: &'a Mempool,
     taken: BTreeSet<OutPoint>,
+    /// Change that the wallet doesn't show yet. The operator's node can't take a spend of it, so it
+    /// pays for nothing that has a deadline, but Payouts.
+    unseen: Vec<Coin>,
 }
 
 impl<'a> Funds<'a> {
@@ -79,7 +85,10 @@ impl<'a> Funds<'a> {
         observation: &'a Observation<'a>,
         (wallet, mempool): (&'a Wallet, &'a Mempool),
     ) -> Self {
-        let mut funds = Self { operator, observation, wallet, mempool, taken: BTreeSet::new() };
+        let (Unseen { spent, change }, taken) =
+            (Unseen::of(operator, observation), BTreeSet::new());
+        let mut funds = Self { operator, observation, wallet, mempool, taken, unseen: change };
+        funds.take(&spent);
         observation.pending.iter().for_each(|action| funds.take(funding_of(action)));
         for (_, receipt) in observation.state.receipts_of(operator) {
             if let Some(Hold::Reserved(lot)) = receipt.hold
@@ -109,11 +118,15 @@ impl<'a> Funds<'a> {
         self.for_fees(&[]).filter(move |coin| coin.value != reserve)
     }
 
-    /// The idle coins, and the float that lost a race. That stays locked until the winner is buried,
-    /// but may fund another Payout at once.
+    /// The idle coins, unseen change, and the float that lost a race. That stays locked until the
+    /// winner is buried, but may fund another Payout at once.
     pub(super) fn uncommitted(&self) -> impl Iterator<Item = Coin> {
         let locks = &self.observation.state.funding_locks;
-        self.idle().chain(self.to_cut().filter(|it| locks.contains(&(self.operator, it.outpoint))))
+        self.idle().chain(
+            self.to_cut().filter(|it| {
+                locks.contains(&(self.operator, it.outpoint)) || self.unseen.contains(it)
+            }),
+        )
     }
 
     /// Idle coins of any kind, with the bump reserve. It also includes `replaced`, the inputs of a
@@ -161,16 +174,15 @@ impl<'a> Funds<'a> {
     pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 4] {
         let state = self.observation.state;
         let mut sets = [const { Vec::new() }; 4];
-        let float =
-            self.untaken().filter(|coin| is_float(state.params(), coin) && !self.is_aside(coin));
-        for coin in float.filter(|coin| self.is_clear_for(state, coin, batch)) {
+        for coin in self.float().filter(|coin| self.is_clear_for(state, coin, batch)) {
             let first_set = match state.funding_locks.get(&(self.operator, coin.outpoint)) {
                 Some(funding_lock) if funding_lock.batch == batch => 0,
                 None if self.is_buried(&coin) => 1,
                 None => 2,
                 Some(funding_lock)
                     if state.may_fund(self.operator, coin.outpoint, batch)
-                        && self.observation.view.spender(&funding_lock.baton).is_some() =>
+                        && (self.observation.view.spender(&funding_lock.baton).is_some()
+                            || unseen::is_spent(self.observation, &funding_lock.baton)) =>
                 {
                     3
                 }
@@ -185,11 +197,8 @@ impl<'a> Funds<'a> {
     /// race that is over. A cheat that outbids every Payout could otherwise keep a whole wallet
     /// locked.
     pub(super) fn to_cut(&self) -> impl Iterator<Item = Coin> {
-        let state = self.observation.state;
-        self.untaken().filter(move |coin| {
-            is_float(state.params(), coin)
-                && self.mempool.spendings.get(&coin.outpoint) == Some(&Spending::Unspent)
-                && !self.is_aside(coin)
+        self.float().filter(|coin| {
+            self.mempool.spendings.get(&coin.outpoint) == Some(&Spending::Unspent)
                 && !self.is_bound(coin)
         })
     }
@@ -216,6 +225,18 @@ impl<'a> Funds<'a> {
     /// that spends it.
     pub(super) fn is_aside(&self, coin: &Coin) -> bool {
         self.observation.state.coins_aside_by(self.operator).contains(&coin.outpoint)
+    }
+
+    /// Whether all of `coins` are in the wallet, or will be once its node has caught up.
+    pub(super) fn has(&self, coins: &[Coin]) -> bool {
+        coins.iter().all(|coin| self.wallet.has(&[*coin]) || self.unseen.contains(coin))
+    }
+
+    /// The float that is neither taken nor set aside.
+    fn float(&self) -> impl Iterator<Item = Coin> {
+        let unseen = self.unseen.iter().copied().filter(|it| !self.taken.contains(&it.outpoint));
+        let params = self.observation.state.params();
+        self.untaken().chain(unseen).filter(|coin| is_float(params, coin) && !self.is_aside(coin))
     }
 
     fn untaken(&self) -> impl Iterator<Item = Coin> {

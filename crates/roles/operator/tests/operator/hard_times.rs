@@ -110,7 +110,7 @@ fn new_coins_go_to_a_withdrawal_that_is_in_time_before_late_ones_and_those_with_
 
 #[test]
 fn credit_is_repaid_from_lots_that_are_each_a_tenth_of_it() {
-    for large_lots in [0, 1] {
+    for large_lots in [0, 1, 4] {
         let lots = [vec![coins(20); 14], vec![coins(500); large_lots]].concat();
         let mut crew = lone(lots, 12, coins(5_000));
         crew.batch(coins(200));
@@ -143,5 +143,38 @@ fn a_trickle_of_young_batches_does_not_keep_one_coin_from_splitting_an_old_one()
             is_paid(&crew, id),
             "younger ones took its coin, after {missed_blocks} blocks away"
         );
+    }
+}
+
+#[test]
+fn behind_a_node_that_lags_a_trickle_does_not_starve_a_withdrawal_of_most_of_the_wallet() {
+    for lag_blocks in [1, 2] {
+        let mut crew = with_wallet(coins(40));
+        top_up(&mut crew, &[coins(40); 5]);
+        crew.world.mine(2);
+        crew.lag_blocks = lag_blocks;
+        let amounts = (0..24).map(|block| if block == 12 { coins(230) } else { coins(1) / 10 });
+        let ids = Vec::from_iter(amounts.flat_map(|it| {
+            crew.run(1);
+            [it, coins(1) / 10].map(|amount| crew.world.withdraw(amount))
+        }));
+        crew.run(24);
+        let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
+        assert!(waits.iter().all(|it| *it <= 6), "{waits:?} behind by {lag_blocks}");
+    }
+}
+
+/// Quay leaves the other 6 blocks for a reorg.
+#[test]
+fn one_coin_behind_a_node_that_lags_pays_within_six_blocks() {
+    for lag_blocks in [1, 2] {
+        let mut crew = with_wallet(coins(200));
+        crew.world.mine(2);
+        crew.lag_blocks = lag_blocks;
+        let ids = Vec::from_iter((0..24).map(|_| crew.batch(coins(1))));
+        crew.run(24);
+        let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
+        assert!(waits.iter().all(|it| *it <= 6), "{waits:?} behind by {lag_blocks}");
+        crew.assert_in_good_standing();
     }
 }
