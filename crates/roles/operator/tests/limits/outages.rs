@@ -165,3 +165,18 @@ fn a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again
     assert_eq!((idle.are_operators_paying(), idle.last_mined().payout), (None, None));
     assert!(idle.delays().unpaid_blocks >= 17, "a quote gives the wait as a fact");
 }
+
+#[test]
+#[should_panic(expected = "Quay took 400 coins, and 200 were paid")] // Known issue K15.
+fn quay_takes_no_more_than_the_operators_have_the_coins_for() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(300));
+    crew.keep_only(|id| id == 0);
+    crew.batch(coins(200));
+    crew.run(3);
+    let (script, amount) = (crew.world.user_script(), coins(200));
+    let answer =
+        crew.world.ask(By::User, BridgeAction::Withdraw { script, amount, fee_max: amount });
+    crew.run(12);
+    let (taken, paid) = (if answer.is_ok() { 400.0 } else { 200.0 }, crew.paid().to_btc());
+    assert!(paid >= taken, "Quay took {taken} coins, and {paid} were paid");
+}

@@ -413,3 +413,16 @@ fn a_flood_that_is_spread_over_the_doors_counts_as_a_whole() {
     }
     assert_eq!(door.taken[&Withdrawals], 12 * 30);
 }
+
+/// Blocks could carry 4,000 a second, and 600 come. A leader makes no block for 5 s in each 20.
+#[test]
+#[should_panic(expected = "withdrawals were turned away")] // Known issue U23.
+fn a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare() {
+    let mut door = Door::for_everyone(1_000);
+    for view in 0..240 {
+        door.offer(Withdrawals, 150);
+        if view % 80 < 60 { _ = door.confirm(BLOCK_GAP) } else { door.skip() }
+    }
+    let count: usize = door.turned_away.values().sum();
+    assert!(count == 0, "{count} withdrawals were turned away");
+}
