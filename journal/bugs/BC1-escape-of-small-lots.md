@@ -1,7 +1,7 @@
 # BC1: A withdrawal from the vault that needs over eight escape outputs is never paid
 
-Status: open
-Tests: `more_than_eight_small_lots_pay_one_withdrawal` (expected to fail), `control_eight_small_lots_pay_one_withdrawal`
+Status: fixed
+Tests: `so_do_ninety_through_reorgs_while_smaller_withdrawals_are_paid_beside_it`, `more_than_eight_small_lots_pay_one_withdrawal`, `control_eight_small_lots_pay_one_withdrawal`
 
 It is also known as U37.
 
@@ -13,6 +13,13 @@ In an independent test, every operator was gone and the vault held twelve lots o
 
 An escape payout spends at most eight outputs, to stay within v3's size, and pays whole withdrawals only. Its owner can take it back on Quay and ask again in smaller parts.
 
-## Not reached
+## Fix
 
-No fix was built. Paying in parts must split a withdrawal that clients, the archive and the audit know by one number and one ending. Merging the outputs first needs an announced payout that pays nobody, which looks the smaller change.
+While a waiting withdrawal is worth more than the eight largest free escape outputs, and there are more, Quay joins those eight. A join is an escape batch of no withdrawals, so it has the fee rises, the Void and the handling of reorgs that any other has.
+It pays nobody, and so needs no announcement. The two tests that need a join were seen to fail first.
+
+Paying in parts was not built. It would split a withdrawal that clients, the archive and the audit know by one number and one ending.
+
+## Cost
+
+About 6 blocks for each round of joins. The escape lane's baton pays for them, down to a quarter of a full one, and the large withdrawal's fee refills it. At fees that it can't pay, the withdrawal waits, or its owner takes the coins on Quay.

@@ -16,3 +16,5 @@ Its float was one UTXO, whose change it saw three blocks later. It cut pieces on
 Ages go by Quay's tip. An operator that lags cuts a large coin into as many as seven even pieces as soon as a neglected batch lacks one. That payment holds the coin for three blocks, once.
 
 The test was seen to fail first. On real processes the first case has a slowest wait of 9 blocks, which leaves no room for a reorg of 5 at that moment.
+
+The cut has since given way to [TF4's fix](TF4-one-coin-and-one-blocks-lag.md).

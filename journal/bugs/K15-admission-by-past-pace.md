@@ -1,7 +1,7 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
 Status: open
-Tests: none for what is left. For the rest, `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
+Tests: `quay_takes_no_more_than_the_operators_have_the_coins_for` (expected to fail), `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
 
 ## How it showed
 
@@ -42,4 +42,4 @@ As that review proposed: the least limit always applies, and [a request with no 
 
 ## What is left open
 
-Quay admits withdrawals by past pace, so those that it accepts as operators run out of coins time out. That was not reached: no fix has been tried.
+Quay admits withdrawals by past pace, so those that it accepts as operators run out of coins time out. No fix has been built. Quay could count operators' proven coins, but a cheat's count like anyone's and can leave in the next block, so it would help only while all are honest.

@@ -1,7 +1,7 @@
 # LD5: One withdrawal that no operator can afford has Quay refuse all others
 
-Status: open
-Tests: none for what is left. For the rest, `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
+Status: fixed
+Tests: `that_room_stays_when_a_block_comes_between_a_split_and_its_offer`, `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
 
 ## How it showed
 
@@ -31,6 +31,11 @@ So the room is written in that row, as what its last batch has to spare.
 
 One withdrawal of 45 was still refused, where 42 had been. The room falls when batches are 3 blocks old, but the first fix passed them only at 4. The tests waited 4, and so missed that block. Both now go by one rule, and the tests wait 3.
 
-## What is left open
+## The rest of it
 
-The first case still fails. It refused 42 small withdrawals of 45 before the fix, and 1 after its first form. A second change was meant to close that block's gap, and the one run with it, on two shared cores, refused 8. That was not traced, so the second change may have made it worse.
+The first case still refused 8 in one run. Two more runs, which printed each block, refused single withdrawals in the middle of a steady stream, while the ones before them were being paid in 2 blocks. So the gap in the third block had been a wrong guess.
+
+An operator that can afford no late batch splits one to get at the queue, and a split's batch is backdated by 3 blocks. If a Keelchain block came between the split and its offer, Quay found 0.01 coin that was 4 blocks old with no offer, and shrank the room to half of that.
+An operator looks for a split whenever its own node has a new block, which is just before Quay has. A batch that was split off for an operator now has its 3 blocks from the split. The first test plays that order, and was seen to fail.
+
+A cheat that splits in every block can thus keep the room for small withdrawals open while nobody pays, until such batches fill the backlog.

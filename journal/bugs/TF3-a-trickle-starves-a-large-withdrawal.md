@@ -1,8 +1,18 @@
 # TF3: A trickle starves a large withdrawal
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `behind_a_node_that_lags_a_trickle_does_not_starve_a_withdrawal_of_most_of_the_wallet`
 
-A lone operator whose Keelchain node lags never pays a withdrawal of most of its coins, while small ones keep coming.
+## How it showed
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+In an independent test, a lone operator whose Keelchain node lagged never paid a withdrawal of most of its coins, while small ones kept coming.
+
+## Cause
+
+Some of its coins were always in Payouts whose change its node had yet to show, so the wallet was never whole. Whatever came back went to the next small withdrawal.
+
+## Fix
+
+[TF4's](TF4-one-coin-and-one-blocks-lag.md). All of the coins are back as soon as Quay has the block, and the oldest batch has first pick. Holding coins back for the large one was not built: it would delay every small one by the lag, twice.
+
+The test failed first, but by waits of up to 7 blocks where it allows 6, and not by an endless one. The script of the first case was not kept.

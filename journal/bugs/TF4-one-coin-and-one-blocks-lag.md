@@ -1,8 +1,23 @@
 # TF4: One coin and one blocks lag
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `one_coin_behind_a_node_that_lags_pays_within_six_blocks`
 
-An operator with one UTXO, whose node lags by a block, can take 11 blocks to pay, and more if a reorg comes.
+## How it showed
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+In an independent test, an operator with one UTXO, whose node lagged by a block, took 11 blocks to pay, and more with a reorg.
+
+## Cause
+
+It used a Payout's change only once its own node showed that, so its coin paid in every other block. [BC10's](BC10-one-coin-behind-a-lagging-node.md) cure cut the coin once a queue had built up, which held it for as long again.
+
+## Fix
+
+Quay's state already says which Payouts are mined. The operator now funds the next Payout from their change, and enters no race that Quay knows to be over (`decide/unseen.rs`). The even cut is deleted.
+That trusts Quay with nothing new: sequencers check the funding on their own nodes, and change that doesn't exist pays nobody. Such change funds no Release or bump, since only the operator's own node would carry those.
+
+The test was seen to fail first, with a wait of 7.
+
+## Cost
+
+The operator's own node may refuse such a Payout, which then depends on the sequencers to send it.

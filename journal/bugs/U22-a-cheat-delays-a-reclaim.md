@@ -1,8 +1,11 @@
 # U22: A cheat delays a reclaim
 
 Status: open
-Tests: none
+Tests: `a_reclaim_ends_though_a_cheat_offers_and_bribes_against_every_void` (expected to fail)
 
 A cheat that offers on each baton of a lane, and bribes against its Voids, delays a reclaim for as long as it pays.
 
-A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+A review of the project's own documents and journal found it admitted there.
+
+No fix has been built, and we know of none. The cheat may hold a sealed Payout, and nothing that is signed for Keelchain expires. To return the escrow before a conflict is buried would let that Payout pay the user as well.
+The user can outbid the bribe with `reclaim --fee-rate`, as in [K11](K11-void-outbid.md).
