@@ -16,7 +16,7 @@ An escape payout spends at most eight outputs, to stay within v3's size, and pay
 ## Fix
 
 While a waiting withdrawal is worth more than the eight largest free escape outputs, and there are more, Quay joins those eight. A join is an escape batch of no withdrawals, so it has the fee rises, the Void and the handling of reorgs that any other has.
-It pays nobody, and so needs no announcement. The two tests that need a join were seen to fail first.
+It pays nobody, and so needs no announcement. The two tests that need a join were seen to fail first. The first case is now paid 64 blocks after its reclaim.
 
 Paying in parts was not built. It would split a withdrawal that clients, the archive and the audit know by one number and one ending.
 

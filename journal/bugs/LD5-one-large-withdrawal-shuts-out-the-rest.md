@@ -36,6 +36,6 @@ One withdrawal of 45 was still refused, where 42 had been. The room falls when b
 The first case still refused 8 in one run. Two more runs, which printed each block, refused single withdrawals in the middle of a steady stream, while the ones before them were being paid in 2 blocks. So the gap in the third block had been a wrong guess.
 
 An operator that can afford no late batch splits one to get at the queue, and a split's batch is backdated by 3 blocks. If a Keelchain block came between the split and its offer, Quay found 0.01 coin that was 4 blocks old with no offer, and shrank the room to half of that.
-An operator looks for a split whenever its own node has a new block, which is just before Quay has. A batch that was split off for an operator now has its 3 blocks from the split. The first test plays that order, and was seen to fail.
+An operator looks for a split whenever its own node has a new block, which is just before Quay has. A batch that was split off for an operator now has its 3 blocks from the split. The first test plays that order, and was seen to fail. The first case now refuses none of 45.
 
 A cheat that splits in every block can thus keep the room for small withdrawals open while nobody pays, until such batches fill the backlog.
