@@ -15,4 +15,4 @@ Some of its coins were always in Payouts whose change its node had yet to show, 
 
 [TF4's](TF4-one-coin-and-one-blocks-lag.md). All of the coins are back as soon as Quay has the block, and the oldest batch has first pick. Holding coins back for the large one was not built: it would delay every small one by the lag, twice.
 
-The test failed first, but by waits of up to 7 blocks where it allows 6, and not by an endless one. The script of the first case was not kept. In a new one on real processes, an operator with 200 coins and two blocks' lag pays 185 amid 59 small withdrawals, all within 3 blocks.
+The test failed first, but by waits of up to 7 blocks where it allows 6, and not by an endless one. The script of the first case was not kept. In a new one on real processes, an operator with 200 coins and two blocks' lag pays 185 amid 59 small withdrawals, all within 3 blocks. Before the fix the 185 took 22, and was paid only once the others had stopped.
