@@ -10,11 +10,24 @@ use crate::{Cheat, stage::SimulationStage};
 impl SimulationStage {
     /// One try at a call. The callee may have acted even if no answer comes.
     pub(crate) fn call(&mut self, caller: Member, callee: Member, call: &Call) -> Option<Answer> {
+        self.reply(caller, callee, call)?.ok()
+    }
+
+    /// The same, with the callee's reason if it refuses.
+    pub(crate) fn reply(
+        &mut self,
+        caller: Member,
+        callee: Member,
+        call: &Call,
+    ) -> Option<Result<Answer, Refusal>> {
         let is_local = caller == callee;
         if !(is_local || (self.reaches_quay(caller) && self.reaches_quay(callee))) {
             return None;
         }
-        let answer = self.answer(caller, callee, call).ok()?;
+        let answer = match self.answer(caller, callee, call) {
+            Ok(answer) => answer,
+            refused => return Some(refused),
+        };
         if self.node(callee).is_honest() {
             self.signed.note_answer(
                 &self.state_of(callee),
@@ -23,7 +36,9 @@ impl SimulationStage {
                 &answer,
             );
         }
-        spoil(self, (callee, call), answer).filter(|_| is_local || self.reaches_quay(callee))
+        spoil(self, (callee, call), answer)
+            .filter(|_| is_local || self.reaches_quay(callee))
+            .map(Ok)
     }
 
     /// What [`cosigner::SignerService`] does around its [`cosigner::Cosigner`].
@@ -37,7 +52,11 @@ impl SimulationStage {
         }
         if let Call::Seal(approval) = call {
             for coin in checks::funding(&state, *approval) {
-                let found = self.keel.chain().coin(&coin.outpoint).map(|(output, _)| output.value);
+                let found = self
+                    .keel_of(callee)
+                    .chain()
+                    .coin(&coin.outpoint)
+                    .map(|(output, _)| output.value);
                 if found != Some(coin.value) || !self.reaches_keelchain(callee) {
                     return Err(Refusal::FundingUnconfirmed(coin.outpoint));
                 }

@@ -1,6 +1,6 @@
 //! Keelchain, the transactions on their way to it, and what nodes ask of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{Amount, Block, FeeRate, OutPoint, SignedAmount, Transaction, Txid};
 use crew::probe;
@@ -13,6 +13,8 @@ use params::{KeelHeight, Params};
 use quay_state::bridge::KeelBlockId;
 use tx_graph::{ClaimTag, OperatorId};
 
+use crate::Seat;
+
 /// A block that no reorg of the simulation removes. It is not read from the bridge's settings.
 pub(crate) const BURIED_DEPTH: u32 = 6;
 /// What the deepest reorg costs. Every deadline leaves room for that.
@@ -21,11 +23,20 @@ const LOST_BLOCKS_BORNE: u32 = BURIED_DEPTH;
 const BELIEVED_AT_ONCE: FeeRate = FeeRate::from_sat_per_vb_u32(200);
 
 /// What one call sends.
+#[derive(Clone)]
 pub(crate) enum Parcel {
     /// Each in turn.
     Each(Vec<Transaction>),
     /// A parent and its child, as one.
     Package(Vec<Transaction>),
+}
+
+/// What members' own nodes have, where that is not Keelchain's best chain.
+#[derive(Default)]
+pub(crate) struct OwnNodes {
+    /// Keelchain as it was just before each of its last blocks, newest first.
+    pub(crate) past: VecDeque<Ledger>,
+    pub(crate) copies: BTreeMap<Seat, Keel>,
 }
 
 pub(crate) struct Keel {
@@ -114,12 +125,11 @@ impl Keel {
 
     pub(crate) fn is_mempool_tight(&self) -> bool {
         let normal = keelchain::Rules::default().normal_units_per_vbyte;
-        self.ledger.mempool().floor_units_per_vbyte() > normal.into()
+        self.ledger.mempool().floor_units_per_vbyte() > u64::from(normal)
     }
 
-    /// The answer to an operator's questions.
-    pub(crate) fn mempool(&mut self, operator: OperatorId, questions: &[OutPoint]) -> Mempool {
-        let answer = probe::mempool(&self.ledger, questions);
+    /// Notes the answer to an operator's questions.
+    pub(crate) fn note_answer(&mut self, operator: OperatorId, answer: &Mempool) {
         let highest = self.quoted.entry(self.tip()).or_insert(answer.fee_rate);
         *highest = answer.fee_rate.max(*highest);
         let believed = answer.fee_rate.min(BELIEVED_AT_ONCE);
@@ -128,7 +138,6 @@ impl Keel {
                 self.note_try(operator, *outpoint);
             }
         }
-        answer
     }
 
     pub(crate) fn note_try(&mut self, operator: OperatorId, outpoint: OutPoint) {

@@ -24,6 +24,7 @@ mod keel;
 mod network;
 mod node;
 mod ordering;
+mod own_nodes;
 mod pace;
 mod quay;
 mod requests;

@@ -34,6 +34,12 @@ struct Arguments {
     /// Adds two lenders, and has every depositor ask for an advance.
     #[arg(long)]
     lending: bool,
+    /// Has members' own Keelchain nodes lag, fork or lack a fee estimate, and their requests expire.
+    #[arg(long)]
+    faulty_nodes: bool,
+    /// Adds a Sweep of one large deposit and many small ones, which a lasting jump in fees outbids.
+    #[arg(long)]
+    stuck_pool: bool,
     /// Prints each seed's last Keelchain block and a hash of all its Quay blocks. A change that
     /// only moves or renames code must leave these lines as they were.
     #[arg(long)]
@@ -50,6 +56,8 @@ fn main() -> anyhow::Result<ExitCode> {
         production,
         hard_times,
         lending,
+        faulty_nodes,
+        stuck_pool,
         fingerprints,
     } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
@@ -66,6 +74,8 @@ fn main() -> anyhow::Result<ExitCode> {
             _ => Scenario::draw(seed),
         };
         let scenario = if lending { scenario.with_lenders() } else { scenario };
+        let scenario = if faulty_nodes { scenario.with_faulty_nodes() } else { scenario };
+        let scenario = if stuck_pool { scenario.with_a_stuck_pool() } else { scenario };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         let report = verdict.ok()?;

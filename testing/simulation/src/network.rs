@@ -1,6 +1,7 @@
 //! Which messages get through, and those from nodes to the ledgers. Any of them may be lost or late.
 
 use quay_state::bridge::{BridgeAction, Member};
+use quay_state::{Expiry, USUAL_LIFETIME};
 use tx_graph::{DepositTerms, OperatorId, RosterId, output::DepositOutput};
 
 use crate::{
@@ -48,7 +49,11 @@ impl SimulationStage {
         if self.node(seat).is_honest() {
             self.pace.stir(self.tick);
         }
-        Some(self.quay.post(arrival, self.account(seat), action))
+        let expiry = match self.own_nodes {
+            Some(_) => Expiry::after(self.now_ms(), USUAL_LIFETIME),
+            None => Expiry::LATEST,
+        };
+        Some(self.quay.post_expiring((arrival, expiry), self.account(seat), action.into()))
     }
 
     /// Derived from the operator's own key and account, so a migration fee to any other address is
@@ -67,6 +72,11 @@ impl SimulationStage {
     pub(crate) fn send(&mut self, seat: impl Into<Seat>, parcel: Parcel) -> bool {
         let seat = seat.into();
         let arrival = self.reaches_keelchain(seat).then(|| self.arrival_tick(seat));
-        arrival.map(|arrival| self.keel.post(arrival, parcel)).is_some()
+        if let Some(arrival) = arrival
+            && let Some(parcel) = self.relayed(seat, parcel)
+        {
+            self.keel.post(arrival, parcel);
+        }
+        arrival.is_some()
     }
 }

@@ -57,7 +57,7 @@ impl Node {
     }
 
     pub(crate) fn is_troubled(&self) -> bool {
-        !self.troubles.is_empty()
+        self.troubles.keys().any(|it| !matches!(it, Trouble::Lagging(_) | Trouble::NoEstimate))
     }
 
     pub(crate) fn is_running(&self) -> bool {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use bitcoin::Amount;
 use quay_state::{
-    AccountId, Action, Body, Digest, Event, Execution, Nonce, Outcome, QuayHeight, Request,
+    AccountId, Action, Body, Digest, Event, Execution, Expiry, Nonce, Outcome, QuayHeight, Request,
     SequencerIndex, Signature, Slot, State,
     bridge::{BridgeAction, Facts, SeatAction},
     codec,
@@ -55,13 +55,22 @@ impl Quay {
         self.log[self.height()].state.clone()
     }
 
+    /// A request that never expires can land at any later time.
     pub(crate) fn post(
         &mut self,
         arrival_tick: u32,
         account: AccountId,
         action: impl Into<Action>,
     ) -> RequestNumber {
-        let action = action.into();
+        self.post_expiring((arrival_tick, Expiry::LATEST), account, action.into())
+    }
+
+    pub(crate) fn post_expiring(
+        &mut self,
+        (arrival_tick, expiry_s): (u32, Expiry),
+        account: AccountId,
+        action: Action,
+    ) -> RequestNumber {
         let usual = self.state().rules().fee;
         let fee = match &action {
             Action::Bridge(
@@ -74,17 +83,8 @@ impl Quay {
         };
         let nonce = self.nonces.entry(account).or_default();
         (*nonce, self.posted) = (*nonce + 1, self.posted + 1);
-        // A request that expires is one that is lost, which the network plays. One that never does
-        // can also land at any later time, which is harder on the bridge.
         let (nonce, signature) = (Nonce(*nonce), Signature([0; 64]).into());
-        let request = Request {
-            account,
-            nonce,
-            expiry_s: quay_state::Expiry::LATEST,
-            fee,
-            action,
-            signature,
-        };
+        let request = Request { account, nonce, expiry_s, fee, action, signature };
         self.pool.insert((arrival_tick, RequestNumber(self.posted)), request);
         RequestNumber(self.posted)
     }

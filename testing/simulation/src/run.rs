@@ -132,6 +132,7 @@ impl<'a> Run<'a> {
         stage.tick += 1;
         if stage.tick.is_multiple_of(scenario.ticks_per_block) {
             self.operators.iter_mut().for_each(|operator| operator.before_block(stage));
+            stage.move_own_nodes();
             stage.keel.mine(tick, stage.now_ms());
             self.operators.iter_mut().for_each(|operator| operator.after_block(stage));
             stage.coverage.reach("keelchain: block");

@@ -12,8 +12,14 @@ use testkit::{Cast, founding::START_MS};
 use tx_graph::{Context, OperatorId};
 
 use crate::{
-    Coverage, Disk, Scenario, Seat, Trouble, founding::account, keel::Keel, node::Node,
-    pace::TickPace, quay::Quay, scenario::TICK_MS, signed::Signed,
+    Coverage, Disk, Scenario, Seat, Trouble,
+    founding::account,
+    keel::{Keel, OwnNodes},
+    node::Node,
+    pace::TickPace,
+    quay::Quay,
+    scenario::TICK_MS,
+    signed::Signed,
 };
 
 /// A replica that is far behind passes through old states, and the node's roles see them.
@@ -29,6 +35,7 @@ pub(crate) struct SimulationStage {
     pub(crate) payout_fee_max: Amount,
     pub(crate) cast: Rc<Cast>,
     pub(crate) keel: Keel,
+    pub(crate) own_nodes: Option<OwnNodes>,
     pub(crate) quay: Quay,
     pub(crate) nodes: BTreeMap<Seat, Node>,
     /// The addresses that operators have opened for their migration fees.
@@ -58,6 +65,7 @@ impl SimulationStage {
             successors: BTreeMap::new(),
             signed: Signed::default(),
             coverage: Coverage::default(),
+            own_nodes: scenario.has_own_nodes.then(OwnNodes::default),
             keel,
             quay,
         }
@@ -165,7 +173,7 @@ impl SimulationStage {
         if self.reaches_keelchain(seat) {
             let is_lossy = self.node(seat).has(Trouble::Lossy);
             let events = if is_lossy { self.dice.usize(1..8) } else { usize::MAX };
-            self.node(seat).follow(&self.keel, &self.state_of(seat), events);
+            self.node(seat).follow(self.keel_of(seat), &self.state_of(seat), events);
         }
     }
 

@@ -65,14 +65,14 @@ impl Books {
 
     fn waiting_exiting_operator(&self, stage: &SimulationStage) -> Option<String> {
         let state = stage.quay.state();
-        // Only an operator that cheats, or is too poor to buy stake outputs, can keep a lot from being
-        // migrated.
-        let must_migrate = self.is_liquid && stage.operators().all(|id| stage.is_honest(id));
+        // An operator that is too poor to buy stake outputs can keep a lot from being migrated.
         let (id, _) = state.operators.iter().find(|(id, it)| {
-            must_migrate
+            self.is_liquid
+                && stage.is_honest(**id)
                 && it.operator_status == OperatorStatus::Leaving
                 && !awaits_withdrawals(&state, **id)
                 && !awaits_unsweeps(stage, **id)
+                && !awaits_a_cheat(stage, **id)
         })?;
         Some(format!("operator {id} waits for {:?}", state.exit_blockers_of(*id)))
     }
@@ -138,6 +138,17 @@ fn unspent_credit(stage: &SimulationStage) -> Option<String> {
         })?;
         Some(format!("operator {id} has a credit of {credit}, and has not claimed lot {lot}"))
     })
+}
+
+/// Whether a cheat may hold an exiting operator. With the veto on, any cheat can refuse a migration.
+/// Otherwise only its unfinished claims can, for a week, which is longer than a run.
+fn awaits_a_cheat(stage: &SimulationStage, exiting_operator: OperatorId) -> bool {
+    let state = stage.quay.state();
+    let mut claimants = state.lots_tying(exiting_operator).filter_map(|lot| lot.status.operator());
+    match state.params().veto_is_on() {
+        true => stage.operators().any(|id| !stage.is_honest(id)),
+        false => claimants.any(|id| !stage.is_honest(id)),
+    }
 }
 
 /// Whether all that holds an exiting operator is the lots of Sweeps that a reorg left without a

@@ -122,7 +122,7 @@ impl OperatorRole {
         let old_spends = self.fact_checker.questions(&stage.node(self.me).feed.view());
         if !old_spends.is_empty() && stage.reaches_keelchain(self.me) {
             let view = stage.node(self.me).feed.view();
-            probe::answer(&stage.keel.ledger, &view, &mut self.fact_checker);
+            probe::answer(&stage.keel_of(self.me).ledger, &view, &mut self.fact_checker);
         }
         let (node, state) = (stage.node(self.me), stage.state_of(self.me));
         let Some(heard) = self.heard else {
@@ -144,7 +144,11 @@ impl OperatorRole {
             .for_each(|facts| self.fact_checker.hear(facts));
         self.heard = Some(node.height);
         if !node.has(Trouble::OffKeelchain) {
-            probe::answer(&stage.keel.ledger, &node.feed.view(), &mut self.fact_checker);
+            probe::answer(
+                &stage.keel_of(self.me).ledger,
+                &node.feed.view(),
+                &mut self.fact_checker,
+            );
         }
         self.fact_checker.check(&node.feed.view(), &state);
     }
@@ -154,9 +158,10 @@ impl OperatorRole {
         let needs_scan = wallet.follow(&stage.node(self.me).feed.view());
         if needs_scan
             && stage.reaches_keelchain(self.me)
-            && let Some(tip) = stage.keel.block_id(stage.keel.tip())
+            && let own = stage.keel_of(self.me)
+            && let Some(tip) = own.block_id(own.tip())
         {
-            wallet.restore(tip, &probe::scan(&stage.keel.ledger, wallet));
+            wallet.restore(tip, &probe::scan(&own.ledger, wallet));
         }
     }
 
@@ -187,7 +192,7 @@ impl OperatorRole {
         let questions =
             self.operator.questions(&observation).filter(|_| stage.reaches_keelchain(self.me));
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
-        let mempool = questions.map(|it| stage.keel.mempool(self.operator.keys().id, &it));
+        let mempool = questions.map(|it| stage.mempool_of(self.operator.keys().id, &it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
         duties
     }

@@ -13,6 +13,7 @@ use quay_state::{
     SequencerIndex, State,
     bridge::{Approval, BridgeAction, KeelBlockId, Member, SweepPlanId},
 };
+use sequencer::bridge::lateness::LagGrace;
 use tx_graph::Draft;
 
 use super::signing::{PATIENCE_TICKS, Progress, Signing};
@@ -27,6 +28,7 @@ pub(crate) struct SequencerRole {
     index: SequencerIndex,
     life: u32,
     attendance: Attendance,
+    lag_grace: LagGrace,
     block_duties_done_for: Option<(KeelBlockId, usize)>,
     signing: BTreeMap<SweepPlanId, Signing>,
     /// Each with the tick at which it is next sent.
@@ -35,8 +37,8 @@ pub(crate) struct SequencerRole {
 
 impl SequencerRole {
     pub(crate) fn new(index: SequencerIndex, life: u32) -> Self {
-        let (attendance, signing, sweeps) = Default::default();
-        Self { index, life, attendance, block_duties_done_for: None, signing, sweeps }
+        let (attendance, lag_grace, signing, sweeps) = Default::default();
+        Self { index, life, attendance, lag_grace, block_duties_done_for: None, signing, sweeps }
     }
 
     fn me(&self) -> Member {
@@ -70,6 +72,7 @@ impl SequencerRole {
     }
 
     fn sign_plans(&mut self, stage: &mut SimulationStage, state: &State) {
+        self.lag_grace.note(state);
         let mut earlier = std::mem::take(&mut self.signing);
         for id in duties::plans_to_sign(state, self.index) {
             if self.sweeps.contains_key(&id) {
@@ -78,8 +81,14 @@ impl SequencerRole {
             let mut signing = earlier.remove(&id).unwrap_or_else(|| Signing::new(state, id));
             match signing.step(stage, state) {
                 Progress::Signed(sweep) => self.keep(stage, id, sweep),
-                Progress::Waiting(culprits) => {
-                    self.blame(stage, &signing, culprits);
+                Progress::Waiting(mut culprits) => {
+                    culprits.retain(|(member, refusal)| {
+                        refusal.as_ref().filter(|_| stage.own_nodes.is_some()).is_none_or(|it| {
+                            let now = (state, &*stage.node(self.me()).feed.view(), stage.now_ms());
+                            !self.lag_grace.excuses(now, &signing.plan, *member, it)
+                        })
+                    });
+                    self.blame(stage, &signing, culprits.into_iter().map(|it| it.0).collect());
                     self.signing.insert(id, signing);
                 }
             }
@@ -112,7 +121,12 @@ impl SequencerRole {
             }
         });
         for (&id, (sweep, due)) in &mut self.sweeps {
-            let awaits_mining = |plan| duties::awaits_mining(plan, &stage.node(me).feed.view());
+            let awaits_mining = |plan| {
+                let view = stage.node(me).feed.view();
+                duties::awaits_mining(plan, &view)
+                    && (stage.own_nodes.is_none()
+                        || checks::view_has_reached(state, &view, plan).is_ok())
+            };
             if *due <= stage.tick
                 && state.plans.get(&id).is_none_or(|plan| awaits_mining(plan))
                 && stage.send(me, Parcel::Each(vec![sweep.clone()]))
@@ -179,7 +193,7 @@ impl SequencerRole {
     }
 
     fn do_block_duties(&self, stage: &mut SimulationStage, state: &State) {
-        let (me, seen) = (self.me(), stage.keel.fee_rate(1));
+        let (me, seen) = (self.me(), stage.going_rate_of(self.me()));
         if state.may_return(me) {
             stage.request(me, BridgeAction::Return);
         }

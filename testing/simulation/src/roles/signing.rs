@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Transaction, XOnlyPublicKey};
-use cosigner::{Answer, Call, Collector, Part, by_key};
+use cosigner::{Answer, Call, Collector, Part, Refusal, by_key};
 use quay_state::{
     State,
     bridge::{Approval, BridgeAction, LotId, Member, SweepPlan, SweepPlanId},
@@ -18,8 +18,8 @@ pub(super) const PATIENCE_TICKS: u32 = 4;
 
 pub(super) enum Progress {
     Signed(Transaction),
-    /// With those who are late, or whose answers were bad.
-    Waiting(Vec<Member>),
+    /// With those who are late, or whose answers were bad, and the last refusal of each.
+    Waiting(Vec<(Member, Option<Refusal>)>),
 }
 
 pub(super) struct Signing {
@@ -37,6 +37,7 @@ pub(super) struct Signing {
 struct SigningRound {
     missing: Vec<Member>,
     bad: Vec<Member>,
+    refusals: BTreeMap<Member, Refusal>,
     waited_ticks: u32,
 }
 
@@ -179,7 +180,7 @@ impl Session {
 
 impl SigningRound {
     fn new(missing: Vec<Member>) -> Self {
-        Self { missing, bad: Vec::new(), waited_ticks: 0 }
+        Self { missing, bad: Vec::new(), refusals: BTreeMap::new(), waited_ticks: 0 }
     }
 
     /// Returns whether `take` has accepted everyone's answer.
@@ -192,7 +193,12 @@ impl SigningRound {
     ) -> bool {
         self.waited_ticks += 1;
         self.missing.retain(|&member| {
-            let Some(answer) = stage.call(me, member, call) else { return true };
+            self.refusals.remove(&member);
+            let reply = stage.reply(me, member, call);
+            let Some(Ok(answer)) = reply else {
+                self.refusals.extend(reply.and_then(Result::err).map(|it| (member, it)));
+                return true;
+            };
             if !state.key_of(member).is_some_and(|key| take(key, answer)) {
                 self.bad.push(member);
             }
@@ -201,8 +207,8 @@ impl SigningRound {
         self.missing.is_empty() && self.bad.is_empty()
     }
 
-    fn culprits(&self) -> impl Iterator<Item = Member> {
+    fn culprits(&self) -> impl Iterator<Item = (Member, Option<Refusal>)> {
         let late = self.missing.iter().filter(|_| self.waited_ticks > PATIENCE_TICKS);
-        late.chain(&self.bad).copied()
+        late.chain(&self.bad).map(|it| (*it, self.refusals.get(it).cloned()))
     }
 }

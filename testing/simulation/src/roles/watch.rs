@@ -34,7 +34,9 @@ impl Watch {
         if self.life != stage.node(self.seat).life {
             *self = Self::new(stage, self.seat);
         }
-        if stage.reaches_keelchain(self.seat) && (self.follow(&stage.keel) || self.is_busy) {
+        if stage.reaches_keelchain(self.seat)
+            && (self.follow(stage.keel_of(self.seat)) || self.is_busy)
+        {
             self.round(stage);
         }
     }
@@ -54,13 +56,13 @@ impl Watch {
     }
 
     fn round(&mut self, stage: &mut SimulationStage) {
-        let state = stage.state_of(self.seat);
-        self.guard.hear_tip(stage.keel.tip());
+        let (state, keel) = (stage.state_of(self.seat), stage.keel_of(self.seat));
+        self.guard.hear_tip(keel.tip());
         for release_connector in self.guard.release_connectors_to_check() {
             self.guard.saw(
                 release_connector,
-                probe::spender(&stage.keel.ledger, &release_connector),
-                stage.keel.tip(),
+                probe::spender(&keel.ledger, &release_connector),
+                keel.tip(),
             );
         }
         self.guard.arm(|claim| {

@@ -114,6 +114,7 @@ impl Scenario {
             wallet: lot_max * pick(dice, &[2, AMPLE_LOTS, AMPLE_LOTS, AMPLE_LOTS]),
             wallet_shares: vec![1],
             must_repay: false,
+            has_own_nodes: false,
             payout_fee_max: operator::Policy::default().payout_fee_max,
             uncounted_coin_max: Amount::ZERO,
             lag_percent: pick(dice, &[0, 20, 50]),

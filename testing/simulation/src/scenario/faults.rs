@@ -50,6 +50,12 @@ pub enum Trouble {
     OffKeelchain,
     /// Its messages are lost, late or out of order, and it follows both ledgers in fits.
     Lossy,
+    /// Its Keelchain node is this many blocks behind. That excuses nothing.
+    Lagging(u8),
+    /// Its Keelchain node is cut off, and mines a branch of its own.
+    Forked,
+    /// Its Keelchain node has no fee estimate. That excuses nothing.
+    NoEstimate,
 }
 
 /// How much of Quay a node has when it comes back.

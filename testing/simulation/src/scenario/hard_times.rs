@@ -6,7 +6,7 @@ use params::Params;
 use quay_state::bridge::Settings;
 
 use super::{
-    Fault, Scenario, TICKS_PER_BLOCK,
+    Deposit, Fault, Scenario, TICKS_PER_BLOCK,
     dice::{between, pick},
     storm,
 };
@@ -46,6 +46,27 @@ impl Scenario {
             scenario.draw_high_fees(dice);
         }
         scenario
+    }
+
+    /// The same scenario, and once its storm is over, a large deposit among many of the least. Just as
+    /// their Sweep is sent, fees jump past what those are worth, and stay there until they time out.
+    #[must_use]
+    pub fn with_a_stuck_pool(mut self) -> Self {
+        let dice = &mut Rng::with_seed(self.seed.rotate_left(8));
+        let (block, settings) = (self.ticks_per_block, &self.settings);
+        let tick = (self.healed_tick() + 3 * block).next_multiple_of(block);
+        // A block here holds about 30 payments.
+        let values = vec![settings.deposit_min; dice.usize(24..=28)];
+        let values = values.into_iter().chain([settings.params.lot_max / dice.u64(2..=20)]);
+        let deposits = values.map(|value| Deposit { user: 0, value, pay_tick: tick, open_tick: 0 });
+        self.deposits.extend(deposits);
+        let ticks = u32::from(settings.params.refund_blocks) * block;
+        self.faults.extend([
+            (tick - 2 * block, Fault::Fees { times: dice.u8(19..=24), ticks }),
+            (tick + 2 * block - 1, Fault::Fees { times: dice.u8(42..=48), ticks }),
+        ]);
+        self.settings.deposits_per_sweep = 250;
+        self
     }
 
     /// Fees start beyond what an operator pays at once, and never fall until the storm is over.

@@ -6,6 +6,7 @@ mod cheats;
 mod dice;
 mod draw;
 mod faults;
+mod faulty_nodes;
 mod hard_times;
 mod production;
 mod seat;
@@ -28,6 +29,8 @@ pub use seat::Seat;
 pub const TICKS_PER_BLOCK: u32 = 8;
 /// In a tick each node acts once at most.
 pub(crate) const TICK_MS: u64 = 250;
+/// How far behind Keelchain a member is promised that its node may be.
+pub(crate) const LAG_BLOCKS_MAX: u8 = 2;
 pub(crate) const USERS: usize = 3;
 /// Three times what ten of the largest withdrawals come to, since lost races tie coins up too.
 const AMPLE_LOTS: u64 = 24;
@@ -67,6 +70,9 @@ pub struct Scenario {
     pub uncounted_coin_max: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
     pub lag_percent: u8,
+    /// Whether members' Keelchain nodes can lag or fork. Coordinators then wait for signers that plead
+    /// lag, and members' requests expire.
+    pub has_own_nodes: bool,
     /// How far apart Keelchain's blocks are.
     pub ticks_per_block: u32,
     /// How long one sequencer leads.

@@ -193,3 +193,20 @@ fn a_slice_of_seeds_keeps_every_promise_with_poor_wallets_small_lots_and_high_fe
     let coverage = run_all((0..40).map(Scenario::draw_hard_times));
     assert_reached(&[coverage], &["buried: Take", "fault: fee spike"]);
 }
+
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_members_nodes_lag_fork_or_have_no_estimate() {
+    let scenarios = (0..60).map(Scenario::draw).chain((0..10).map(Scenario::draw_hard_times));
+    let coverage = run_all(scenarios.map(Scenario::with_faulty_nodes));
+    let faults = [
+        "fault: a node lags",
+        "fault: a node mines a block of its own",
+        "fault: a node has no estimate",
+    ];
+    assert_reached(&[coverage], &faults);
+}
+
+#[test]
+fn a_slice_of_seeds_sweeps_a_large_deposit_whose_pool_is_outbid() {
+    run_all((0..8).map(|seed| Scenario::draw_hard_times(seed).with_a_stuck_pool()));
+}

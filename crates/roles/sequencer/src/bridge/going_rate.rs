@@ -22,21 +22,21 @@ pub(super) async fn going_rate(node: &Client, params: &Params) -> Result<FeeRate
     let waiting = node.mempool().await?;
     let step = waiting.len().div_ceil(SAMPLE_MAX).max(1);
     let sample = node.mempool_entries(&Vec::from_iter(waiting.into_iter().step_by(step))).await?;
-    let room_vbytes = params.block_vbytes * FULL_PERCENT / 100 / step as u64;
     let least = node.fee_rate().await?;
-    Ok(last_to_fit(sample.iter().flatten(), room_vbytes).map_or(least, |rate| rate.max(least)))
+    let bids = sample.iter().flatten().filter_map(|it| Some((rate_of(it)?, it.vbytes))).collect();
+    Ok(last_to_fit(bids, params.block_vbytes / step as u64).map_or(least, |rate| rate.max(least)))
 }
 
-/// The rate of the transaction that fills `room_vbytes`, when the best payers go first.
-fn last_to_fit<'a>(
-    waiting: impl Iterator<Item = &'a MempoolEntry>,
-    mut room_vbytes: u64,
-) -> Option<FeeRate> {
-    let rate = |it: &MempoolEntry| {
-        let own = it.fee.to_sat().checked_div(it.vbytes)?;
-        FeeRate::from_sat_per_vb(own.min(it.ancestor_fee.to_sat().checked_div(it.ancestor_vbytes)?))
-    };
-    let mut bids = Vec::from_iter(waiting.filter_map(|it| Some((rate(it)?, it.vbytes))));
+fn rate_of(entry: &MempoolEntry) -> Option<FeeRate> {
+    let own = entry.fee.to_sat().checked_div(entry.vbytes)?;
+    FeeRate::from_sat_per_vb(
+        own.min(entry.ancestor_fee.to_sat().checked_div(entry.ancestor_vbytes)?),
+    )
+}
+
+/// The rate of the transaction that fills a block, given each one's rate and size.
+pub fn last_to_fit(mut bids: Vec<(FeeRate, u64)>, block_vbytes: u64) -> Option<FeeRate> {
+    let mut room_vbytes = block_vbytes * FULL_PERCENT / 100;
     bids.sort_unstable_by_key(|(rate, _)| Reverse(*rate));
     bids.into_iter().find_map(|(rate, vbytes)| {
         room_vbytes = room_vbytes.saturating_sub(vbytes);

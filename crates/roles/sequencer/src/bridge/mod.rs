@@ -20,7 +20,7 @@ mod deep_reorg;
 mod early;
 mod fact_source;
 mod gauges;
-mod going_rate;
+pub mod going_rate;
 mod heartbeats;
 mod heights;
 pub mod lateness;
