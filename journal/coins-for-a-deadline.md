@@ -35,4 +35,4 @@ Its first form also drew bridges whose full lot is 4 coins, and 7 seeds of 100 f
 
 Seed 121 joined 64 coins for 0.12 coin at a lasting 255 times normal. That is inside the documented ceiling, but the books allowed 0.1, having never seen more than ten times. They now allow a payment to itself the rate that has lasted, and the newest if high fees have lasted and a batch waits, as in seed 220.
 
-The other 399 of the first 400 seeds passed before that last change, and so did ordinary seeds 200 to 499. No seed draws a node that lags or forks, or one with no fee estimate.
+The other 399 of the first 400 seeds passed before that last change, and so did ordinary seeds 200 to 499. Nodes that lag, fork or have no fee estimate [came later](simulated-nodes.md).

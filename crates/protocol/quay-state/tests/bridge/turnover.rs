@@ -135,3 +135,20 @@ fn a_key_that_has_rotated_fronts_nothing() {
     let batch = world.state.batches.get(&world.batch_of(withdrawal)).unwrap();
     assert_eq!(world.state.may_pay(OperatorId(0), batch), Err(BridgeRefusal::NotSitting));
 }
+
+/// Wallets give out no address until the newest roster's announcement is buried.
+#[test]
+#[should_panic(expected = "no roster lasted 6 blocks in 40")] // Known issue U16.
+fn rotations_keep_no_wallet_from_an_address_for_two_hours() {
+    let mut world = World::new();
+    let began = world.state.tip();
+    for operator in 0..8 {
+        let (_, heir) = world.rotated_to(operator);
+        if !matches!(world.bequeath(operator, heir), Ok(Some(_))) {
+            break;
+        }
+        world.mine(5);
+    }
+    let blocks = world.state.tip().since(began);
+    assert!(blocks <= 12, "no roster lasted 6 blocks in {blocks}");
+}

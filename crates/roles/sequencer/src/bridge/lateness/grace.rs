@@ -144,6 +144,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is accused within the deposit's own block")] // Known issue U36.
+    fn a_signer_that_is_one_block_behind_is_never_accused() {
+        let (mut world, mut grace) = (World::new(), LagGrace::default());
+        world.open().unwrap();
+        let [deposit] = world.deposit([coins(2)]);
+        let is_excused = is_excused(&mut grace, &world, deposit, &Refusal::Lagging);
+        assert!(is_excused, "it is accused within the deposit's own block");
+    }
+
+    #[test]
     fn only_the_last_operator_is_awaited_for_as_long_as_it_may_lack_the_deposit() {
         for away in [2, 3] {
             let (mut world, mut grace) = (World::new(), LagGrace::default());
