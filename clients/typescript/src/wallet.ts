@@ -233,9 +233,9 @@ export class Wallet {
     aliases: Hex[] = [],
   ): Promise<string> {
     return this.#payer.inTurn(async (payer) => {
-      if (key === undefined)
+      const marker = this.#markerOf(key);
+      if (!marker)
         return `${await payer.signAndSend(await payer.draft(address, amount, feeMax))}:0`;
-      const marker = markerOf(this.keys.refundKey, this.#keyOf(key).digest);
       const payees = [scriptHexOf(address), ...aliases];
       return `${await payer.payOnce(marker, { address, amount, payees, feeMax })}:0`;
     });
@@ -305,17 +305,28 @@ export class Wallet {
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
-  async paymentFee(address: string, amount: number): Promise<number> {
-    return feeOf(await this.#payer.inTurn((payer) => payer.draft(address, amount)));
+  async paymentFee(address: string, amount: number, { key }: Keyed = {}): Promise<number> {
+    const marker = this.#markerOf(key);
+    return feeOf(
+      await this.#payer.inTurn((payer) => payer.draft(address, amount, Infinity, marker)),
+    );
   }
 
   /** The most that {@link pay} could pay now. It leaves coins that are worth less than their fee. */
-  paymentMax(address: string): Promise<number> {
-    return this.#payer.inTurn((payer) => payer.max(address));
+  paymentMax(address: string, { key }: Keyed = {}): Promise<number> {
+    return this.#payer.inTurn((payer) => payer.max(address, this.#markerOf(key)));
   }
 
   /** What {@link pay} would send, for an outside wallet to sign. */
-  async paymentPsbt(address: string, amount: number, { feeMax }: Paying = {}): Promise<Unsigned> {
+  async paymentPsbt(
+    address: string,
+    amount: number,
+    { feeMax, ...rest }: Paying = {},
+  ): Promise<Unsigned> {
+    if ((rest as Keyed).key !== undefined)
+      throw new FerryError(
+        "a PSBT takes no key: keep it, since it is mined once however often it is sent",
+      );
     const draft = await this.#payer.inTurn((payer) => payer.draft(address, amount, feeMax));
     return exported(this.keys, draft);
   }
@@ -536,7 +547,9 @@ export class Wallet {
   }
 
   signWithdrawal(withdrawing: Withdrawing, nonce?: number, expiry_s?: number): SignedRequest {
-    return this.sign(withdrawalAction(withdrawing), nonce, expiry_s);
+    const [action, { key }] = [withdrawalAction(withdrawing), withdrawing];
+    if (key === undefined) return this.sign(action, nonce, expiry_s);
+    return this.sign({ keyed: { key: this.#keyOf(key).digest, action } }, nonce, expiry_s);
   }
 
   /** Sends a request, which stays in storage for {@link resume} until it has an answer. */
@@ -614,6 +627,10 @@ export class Wallet {
 
   #handOver(request: SignedRequest): void {
     if (!this.#isAbandoned) this.#pending.handOver(request);
+  }
+
+  #markerOf(key: string | undefined): Hex | undefined {
+    return key === undefined ? key : markerOf(this.keys.refundKey, this.#keyOf(key).digest);
   }
 
   #keyOf(name: string): PaymentKey {

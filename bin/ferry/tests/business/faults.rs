@@ -1,10 +1,12 @@
 //! The service, `pay-batch` and `--id` are given the same keys again and again, through faults that a
-//! seed chooses. Each key is paid once or never, and every final answer is true.
+//! seed chooses. Every fourth is a withdrawal. Each key is paid once or never, and every final answer
+//! is true.
 //!
 //! `PAY_ONCE_SEED` and `PAY_ONCE_STEPS` choose another run.
 
 use std::{collections::BTreeMap, fs, time::Duration};
 
+use bitcoin::{Address, Script};
 use harness::bridge::SEQUENCER;
 use quay_state::{AccountAddress, AccountKey, Digest};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -12,10 +14,10 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::firm::{Firm, Server, run_sql};
-use crate::wallet::user::User;
+use crate::{machines::libfaketime, wallet::user::User};
 
-const UNITS: u64 = 1_000;
-const COINS: &str = "0.00001";
+const UNITS: u64 = 20_000;
+const COINS: &str = "0.0002";
 
 fn setting(name: &str, usual: u64) -> u64 {
     std::env::var(name).map_or(usual, |it| it.parse().unwrap())
@@ -33,14 +35,31 @@ struct Payer<'a> {
 
 impl<'a> Payer<'a> {
     async fn new(firm: &'a Firm, name: &'static str) -> Self {
-        let user = firm.town.user(name).await;
+        let mut user = firm.town.user(name).await;
+        user.environment = vec![
+            ("LD_PRELOAD", libfaketime().display().to_string()),
+            ("FAKETIME_TIMESTAMP_FILE", firm.write(&format!("{name}.clock"), "+0")),
+            ("FAKETIME_CACHE_DURATION", "1".into()),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+        ];
         firm.user.run(&format!("send 0.4 {}", user.account())).await;
         let dice = StdRng::from_seed(Digest::of(name, &setting("PAY_ONCE_SEED", 0)).0);
         Self { firm, name, user, dice, answers: BTreeMap::new() }
     }
 
-    fn payee(&self, key: u64) -> AccountAddress {
-        AccountAddress::new(AccountKey::from_seed(Digest::of(self.name, &key).0).id(), true)
+    fn payee(&self, key: u64) -> String {
+        let seed = Digest::of(self.name, &key).0;
+        match key % 4 {
+            3 => Address::p2wsh(Script::from_bytes(&seed), keel_client::NETWORK).to_string(),
+            _ => AccountAddress::new(AccountKey::from_seed(seed).id(), true).to_string(),
+        }
+    }
+
+    /// Sets the wall clock of its programs, also of those that are running.
+    fn step_clock(&mut self) {
+        let offset = ["+0", "+0", "+1h", "-1h"][self.dice.random_range(0..4)];
+        let new = self.firm.write(&format!("{}.new-clock", self.name), offset);
+        fs::rename(new, self.user.file(&format!("{}.clock", self.name))).unwrap();
     }
 
     fn moment(&mut self) -> Duration {
@@ -59,8 +78,8 @@ impl<'a> Payer<'a> {
 
     fn hear_payout(&mut self, key: u64, payout: &Value) {
         match payout["state"].as_str() {
-            Some("pending") => {}
-            Some(state @ ("paid" | "failed")) => self.hear(key, state == "paid"),
+            Some("pending" | "accepted") => {}
+            Some(state @ ("paid" | "failed" | "returned")) => self.hear(key, state == "paid"),
             _ => panic!("{payout}"),
         }
     }
@@ -78,6 +97,7 @@ impl<'a> Payer<'a> {
     async fn use_the_service(mut self, steps: u64) {
         let mut servers = [self.serve(0).await, self.serve(steps + 1).await];
         for step in 1..=steps {
+            self.step_clock();
             let server = &mut servers[self.dice.random_range(0..2)];
             for key in [self.dice.random_range(0..step), step - 1] {
                 self.order(server, key).await;
@@ -109,7 +129,8 @@ impl<'a> Payer<'a> {
             }
             for key in 0..steps {
                 let name = format!("k{key}");
-                let payout = server.api.payout_when(&name, |it| it["state"] != "pending").await;
+                let is_final = |it: &Value| it["state"] != "pending" && it["state"] != "accepted";
+                let payout = server.api.payout_when(&name, is_final).await;
                 self.hear_payout(key, &payout);
             }
         }
@@ -140,7 +161,9 @@ impl<'a> Payer<'a> {
                 fs::copy(self.copy(copy), &wallet).unwrap();
             }
             let key = step.checked_sub(steps).unwrap_or_else(|| self.dice.random_range(0..=step));
-            let command = format!("send {COINS} {} --id k{key}", self.payee(key));
+            let payee = self.payee(key);
+            let verb = if payee.starts_with("bcrt") { "withdraw --no-wait" } else { "send" };
+            let command = format!("{verb} {COINS} {payee} --id k{key}");
             if self.may_kill(&command, step < steps).await {
                 self.hear(key, true);
             }
@@ -150,6 +173,7 @@ impl<'a> Payer<'a> {
 
     /// Runs a command, for only a moment if it `is_killed`, and says whether it succeeded.
     async fn may_kill(&mut self, command: &str, is_killed: bool) -> bool {
+        self.step_clock();
         if !is_killed {
             return self.user.run(command).await.is_object();
         }
@@ -160,8 +184,20 @@ impl<'a> Payer<'a> {
     }
 
     async fn check(&self, keys: u64) {
+        // A second withdrawal could still be on its way, so those are counted by their debits.
+        self.firm.write(&format!("{}.clock", self.name), "+0");
+        let statement =
+            self.user.run(&format!("statement --database {}", self.copy(3 * keys))).await;
         for key in 0..keys {
-            let (name, times) = (self.name, self.firm.balance_of(self.payee(key)).await / UNITS);
+            let (name, payee) = (self.name, self.payee(key));
+            let entries = statement["entries"].as_array().unwrap().iter();
+            let own = entries.filter(|it| it["address"] == payee);
+            let withdrawn: i64 =
+                own.map(|it| -it["change"].as_i64().unwrap() - it["fee"].as_i64().unwrap()).sum();
+            let times = match payee.parse() {
+                Ok(account) => self.firm.balance_of(account).await,
+                Err(_) => withdrawn.cast_unsigned(),
+            } / UNITS;
             assert!(times <= 1, "a key was paid more than once: {key} of {name}");
             assert_eq!(times == 1, self.answers[&key], "{name} gave a false answer for {key}");
         }

@@ -6,3 +6,5 @@ mod clocks;
 mod disks;
 mod rig;
 mod whole;
+
+pub use clocks::libfaketime;

@@ -30,6 +30,8 @@ pub struct User {
     network: PathBuf,
     keelchain: keel_client::Client,
     identity: Value,
+    /// What its commands get besides.
+    pub environment: Vec<(&'static str, String)>,
 }
 
 impl Town {
@@ -96,6 +98,7 @@ impl Town {
             network: folder.join(PUBLIC_FILE),
             keelchain: self.bridge.keelchain.clone(),
             identity: Value::Null,
+            environment: Vec::new(),
         };
         User { identity: user.attempt(command, input).await.unwrap(), ..user }
     }
@@ -216,6 +219,7 @@ impl User {
             .args(["wallet", "--json"].into_iter().chain(command.split(' ')))
             .env("FERRY_WALLET", &self.wallet)
             .env("FERRY_NETWORK", &self.network)
+            .envs(self.environment.clone())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .kill_on_drop(true);

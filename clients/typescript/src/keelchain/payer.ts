@@ -185,9 +185,9 @@ export class Payer {
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
   }
 
-  async max(address: string): Promise<number> {
+  async max(address: string, marker?: Hex): Promise<number> {
     const script = scriptOf(address);
-    return paymentMax((await this.#fundsFor(script)).funds, script);
+    return paymentMax((await this.#fundsFor(script, marker)).funds, script, markerOutputs(marker));
   }
 
   async dropped(): Promise<SentPayment[]> {

@@ -67,3 +67,9 @@ test("a number with leading zeros is the same key", async () => {
   await wallet.closeKey("101");
   assert.equal((await wallet.keyStanding("00101")).is, "closed");
 });
+
+test("a withdrawal that is signed now and sent later uses its key", async () => {
+  const withdrawing = { address: wallet.keys.address, amount: 1e6, feeMax: 1e5, key: "later" };
+  const { number } = await wallet.submit(wallet.signWithdrawal(withdrawing));
+  assert.deepEqual(await wallet.withdraw(withdrawing), [number]);
+});

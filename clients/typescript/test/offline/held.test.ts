@@ -25,3 +25,14 @@ test("a request that one node holds is not called rejected on the others' word",
     for (const _ of [1, 2]) await assert.rejects(wallet.submit(request), expected);
   }
 });
+
+test("a withdrawal is signed with the key that it is given", () => {
+  const wallet = new Bridge({ ...vectors.parameters, quay_urls: [] }).wallet(keys);
+  const { action } = wallet.signWithdrawal({
+    address: keys.address,
+    amount: 1e6,
+    feeMax: 1e5,
+    key: "a",
+  });
+  assert.ok("keyed" in action);
+});

@@ -92,3 +92,12 @@ test("a key follows its payment when that is sped up, and is closed when it is g
   await assert.rejects(bare().pay(shop, 1e8, A), KeyUsedError);
   assert.deepEqual(chain.paidTo(shop), []);
 });
+
+test("the fee and the most that are shown for a key are what it pays", async (context) => {
+  const { wallet, chain } = await town(context);
+  const most = await wallet().paymentMax(shop, A);
+  const feeMax = await wallet().paymentFee(shop, most, A);
+  await assert.rejects(wallet().paymentPsbt(shop, most, { feeMax, ...A }), /takes no key/);
+  await wallet().pay(shop, most, { feeMax, ...A });
+  assert.deepEqual([chain.feeOf(chain.mempool[0]!), most + 330 + feeMax], [feeMax, 5e8]);
+});

@@ -75,7 +75,14 @@ test("an old withdrawal to a taproot address that is no point leaves the wallet 
   const storage = { getItem: () => null, setItem: () => {} };
   const bridge = { keelchain: { unconfirmed: none }, network: {}, storage } as unknown as Bridge;
   const keelchainHoldings = async () => ({ balance: 7 });
-  const wallet = { keys: {}, keelchainHoldings, payments: none, dropped: none, givenUp: none };
+  const wallet = {
+    keys: {},
+    keelchainHoldings,
+    payments: none,
+    dropped: none,
+    givenUp: none,
+    sent: none,
+  };
   const batched = [{ id: 1, address, amount: 5 } as Withdrawal];
   const read = await readKeelchain(bridge, wallet as unknown as Wallet, new Set(), batched);
   assert.equal(read.balance, 7);

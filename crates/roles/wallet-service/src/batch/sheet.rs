@@ -5,7 +5,7 @@ use std::{collections::HashMap, fs::File, io::Read, path::Path};
 use anyhow::{Context, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 
-use super::{amounts::coins_in, dates::is_like_a_date};
+use super::{amounts::coins_in, dates::may_be_rewritten};
 use crate::payouts::{Order, canonical_key, check_name};
 
 const BYTES_MAX: u64 = 64 << 20;
@@ -110,6 +110,10 @@ impl Columns {
                 _ => bail!("its first line has two columns named {name}"),
             }
         };
+        let is_results = ["state", "request", "withdrawals", "txids"]
+            .iter()
+            .all(|it| header.iter().any(|name| name == *it));
+        ensure!(!is_results, "it is a file of results; run the file that it was made from");
         let required = |name| {
             optional(name)?.with_context(|| {
                 format!("its first line has no column named {name}; it needs id, address and coins")
@@ -165,10 +169,6 @@ fn key_of(id: &str) -> anyhow::Result<String> {
         ensure!(!is_rounded, "a spreadsheet may have rounded the id {id}; {AS_TEXT}");
         return Ok(digits);
     }
-    let is_number = id.replace(',', ".").parse::<f64>().is_ok() && id.contains(['.', ',', '+']);
-    ensure!(
-        !is_number && !is_like_a_date(id),
-        "a spreadsheet may have rewritten the id {id}; {AS_TEXT}"
-    );
+    ensure!(!may_be_rewritten(id), "a spreadsheet may have rewritten the id {id}; {AS_TEXT}");
     Ok(id.to_owned())
 }

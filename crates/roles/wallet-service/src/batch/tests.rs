@@ -94,3 +94,31 @@ fn an_id_that_is_a_date_in_any_language_is_refused() {
         assert!(with_id(id).is_ok(), "{id}");
     }
 }
+
+#[test]
+fn an_id_that_a_spreadsheet_takes_for_a_time_or_a_number_is_refused() {
+    let with_id = |id| read(format!("id;address;coins\n{id};x;1"));
+    let ids = "2027-01-05 10:30|2027/01/05 10:30:00|2027-01-06T10:30:15Z|1042:1|9 pm|12E3|(77)|-007|$101|101-|5%|true";
+    for id in ids.split('|') {
+        assert!(with_id(id).is_err_and(|it| it.contains("a spreadsheet")), "{id}");
+    }
+    for id in [
+        "12e3f",
+        "e123",
+        "order:7",
+        "t:7",
+        "#77",
+        "7_1",
+        "-NxK",
+        "12345678-1234-1234-1234-1234567890e2",
+    ] {
+        assert!(with_id(id).is_ok(), "{id}");
+    }
+}
+
+#[test]
+fn a_file_of_results_is_not_paid() {
+    let header = "line,id,address,coins,state,request,withdrawals,txids,reason";
+    assert!(read(format!("{header}\n2,a,x,1,stopped,,,,")).unwrap_err().contains("results"));
+    assert!(read("id,address,coins\n'-NxK,x,1").unwrap_err().contains("a spreadsheet"));
+}

@@ -2,11 +2,13 @@
 
 use anyhow::ensure;
 use quay_proof::ProvenRead;
-use quay_state::{Account, AccountId, codec, keys};
+use quay_state::{Account, AccountId, Nonces, codec, keys};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::history::History;
+
+const DAY_S: u32 = 86_400;
 
 /// An account's balance after one block of Quay. The one at height 0 comes before all history.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -42,11 +44,18 @@ impl Checkpoint {
 
     /// How many nonces the account has spent since `earlier`, at least.
     pub(super) fn requests_since(&self, earlier: &Self) -> u64 {
-        let spent = |it: &Self| {
-            let row = it.proof.as_ref()?.values.first()?.value.as_ref()?;
-            Some(codec::decode::<Account>(row).ok()?.nonces.count())
-        };
-        spent(self).unwrap_or(0).saturating_sub(spent(earlier).unwrap_or(0))
+        let spent = |it: &Self| it.nonces().map_or(0, |it| it.count());
+        spent(self).saturating_sub(spent(earlier))
+    }
+
+    /// Whether that may be too few, because the account has forgotten old nonces meanwhile.
+    pub(super) fn has_forgotten_since(&self, earlier: &Self) -> bool {
+        has_forgotten(earlier.nonces().as_ref(), self.nonces().as_ref())
+    }
+
+    fn nonces(&self) -> Option<Nonces> {
+        let row = self.proof.as_ref()?.values.first()?.value.as_ref()?;
+        Some(codec::decode::<Account>(row).ok()?.nonces)
     }
 
     /// Whether the balance and the spent nonces are the same. Nothing has then been paid out, and so
@@ -54,5 +63,35 @@ impl Checkpoint {
     pub(super) fn has_row_of(&self, other: &Self) -> bool {
         let row = |it: &Self| it.proof.as_ref()?.values.first()?.value.clone();
         row(self).is_some() && row(self) == row(other)
+    }
+}
+
+fn has_forgotten(earlier: Option<&Nonces>, later: Option<&Nonces>) -> bool {
+    match (earlier.map(Nonces::known_from), later.map(Nonces::known_from)) {
+        // A new account knows from the start of a day, and one that forgets from the end of a request.
+        (None, Some(known_from)) => !known_from.0.is_multiple_of(DAY_S),
+        (earlier, later) => earlier != later,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::{Expiry, Nonce};
+
+    use super::*;
+
+    #[test]
+    fn nonces_vouch_for_no_gap_once_old_ones_are_forgotten() {
+        let mut earlier = Nonces::default();
+        (0..16).for_each(|run| earlier.spend(Nonce(2 * run), Expiry(100), 0));
+        for (days, has) in [(1, false), (31, true)] {
+            let (mut later, now) = (earlier.clone(), Expiry(days * DAY_S));
+            later.spend(Nonce(99), Expiry(now.0 + 100), now.time_ms());
+            assert_eq!(later.count() < 17, has);
+            for earlier in [None, Some(&earlier)] {
+                assert_eq!(has_forgotten(earlier, Some(&later)), has);
+            }
+        }
+        assert!(has_forgotten(Some(&earlier), None));
     }
 }

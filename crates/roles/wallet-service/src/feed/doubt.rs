@@ -13,6 +13,8 @@ pub(crate) struct Doubt {
     pub unlisted_requests: u64,
     unproven_credit: u128,
     unproven_debit: u128,
+    /// Whether its indexer lacks some of the blocks.
+    pub has_gap: bool,
 }
 
 impl Doubt {
@@ -39,6 +41,7 @@ impl Doubt {
             unlisted_requests: requests.saturating_sub((paying.len() + reclaims) as u64),
             unproven_credit: unproven(|it| it.max(0)),
             unproven_debit: unproven(|it| it.min(0)),
+            has_gap: false,
         }
     }
 }

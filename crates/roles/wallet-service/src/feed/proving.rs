@@ -99,8 +99,12 @@ impl Span<'_> {
         let Some(gap) = lacking else { return listed };
         // Blocks that it lacks don't matter if its list explains the balance and the spent nonces.
         let lacks = || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
-        let listing = listed.with_context(lacks)?;
-        ensure!(listing.doubt.unlisted_requests == 0, lacks());
+        let mut listing = listed.with_context(lacks)?;
+        ensure!(
+            listing.doubt.unlisted_requests == 0 && !self.to.has_forgotten_since(self.from),
+            lacks()
+        );
+        listing.doubt.has_gap = true;
         Ok(listing)
     }
 

@@ -220,7 +220,7 @@ impl Record {
 
 fn passes_by_itself(why: &Refusal, order: &Order) -> bool {
     match why {
-        Refusal::Bridge(BridgeRefusal::NoRoom) => true,
+        Refusal::Bridge(BridgeRefusal::NoRoom | BridgeRefusal::DeepReorg) => true,
         Refusal::Bridge(BridgeRefusal::FeeOverCap { .. }) => order.fee_max.is_none(),
         _ => false,
     }
@@ -284,6 +284,13 @@ mod tests {
             record.hear(Some(SECOND), accepted(), || Nonce(3));
             assert_eq!((record.payout.state, overtaken.payout.state), (Failed, Paid));
         }
+    }
+
+    #[test]
+    fn a_withdrawal_waits_out_a_deep_reorg() {
+        let why = Refusal::from(BridgeRefusal::DeepReorg);
+        let rejected = News::Rejected(Rejection::WouldBeRefused(why));
+        assert!(!after([rejected, News::NeverExecuted]).is_given_up);
     }
 
     #[test]

@@ -11,6 +11,8 @@ use super::{
 };
 use crate::versions::Versions;
 
+const BURIED_KEPT: usize = 1_000;
+
 /// What a wallet remembers of one network.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Memory {
@@ -35,6 +37,10 @@ pub(super) struct Memory {
     /// Each payment on Keelchain that was reported, until a spend of its coins is buried.
     #[serde(default)]
     pub(super) unburied: Vec<Versions>,
+    /// The txids of the newest payments that have left that list. A node that lags shows their coins as
+    /// free, and an equal payment would be the very same transaction.
+    #[serde(default)]
+    pub(super) buried: Vec<Txid>,
     /// The replacements and cancellations that were exported as PSBTs, and are not yet sent.
     #[serde(default)]
     pub(super) exported: Vec<Txid>,
@@ -53,6 +59,11 @@ pub(super) struct Memory {
 }
 
 impl Memory {
+    pub(super) fn note_buried(&mut self, versions: &Versions) {
+        self.buried.extend(versions.txids());
+        self.buried.drain(..self.buried.len().saturating_sub(BURIED_KEPT));
+    }
+
     pub(super) fn asked_for(&self, request: &Request) -> Asked {
         let id = request.id();
         self.asked.iter().rfind(|it| it.0 == id).map(|it| it.1).unwrap_or_default()

@@ -89,8 +89,9 @@ impl Session {
         let count = coins.len();
         let (required, marker) = (Vec::from_iter(self.coin_of_id().await?), self.marker());
         coins.retain(|coin| !required.contains(coin));
+        let earlier = self.memories().flat_map(|it| &it.buried).copied().collect();
         let draft = |outputs: Outputs| {
-            let order = Order { required, marker, ..Order::new(coins, outputs, fee_rate) };
+            let order = Order { required, marker, earlier, ..Order::new(coins, outputs, fee_rate) };
             match order.draft(&self.keys) {
                 Err(error) if self.open_payments().next().is_some() => {
                     Err(error).context(IS_RESERVED)

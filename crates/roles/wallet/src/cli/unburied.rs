@@ -124,10 +124,13 @@ impl Session {
             eprintln!("Warning: {line}");
         }
         // `status` forgets the others, once it has said how they ended.
-        self.memory().unburied.retain(|it| {
+        let is_made = |it: &mut Versions| {
             let made = Standing::Spent { txid: it.id(), pays: true, depth: Depth::Buried };
-            standings[&it.id()] != made || it.txids().count() > 1
-        });
+            standings[&it.id()] == made && it.txids().count() == 1
+        };
+        for versions in Vec::from_iter(self.memory().unburied.extract_if(.., is_made)) {
+            self.memory().note_buried(&versions);
+        }
         Ok(())
     }
 
@@ -159,6 +162,7 @@ impl Session {
                 && !Running::is_marked(&path, record.began_ms);
         }
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
+            self.memory().note_buried(&versions);
             if let Standing::Spent { txid, pays: false, .. } = standings[&versions.id()] {
                 let line = self.line_of(&versions, News::NeverMade(txid));
                 self.memory().named.note_failure(versions.id(), &line.text);
