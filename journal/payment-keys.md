@@ -57,5 +57,5 @@ At first a repeat that found its key paid skipped the check for a command that i
 
 ## The seeded test
 
-`business::faults` gives the same keys to two services on any of their backups, to `pay-batch` and to `--id`, through kills, pauses, cancels and halts of Quay. Only its default seed has been run.
-It has no TypeScript client, no withdrawals and no stepped clocks. `scripts/bugs/paid-key-is-forgotten.patch` is its planted bug, which has not been run yet.
+`business::faults` gives the same keys to two services on any of their backups, to `pay-batch` and to `--id`, through kills, pauses, cancels, halts of Quay and clocks that step by an hour. Every fourth key is a withdrawal. `scripts/bugs/paid-key-is-forgotten.patch` is its planted bug.
+TypeScript's `faults.test.ts` does the same to programs that send, withdraw and pay on Keelchain, on old copies of their storage. It shares a devnet, so it doesn't halt Quay.

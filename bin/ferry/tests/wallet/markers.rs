@@ -95,12 +95,18 @@ async fn a_restored_wallet_raises_the_fee_of_a_payment_that_waits() {
 async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_for_that() {
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
-    let (command, controls) = (format!("pay 1 {}", bob.keelchain_address()), &town.bridge.controls);
-    let first = txid_of(&alice.run(&command).await);
-    controls.mine(6).await.unwrap();
-    alice.run("status").await;
-    // To the wallet this looks just like a node that has yet to get those blocks.
-    controls.reorg(&keel_client::Reorg { depth: 6, ..<_>::default() }).await.unwrap();
-    lose_the_mempool(&town).await;
-    assert_ne!(txid_of(&alice.run(&command).await), first);
+    let (pay, controls) = (format!("pay 1 {}", bob.keelchain_address()), &town.bridge.controls);
+    for ids in [["", ""], [" --id january", " --id february"]] {
+        let first = sent(&town, txid_of(&alice.run(&(pay.clone() + ids[0])).await)).await;
+        controls.mine(6).await.unwrap();
+        alice.run("status").await;
+        // To the wallet this looks just like a node that has yet to get those blocks.
+        controls.reorg(&keel_client::Reorg { depth: 6, ..<_>::default() }).await.unwrap();
+        lose_the_mempool(&town).await;
+        assert_ne!(txid_of(&alice.run(&(pay.clone() + ids[1])).await), first.compute_txid());
+        lose_the_mempool(&town).await;
+        town.bridge.keelchain.send(&first).await.unwrap();
+        controls.mine(6).await.unwrap();
+        assert_eq!(alice.run("status").await["payments"][0]["state"], "never_made");
+    }
 }

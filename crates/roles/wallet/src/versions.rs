@@ -141,7 +141,9 @@ impl Versions {
             Some(version) => self.pays(version, own),
             // An outside wallet that raises a fee may put the outputs in any order.
             None => found.is_some_and(|it| {
-                self.payments(own).iter().all(|paid| it.transaction.output.contains(paid))
+                let has = |paid: &TxOut| it.transaction.output.contains(paid);
+                self.payments(own).iter().all(has)
+                    && self.marker().map_or(markers::carried_by(&it.transaction).is_none(), has)
             }),
         };
         Ok(Standing::Spent { txid, pays, depth })

@@ -54,7 +54,15 @@ impl Session {
 
     pub(super) async fn standing(&self, versions: &Versions) -> anyhow::Result<Standing> {
         let burial_blocks = self.bridge.settings().params.burial_blocks.into();
-        Ok(versions.standing(&self.bridge.keelchain, &self.keys.script(), burial_blocks).await?)
+        let mut standing =
+            versions.standing(&self.bridge.keelchain, &self.keys.script(), burial_blocks).await?;
+        // An earlier payment of this wallet's is no version of this one, however equal.
+        if let Standing::Spent { txid, pays, .. } = &mut standing
+            && versions.get(*txid).is_none()
+        {
+            *pays &= self.memories().all(|it| !it.buried.contains(txid));
+        }
+        Ok(standing)
     }
 
     /// The standing of each open payment. One that spends the change of a version which has lost for
