@@ -1,8 +1,20 @@
-# WW7: Stale notices
+# WW7: The web wallet kept notices that were no longer true
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a timeline follows its crossing through a fee bump and a reorg`, `a payment that ends while its user is on another page is reported when they return`
 
-The web wallet keeps some notices after they stop being true.
+## How it showed
 
-An independent test of the web pages saw it in a browser. It was not reached: no fix has been tried, and no test shows it yet.
+An independent test of the web pages saw "A reorg undid its block" beside a deposit that had arrived, and "First read and dismiss" after the dismissal. A deposit that was given up left no record.
+
+## Cause
+
+Neither notice had a condition that ended it.
+
+## Fix
+
+The first goes when its crossing has finished, and the second with the notice that it points at. The record is [WW4](WW4-a-dropped-payment-shows-as-sent.md)'s list of Keelchain payments.
+
+## What was run
+
+Both browser tests were seen to fail without the fix, and follow the first case's steps.

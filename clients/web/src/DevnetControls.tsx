@@ -11,12 +11,15 @@ const OUTAGES: Record<Outage, { button: string; outcome: string }> = {
   none: { button: "Start everything", outcome: "The stopped nodes are starting." },
 };
 
-/** Attacks for a newcomer to watch. Only a devnet's own server has the route behind them. */
-export function DevnetControls() {
+/**
+ * Attacks for a newcomer to watch. Only a devnet's own server has the route behind them. An idle
+ * wallet polls nothing, so there they are read again when their user comes near.
+ */
+export function DevnetControls({ isPolled = false }) {
   const { pollMs } = useSite();
   const devnet = useLive(
     () => ask<Devnet>("devnet"),
-    (hasFailed) => (hasFailed ? 4 * pollMs : Infinity),
+    (hasFailed) => (hasFailed || isPolled ? 4 * pollMs : Infinity),
   );
   const task = useTask();
   const act = (act: DevnetAct, outcome: string) => () =>
@@ -35,7 +38,7 @@ export function DevnetControls() {
     "An operator is turning bad. Its claim appears under Claims on the Bridge page.";
   return (
     <Card title="Try to break it" class="devnet" aside={<span class="hint">Only on a devnet</span>}>
-      <div class="attacks">
+      <div class="attacks" onPointerEnter={devnet.refresh} onFocusIn={devnet.refresh}>
         <Attack text="Keelchain gains a block now, or loses its newest. Crossings follow.">
           <Button onClick={act({ act: "mine", blocks: 1 }, "Keelchain has one more block.")}>
             Mine a block

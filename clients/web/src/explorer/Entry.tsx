@@ -11,6 +11,7 @@ import {
 import { date } from "../model/format.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Badge, Facts } from "../ui/parts.tsx";
+import { useEnding } from "./ending.ts";
 import { Link } from "./Link.tsx";
 
 interface Props {
@@ -23,7 +24,7 @@ interface Props {
 
 /** One thing in a list. It opens to show its facts, and how it got where it is. */
 export function Entry({ item, isOpen, sight, page }: Props) {
-  const { title, name, facts, standing: now, moved } = describe(item, sight, page);
+  const { title, name, facts, standing: now, moved } = describe(item, sight, page, useEnding(item));
   const all: Fact[] = [[TITLES[name.type], name], ...facts];
   const steps = item.timeline.length > 0 ? item.timeline : [{ ...item, state: null }];
   return (
@@ -46,7 +47,9 @@ export function Entry({ item, isOpen, sight, page }: Props) {
           <ol class="history" aria-label="Its history">
             {steps.map(({ state, height, time_ms }, nth) => (
               <li key={nth}>
-                <span>{state === null ? now[0] : standing(item.kind, state)[0]}</span>
+                <span>
+                  {state === null || state === "reclaimed" ? now[0] : standing(item.kind, state)[0]}
+                </span>
                 <span class="hint">
                   {date(time_ms)}, in{" "}
                   <a href={hashOf({ name: { type: "block", id: height } })}>Quay block {height}</a>

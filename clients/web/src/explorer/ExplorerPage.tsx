@@ -19,19 +19,25 @@ import { useLive } from "../ui/hooks.ts";
 import { Button, Card, Copyable, Loading, Notice } from "../ui/parts.tsx";
 import { Entry } from "./Entry.tsx";
 import { Link } from "./Link.tsx";
-import { useConfirmations, useSight } from "./sight.ts";
+import { useConfirmations, useSight, useStandstill } from "./sight.ts";
 
 /** A list of so few is shown open. */
 const OPEN_MAX = 2;
 
 export function ExplorerPage({ hash }: { hash: string }) {
-  const [place, sight] = [placeOf(hash), useSight()];
+  const [place, reach, stopped] = [placeOf(hash), useSight(), useStandstill()];
+  const sight = reach && { ...reach, isStill: stopped !== null && !reach.isStale };
   return (
     <>
       <SearchBox text={place.search ?? ""} />
       {sight?.isStale && (
         <Notice tone="attention" title="Quay is down, or this indexer is cut off from it.">
           These pages end at Keelchain block {sight.seen}, and Keelchain is at {sight.tip}.
+        </Notice>
+      )}
+      {stopped && (
+        <Notice tone="attention" title="The bridge is standing still.">
+          {stopped}
         </Notice>
       )}
       {sight?.tip === null && (

@@ -1,6 +1,8 @@
 // How far the indexer's account of the bridge reaches, against Keelchain itself.
 
 import type { Sight } from "../model/explorer.ts";
+import { standstill } from "../model/overview.ts";
+import { ask, type Overview } from "../model/server.ts";
 import { useSite } from "../site.ts";
 import { useLive } from "../ui/hooks.ts";
 
@@ -15,6 +17,12 @@ export function useSight(): Sight | undefined {
     return { seen, tip, isStale: seen !== null && tip !== null && tip - seen >= lateBlocks };
   };
   return useLive(look, 2 * pollMs).value;
+}
+
+/** Why no coins cross, if the relay says that none do. */
+export function useStandstill(): string | null {
+  const { value, error } = useLive(() => ask<Overview>("overview.json"), 4 * useSite().pollMs);
+  return value && !error ? standstill(value) : null;
 }
 
 /** A transaction's confirmations on Keelchain: 0 while it waits, and null if it is unknown or not asked for. */

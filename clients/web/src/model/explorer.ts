@@ -85,7 +85,7 @@ const STATES: Record<string, Standing> = {
   "withdrawal mined": ["Confirming", "busy"],
   "withdrawal reclaiming": ["Being reclaimed", "attention"],
   "withdrawal paid": ["Paid", "good"],
-  "withdrawal reclaimed": ["Reclaimed", "neutral"],
+  "withdrawal reclaimed": ["Taken back", "neutral"],
   "claim approved": ["Approved", "busy"],
   "claim released": ["Released", "busy"],
   "claim taken": ["Repaid", "good"],
@@ -132,19 +132,36 @@ export interface Sight {
   seen: number | null;
   tip: number | null;
   isStale: boolean;
+  /** Whether Quay runs, and yet no coins cross. */
+  isStill?: boolean;
+}
+
+/** What the ledgers add to an item, as far as they have answered. */
+export interface Ending {
+  wasCancelled?: boolean;
+  /** What a deposit's Refund paid out. */
+  refunded?: number;
 }
 
 /** What is said of an item on the page of `name`. */
-export function describe(item: Item, sight?: Sight, name?: Name): Description & { moved?: string } {
-  const description = describeAlone(item);
+export function describe(
+  item: Item,
+  sight?: Sight,
+  name?: Name,
+  ending: Ending = {},
+): Description & { moved?: string } {
+  const description = describeAlone(item, ending);
   const late = TIMEOUTS[`${item.kind} ${item.timeout}`];
-  const [status, tone] = late ?? description.standing;
+  const isStuck = sight?.isStill && "state" in item && item.state === "waiting";
+  const [status, tone] = late ?? (isStuck ? STUCK : description.standing);
   const isOld = sight?.isStale && (tone === "busy" || late);
   const standing: Standing = isOld
     ? [`${status}, as of block ${sight.seen}`, "neutral"]
     : [status, tone];
   return { ...description, standing, moved: name && movedFrom(name, item) };
 }
+
+const STUCK: Standing = ["Waiting for the bridge", "attention"];
 
 const TIMEOUTS: Record<string, Standing> = {
   "deposit near": ["Too late to sweep: it will be refundable", "attention"],
@@ -164,7 +181,7 @@ function movedFrom({ type, id }: Name, item: Item): string | undefined {
   return isGone ? "A reorg undid this transaction" : undefined;
 }
 
-function describeAlone(item: Item): Description {
+function describeAlone(item: Item, { wasCancelled, refunded }: Ending): Description {
   switch (item.kind) {
     case "deposit": {
       const [got, isRefund] = [item.advanced ?? item.minted, item.state.startsWith("refund")];
@@ -179,6 +196,8 @@ function describeAlone(item: Item): Description {
           ["For", account(item.account)],
           ["It got", some(got)],
           ["Fee", some(got === null ? null : item.value - got)],
+          ["It gave back", some(refunded ?? null)],
+          ["The refund's fee", some(refunded === undefined ? null : item.value - refunded)],
           ["Waited", blocks(item.waited_blocks)],
           ["Lender", account(item.lender)],
           [isRefund ? "Refund" : "Into the vault", transaction(item.txid)],
@@ -189,7 +208,10 @@ function describeAlone(item: Item): Description {
       return {
         title: `Withdrawal of ${coins(item.amount)}`,
         name: { type: "withdrawal", id: item.id },
-        standing: standing(item.kind, item.state),
+        standing:
+          wasCancelled === undefined
+            ? standing(item.kind, item.state)
+            : [wasCancelled ? "Cancelled" : "Reclaimed", "neutral"],
         facts: [
           ["From", account(item.account)],
           ["To", address(item.address)],

@@ -55,12 +55,17 @@ export function withdrawalCrossing(row: Withdrawal, clock: Clock, sent?: string)
     case "reclaiming":
       return { ...common, status: "Reclaiming", tone: "busy", steps: reclaiming(row), done: 3 };
     case "reclaimed":
-      if (row.updated_height < row.reclaim_height) {
+      if (wasCancelled(row)) {
         const steps = [REQUESTED, { title: "Back on Quay, with the payout's fee" }];
         return { ...common, status: "Cancelled", tone: "neutral", steps, done: steps.length };
       }
       return { ...common, status: "Reclaimed", tone: "neutral", steps: reclaiming(row), done: 4 };
   }
+}
+
+/** Whether its owner took it back before it had timed out. */
+export function wasCancelled(row: Withdrawal): boolean {
+  return row.state === "reclaimed" && row.updated_height < row.reclaim_height;
 }
 
 function reclaiming(row: Withdrawal): Step[] {

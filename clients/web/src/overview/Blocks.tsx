@@ -43,7 +43,7 @@ export function Blocks({ chain, nowMs }: { chain: Overview["keelchain"]; nowMs: 
         <p aria-live="polite">
           {reorg
             ? `A reorg replaced ${count(reorg.depth, "block")}, from block ${reorg.height}`
-            : "No reorg has been seen"}
+            : "This relay has seen no reorg since it last started"}
           {reorg && <span aria-hidden="true">, {duration(nowMs - reorg.time_ms)} ago</span>}.
         </p>
       </div>

@@ -82,6 +82,10 @@ function standing(claim: Claim, height: number, blockMs: number | null): Standin
         : { status: "Released without approval", tone: "bad", story, due: claim.take_height };
     }
     case "killed": {
+      if (claim.operator === null) {
+        const story = `An operator came back, and vetoed it at block ${claim.height}. The coins stay in the vault.`;
+        return { status: "Cancelled", tone: "neutral", story };
+      }
       const story = `Killed at block ${claim.height}, at the cost of the claimant's own stake. The coins stay in the vault.`;
       return { status: "Killed", tone: "good", story };
     }

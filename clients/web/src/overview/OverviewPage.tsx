@@ -81,7 +81,7 @@ function Figures({ overview, hasControls }: { overview: Overview; hasControls: b
         ))}
       </dl>
       <VaultChart samples={vault} isStill={stopped !== null} />
-      {hasControls && <DevnetControls />}
+      {hasControls && <DevnetControls isPolled />}
       <Trends />
       <div class="columns even">
         <Claims claims={overview.claims} height={height} />

@@ -1,4 +1,10 @@
-import { FeeRoseError, RejectedError, type Unsigned, type Wallet } from "@ferrybridge/client";
+import {
+  FeeRoseError,
+  RejectedError,
+  UnansweredError,
+  type Unsigned,
+  type Wallet,
+} from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { explain, isUnanswered, NOT_FINAL, toBeShown } from "../model/errors.ts";
@@ -108,7 +114,12 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
     onDone();
     task.run(async () => outcome);
   };
-  const isOutdated = task.error instanceof MayStillLand && account.resending.waiting.length === 0;
+  const [{ waiting, endings }, pointedAtANotice] = [account.resending, useRef<unknown>(null)];
+  const hasNotice = waiting.length + endings.length > 0;
+  if (hasNotice && task.error instanceof UnansweredError) pointedAtANotice.current = task.error;
+  const isOutdated =
+    (task.error instanceof MayStillLand && waiting.length === 0) ||
+    (task.error === pointedAtANotice.current && !hasNotice);
   return (
     <div class="stack review" tabIndex={-1} ref={box}>
       {handover ? (

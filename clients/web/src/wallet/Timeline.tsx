@@ -21,7 +21,8 @@ import { SpeedUp } from "./SpeedUp.tsx";
 export function Timeline({ crossing, account }: { crossing: Crossing; account: Account }) {
   const [wasUnderWay] = useState(!isFinished(crossing));
   const seen = useRef({ crossing, note: null as string | null });
-  seen.current = { crossing, note: setback(seen.current.crossing, crossing) ?? seen.current.note };
+  const note = setback(seen.current.crossing, crossing) ?? seen.current.note;
+  seen.current = { crossing, note: isFinished(crossing) ? null : note };
   const summary = useRef<HTMLElement>(null);
   const route = crossing.kind === "deposit" ? "Keelchain to Quay" : "Quay to Keelchain";
   const left = timeLeft(crossing, useSite().blockMs);

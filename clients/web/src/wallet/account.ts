@@ -125,7 +125,11 @@ export function useAccount(keys: Keys): Account {
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
   const readAgain = (...lives: Live<unknown>[]) => lives.forEach((live) => live.refresh());
   const refresh = () => readAgain(lists, coins);
-  const { pulse, quietAt } = useNews(wallet, ({ kind }) => {
+  const {
+    pulse,
+    quietAt,
+    isElsewhere = false,
+  } = useNews(wallet, ({ kind }) => {
     if (["balance", "deposit", "withdrawal", "gap"].includes(kind)) lists.refresh();
     if (kind === "payment" || kind === "gap") transfers.refresh();
     if (kind === "bridge") readAgain(deepReorg, address, isFast);
@@ -146,7 +150,7 @@ export function useAccount(keys: Keys): Account {
   useInterval(coins.refresh, pollMs, isUnmined);
   useInterval(coins.refresh, 6 * pollMs, pulse?.coins_height === null);
   const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address, isFast);
-  useInterval(readAll, 6 * pollMs, quietAt !== undefined);
+  useInterval(readAll, 6 * pollMs, quietAt !== undefined || isElsewhere);
 
   const quay = {
     ...lists,

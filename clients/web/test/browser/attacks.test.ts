@@ -88,6 +88,7 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
     await user.sees("Waiting for a block", deposit);
     await user.sees(/^A reorg undid its block/, deposit);
     await mineUntil(devnet, user, status(deposit, "Arrived"));
+    assert.equal(await deposit.getByText(/^A reorg undid its block/).count(), 0);
     await user.balance("Quay", (units) => units > parseCoins("1.99") && units < parseCoins("2"));
 
     await user.reviewWithdrawal("1");

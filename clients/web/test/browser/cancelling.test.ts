@@ -41,4 +41,8 @@ test("a queued withdrawal is cancelled, and a batched one offers no such thing",
     await user.sees("Cancelled", queued);
     const after = await user.balance("Quay", (units) => units > 200_000_000);
     assert.equal(before - after, bridge.network.fee);
+
+    await user.goTo("Explorer");
+    const entry = user.page.locator(".entries").getByRole("listitem", { name: "Withdrawal of 2" });
+    await user.sees("Cancelled", entry);
   }));

@@ -100,7 +100,17 @@ test("a console shows its books to whoever has its token, and to nobody else", a
     .getByRole("alert")
     .getByText(/quay_stalled|not caught up with Quay/)
     .waitFor();
+  await page.getByText(/^Quay is down, or this node is cut off from it/).waitFor();
+  await page.getByText(/^It is not lending/).waitFor();
   await shoot(page, "stalled");
+
+  await page.setViewportSize(PHONE.viewport);
+  await page.route(/books/, (route) => route.abort());
+  await page.getByRole("button", { name: "Download the whole books as CSV" }).click();
+  await page.waitForFunction(() => {
+    const problem = document.querySelector("[role=alert]")!;
+    return /doesn't answer/.test(problem.textContent!) && problem.getBoundingClientRect().top >= 0;
+  });
   assert(!sent.some((it) => it.includes(token)), "the token was sent in an address");
   assert.deepEqual(faults, []);
 });

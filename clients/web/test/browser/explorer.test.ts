@@ -92,6 +92,7 @@ test("the explorer and the overview say so when the operators, and then Quay, ha
         (hash) => (location.hash = hash),
         `#explorer/account/${account}/`,
       );
+      await stranger.sees("The bridge is standing still.");
       await stranger.sees("Timed out: its owner can refund it");
       const saving = stranger.page.waitForEvent("download");
       await stranger.press(stranger.page.getByRole("link", { name: /CSV/ }));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use books::Console;
 use futures::future::join_all;
-use node_runtime::{Monitor, Secret, Shutdown};
+use node_runtime::{Alarm, Monitor, Secret, Shutdown};
 use params::KeelHeight;
 use quay_state::bridge::{AdvanceOffer, BridgeAction, KeelBlockId};
 use quay_state::{QuayHeight, Signer, State};
@@ -53,7 +53,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
         let (lender, replica, monitor) = (lender.clone(), replica.clone(), monitor.clone());
         console.start(shutdown.clone(), monitor.clone(), move || {
             let (head, is_ready) = (replica.head(), monitor.is_ready());
-            let statement = is_ready.then(|| lender.statement(head.state(), head.height()));
+            let mut statement = is_ready.then(|| lender.statement(head.state(), head.height()));
+            if let Some(statement) = &mut statement
+                && monitor.is_raised(Alarm::QuayStalled)
+            {
+                statement.standing = "not lending".into();
+            }
             std::future::ready(statement.context("the node has not caught up with Quay"))
         });
     }

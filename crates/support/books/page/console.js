@@ -132,9 +132,15 @@ function ask(path) {
   return fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
 }
 
+/** Its button is at the other end of the page. */
+function failExport(trouble) {
+  warn(trouble);
+  byId("problem").scrollIntoView({ block: "center" });
+}
+
 async function download() {
   const answer = await ask("books?csv");
-  if (!answer.ok) return warn(`The books can't be exported: ${await answer.text()}.`);
+  if (!answer.ok) return failExport(`The books can't be exported: ${await answer.text()}.`);
   const href = URL.createObjectURL(await answer.blob());
   Object.assign(make("a"), { href, download: "books.csv" }).click();
   URL.revokeObjectURL(href);
@@ -171,7 +177,7 @@ function openLink() {
 }
 
 byId("lock").onclick = lock;
-byId("export").onclick = () => download().catch(() => warn("The node doesn't answer."));
+byId("export").onclick = () => download().catch(() => failExport("The node doesn't answer."));
 byId("unlock").onsubmit = (event) => {
   event.preventDefault();
   open(byId("token").value);

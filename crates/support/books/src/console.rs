@@ -11,10 +11,12 @@ use anyhow::{Context, ensure};
 use axum::http::{HeaderMap, HeaderName, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
-use node_runtime::{Monitor, Secret, Shutdown};
+use node_runtime::{Alarm, Monitor, Secret, Shutdown};
 
 use crate::Statement;
 
+const QUAY_IS_DOWN: &str =
+    "Quay is down, or this node is cut off from it, so these figures may be out of date.";
 const TOKEN_FILE: &str = "console-token";
 /// The query that asks for every entry.
 const WHOLE: &str = "whole";
@@ -69,7 +71,10 @@ impl Console {
             async move {
                 let statement = statement.await?;
                 let problems = monitor.health().problems().into_iter();
-                let warnings = problems.map(|it| format!("This node {it}.")).collect();
+                let plainly =
+                    monitor.is_raised(Alarm::QuayStalled).then(|| QUAY_IS_DOWN.to_owned());
+                let problems = problems.map(|it| format!("This node {it}."));
+                let warnings = plainly.into_iter().chain(problems).collect();
                 Ok(Statement { warnings, ..statement })
             }
         };
