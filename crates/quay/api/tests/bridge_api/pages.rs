@@ -137,6 +137,26 @@ async fn a_stream_says_when_a_crossing_began_and_left_the_state_between_two_look
     assert!(event.contains("event: gap"), "{event}");
 }
 
+#[tokio::test]
+async fn an_indexers_stream_sends_a_crossing_that_began_and_left_the_state_between_two_looks() {
+    let served = Served::of(World::with(|it| it.finished_blocks = 12));
+    let mut served = served.indexed(Engine::Sqlite).await;
+    let [first] = served.world.deposit([bitcoin::Amount::from_sat(50_000)]);
+    let path = format!("accounts/{}/updates", address(By::User));
+    let mut stream = served.call(&path).await.into_body().into_data_stream();
+    while !next_event(&mut stream).await.contains(&first.outpoint.to_string()) {}
+    served.world.earn(0, coins(1));
+    served.world.mine(13);
+    assert!(served.world.state.withdrawals.is_empty());
+    served.catch_up().await;
+    let mut event = String::new();
+    while !event.contains("event: withdrawal") {
+        event = next_event(&mut stream).await;
+        assert!(!event.contains("event: gap"), "{event}");
+    }
+    assert!(event.contains(r#""state":"paid""#), "{event}");
+}
+
 pub fn address(by: By) -> quay_state::AccountAddress {
     quay_state::AccountAddress::new(by.key().id(), true)
 }

@@ -1,6 +1,7 @@
 //! An account's crossings, pushed as they change.
 
 use std::mem::discriminant;
+use std::ops::Range;
 use std::time::Duration;
 
 use async_stream::try_stream;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 use serde_json::json;
 use utoipa::IntoParams;
 
+use super::PAGE_MAX;
 use super::crossings::page_size;
 use crate::bridge::{
     AnyCrossing as Crossing, Crossing as _, DepositIndex, DepositView, WithdrawalView,
@@ -55,6 +57,34 @@ async fn archived(service: &Service, head: &Head, id: CrossingId) -> Option<Cros
     Crossing::finished(head.state(), &Finished::of(&leaves.first()?.entry)?)
 }
 
+/// An account's endings between two looks, which the state doesn't account for.
+struct Missed {
+    /// The archive's leaves that they are among.
+    leaves: Range<u64>,
+    count: u64,
+    looks_left: u32,
+}
+
+impl Missed {
+    /// All of them, oldest first, if the node's index has them in the newest page of each kind.
+    async fn find(
+        &self,
+        service: &Service,
+        head: &Head,
+        account: AccountId,
+    ) -> Option<Vec<Crossing>> {
+        let mut found = Vec::new();
+        for from in [Cursor::deposits(), Cursor::WITHDRAWALS] {
+            let search = Search::OfAccount { account, from };
+            let (leaves, _) = service.archived(head, &search, PAGE_MAX, false).await.ok()?;
+            for leaf in leaves.iter().rev().filter(|it| self.leaves.contains(&it.index)) {
+                found.push(Crossing::finished(head.state(), &Finished::of(&leaf.entry)?)?);
+            }
+        }
+        (found.len() as u64 == self.count).then_some(found)
+    }
+}
+
 fn is_in(state: &State, id: CrossingId) -> bool {
     Crossing::current(state, id).is_some()
 }
@@ -86,7 +116,7 @@ fn gone(id: CrossingId, height: QuayHeight) -> Result<Event, axum::Error> {
 ///
 /// These are server-sent events named `deposit` and `withdrawal`, with no proofs. An event's id is
 /// Quay's height. Each holds the whole crossing, so a reader that is slow or reconnects may skip a
-/// state, but always reaches the newest. If a crossing may have ended that the stream never sent, an event
+/// state, but always reaches the newest. If a crossing may have ended that the stream never sent, and this node can't find it, an event
 /// named `gap` says so: read the account's lists again. If one leaves the state before its ending was sent, and this node has no record of that
 /// ending, an event named `gone` holds `{"deposit": outpoint}` or `{"withdrawal": id}`: ask an indexer.
 #[utoipa::path(
@@ -114,8 +144,8 @@ pub(super) async fn updates(
         let (_place, mut shown) = (place, Vec::<Crossing>::new());
         // Those that left the state before their endings were sent, and the looks that each has left.
         let mut unended = Vec::new();
-        // How many of the account's crossings had ended at the last look.
-        let mut ended_before = None;
+        // How many of the account's crossings had ended at the last look, and how many of everyone's.
+        let (mut ended_before, mut missed) = (None, None::<Missed>);
         let looks = if service.index.is_some() { INDEX_LOOKS } else { 0 };
         yield Event::default().comment("open");
         loop {
@@ -128,10 +158,29 @@ pub(super) async fn updates(
             let counts = head.state().finished_counts.get(&account);
             let ended = counts.map_or(0, |it| it.deposits + it.withdrawals);
             let told = endings_told(head.state(), &shown, &now, size);
-            if ended_before.replace(ended).is_some_and(|before| ended > before + told) {
+            unended.extend(lost.map(|it| (it.id(), looks)));
+            let (leaves, mut is_gap) = (head.state().archive().leaves, false);
+            if let Some((before, first_leaf)) = ended_before.replace((ended, leaves))
+                && ended > before + told
+            {
+                let (leaves, count) = (first_leaf..leaves, ended - before);
+                is_gap = missed.replace(Missed { leaves, count, looks_left: looks }).is_some();
+            }
+            if let Some(sought) = missed.take() {
+                match sought.find(&service, &head, account).await {
+                    Some(found) => {
+                        unended.retain(|(id, _)| found.iter().all(|it| it.id() != *id));
+                        for crossing in found.iter().filter(|it| !now.contains(it)) {
+                            events.push(event_of(crossing, height)?);
+                        }
+                    }
+                    None if sought.looks_left == 0 => is_gap = true,
+                    None => missed = Some(Missed { looks_left: sought.looks_left - 1, ..sought }),
+                }
+            }
+            if is_gap {
                 events.push(Event::default().event("gap").id(height.to_string()).data("{}"));
             }
-            unended.extend(lost.map(|it| (it.id(), looks)));
             unended.retain(|(id, _)| !is_in(head.state(), *id));
             for (id, looks) in std::mem::take(&mut unended) {
                 match archived(&service, &head, id).await {
