@@ -1,7 +1,7 @@
 # A1: The seal's arithmetic uses a library that has a timing advisory
 
 Status: open
-Tests: none, as no wrong result is known
+Tests: `no_crypto_bigint_has_the_timing_advisory` (expected to fail). It shows the dependency, as no leak is known
 
 An independent check of our dependencies found `crypto-bigint` 0.5.5 under RUSTSEC-2026-0387. Some of its operations can compile to branches on secrets, depending on the compiler and the processor. The cure is in 0.7.6.
 
@@ -26,4 +26,5 @@ So we know of no leak in that build. We did not check ARM, the `production` prof
 ## Why it is open
 
 `frost-secp256k1-tr` 3.0.0 is the newest, and needs `k256` 0.13, which needs 0.5. No 0.5 has the cure. The other ways off are to fork the library or to write the ciphersuite ourselves, and either is a greater risk than this.
+The registry was asked again on 2027-01-09: 3.0.0, `k256` 0.13.4 and `crypto-bigint` 0.5.5 are still the last of their lines.
 Upgrade as soon as FROST moves to `k256` 0.14, and until then repeat the check for each new compiler.

@@ -1,8 +1,11 @@
-# U34: Operators calls are readable
+# U34: Operators' calls to each other can be read on the way
 
 Status: open
-Tests: none
+Tests: `a_link_cant_read_what_one_operator_asks_another` (expected to fail)
 
-Operators' calls to each other are signed, but not encrypted.
+A review of the project's own journal found it admitted in [the members' channel](../members-channel.md).
 
-A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+At an `http://` address, the calls for shares of Vetoes, attestations, vouches and landmarks are plain. Each answer is signed, and is served to any stranger who asks, so a link learns no secret and can forge nothing.
+It can drop these calls and pass the rest.
+
+No fix was tried. The change is small: the two clients would use the members' channel. But an attester's connection lasts for one turn, so each turn would pay for a handshake, within a patience of 200 to 800 ms. That must first be measured between continents.

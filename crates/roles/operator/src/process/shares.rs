@@ -91,3 +91,24 @@ async fn fetch(request: reqwest::RequestBuilder) -> anyhow::Result<Vec<VetoShare
     anyhow::ensure!(is_bounded, "the answer is longer than any list of shares");
     Ok(codec::decode(&response.bytes().await?)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the link read `GET /v1/vetoes`")] // Known issue U34.
+    async fn a_link_cant_read_what_one_operator_asks_another() {
+        let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, exchange) =
+            (format!("http://{}", link.local_addr().unwrap()), Exchange::default());
+        let _readers = exchange.read([(OperatorId(1), &url)].into_iter()).unwrap();
+        exchange.publish(&[], true);
+        let mut start = [0; 14];
+        link.accept().await.unwrap().0.read_exact(&mut start).await.unwrap();
+        let start = String::from_utf8_lossy(&start);
+        assert!(!start.contains(PATH), "the link read `{start}`");
+    }
+}
