@@ -1,8 +1,20 @@
-# PR10: Binary age key is refused
+# PR10: A key file in age's binary form was refused
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_key_file_in_ages_binary_form_opens`
 
-A key file in age's binary form is refused as no key file.
+## How it showed
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+An independent test, which tried other projects' bugs on ours, encrypted a key anew with `age -p`. `keys show` said that it was not a key file.
+
+## Cause
+
+Only the armor's first line marked a file as encrypted.
+
+## Fix
+
+Either form's first line does. The library already read both.
+
+## What was run
+
+The test was seen to fail without the fix. The first case was rerun on a development build, and passed.

@@ -1,8 +1,24 @@
-# PR11: Index path goes through a url
+# PR11: The index's path went through a URL
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_path_means_what_it_does_to_the_file_system`
 
-A relay can't open its index if `data_dir` has a percent escape, or `..` after a link.
+## How it showed
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+An independent test, which tried other projects' bugs on ours, gave a relay the `data_dir` `my%20data`, and one with `..` after a link. It couldn't open its index.
+
+## Cause
+
+The database library's own conversion to a URL leaves `%` and `/` alone. So an escape was decoded, and `..` resolved as text.
+
+## Fix
+
+The whole path is percent-encoded, and so reaches SQLite as it was given.
+
+## Cost
+
+With `..` after a link, a folder might also exist where the text led. An index that was kept there has to be moved into `data_dir`.
+
+## What was run
+
+The test was seen to fail without the fix. The first case had no script, and was not rerun on a relay.

@@ -76,6 +76,14 @@ struct Lender {
 impl Command {
     /// Runs it to its end. Only `doctor` chooses its own exit code.
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        if let Self::Sequencer(Sequencer { command: None, .. })
+        | Self::Operator(Operator { command: None, .. })
+        | Self::Lender(Lender { command: None, .. })
+        | Self::Relay(_)
+        | Self::Watcher(_) = self
+        {
+            node_runtime::outlive_hangups()?;
+        }
         match self {
             // It is nearly always idle, and huge pages would be a third of its memory.
             Self::Watcher(_) => allocator::be_frugal(),

@@ -4,9 +4,19 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use super::Founders;
-use super::party::PATIENCE;
+use super::party::{PATIENCE, Party};
 
 const MARK: &str = "marked-password";
+
+async fn until_listening(party: &Party, process: &mut tokio::process::Child, address: &str) {
+    let listening = async {
+        while tokio::net::TcpStream::connect(address).await.is_err() {
+            assert!(process.try_wait().unwrap().is_none(), "{}", party.read("log"));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, listening).await.unwrap();
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_output_log_or_public_file_has_a_password() {
@@ -24,7 +34,11 @@ async fn no_output_log_or_public_file_has_a_password() {
         let accept = format!("{} --bind {}", founders.accept(), address().ip());
         said.push(party.output(&accept.replace(&plain, &keelchain), &[]).await);
     }
-    let public: serde_json::Value = serde_json::from_str(&operator.read("network.json")).unwrap();
+    let refusal = operator.fail(&format!("{} --indexer {nobody}", founders.accept())).await;
+    assert!(refusal.contains("--indexer"), "{refusal}");
+    said.push(refusal);
+    let mut public: serde_json::Value =
+        serde_json::from_str(&operator.read("network.json")).unwrap();
     let quay = format!("[{}, '{nobody}']", public["quay_urls"][0]);
     let common = |role| format!("data_dir = '{role}-data'\nkeelchain_url = '{keelchain}'");
     let [relay, watcher, lender] = [
@@ -47,13 +61,7 @@ async fn no_output_log_or_public_file_has_a_password() {
         let mut node = party.start(&format!("{role} --config {role}.toml"));
         let config: toml::Table = party.read(&format!("{role}.toml")).parse().unwrap();
         let listen = config.get("api_listen").or(config.get("listen")).unwrap().as_str().unwrap();
-        let listening = async {
-            while tokio::net::TcpStream::connect(listen).await.is_err() {
-                assert!(node.try_wait().unwrap().is_none(), "{}", party.read("log"));
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        };
-        tokio::time::timeout(PATIENCE, listening).await.unwrap();
+        until_listening(party, &mut node, listen).await;
         said.push(party.output(&format!("doctor --config {role}.toml"), &[]).await);
         nodes.push(node);
     }
@@ -65,6 +73,10 @@ async fn no_output_log_or_public_file_has_a_password() {
             .output("doctor --config relay.toml", &[("FERRY_RELAY_INDEX_URL", &database)])
             .await,
     );
+    // Its user and the start of its password read as a host and a port.
+    let unescaped = format!("http://{}#{MARK}@{}", address(), address());
+    let variables = [("FERRY_RELAY_KEELCHAIN_URL", unescaped.as_str())];
+    said.push(operator.output("doctor --config relay.toml", &variables).await);
     for line in [
         "relay --config unquoted.toml".to_owned(),
         "relay --config no-list.toml".to_owned(),
@@ -74,6 +86,29 @@ async fn no_output_log_or_public_file_has_a_password() {
         format!("status --json --keelchain {keelchain}"),
     ] {
         said.push(operator.output(&line, &[]).await);
+    }
+    let refusal = operator.fail(&format!("operator announce {nobody}")).await;
+    assert!(refusal.contains("login"), "{refusal}");
+    said.push(refusal);
+
+    for list in ["quay_urls", "index_urls"] {
+        public[list].as_array_mut().unwrap().push(nobody.clone().into());
+    }
+    operator.write("private.json", &public.to_string());
+    let options = format!("--network private.json --keelchain {keelchain}");
+    for (command, paths) in [
+        ("wallet serve --token-file token", ["v1/status", "v1/feed", "v1/statement"]),
+        ("web", ["network.json", "nodes/2/v1/head", "overview.json"]),
+    ] {
+        let listen = address().to_string();
+        let mut server = operator.start(&format!("{command} {options} --listen {listen}"));
+        until_listening(operator, &mut server, &listen).await;
+        for path in paths {
+            let call = tls::client().build().unwrap().get(format!("http://{listen}/{path}"));
+            let answer = call.bearer_auth(operator.read("token").trim()).send().await.unwrap();
+            said.push(answer.text().await.unwrap());
+        }
+        nodes.push(server);
     }
     drop(nodes);
 

@@ -1,8 +1,8 @@
 //! Nodes that are stopped or killed.
 
-use harness::bridge::{Blueprint, GENESIS_FILE, LENDER, OPERATOR};
+use harness::bridge::{Blueprint, GENESIS_FILE, LENDER, OPERATOR, WATCHER};
 use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
-use harness::quay::RELAY;
+use harness::quay::{RELAY, SEQUENCER};
 use quay_state::QuayHeight;
 
 use crate::operating::site::{Site, first, until};
@@ -15,6 +15,19 @@ async fn a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_killed_keeps_every_block_that_it_has_shown() {
     keeps_every_block(|cluster, node| cluster.kill(&[node])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hangup_ends_no_node() {
+    let site = Site::found(Blueprint { lenders: 1, ..Blueprint::new(4, 2, 1, 500) }).await;
+    site.start().await;
+    let cluster = &site.bridge.cluster;
+    for node in [SEQUENCER, OPERATOR, RELAY, LENDER, WATCHER].map(first) {
+        cluster.hang_up(&[node]).unwrap();
+        let is_decided = async || !cluster.is_running(node) || cluster.health(node).await.is_ok();
+        until(is_decided, |it| *it).await;
+        assert!(cluster.is_running(node), "{node} has ended");
+    }
 }
 
 /// Sequencers that all come back from backups learn from these nodes' blocks that they lack some.

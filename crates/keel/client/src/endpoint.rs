@@ -41,13 +41,22 @@ impl Endpoint {
 
     /// Its URL without the password.
     pub fn origin(&self) -> String {
-        Url::parse(&self.url.with_login())
-            .map(|it| it.origin().ascii_serialization())
-            .unwrap_or_default()
+        let shown = self.url.without_logins();
+        let url = Url::parse(&NodeUrls::from(&shown).with_login());
+        url.map_or(shown, |it| it.origin().ascii_serialization())
     }
 
     pub fn request(&self) -> Result<RequestBuilder, Error> {
-        self.cookie.add_to(self.http.post(self.url.with_login()))
+        let url = self.url.with_login();
+        if tls::try_without_login(&url).is_none() {
+            let why = "its URL is invalid: percent-encode the signs in its password";
+            return Err(Error::Login(why.to_owned()));
+        }
+        // The file goes when its own node stops, and this one may need no cookie.
+        Ok(match self.cookie.read() {
+            Ok(Some((user, password))) => self.http.post(url).basic_auth(user, Some(password)),
+            Ok(None) | Err(_) => self.http.post(url),
+        })
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -64,6 +73,7 @@ impl Endpoint {
         if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
             return Err(Error::Unreachable(status.to_string()));
         } else if status == StatusCode::UNAUTHORIZED {
+            self.cookie.read()?;
             return Err(Error::Login(format!(
                 "{status}. Put `user:password@` in its URL or, for a node on this machine, \
                  set {COOKIE_VARIABLE}"

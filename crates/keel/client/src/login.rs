@@ -1,7 +1,7 @@
 //! Bitcoin Core's cookie authentication. A password needs nothing here: it is part of the URL.
 
 use crate::Error;
-use reqwest::{RequestBuilder, Url};
+use reqwest::Url;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -19,23 +19,24 @@ impl Cookie {
     }
 
     /// Only a node on this machine gets a cookie: a URL may come from a stranger's `network.json`.
+    /// Nor does one whose URL has a login of its own.
     pub(crate) fn new(url: &str, file: Option<PathBuf>) -> Self {
         let is_loopback = |host: &str| {
             let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
             host == "localhost" || address.is_ok_and(|it| it.is_loopback())
         };
         let is_local = Url::parse(url).is_ok_and(|url| url.host_str().is_some_and(is_loopback));
-        Self(file.filter(|_| is_local))
+        Self(file.filter(|_| is_local && !url.contains('@')))
     }
 
-    /// Adds it to `request`. It is read each time, since a node writes a new one at each start.
-    pub fn add_to(&self, request: RequestBuilder) -> Result<RequestBuilder, Error> {
-        let Some(file) = &self.0 else { return Ok(request) };
+    /// Its user and password. It is read each time, since a node writes a new one at each start.
+    pub(crate) fn read(&self) -> Result<Option<(String, String)>, Error> {
+        let Some(file) = &self.0 else { return Ok(None) };
         let unusable = |why: String| Error::Login(format!("{}: {why}", file.display()));
         let text = std::fs::read_to_string(file).map_err(|error| unusable(error.to_string()))?;
         let (user, password) =
             text.trim().split_once(':').ok_or_else(|| unusable("no `user:password`".into()))?;
-        Ok(request.basic_auth(user, Some(password)))
+        Ok(Some((user.to_owned(), password.to_owned())))
     }
 }
 

@@ -18,6 +18,8 @@ const LISTS: [&str; 5] =
     ["scantxoutset", "getdescriptoractivity", "getrawmempool", "getrawtransaction", "history"];
 /// The longest answer to those: over a million coins.
 const LIST_BYTES_MAX: usize = 512 << 20;
+/// Bitcoin Core's answer to every call while it starts.
+const IN_WARMUP: i32 = -28;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Transport {
@@ -41,6 +43,29 @@ struct Reply<T> {
 struct Fault {
     code: i32,
     message: String,
+}
+
+/// One reply, or a batch of them.
+trait Answer: DeserializeOwned {
+    /// Fails if the node only says that it is starting, which is no answer to the call.
+    fn check_started(&self) -> Result<(), Error>;
+}
+
+impl<T: DeserializeOwned> Answer for Reply<T> {
+    fn check_started(&self) -> Result<(), Error> {
+        match &self.error {
+            Some(Fault { code: IN_WARMUP, message }) => {
+                Err(Error::Unreachable(format!("it is starting: {message}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<T: DeserializeOwned> Answer for Vec<Reply<T>> {
+    fn check_started(&self) -> Result<(), Error> {
+        self.iter().try_for_each(Reply::check_started)
+    }
 }
 
 impl Transport {
@@ -83,7 +108,7 @@ impl Transport {
         let calls = Vec::from_iter(calls);
         let mut replies: Vec<Reply<T>> = Vec::with_capacity(calls.len());
         for chunk in calls.chunks(MAX_BATCH_CALLS) {
-            replies.extend(self.post::<Vec<_>>(&chunk, Duration::ZERO, most).await?);
+            replies.extend(self.post::<Vec<Reply<T>>>(&chunk, Duration::ZERO, most).await?);
         }
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
@@ -93,7 +118,7 @@ impl Transport {
     }
 
     /// Asks the chosen node, and then each of the others until one answers.
-    async fn post<T: DeserializeOwned>(
+    async fn post<T: Answer>(
         &self,
         body: &(impl serde::Serialize + Sync),
         wait: Duration,
@@ -116,20 +141,21 @@ impl Transport {
         }
     }
 
-    async fn post_from<T: DeserializeOwned>(
+    async fn post_from<T: Answer>(
         &self,
         chosen: usize,
         body: &(impl serde::Serialize + Sync),
         limit: Limit,
     ) -> Result<T, Error> {
         let all = &self.nodes.all;
-        let error = match all[chosen].post(body, limit).await {
+        let started = |answer: T| answer.check_started().map(|()| answer);
+        let error = match all[chosen].post(body, limit).await.and_then(started) {
             Ok(answer) => return Ok(answer),
             Err(error) => error,
         };
         for other in (chosen + 1..all.len()).chain(0..chosen) {
             if self.nodes.can_stand_in(other).await
-                && let Ok(answer) = all[other].post(body, limit).await
+                && let Ok(answer) = all[other].post(body, limit).await.and_then(started)
             {
                 self.nodes.move_on(chosen, other, &error.to_string());
                 return Ok(answer);

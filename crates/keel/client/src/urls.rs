@@ -10,12 +10,17 @@ use std::net::SocketAddr;
 /// It has no `Display`, and its `Debug` leaves logins out. Only serialising it shows them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct NodeUrls(String);
+pub struct NodeUrls {
+    text: String,
+    /// Whether it was cut from a list at a comma that may be part of a password.
+    #[serde(skip)]
+    is_hidden: bool,
+}
 
 impl NodeUrls {
     /// Each URL in the list. There is at least one.
     pub fn each(&self) -> Vec<Self> {
-        let (mut urls, mut rest) = (Vec::new(), self.0.trim().trim_end_matches(','));
+        let (mut urls, mut rest) = (Vec::<Self>::new(), self.text.trim().trim_end_matches(','));
         // A comma in a password ends nothing: what comes before it has no host and port yet.
         let is_whole =
             |url: &str| reqwest::Url::parse(&Self::from(url.trim()).with_login()).is_ok();
@@ -26,32 +31,37 @@ impl NodeUrls {
             rest = &rest[end + 1..];
         }
         urls.push(rest.trim().into());
-        urls
+        let may_end_a_password = |url: &Self| url.has_login() && !url.text.contains("://");
+        let is_hidden = self.is_hidden || urls[1..].iter().any(may_end_a_password);
+        urls.into_iter().map(|url| Self { is_hidden, ..url }).collect()
     }
 
     /// The list as it may be shown or handed round.
     pub fn without_logins(&self) -> String {
-        Vec::from_iter(self.each().iter().map(|url| tls::without_login(&url.0))).join(",")
+        let shown = |url: &Self| match url.is_hidden {
+            true => tls::INVALID_URL.to_owned(),
+            false => tls::without_login(&url.text),
+        };
+        Vec::from_iter(self.each().iter().map(shown)).join(",")
     }
 
     /// Whether every URL is valid, and no part of a password could be read as a port, a path or another node.
     pub fn is_unambiguous(&self) -> bool {
-        self.each().iter().enumerate().all(|(nth, url)| {
-            let may_end_a_password = nth > 0 && url.has_login() && !url.0.contains("://");
+        self.each().iter().all(|url| {
             reqwest::Url::parse(&url.with_login()).is_ok()
-                && !tls::without_login(&url.0).contains('@')
-                && !may_end_a_password
+                && tls::try_without_login(&url.text).is_some_and(|it| !it.contains('@'))
+                && !url.is_hidden
         })
     }
 
     /// Whether it holds a secret.
     pub fn has_login(&self) -> bool {
-        self.0.contains('@')
+        self.text.contains('@')
     }
 
     /// What to call, if this is one URL.
     pub(crate) fn with_login(&self) -> String {
-        if self.0.contains("://") { self.0.clone() } else { format!("http://{}", self.0) }
+        if self.text.contains("://") { self.text.clone() } else { format!("http://{}", self.text) }
     }
 }
 
@@ -71,7 +81,7 @@ macro_rules! from_text {
     ($($source:ty),*) => {$(
         impl From<$source> for NodeUrls {
             fn from(urls: $source) -> Self {
-                Self(urls.to_string())
+                Self { text: urls.to_string(), is_hidden: false }
             }
         }
     )*};
@@ -82,6 +92,7 @@ from_text!(&str, &String, String, SocketAddr);
 #[cfg(test)]
 mod tests {
     use super::NodeUrls;
+    use crate::endpoint::Endpoint;
 
     #[test]
     fn a_password_that_reads_as_something_else_is_noticed() {
@@ -96,10 +107,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "http://ann:2024/#secret@spare")] // Known issue TF2.
     fn nor_is_such_a_password_shown() {
-        let shown = NodeUrls::from("http://ann:2024#secret@spare").without_logins();
-        assert!(!shown.contains("secret"), "{shown}");
+        for password in ["2024#secret", "2024/secret", "?secret", "2024,secret", "p@secret,x"] {
+            for before in ["", "node:1,"] {
+                let urls = NodeUrls::from(format!("{before}http://ann:{password}@spare"));
+                let names = Vec::from_iter(Endpoint::list(&urls).iter().map(Endpoint::origin));
+                let shown = format!("{urls:?} {:?} {names:?}", urls.each());
+                assert!(!shown.contains("secret") && !shown.contains("2024"), "{shown}");
+            }
+        }
     }
 
     #[test]

@@ -74,6 +74,43 @@ async fn a_client_logs_in_by_password_or_by_the_newest_cookie() {
     }
 }
 
+#[tokio::test]
+async fn a_password_that_reads_as_a_port_is_named_as_the_cause() {
+    let (keel, _) = node_with(Quirks::default()).await;
+    let url = format!("{}#secret@127.0.0.1:1", keel.node.rpc_url());
+    let refusal = Client::new(url).tip().await.unwrap_err().to_string();
+    assert!(refusal.contains("percent-encode") && !refusal.contains("secret"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_missing_cookie_file_shuts_out_no_node_that_needs_none() {
+    let folder = tempfile::tempdir().unwrap();
+    for (login, start) in [(Some("ann:secret".into()), "://ann:secret@"), (None, "://")] {
+        let (spare, _) = node_with(Quirks { login, ..Quirks::default() }).await;
+        let urls = format!("127.0.0.1:1,{}", spare.node.rpc_url().replace("://", start));
+        Client::new(urls).with_cookie_file(folder.path().join(".cookie")).tip().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_starting_is_passed_over() {
+    let (keel, coins) = node_with(Quirks::default()).await;
+    let refuse = |call: &Value| json!({ "id": call["id"], "error": { "code": -28, "message": "Loading block index" } });
+    let answer = async move |call: String| match serde_json::from_str(&call).unwrap() {
+        Value::Array(calls) => Value::from_iter(calls.iter().map(refuse)).to_string(),
+        call => refuse(&call).to_string(),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let starting = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+
+    let both = format!("{starting},{}", keel.node.rpc_url());
+    assert_eq!(Client::new(&both).tip().await, keel.client.tip().await);
+    assert!(Client::new(&both).coins(&coins, true).await.unwrap().iter().all(Option::is_some));
+    let alone = Client::new(starting).tip().await.unwrap_err().to_string();
+    assert!(alone.contains("Loading block index"), "{alone}");
+}
+
 /// A client of `keel`, each of whose replies is changed on its way.
 async fn altering(keel: &FundedNode, alter: fn(&mut Value)) -> Client {
     let url = keel.node.rpc_url();

@@ -58,6 +58,16 @@ pub fn waiting_router(monitor: &Monitor) -> Router {
     Router::new().fallback(refuse).layer(any_page_may_call()).merge(health)
 }
 
+/// Tells a proxy to pass each part of a stream on as it comes. nginx would wait for a full buffer.
+async fn unbuffered(mut answer: axum::response::Response) -> axum::response::Response {
+    if axum::body::HttpBody::size_hint(answer.body()).exact().is_none() {
+        answer
+            .headers_mut()
+            .insert("x-accel-buffering", axum::http::HeaderValue::from_static("no"));
+    }
+    answer
+}
+
 /// No call carries a cookie or a password, so a page can do nothing that its author can't.
 fn any_page_may_call() -> CorsLayer {
     CorsLayer::permissive().max_age(PREFLIGHT_AGE)
@@ -86,5 +96,6 @@ pub fn router_with(
         .layer(any_page_may_call())
         .merge(docs)
         .merge(binary)
+        .layer(middleware::map_response(unbuffered))
         .merge(monitor.router())
 }

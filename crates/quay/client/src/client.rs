@@ -64,6 +64,13 @@ impl Client {
         &self.core.network
     }
 
+    /// Where it now calls each of the nodes that it was given. A seat's URL follows its handovers.
+    pub fn urls(&self) -> Vec<String> {
+        let transport = &self.core.transport;
+        let url = |node| transport.url(node).as_str().trim_end_matches('/').to_owned();
+        (0..transport.nodes()).map(url).collect()
+    }
+
     /// The highest block that the client knows of. No read is answered from below it.
     pub fn floor(&self) -> QuayHeight {
         self.core.heads.floor()

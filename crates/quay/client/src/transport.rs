@@ -6,7 +6,7 @@ use bytes::{Buf, BytesMut};
 use params::formats;
 use parking_lot::RwLock;
 use quay_state::codec::{self, DecodeError};
-use reqwest::{Response, Url};
+use reqwest::{Response, Url, Version, header};
 use tls::member::{Expected, Keypair};
 use tokio::task::JoinHandle;
 
@@ -29,6 +29,10 @@ pub(crate) struct Transport {
     /// fill a connection, so requests have their own. So do look-ups, which settle a doubted request.
     for_requests: reqwest::Client,
     for_the_rest: reqwest::Client,
+    /// For nodes behind a proxy that speaks no HTTP/2. Each call then holds a connection.
+    for_http_1: reqwest::Client,
+    /// The version in which each node is known to answer.
+    spoken: Vec<RwLock<Option<Version>>>,
     urls: RwLock<Vec<Url>>,
     is_members: bool,
 }
@@ -53,6 +57,8 @@ impl Transport {
         Ok(Self {
             for_requests: connections(member_key)?,
             for_the_rest: connections(member_key)?,
+            for_http_1: build(tls::client().connect_timeout(CONNECT_TIMEOUT))?,
+            spoken: urls.iter().map(|_| RwLock::default()).collect(),
             urls: RwLock::new(urls),
             is_members: member_key.is_some(),
         })
@@ -74,14 +80,7 @@ impl Transport {
     }
 
     pub(crate) async fn call<C: Call>(&self, node: usize, call: &C) -> Result<Frames<C>, Failure> {
-        let mut url = self.url(node);
-        if self.is_members {
-            url = tls::member::url(url);
-        }
-        url.set_path(C::PATH);
-        let is_for_a_request = [Submit::PATH, Lookup::PATH].contains(&C::PATH);
-        let http = if is_for_a_request { &self.for_requests } else { &self.for_the_rest };
-        let mut response = http.post(url).body(codec::encode(call)).send().await?;
+        let mut response = self.send(node, call).await?;
         if response.status().is_success() {
             return Ok(Frames { response, buffer: BytesMut::new(), decoding: None, last_bytes: 0 });
         }
@@ -98,6 +97,41 @@ impl Transport {
             Err(_) => Failure::Unreachable(format!("status {}", response.status())),
         })
     }
+
+    async fn send<C: Call>(&self, node: usize, call: &C) -> reqwest::Result<Response> {
+        let mut url = self.url(node);
+        if self.is_members {
+            // That channel ends at the node itself, so no proxy takes a path off.
+            url = tls::member::url(url);
+            url.set_path("");
+        }
+        url.set_path(&format!("{}{}", url.path().trim_end_matches('/'), C::PATH));
+        let send = |http: &reqwest::Client| http.post(url.clone()).body(codec::encode(call)).send();
+        let spoken = *self.spoken[node].read();
+        let is_for_a_request = [Submit::PATH, Lookup::PATH].contains(&C::PATH);
+        let mut outcome = send(match spoken {
+            Some(Version::HTTP_10 | Version::HTTP_11) => &self.for_http_1,
+            _ if is_for_a_request => &self.for_requests,
+            _ => &self.for_the_rest,
+        })
+        .await;
+        let was_hung_up_on = outcome.as_ref().is_err_and(|it| !it.is_connect() && !it.is_timeout());
+        if was_hung_up_on && spoken.is_none() && !self.is_members {
+            // The first error stands, since it is the one that says that the call may have arrived.
+            outcome = send(&self.for_http_1).await.or(outcome);
+        }
+        // A node names no `Server`. If it hung up itself, it was only busy, and does speak HTTP/2.
+        let is_telling = |it: &&Response| {
+            it.version() == Version::HTTP_2 || it.headers().contains_key(header::SERVER)
+        };
+        *self.spoken[node].write() =
+            outcome.as_ref().ok().filter(is_telling).map(Response::version);
+        outcome
+    }
+}
+
+fn build(client: reqwest::ClientBuilder) -> Result<reqwest::Client, Error> {
+    client.build().map_err(|error| Error::Setup(error.to_string()))
 }
 
 fn connections(member_key: Option<Keypair>) -> Result<reqwest::Client, Error> {
@@ -108,12 +142,12 @@ fn connections(member_key: Option<Keypair>) -> Result<reqwest::Client, Error> {
         }
         None => tls::client().connect_timeout(CONNECT_TIMEOUT),
     };
-    client
-        .http2_prior_knowledge()
-        .http2_keep_alive_interval(PING_INTERVAL)
-        .http2_keep_alive_timeout(PING_INTERVAL)
-        .build()
-        .map_err(|error| Error::Setup(error.to_string()))
+    build(
+        client
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_INTERVAL),
+    )
 }
 
 /// The answer to a call.

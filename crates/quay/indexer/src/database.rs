@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use quay_state::NetworkId;
 use sqlx::any::{AnyArguments, AnyConnectOptions, AnyPoolOptions};
 use sqlx::migrate::{Migration, MigrationType, Migrator};
@@ -72,8 +73,9 @@ impl Index {
     /// Opens the SQLite database in `file`, or starts one there.
     pub async fn open(file: &Path, network: NetworkId) -> Result<Self, Error> {
         let file = std::path::absolute(file).map_err(sqlx::Error::Io)?;
-        let options = SqliteConnectOptions::new().filename(file).create_if_missing(true);
-        Self::connect(options.to_url_lossy().as_str(), network).await
+        // Even its slashes are escaped, or the URL's parser would resolve `..` with no regard to links.
+        let file = percent_encode(file.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        Self::connect(&format!("sqlite:{file}?mode=rwc"), network).await
     }
 
     /// Opens the database at a `postgres://` or `sqlite://` URL, and brings its tables up to date.
@@ -276,6 +278,19 @@ mod tests {
             let spill = "CREATE TEMP TABLE t AS SELECT randomblob(32 << 20)";
             pool.execute(spill).await.unwrap();
             assert_eq!(temporary_files(), before);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_path_means_what_it_does_to_the_file_system() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |path: &str| folder.path().join(path);
+        std::fs::create_dir_all(at("releases/1")).unwrap();
+        std::os::unix::fs::symlink(at("releases/1"), at("current")).unwrap();
+        for name in ["my%20data", "current/../data", "é #?@\\:&"] {
+            std::fs::create_dir(at(name)).unwrap();
+            Index::open(&at(name).join("index"), NetworkId([0; 32])).await.expect(name);
+            assert!(at(name).join("index").exists(), "{name}");
         }
     }
 }

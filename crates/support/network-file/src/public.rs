@@ -80,6 +80,10 @@ impl Public {
         let malformed = || format!("{} is malformed", path.display());
         let Stamp { version } = serde_json::from_slice(&text).with_context(malformed)?;
         NETWORK_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
-        serde_json::from_slice(&text).with_context(malformed)
+        let mut public: Self = serde_json::from_slice(&text).with_context(malformed)?;
+        for url in public.quay_urls.iter_mut().chain(&mut public.index_urls) {
+            url.truncate(url.trim_end_matches('/').len());
+        }
+        Ok(public)
     }
 }

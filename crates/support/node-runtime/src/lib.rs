@@ -35,7 +35,7 @@ pub use limiter::{
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_id};
-pub use runtime::{Shutdown, panic_text, run, runtime, shutdown_on_signal};
+pub use runtime::{Shutdown, outlive_hangups, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::{Certificate, Credentials, ProvenKey};
 pub use tasks::{spawn, watched};

@@ -53,6 +53,17 @@ pub fn shutdown_on_signal() -> anyhow::Result<Shutdown> {
     Ok(shutdown)
 }
 
+/// Has the process ignore SIGHUP from now on. Hooks for log rotation and for renewed certificates send
+/// it, and systemd would take a death by it for a clean end.
+pub fn outlive_hangups() -> anyhow::Result<()> {
+    let runtime = Builder::new_current_thread().enable_io().build()?;
+    let inside = runtime.enter();
+    let handler_stays = signal(SignalKind::hangup());
+    drop(inside);
+    runtime.shutdown_background();
+    handler_stays.map(drop).context("can't listen for SIGHUP")
+}
+
 /// What a panic said.
 pub fn panic_text(panic: &(dyn std::any::Any + Send)) -> &str {
     let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -59,6 +59,20 @@ fn a_key_file_is_private_restores_its_keys_and_is_never_replaced() {
 }
 
 #[test]
+fn a_key_file_in_ages_binary_form_opens() {
+    figment::Jail::expect_with(|jail| {
+        let mut recipient = age::scrypt::Recipient::new("right".into());
+        recipient.set_work_factor(2);
+        jail.create_binary("key", &age::encrypt(&recipient, "ab".repeat(32).as_bytes()).unwrap())?;
+        jail.create_file("passphrase", "right")?;
+        jail.set_env("FERRY_PASSPHRASE_FILE", "passphrase");
+        let secret = Secret::unlock(Path::new("key"), false).unwrap();
+        assert_eq!(secret.derive("votes"), Secret::from_bytes([0xab; 32]).derive("votes"));
+        Ok(())
+    });
+}
+
+#[test]
 fn only_a_devnet_accepts_a_test_key() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");

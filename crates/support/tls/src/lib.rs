@@ -15,7 +15,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use answers::{Unread, read_at_most};
 use common::{client_with, provider};
-pub use logins::without_login;
+pub use logins::{INVALID_URL, try_without_login, without_login};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{

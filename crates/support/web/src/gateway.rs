@@ -11,6 +11,8 @@ use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use bytes::Bytes;
+use network_file::Public;
+use tokio::sync::watch;
 
 use crate::http::{self, problem};
 use crate::overview;
@@ -21,10 +23,15 @@ const PROBLEM_BYTES_MAX: usize = 16 << 10;
 /// In which a stream that resumes names its cursor.
 const LAST_EVENT_ID: &str = "last-event-id";
 const CSV: &str = "text/csv; charset=utf-8";
+/// How often the nodes are asked whether a sequencer has been replaced.
+const SURVEY_GAP: Duration = Duration::from_secs(30);
+
+/// Where a node is now.
+pub(crate) type Address = watch::Receiver<String>;
 
 struct Nodes {
     http: reqwest::Client,
-    urls: Vec<String>,
+    urls: Vec<Address>,
     /// The node that answered last.
     favourite: AtomicUsize,
 }
@@ -32,10 +39,34 @@ struct Nodes {
 /// Quay's API and the overview, from the first of `urls` that answers. The page checks the proofs,
 /// and sending a signed request twice is safe.
 pub fn gateway(urls: Vec<String>) -> Router {
-    passing_to(urls).merge(quay_api::docs())
+    passing_to(fixed(&urls)).merge(quay_api::docs())
 }
 
-fn passing_to(urls: Vec<String>) -> Router {
+pub(crate) fn fixed(urls: &[String]) -> Vec<Address> {
+    urls.iter().map(|url| watch::channel(url.clone()).1).collect()
+}
+
+/// The network file's nodes of Quay. Each seat's address follows the handovers that its committee signs.
+pub(crate) fn following(public: &Public) -> Vec<Address> {
+    let (senders, addresses): (Vec<_>, _) =
+        public.quay_urls.iter().cloned().map(watch::channel).unzip();
+    if let Ok(quay) =
+        quay_client::Client::preferring_first(public.network.clone(), &public.quay_urls)
+    {
+        node_runtime::spawn(async move {
+            while !senders.iter().all(watch::Sender::is_closed) {
+                quay.survey_handovers().await;
+                for (sender, url) in senders.iter().zip(quay.urls()) {
+                    sender.send_replace(url);
+                }
+                tokio::time::sleep(SURVEY_GAP).await;
+            }
+        });
+    }
+    addresses
+}
+
+pub(crate) fn passing_to(urls: Vec<Address>) -> Router {
     let nodes = Nodes { http: http::client(), urls, favourite: AtomicUsize::new(0) };
     let paths = ["/v1/{*rest}", "/openapi.json", overview::PATH];
     let routes =
@@ -45,9 +76,9 @@ fn passing_to(urls: Vec<String>) -> Router {
 
 /// A way to each of `urls` by itself, and the path of each. Only the page can tell that a node lies
 /// or lags, so it must be the one to choose.
-pub(crate) fn to_each(urls: &[String]) -> (Router, Vec<String>) {
+pub(crate) fn to_each(urls: &[Address]) -> (Router, Vec<String>) {
     let paths = Vec::from_iter((0..urls.len()).map(|index| format!("/nodes/{index}")));
-    let add = |routes: Router, (path, url): (&String, &String)| {
+    let add = |routes: Router, (path, url): (&String, &Address)| {
         routes.nest(path, passing_to(vec![url.clone()]))
     };
     (paths.iter().zip(urls).fold(Router::new(), add), paths)
@@ -57,7 +88,8 @@ async fn pass(State(nodes): State<Arc<Nodes>>, call: Parts, body: Bytes) -> Resp
     let (first, mut busy) = (nodes.favourite.load(Ordering::Relaxed), None);
     for (index, url) in nodes.urls.iter().enumerate().cycle().skip(first).take(nodes.urls.len()) {
         let path = call.uri.path_and_query().map_or("/", |path| path.as_str());
-        let mut request = (nodes.http.request(call.method.clone(), format!("{url}{path}")))
+        let url = url.borrow().clone() + path;
+        let mut request = (nodes.http.request(call.method.clone(), url))
             .header(header::CONTENT_TYPE, "application/json")
             .body(body.clone());
         if let Some(cursor) = call.headers.get(LAST_EVENT_ID) {

@@ -39,11 +39,13 @@ pub fn site_for(public: Public, node: keel_client::NodeUrls) -> Router {
 
 /// The whole app, for a server that has no copy of Quay.
 pub fn standalone(public: Public) -> Router {
+    let quay = gateway::following(&public);
     let (nodes, mut paths) =
-        gateway::to_each(&[&public.quay_urls[..], &public.index_urls].concat());
+        gateway::to_each(&[quay.clone(), gateway::fixed(&public.index_urls)].concat());
     let indexers = paths.split_off(public.quay_urls.len());
     let unrouted = async || problem(StatusCode::NOT_FOUND, "not_found", "there is no such route");
-    let quay = gateway(public.quay_urls.clone())
+    let quay = gateway::passing_to(quay)
+        .merge(quay_api::docs())
         .merge(nodes)
         .layer(axum::middleware::from_fn(upstream::charge))
         .merge(keelchain(&public.keelchain_url));

@@ -161,19 +161,7 @@ async fn a_page_can_choose_among_the_nodes_behind_ferry_web() {
     for name in ["liar", "honest"] {
         quay_urls.push(serve(Router::new().route("/v1/head", get(async move || name))).await);
     }
-    let (id, sequencers, fee) = (quay_state::NetworkId([0; 32]), Vec::new(), bitcoin::Amount::ZERO);
-    let network = quay_state::Network { id, sequencers, turn_ms: 1, fee, devnet: true };
-    let cast = testkit::Cast::new(2, 4, 0).unwrap();
-    let url = serve(web::standalone(network_file::Public {
-        version: 1,
-        network,
-        settings: quay_state::bridge::Settings::new(cast.context.params().clone()),
-        roster: cast.context.roster().clone(),
-        quay_urls,
-        index_urls: Vec::new(),
-        keelchain_url: String::new(),
-    }))
-    .await;
+    let url = serve(web::standalone(network_file(quay_urls))).await;
     let read = async |path: &str| http().get(url.clone() + path).send().await.unwrap();
     let public: network_file::Public = read("/network.json").await.json().await.unwrap();
     let mut heard = Vec::new();
@@ -181,6 +169,60 @@ async fn a_page_can_choose_among_the_nodes_behind_ferry_web() {
         heard.push(read(&(path + "/v1/head")).await.text().await.unwrap());
     }
     assert_eq!(heard, ["liar", "honest"]);
+}
+
+fn network_file(quay_urls: Vec<String>) -> network_file::Public {
+    let genesis = testkit::world::World::new().genesis;
+    network_file::Public::new(genesis.network(), &genesis.state().unwrap(), quay_urls, "".into())
+}
+
+#[tokio::test]
+async fn the_way_to_a_seat_leads_to_the_sequencer_that_has_taken_it() {
+    use quay_client::wire::{self, Call};
+    use quay_state::{AccountKey, Digest, QuayHeight, SequencerIndex, Successor};
+
+    let named = |name: &'static str| Router::new().route("/v1/head", get(async move || name));
+    let mut public = network_file(Vec::new());
+    let (seat, digest) = (SequencerIndex(1), Digest::of("test", &()));
+    let (key, url) = (AccountKey::from_seed([9; 32]).id(), serve(named("newcomer")).await);
+    let header = quay_state::Header {
+        height: QuayHeight(1),
+        parent: digest,
+        time_ms: 0,
+        proposer: seat,
+        body: digest,
+        state_root: digest,
+        state_bytes: 0,
+        outcomes_root: digest,
+        successor: Some(Successor { seat, key, peer_address: "127.0.0.1:1".into(), url }),
+    };
+    let seeds = [[0; 32], [1; 32], [2; 32], [3; 32]];
+    let certificate = quay_proof::Certificate::sign(&public.network, &header.digest(), 1, &seeds);
+    let page = wire::frames(&[vec![quay_proof::CertifiedHeader { header, certificate }]]);
+    let founder = named("founder").route(wire::Handovers::PATH, axum::routing::post(page));
+    public.quay_urls = vec![serve(founder).await; seeds.len()];
+
+    let url = serve(web::standalone(public)).await;
+    let read = async |seat: u8| {
+        let answer = http().get(format!("{url}/nodes/{seat}/v1/head")).send().await;
+        answer.unwrap().text().await.unwrap()
+    };
+    let followed = async {
+        while read(1).await != "newcomer" {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), followed).await.unwrap();
+    assert_eq!(read(0).await, "founder");
+}
+
+#[test]
+fn a_slash_at_the_end_of_a_url_in_a_network_file_counts_for_nothing() {
+    let (urls, file) = (vec!["http://a/quay/".to_owned()], tempfile::NamedTempFile::new().unwrap());
+    let public = network_file::Public { index_urls: urls.clone(), ..network_file(urls) };
+    serde_json::to_writer(&file, &public).unwrap();
+    let public = network_file::Public::load(file.path()).unwrap();
+    assert_eq!([public.quay_urls, public.index_urls], [["http://a/quay"]; 2]);
 }
 
 #[tokio::test]

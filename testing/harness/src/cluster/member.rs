@@ -141,7 +141,11 @@ impl Member {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        self.earlier_lives.and(self.process.as_ref().map(Process::usage).unwrap_or_default())
+        self.earlier_lives.and(self.usage_of_this_life())
+    }
+
+    pub(super) fn usage_of_this_life(&self) -> Usage {
+        self.process.as_ref().map(Process::usage).unwrap_or_default()
     }
 
     pub(super) fn mapped_files(&self) -> String {

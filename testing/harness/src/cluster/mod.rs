@@ -260,6 +260,11 @@ impl Cluster {
         self.signal(ids, Signal::TERM)
     }
 
+    /// Sends SIGHUP.
+    pub fn hang_up(&self, ids: &[NodeId]) -> anyhow::Result<()> {
+        self.signal(ids, Signal::HUP)
+    }
+
     /// Sends SIGSTOP.
     pub fn pause(&self, ids: &[NodeId]) -> anyhow::Result<()> {
         self.signal(ids, Signal::STOP)

@@ -41,6 +41,11 @@ impl Cluster {
         self.away(id).map_or_else(|| self.member(id).lock().usage(), |it| it.usage)
     }
 
+    /// What a node on this machine has used since it last started.
+    pub fn usage_of_this_life(&self, id: NodeId) -> Usage {
+        self.member(id).lock().usage_of_this_life()
+    }
+
     /// What each machine has used since `start`, by its name, if the cluster has several.
     pub fn machines_since(&self, start: Instant) -> BTreeMap<String, MachineUse> {
         self.host_coordinator.as_ref().map(|hosts| hosts.machines_since(start)).unwrap_or_default()

@@ -70,6 +70,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "--keelchain has a URL that is invalid, or whose password could end up in network.json: \
         begin each with its scheme, and percent-encode the signs in passwords"
     );
+    ensure!(
+        indexers.iter().all(|url| params::after_scheme(url).is_some() && !url.contains('@')),
+        "each --indexer goes into network.json, which is public: give an http:// or https:// URL \
+        with no login"
+    );
     let deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;

@@ -14,6 +14,7 @@ mod invariants;
 mod news;
 mod packs;
 mod pages;
+mod proxies;
 mod room;
 mod served;
 mod shed;

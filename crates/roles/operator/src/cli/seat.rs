@@ -63,6 +63,7 @@ impl OperatorClient {
     }
 
     pub(super) async fn announce(&self, url: String) -> anyhow::Result<()> {
+        check_public(&url)?;
         self.ask_free(SeatAction::Announce(url.clone())).await?;
         println!("The other members now call {url}.");
         Ok(())
@@ -149,6 +150,7 @@ impl OperatorClient {
         url: Option<String>,
         statement: impl FnOnce(AccountId) -> Statement,
     ) -> anyhow::Result<Newcomer> {
+        url.as_deref().map(check_public).transpose()?;
         let (listen, account) = (self.config.api_listen, self.signer.id());
         ensure!(
             url.is_some() || !listen.ip().is_unspecified(),
@@ -184,4 +186,9 @@ impl OperatorClient {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+fn check_public(url: &str) -> anyhow::Result<()> {
+    ensure!(!url.contains('@'), "Quay publishes this URL, so it can't have a login");
+    Ok(())
 }

@@ -47,6 +47,7 @@ pub struct Serve {
 impl Serve {
     pub(super) async fn run(self, context: &Context) -> anyhow::Result<()> {
         logs::init(&logs::LogConfig::default())?;
+        node_runtime::outlive_hangups()?;
         let files = self.tls_certificate.zip(self.tls_key);
         let tls =
             files.map(|(certificate_file, key_file)| tls::Config { certificate_file, key_file });

@@ -58,7 +58,11 @@ impl Span<'_> {
         let mut best: anyhow::Result<Listing> = Err(anyhow!("the network file names no indexer"));
         for url in self.history.urls() {
             let listed = self.listed_by(url, feed).await;
-            best = match (best, listed.with_context(|| format!("can't use the indexer {url}"))) {
+            best = match (
+                best,
+                listed
+                    .with_context(|| format!("can't use the indexer {}", tls::without_login(url))),
+            ) {
                 (_, Ok(new)) if new.doubt == Doubt::default() => return Ok(new),
                 (Ok(old), Ok(new)) => Ok(std::cmp::min_by_key(old, new, |it| it.doubt)),
                 (Ok(old), Err(_)) => Ok(old),

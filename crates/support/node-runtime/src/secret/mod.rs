@@ -17,7 +17,8 @@ use zeroize::Zeroizing;
 
 use crate::file::create_file;
 
-const AGE_HEADER: &[u8] = b"-----BEGIN AGE ENCRYPTED FILE-----";
+/// How an age file begins, armored and binary.
+const AGE_HEADERS: [&[u8]; 2] = [b"-----BEGIN AGE ENCRYPTED FILE-----", b"age-encryption.org/"];
 
 /// 32 random bytes from which a node derives all of its keys, so that one backup restores them all.
 #[derive(Clone)]
@@ -39,7 +40,7 @@ impl Secret {
     /// Reads a key file, [finding](Passphrase::find) its passphrase if it has one.
     pub fn unlock(path: &Path, is_devnet: bool) -> Result<Self, SecretError> {
         let file = read(path)?;
-        if file.starts_with(AGE_HEADER) {
+        if AGE_HEADERS.iter().any(|header| file.starts_with(header)) {
             return Self::decrypt(path, &Passphrase::find(path)?);
         }
         let secret = Self::parse(path, &file)?;
