@@ -26,7 +26,7 @@ test("the explorer shows what a refund gave back, and its fee", (t) =>
 
       await user.goTo("Explorer");
       const figure = async (label: string) => {
-        const text = await user.page.locator(`.entries dt:text-is('${label}') + dd`).textContent();
+        const text = await user.page.locator(`.entries dt:text-is("${label}") + dd`).textContent();
         return parseCoins(text!.split(" ")[0]!);
       };
       assert.equal(await figure("It gave back"), back);
