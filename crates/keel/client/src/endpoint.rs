@@ -108,3 +108,20 @@ fn unreachable(error: reqwest::Error) -> Error {
     let innermost = std::iter::successors(Some(outer), |error| error.source()).last();
     Error::Unreachable(innermost.unwrap_or(outer).to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_with_an_unescaped_sign_is_not_shown() {
+        for password in ["2024#secret", "2024/secret", "?secret", "2024,secret", "p@secret,x"] {
+            for before in ["", "node:1,"] {
+                let urls = NodeUrls::from(format!("{before}http://ann:{password}@spare"));
+                let names = Vec::from_iter(Endpoint::list(&urls).iter().map(Endpoint::origin));
+                let shown = format!("{urls:?} {:?} {names:?}", urls.each());
+                assert!(!shown.contains("secret") && !shown.contains("2024"), "{shown}");
+            }
+        }
+    }
+}

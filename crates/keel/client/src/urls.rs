@@ -92,7 +92,6 @@ from_text!(&str, &String, String, SocketAddr);
 #[cfg(test)]
 mod tests {
     use super::NodeUrls;
-    use crate::endpoint::Endpoint;
 
     #[test]
     fn a_password_that_reads_as_something_else_is_noticed() {
@@ -103,18 +102,6 @@ mod tests {
         }
         for password in ["secret", "2024%23secret", "sec,r@t"] {
             assert!(spare(password).is_unambiguous(), "{password}");
-        }
-    }
-
-    #[test]
-    fn nor_is_such_a_password_shown() {
-        for password in ["2024#secret", "2024/secret", "?secret", "2024,secret", "p@secret,x"] {
-            for before in ["", "node:1,"] {
-                let urls = NodeUrls::from(format!("{before}http://ann:{password}@spare"));
-                let names = Vec::from_iter(Endpoint::list(&urls).iter().map(Endpoint::origin));
-                let shown = format!("{urls:?} {:?} {names:?}", urls.each());
-                assert!(!shown.contains("secret") && !shown.contains("2024"), "{shown}");
-            }
         }
     }
 
