@@ -51,3 +51,4 @@ We weighed a rule that an opening which names a mined outpoint is never evicted,
 
 Openings now expire, so a third party can no longer replay one. What is left is a payment that comes while no wallet of the account runs. An indexer has every opening and sees Keelchain,
 so it could open such an address again, once an opening needs no spending key.
+We didn't build that: an indexer would have to derive and watch every address that was ever opened, so the same free flood would grow it without bound.

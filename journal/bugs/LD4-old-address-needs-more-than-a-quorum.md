@@ -16,7 +16,7 @@ With an operator away, a Sweep needs a quorum of the address's own seal, in whic
 ## Fix
 
 The others [repair the seat's share](../share-repair.md) of each earlier FROST key for the newcomer. The test that is still expected to fail is the same case with the repair left out.
-On real processes the first case is now minted after 6 blocks.
+On real processes the first case is now minted after 6 blocks. So, after 7, were deposits under two earlier keys, once one seat had changed hands twice, a helper had been killed during each repair, and the newcomer had lost its disk.
 
 We had thought that this needs a refresh of all the shares too. It doesn't: the newcomer gets only what the replaced holder had, and a bound on the seats keeps a succession of cheats short of a quorum.
 

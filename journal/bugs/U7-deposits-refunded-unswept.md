@@ -23,4 +23,5 @@ A cheat that keeps a deposit waiting at an address that nobody can sweep holds t
 
 ## What is left open
 
-Neither run was replayed, so we can't say that these were their causes.
+Neither run was replayed, so we can't say that these were their causes. A run of the same shape as the first had 7 sequencers and 3 operators, with a join, a replacement, a bare quorum, mixed faults and power cuts.
+It left none of 301 deposits to its Refund. Its checker can't read keyed payments, so its verdicts on balances and history failed, and tell nothing.

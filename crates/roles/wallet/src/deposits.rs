@@ -113,6 +113,9 @@ impl fmt::Display for DepositProgress {
             Self::Swept { depth, burial_blocks } => {
                 write!(out, "swept into the vault, {depth} of {burial_blocks} blocks deep")
             }
+            Self::Advanced { amount: Amount::ZERO } => {
+                write!(out, "back from a Sweep that came too late; a lender had advanced it before")
+            }
             Self::Advanced { amount } => {
                 write!(out, "a lender advanced {} on Quay, for good", crate::coins(*amount))
             }
