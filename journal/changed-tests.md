@@ -782,6 +782,7 @@ Independent reviews read these changes, and ran none of the tests.
 | R13's test also checks the signers' order. The workers' tests rank plans by their deposits' age, against their numbers. LD4's test is renamed, as it now shows a share that was not repaired. `nor_do_pools_of_old_addresses_that_give_way` counts the block of the lapse too, where those pools are now met | Not reviewed |
 | `reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another` has a withheld offer for its second batch, which would now be let out long before the last reorg (K11). BC1's expected failure is a plain test, and BC8's test has one more case | Not reviewed |
 | The test of `ferry web`'s way to each node has a real network file, in place of one with no sequencers. The test of passwords covers more commands | As strict, or stricter |
+| `a_release_is_sent_again_after_a_restart_with_quay_down` goes by Quay's buried block, not the node's depth (N1201). K13's expected failure names the wrong answer | Not reviewed |
 | The fuzzer lets a refused request tally its fee. The API's fuzzer swaps in a real refund key inside a keyed action too. The flood of idle streams ends at its first refusal | Not reviewed |
 | The expected failures of U4 and U26 are plain tests, and U26's gives a key. U27's gives a key and has no storage, which is what is left of it. TypeScript's Keelchain in memory gives bytes for a gift, and the web's stand-in wallet has `sent`. `business::faults` also withdraws and steps clocks | Not reviewed |
 

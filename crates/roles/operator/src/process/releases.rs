@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use keel_client::{Client, Error};
+use keel_client::{Client, Error, RpcBlockId};
+use quay_state::bridge::KeelBlockId;
+use replica::Replica;
 
 use super::standing::{Standing, connector_of};
 
@@ -13,21 +15,21 @@ const PAUSE: Duration = Duration::from_secs(5);
 pub(super) async fn run(
     standing: Standing,
     keelchain: Client,
-    burial_blocks: u16,
+    replica: Replica,
     monitor: node_runtime::Monitor,
 ) {
     loop {
-        monitor.note_round(
-            "sending its saved Releases",
-            resend(&standing, &keelchain, burial_blocks).await,
-        );
+        let buried = replica.head().state().keelchain().buried;
+        monitor
+            .note_round("sending its saved Releases", resend(&standing, &keelchain, buried).await);
         tokio::time::sleep(PAUSE).await;
     }
 }
 
 /// Sends each saved Release whose connector is mined and unspent, and forgets those whose
-/// connector's spend is buried. It never sends a Claim, which would put a stake at risk.
-async fn resend(standing: &Standing, keelchain: &Client, burial_blocks: u16) -> Result<(), Error> {
+/// connector's spend Quay has `buried`: the node alone may be on a branch that won't last. It never
+/// sends a Claim, which would put a stake at risk.
+async fn resend(standing: &Standing, keelchain: &Client, buried: KeelBlockId) -> Result<(), Error> {
     let releases = standing.releases();
     if releases.is_empty() {
         return Ok(());
@@ -36,8 +38,13 @@ async fn resend(standing: &Standing, keelchain: &Client, burial_blocks: u16) -> 
     for (release, spender) in releases.iter().zip(keelchain.spenders(&connectors).await?) {
         let connector = connector_of(release);
         if let Some(block) = spender.as_ref().and_then(|it| it.block) {
-            let depth = keelchain.header_info(block).await?.and_then(|it| it.confirmations);
-            if depth >= Some(burial_blocks.into()) {
+            let branch =
+                keelchain.branch_of(RpcBlockId { height: buried.height.0, hash: buried.hash });
+            let height = match branch.height_of(block).await {
+                Err(Error::OffBranch(_)) => None,
+                answer => answer?,
+            };
+            if height.is_some_and(|height| height <= buried.height.0) {
                 standing.forget_release(connector);
             }
         } else if spender.is_none() && keelchain.coin(connector, false).await?.is_some() {
@@ -78,12 +85,19 @@ mod tests {
         drop(standing);
 
         let standing = Standing::open(folder.path(), quay_state::NetworkId([0; 32])).unwrap();
-        resend(&standing, &keelchain, 6).await.unwrap();
+        let tip = async || {
+            let tip = keelchain.tip().await.unwrap();
+            KeelBlockId { height: params::KeelHeight(tip.height), hash: tip.hash }
+        };
+        let before = tip().await;
+        resend(&standing, &keelchain, before).await.unwrap();
         let spender = keelchain.spenders(&[outpoint]).await.unwrap().remove(0);
         assert_eq!(spender.map(|it| it.txid), Some(paying(9_000).compute_txid()));
-        for (blocks, kept) in [(5, 1), (1, 0)] {
-            controls.mine(blocks).await.unwrap();
-            resend(&standing, &keelchain, 6).await.unwrap();
+        // The node buries it, while Quay stands still, then takes another branch, and then this one.
+        controls.mine(6).await.unwrap();
+        let elsewhere = KeelBlockId { hash: before.hash, ..tip().await };
+        for (buried, kept) in [(before, 1), (elsewhere, 1), (tip().await, 0)] {
+            resend(&standing, &keelchain, buried).await.unwrap();
             assert_eq!(standing.releases().len(), kept);
         }
     }
