@@ -1,7 +1,7 @@
 # K42: While some operator answers heartbeats, a quote's warning that nobody pays can be missing or false
 
-Status: open
-Tests: none for what is left. For the rest, `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again`, `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
+Status: fixed
+Tests: `so_is_one_that_waits_while_others_are_paid_unless_it_has_no_deadline`, `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again`, `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
 
 ## How it showed
 
@@ -41,6 +41,9 @@ Quotes also give the blocks since the last Payout or Sweep, and in how many of t
 Keeping the two booleans beside new fields would have broken no program, but every one that read them would still be told that an idle bridge with no working operator is paying.
 The cost is that a program which tests the field for truth now sees an idle bridge as a doubtful one.
 
-## What is left open
+## The third fix: `status`
 
-Quotes and `status` can miss an operator that answers but doesn't pay. That was not reached: no fix has been tried.
+It went by the blocks since any Payout, so operators that paid small withdrawals hid a large one that they didn't. It now reads each lane's newest batch, with proofs, and fails once a withdrawal with a deadline has waited 12 blocks there.
+The first test was seen to fail before that. It costs about 190 more rows on an idle bridge, and 950 at most.
+
+A quote still says that operators are paying in that case, which is true. That they lack the coins for its amount is [K15](K15-admission-by-past-pace.md).

@@ -1,8 +1,10 @@
 //! The few rows of Quay that say how the bridge stands, each with a proof.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use quay_client::{Client, Options};
-use quay_state::bridge::{Keelchain, Member, RULES_VERSION};
+use quay_state::bridge::{Keelchain, LANES, LaneId, Member, RULES_VERSION};
 use quay_state::{Blob, Header, Network, State, keys};
 use tx_graph::{OperatorId, RosterId};
 
@@ -62,6 +64,23 @@ impl BridgeSummary {
         let signals = Vec::from_iter(accounts.map(|it| keys::signals(&it).bytes().clone()));
         bridge_summary.copy(quay, &signals).await?;
         Ok(bridge_summary)
+    }
+
+    /// Adds each lane's newest batch, and if that is unpaid, its first and last withdrawals.
+    pub async fn add_unpaid(&mut self, quay: &Client) -> anyhow::Result<()> {
+        let lanes = (0..LANES as u64).map(|id| keys::lanes(&LaneId(id)).bytes().clone());
+        self.copy(quay, &Vec::from_iter(lanes)).await?;
+        let newest = self.state.lanes.iter().filter_map(|(_, lane)| lane.batches.last());
+        let rows = newest.flat_map(|id| {
+            [keys::batches(id).bytes().clone(), keys::mined_parts(id).bytes().clone()]
+        });
+        self.copy(quay, &Vec::from_iter(rows)).await?;
+        let unpaid = self.state.batches.iter().filter(|(_, batch)| batch.mined.is_none());
+        let ends = unpaid.flat_map(|(_, it)| [it.withdrawals.first(), it.withdrawals.last()]);
+        let rows = ends.flatten().flat_map(|id| {
+            [keys::withdrawals(id).bytes().clone(), keys::without_deadline(id).bytes().clone()]
+        });
+        self.copy(quay, &Vec::from_iter(BTreeSet::from_iter(rows))).await
     }
 
     /// Fails unless the network file has the founders and the settings that Quay proves.

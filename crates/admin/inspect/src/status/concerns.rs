@@ -25,6 +25,10 @@ pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
         let blocks = quay.unpaid_blocks;
         concerns
             .push(format!("withdrawals have waited {blocks} blocks, and none has been paid since"));
+    } else if let Some(quay) = &report.quay
+        && let blocks @ UNPAID_BLOCKS_MAX.. = quay.longest_wait_blocks
+    {
+        concerns.push(format!("a withdrawal has waited {blocks} blocks, though others are paid"));
     }
     concerns.extend(report.keelchain.and_then(|it| of_keelchain(it, settings)));
     if let Some(claims) = report.claims.as_ref().filter(|claims| claims.open > 0) {
@@ -112,6 +116,24 @@ mod tests {
             report.describe(&BridgeSummary { header, state });
             let concerns = of(&report, world.state.settings()).join("; ");
             assert_eq!(concerns.contains("none has been paid"), is_late, "{concerns}");
+        }
+    }
+
+    #[test]
+    fn so_is_one_that_waits_while_others_are_paid_unless_it_has_no_deadline() {
+        for has_deadline in [true, false] {
+            let mut world = World::new();
+            match has_deadline {
+                true => world.withdraw(coins(50)),
+                false => world.withdraw_without_deadline(coins(50)),
+            };
+            world.mine(6);
+            world.earn(0, coins(1));
+            let (mut report, state) = (Report::default(), world.state.clone());
+            let header = world.genesis.network().genesis_block().header;
+            report.describe(&BridgeSummary { header, state });
+            let concerns = of(&report, world.state.settings()).join("; ");
+            assert_eq!(concerns.contains("though others"), has_deadline, "{concerns}");
         }
     }
 

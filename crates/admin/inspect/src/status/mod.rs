@@ -53,7 +53,10 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
     let mut report = Report { network: public.network.id.to_string(), ..Report::default() };
     report.fingerprint = public.fingerprint().to_string();
     let mut urls = public.quay_urls.clone();
-    if let Some(bridge_summary) = report.note("can't read Quay", BridgeSummary::take(&quay).await) {
+    if let Some(mut bridge_summary) =
+        report.note("can't read Quay", BridgeSummary::take(&quay).await)
+    {
+        report.note("can't read Quay's lanes", bridge_summary.add_unpaid(&quay).await);
         report.describe(&bridge_summary);
         report.note("can't trust the file", bridge_summary.check_file(public));
         urls =

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bitcoin::Amount;
 use node_runtime::Health;
-use quay_state::bridge::{Member, Operator, OperatorStatus, Upgrades};
+use quay_state::bridge::{Member, Operator, OperatorStatus, Upgrades, WithdrawalStatus};
 use quay_state::{SequencerIndex, State};
 use serde::Serialize;
 use tx_graph::OperatorId;
@@ -40,6 +40,8 @@ pub(super) struct Quay {
     pub block_age_ms: u128,
     /// Keelchain blocks that withdrawals have waited since an operator last paid one.
     pub unpaid_blocks: u32,
+    /// The longest that a batched withdrawal with a deadline has waited for its Payout.
+    pub longest_wait_blocks: u32,
 }
 
 #[derive(Serialize)]
@@ -82,6 +84,16 @@ pub(super) enum Heard {
     Error(String),
 }
 
+fn longest_wait_blocks(state: &State) -> u32 {
+    let unpaid = state.withdrawals.iter().filter(|(id, it)| {
+        matches!(it.status, WithdrawalStatus::Batched(_))
+            && it.reclaim.is_none()
+            && state.payout_of(**id, it.status).is_none()
+            && !state.without_deadline.contains(id)
+    });
+    unpaid.map(|(_, it)| state.tip().since(it.requested)).max().unwrap_or(0)
+}
+
 impl Report {
     /// Turns a failure into a concern.
     pub fn note<T>(&mut self, what: &str, result: anyhow::Result<T>) -> Option<T> {
@@ -92,7 +104,13 @@ impl Report {
         let made = UNIX_EPOCH.checked_add(Duration::from_millis(header.time_ms));
         let block_age_ms = made.and_then(|it| it.elapsed().ok()).unwrap_or_default().as_millis();
         let (leader, unpaid_blocks) = (header.proposer, state.delays().unpaid_blocks);
-        self.quay = Some(Quay { height: header.height.0, leader, block_age_ms, unpaid_blocks });
+        self.quay = Some(Quay {
+            height: header.height.0,
+            leader,
+            block_age_ms,
+            unpaid_blocks,
+            longest_wait_blocks: longest_wait_blocks(state),
+        });
         let (members, unprepared) = (state.members().count(), state.unprepared().collect());
         self.rules = Some(Rules { upgrades: state.upgrades(), members, unprepared });
         self.operators = state.operators.iter().map(|(id, it)| Seat::new(state, *id, it)).collect();
