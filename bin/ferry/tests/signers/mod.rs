@@ -2,6 +2,7 @@
 
 mod no_estimate;
 mod own_nodes;
+mod production_timers;
 mod spoiler;
 mod yard;
 

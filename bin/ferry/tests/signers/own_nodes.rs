@@ -17,7 +17,7 @@ fn own_nodes(blueprint: &mut Blueprint) {
 }
 
 impl Yard {
-    async fn impose(&self, member: NodeId, faults: &[NodeFault]) {
+    pub(super) async fn impose(&self, member: NodeId, faults: &[NodeFault]) {
         let node = self.bridge.blueprint.keelchain_nodes.node_of(member);
         NodeFault::impose(faults, &self.bridge.cluster, node, Duration::ZERO).await.unwrap();
     }

@@ -48,7 +48,7 @@ pub async fn until<T>(what: &str, found: impl AsyncFn() -> Option<T>) -> T {
 
 pub struct Yard {
     pub bridge: Bridge,
-    quay: quay_client::Client,
+    pub quay: quay_client::Client,
     address: DepositAddress,
     _folder: TempDir,
 }
