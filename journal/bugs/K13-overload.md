@@ -44,6 +44,9 @@ The client was made to report an overload once enough nodes had said so, though 
 But in `a_request_that_waits_in_one_queue_outlasts_the_overload_of_the_others` the client called a request rejected that the holder was about to land, so its user might pay twice. It was undone.
 A holder that never lands a request looks just like one that lands it a moment after the verdict, so no client can cure this alone.
 
+Two more were weighed, and not built. A lifetime of under 30 s would bring each verdict in time, but any stall of that length would then expire every waiting request, and each program would have to sign again.
+Refusing sooner after a stall would spare only the withdrawals of those 4 s: one that was confirmed before it needs a quorum's seal, whatever Quay does afterwards.
+
 ## Review
 
 An independent tester mined bursts of blocks under real processes. After 10 no quote was refused; after 240, quotes were refused from the fourth second until Quay had nearly caught up, and there was room again with no further block, even after a loss of power. No overload was run.

@@ -23,4 +23,4 @@ We blamed Quay's lag behind Keelchain, which is the other reason for that refusa
 
 ## What is left open
 
-`committee_turns_over` has failed now and then for want of room, and its last cure has not been repeated under load. That was not reached: no fix has been tried.
+`committee_turns_over` has failed now and then for want of room, and its last cure has not been repeated under load. Its two known causes each have a test, and no third is known that one could show.

@@ -187,11 +187,12 @@ fn stalled_client(chain: &Chain, holder: mpsc::Sender<Request>) -> Client {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has no verdict")] // Known issue K13. Known issue K71.
+#[should_panic(expected = "it has no verdict: Err(Unavailable(")] // Known issue K13. Known issue K71.
 async fn a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all() {
     let (chain, (holder, _held)) = (Chain::started(), mpsc::channel(64));
     let answer = stalled_client(&chain, holder).submit(gift(&chain)).await;
-    assert!(!matches!(answer, Err(Error::Unavailable(_))), "it has no verdict");
+    let answer = answer.map(drop);
+    assert!(matches!(answer, Ok(()) | Err(Error::Expired(_))), "it has no verdict: {answer:?}");
 }
 
 #[tokio::test]
