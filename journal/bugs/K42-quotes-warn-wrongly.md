@@ -44,6 +44,6 @@ The cost is that a program which tests the field for truth now sees an idle brid
 ## The third fix: `status`
 
 It went by the blocks since any Payout, so operators that paid small withdrawals hid a large one that they didn't. It now reads each lane's newest batch, with proofs, and fails once a withdrawal with a deadline has waited 12 blocks there.
-The first test was seen to fail before that. It costs about 190 more rows on an idle bridge, and 950 at most.
+The first test was seen to fail before that. On real processes, `status` now reports 240 coins that operators of 200 leave unpaid amid small ones. It costs about 190 more rows on an idle bridge, and 950 at most.
 
 A quote still says that operators are paying in that case, which is true. That they lack the coins for its amount is [K15](K15-admission-by-past-pace.md).

@@ -17,6 +17,7 @@ Quay's state already says which Payouts are mined. The operator now funds the ne
 That trusts Quay with nothing new: sequencers check the funding on their own nodes, and change that doesn't exist pays nobody. Such change funds no Release or bump, since only the operator's own node would carry those.
 
 The test was seen to fail first, with a wait of 7. The first case's script was not kept. BC10's, with one coin and two blocks' lag on real processes, now has a slowest wait of 3 blocks, where it had 9.
+With reorgs of 2 and 5 blocks in such a stream, the slowest took 8 behind a lag of one block and 9 behind two, where it had taken 14 and 11. Each is a single run.
 
 ## Cost
 
