@@ -24,7 +24,7 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 
 | other evidence | why not |
 | --- | --- |
-| Sealed spends on Keelchain that the old state lacks | It shows no transfer, which is what both tests lost. It would narrow what is left on a busy bridge, but every comeback would then wait for a Keelchain node. Not built |
+| Sealed spends on Keelchain that the old state lacks | It shows no transfer, which is what both tests lost. So it is used as well, and not instead: see below |
 | A note in the machine's memory, which no image holds | It would spare a restart of the processes alone from waiting. But it vouches falsely for a machine whose key has run elsewhere meanwhile |
 | A TPM's counter | Most virtual machines put it in the image |
 
@@ -36,6 +36,23 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 - **An operator that stopped long before the sequencers** knows nothing of the end, as in [N146](bugs/N146-stale-operator-ends-the-wait.md). It counts only once all operators and all sequencers have answered, and nobody is left to ask.
 - **A new bridge** may start before any operator does. It then needs all of its sequencers, so that a quorum can't [begin again](bugs/U25-first-start-again.md) behind the back of the rest.
 - No timer ends the wait. No consent overrides a block that anyone has proved.
+
+## Keelchain as a witness
+
+Unless enough peers are running, a sequencer also asks its Keelchain node what spends each baton that its state watches, in blocks or the mempool. Only a seal spends one, so a spend that the state never approved shows a later block or a fork, and no stranger can fake it.
+Going on would pay those withdrawals' balances out twice, so it waits for the block, or for consent. This catches images of every member, once one withdrawal has been paid since. A Keelchain node that is as old, or has no index of spenders, shows nothing.
+The cost is that such a comeback also waits for seven sequencers' Keelchain nodes to answer.
+
+## Attempts to refute the argument
+
+A second reader tried these against it, and against [TD1](bugs/TD1-operators-stopped-first.md)'s. Both stand.
+
+| idea | why it fails |
+| --- | --- |
+| Make every block leave a trace on Keelchain | A transfer is confirmed in under a second, and only a mined trace lasts |
+| Make every comeback leave one, or mark a clean stop | Images can be taken of running nodes, and an image of a stopped one holds the mark |
+| Wait for most operators, so that any two comebacks share one | That one may lie, or be on an image too |
+| Ask clients | Anyone can already show a header, but nobody can be waited for |
 
 ## A holder that turns up later
 

@@ -56,6 +56,17 @@ An operator still stops if the reorg moved a minted Sweep past its deadline, or 
 
 **The first test of sending again proved nothing.** It restarted the simulated Keelchain to empty the mempool, but a restart replayed the reorg, which filled it again. A smaller test that looked at the mempool showed that, and the simulation now loses it. The test then failed: deposits that Quay had seen but not settled were never sent again. Now they are too.
 
+## Giving up what backs no balance
+
+A depositor can double-spend its own settled Refund, and a donor its donation ([U39](bugs/U39-a-lost-refund-stops-the-bridge.md)). Quay marks both as it settles them. Sequencers send them again for 12 blocks, and then a quorum's votes strike them from `settled`.
+Proving the double spend was ruled out, since Quay doesn't know all of their inputs. A donation's trees leave Quay's stock, and a lot that has one of their outputs is migrated, as one with no Escape is.
+
+## Blocks from before the record
+
+Rules 2 kept no `settled` ([OT14](bugs/OT14-deep-reorg-across-the-upgrade.md)). The conversion can't fill it, since the old state has no hash below its buried block. So once a reorg reaches past the record, each sequencer reads the oldest recorded block from its node's orphans, and reports its parent and what Quay relies on in it. A quorum's equal reports extend the record by that block, and so on down to the ancestor.
+
 ## What is left
 
-A depositor that double-spends its own settled Refund, or a donor its donation, stops the bridge though no coin is missing. That takes a reorg of 6, and ends in a [refounding](refounding.md) with no shortfall.
+- A Refund that was given up is still shown as its deposit's end.
+- A donation can't be given up while an Escape waits for its tree.
+- Extending the record takes a quorum whose Keelchain nodes saw the lost branch. It misses a Take that paid an address outside its operator's wallet, and a Sweep whose rows and lots have all gone.

@@ -1,7 +1,7 @@
 # N136: `doctor` passes a built-in index that can't be opened, and `/health` passes one that has lost an archived crossing
 
-Status: open
-Tests: none for what is left. For the rest, `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
+Status: fixed
+Tests: `a_damaged_leaf_of_the_archive_is_fetched_again`, `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
 
 ## How it showed
 
@@ -20,13 +20,14 @@ The indexer keeps proving its archive's rows against Quay's peaks, and writes a 
 
 ## Cost
 
-The indexer reads and proves up to 256 more rows a second. A damaged leaf is not fetched again, and the check stops there until the owner restores the index.
+The indexer reads and proves up to 256 more rows a second.
 It also looks each leaf up through the database's own two indexes, and raises the alarm if one has lost it. SQLite's `integrity_check` was not used: it reads the whole file in one transaction, and PostgreSQL has none built in. `doctor` reads no more than the schema.
 
 ## Review
 
 An independent tester reran the first case, which passes. It saw no false alarm from healthy indexers. It did not try damaged archives.
 
-## What is left open
+## Fetching a damaged leaf again
 
-An index doesn't fetch a damaged leaf of its archive again. That was not reached: no fix has been tried.
+When the check fails, the indexer asks `other_indexers` for the leaves from there on, checks them against Quay's peaks, and writes them and their inner nodes over its own. The test was seen to fail first, on both databases.
+The owner must still step in if no other indexer is named, if the archive has a gap, or if a peak from before those leaves is itself damaged.

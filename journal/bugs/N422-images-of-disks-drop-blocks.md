@@ -1,7 +1,7 @@
 # N422: Sequencers on old images of their disks drop confirmed blocks
 
 Status: open
-Tests: `sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks`, `a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm`, and `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment`, which is expected to fail
+Tests: `members_on_images_from_before_a_payout_wait_for_consent`, `sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks`, `a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm`, and `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment`, which is expected to fail
 
 ## How it showed
 
@@ -16,8 +16,9 @@ A start asked each member once, and took silence for an answer.
 ## Fix
 
 Sequencers that restart together [wait for an operator that was following](../old-images.md), or for consent. That entry has the options and the cost. With the images of the first case they now hold back.
+They also hold back if Keelchain shows a sealed spend that their state lacks. That test was seen to fail first.
 
 ## What is left
 
-An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, their blocks are dropped as before.
+An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, and no withdrawal was paid since, their blocks are dropped as before.
 So they are if all sequencers come back on images, and those are from before any operator ran, or every operator is back without the blocks. The entry shows that these can't be told from a power cut. A holder that returns raises `quay_forked`.

@@ -1,8 +1,10 @@
 # OT10: A seat that was never given
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_sitting_key_that_only_changes_its_addresses_is_refused`
 
-`ferryd sequencer replace` reports success, and does nothing, for a sequencer that only changes its addresses.
+An independent test had a sequencer apply with new addresses and its old key. `ferryd sequencer replace` reported success, and cast no vote.
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+**Cause.** It asked only whether the key had ever sat.
+
+**Fix.** It compares the whole candidacy with the handover. It and `apply` refuse any other key that has sat, and say that a new one is needed. The test came with the fix.

@@ -1,8 +1,12 @@
-# OT13: Stake frozen by a refounding
+# OT13: A refounding froze the stakes of open claims
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `the_stake_of_a_claim_that_was_open_goes_back_to_its_operator`
 
-A refounding freezes the stake of each claim that was open at the halt, about 0.0014 coin.
+An independent test halted Quay during a claim. Its stake of 0.0014 coin stayed in the Take connector for good.
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+**Cause.** The refounding had no move for a connector, and the new node knows only the new Quay's.
+
+**Fix.** `ceremony sign` also signs each stake back to its operator, and `ceremony move` sends those as they mature, after it has written the settled deed. The test came with the fix.
+
+**Cost.** `move` may run on for up to 145 blocks. Making the cut-off wait would have been less code, but would have frozen every balance for that day.

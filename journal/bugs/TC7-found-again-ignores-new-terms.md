@@ -1,8 +1,10 @@
-# TC7: Found again ignores new terms
+# TC7: A second `ceremony found` ignored new terms
 
-Status: open
-Tests: none
+Status: fixed
+Tests: each test in `recovery::refounding`
 
-A second `ferry ceremony found` ignores a new `--rescuer`, `--gift-units` or `--move-fee-rate`, and exits with 0.
+An independent test gave it a new `--rescuer`, `--gift-units` or `--move-fee-rate`. It exited with 0, and kept the old ones.
 
-An independent test showed it on the unchanged programs. It was not reached: no fix has been tried, and no test shows it yet.
+**Cause.** It compared only the founders and the new bridge's terms with the deed.
+
+**Fix.** The deed records the gift, and all three are compared. The assertions came with the fix.

@@ -17,3 +17,5 @@ Those who are back have the same disks and hear the same as in another run: imag
 Resuming in the first run drops the payment in the second. Confirmed data comes before availability, and this halt ends with the owners' consent, which the alarm asks for.
 
 Resuming on all sequencers and any operator would pass this case, and bring back [N146](N146-stale-operator-ends-the-wait.md) for images. Leaving out operators that Quay had suspended would spare only a long-dead one, and was not built.
+
+A second reader [tried to refute this](../old-images.md#attempts-to-refute-the-argument), and could not.

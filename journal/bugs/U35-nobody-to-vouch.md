@@ -1,8 +1,8 @@
 # U35: Nobody to vouch
 
 Status: open
-Tests: none
+Tests: `operators_that_all_missed_blocks_of_an_honest_quay_are_repaid`, which is expected to fail
 
-An operator on a lost or old disk, with nobody to vouch for it, is not repaid until its owner consents.
+An operator on a lost or old disk, with nobody to vouch for it, is not repaid until its owner consents. A review found it admitted in the journal.
 
-A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+No fix was built. Once the missed blocks are gone, an honest state and one with a forged balance look alike to it, and `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot` shows what claiming on the second costs. A cure needs every block kept, or proofs of execution.

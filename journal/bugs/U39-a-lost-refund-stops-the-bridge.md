@@ -1,8 +1,11 @@
-# U39: A lost refund stops the bridge
+# U39: A lost Refund or donation stopped the bridge for good
 
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_quorum_can_give_up_a_lost_refund_but_no_minted_sweep`, `a_donation_that_is_given_up_leaves_quays_stock`, `a_lot_whose_stake_tree_quay_gave_up_begins_no_escape_and_is_due_a_migration`
 
-After a deep reorg, a double-spent Refund or donation stops the bridge until it is refounded, though no coin is missing.
+A review found it admitted in the journal.
 
-A review of the project's own documents and journal found it admitted there. It was not reached: no fix has been tried, and no test shows it yet.
+**Cause.** After a deep reorg Quay waited for everything that it had settled, even what backs no balance.
+
+**Fix.** A quorum [gives those up](../resuming-after-a-reorg.md#giving-up-what-backs-no-balance) after 12 blocks, with the stake trees that they paid for. It costs a row for each Refund and donation, for 72 blocks.
+The tests came with the fix, and assert that Quay waits before the votes.

@@ -13,7 +13,7 @@ mod far_apart;
 mod growth;
 mod hostile;
 mod liars;
-mod old_disks;
+pub mod old_disks;
 mod partitions;
 mod questions;
 mod setup;

@@ -124,7 +124,7 @@ async fn until_an_operator_has_run(bridge: &Bridge) {
 }
 
 /// Leaves the killed `sequencers` on `disk`, with the true marks that an image of a disk would keep.
-fn put_back_images(cluster: &Cluster, sequencers: &[NodeId], disk: Disk) {
+pub fn put_back_images(cluster: &Cluster, sequencers: &[NodeId], disk: Disk) {
     for &id in sequencers {
         cluster.start(&[id], disk).unwrap();
         cluster.kill(&[id]);

@@ -98,8 +98,14 @@ impl<'a> Members<'a> {
         let (states, keelchain) = (self.states.join(" --state "), &bridge.public.keelchain_url);
         let old = format!("--old-network old.json --state {states} --keelchain {keelchain}");
         let cards = String::from_iter(members.iter().map(|it| format!("{it}.card.json ")));
-        desk.run(&format!("ceremony found {cards} {old} {route} --turn-ms 200 --quay-seeds 16"))
-            .await;
+        let found = |terms: &str| {
+            format!("ceremony found {cards} {old} {terms} --turn-ms 200 --quay-seeds 16")
+        };
+        desk.run(&found(route)).await;
+        let others = ["--gift-units 1000", "--move-fee-rate 60"].map(|it| format!("{route} {it}"));
+        for terms in [&others[0], &others[1], "--rescuer 1 --rescuer 0"] {
+            assert!(desk.fail(&found(terms)).await.contains("other founders or terms"), "{terms}");
+        }
         let forecast = json(desk.run(&format!("ceremony show deed.json {old} --json")).await);
         let fingerprint = forecast["fingerprint"].as_str().unwrap();
         let shown = desk.run(&format!("ceremony show deed.json {old}")).await;

@@ -206,10 +206,17 @@ impl GenesisBuilder {
         self.0.add_escape_output(coin, tx_graph::EscapeScript::default());
     }
 
-    /// Gives each account the policy that it has in `earlier`. Its first key may since have been stolen.
-    /// The keys of its payments stay used, too.
-    pub fn inherit_policies(&mut self, earlier: &State) {
-        self.0.inherit_payment_keys(earlier);
+    /// Takes over from an earlier bridge, whose `sides` begin with the kept one. An account keeps its
+    /// policy, since its first key may have been stolen, and all that stops it from paying twice.
+    pub fn inherit(&mut self, sides: &[State]) {
+        let Some(earlier) = sides.first() else { return };
+        self.0.inherit_payment_keys(sides);
+        for (id, account) in earlier.accounts.iter() {
+            if let Some(nonces) = account.nonces.of_unkeyed_payouts() {
+                let balance = self.0.accounts.get(id).map_or(Amount::ZERO, |it| it.balance);
+                self.0.accounts.insert(*id, crate::Account { balance, nonces });
+            }
+        }
         self.0.policies = earlier.policies.clone();
         self.0.hot_spending = earlier.hot_spending.clone();
     }

@@ -164,6 +164,12 @@ impl Nonces {
         self.read(last_unkeyed_run).is_some()
     }
 
+    /// Only the run of [`Nonce::UNKEYED_PAYOUTS`] that is kept for good, if there is one.
+    pub(crate) fn of_unkeyed_payouts(&self) -> Option<Self> {
+        let run = self.read(last_unkeyed_run)?;
+        Some(Record { runs: vec![run], ..Record::default() }.into())
+    }
+
     /// How many spent nonces it remembers.
     pub fn count(&self) -> u64 {
         self.read(|runs| runs.iter().map(|run| run.last - run.first + 1).sum())

@@ -102,10 +102,16 @@ impl State {
     }
 
     /// Takes over the keys of a bridge that this one replaces. Withdrawals are numbered anew here.
-    pub(crate) fn inherit_payment_keys(&mut self, earlier: &Self) {
-        for (id, row) in earlier.payment_keys.iter() {
-            let is_withdrawal = matches!(row, KeyUse::Paid { withdrawal: Some(_), .. });
-            self.payment_keys.insert(*id, if is_withdrawal { KeyUse::Inherited } else { *row });
+    /// Only the first of a fork's `sides` keeps its transfers, but each may have paid withdrawals.
+    pub(crate) fn inherit_payment_keys(&mut self, sides: &[Self]) {
+        for (side, earlier) in sides.iter().enumerate() {
+            for (id, row) in earlier.payment_keys.iter() {
+                if matches!(row, KeyUse::Paid { withdrawal: Some(_), .. }) {
+                    self.payment_keys.insert(*id, KeyUse::Inherited);
+                } else if side == 0 {
+                    self.payment_keys.insert(*id, *row);
+                }
+            }
         }
     }
 }

@@ -112,3 +112,35 @@ fn an_account_still_shows_its_payouts_from_before_keys_when_it_is_old_busy_or_em
     ledger.block(later_s + 2 * MONTH_S, &[]).unwrap();
     assert_eq!([0, old].map(|it| ledger.nonces().is_spent(Nonce(it))), [false, true]);
 }
+
+fn refounded(sides: &[State]) -> State {
+    let mut builder = GenesisBuilder::default();
+    builder.inherit(sides);
+    builder.state().clone()
+}
+
+#[test]
+fn a_refounding_keeps_the_key_of_another_sides_withdrawal_but_not_of_its_transfer() {
+    let mut ledger = Ledger::new();
+    let kept = ledger.state.clone();
+    ledger.block(START_S, &[asking(&ledger, 1, payment(50))]).unwrap();
+    let mut other = ledger.state.clone();
+    ledger.state = refounded(&[kept.clone(), other.clone()]);
+    assert_eq!(row(&ledger), None);
+
+    let (&id, &paid) = other.payment_keys.iter().next().unwrap();
+    let KeyUse::Paid { terms, request, height, .. } = paid else { panic!() };
+    other.payment_keys.insert(id, KeyUse::Paid { terms, request, height, withdrawal: Some(0) });
+    ledger.state = refounded(&[kept, other]);
+    assert_eq!(row(&ledger), Some(KeyUse::Inherited));
+}
+
+#[test]
+fn a_refounding_keeps_the_nonces_of_payouts_that_had_no_key() {
+    let (mut ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS.start);
+    let requests = [1, old, old + 1].map(|nonce| ledger.request(nonce, START_S + MONTH_S));
+    ledger.block(START_S, &requests).unwrap();
+    let state = refounded(&[ledger.state]);
+    let nonces = &state.accounts.get(&ledger.model.account).expect("its nonces are gone").nonces;
+    assert_eq!((nonces.highest(), nonces.count()), (Some(Nonce(old + 1)), 2));
+}

@@ -60,6 +60,10 @@ pub enum Lack {
     IntactPeers,
     /// An answer from a node that would know if the sequencers had come back on old images of their disks.
     Witness,
+    /// A comparison of its newest state with the base chain.
+    Comparison,
+    /// The block that approved a sealed spend which the base chain shows.
+    Approval,
 }
 
 impl Status {

@@ -67,9 +67,8 @@ pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monito
             let scrubbed = index.scrub_packs(pack).await.map(|next| pack = next).and(scrubbed);
             let history = mender.mend_history().await.and(scrubbed.map_err(Into::into));
             index.set_lasting(mender.lasting_gaps());
-            let (filled, head) = (mender.mend_archive().await, replica.head());
-            let scrubbed = index.scrub_archive(head.state().archive(), leaf).await;
-            let scrubbed = scrubbed.map(|next| leaf = next).map_err(Into::into);
+            let filled = mender.mend_archive().await;
+            let scrubbed = mender.scrub_archive(leaf).await.map(|next| leaf = next);
             let mended = history.and(filled).and(scrubbed);
             _ = last_pass.send_replace(mended.map_err(|why| format!("{why:#}")));
             tokio::time::sleep(PATIENCE / 10).await;
@@ -304,6 +303,24 @@ impl Mender {
                 return trouble;
             }
         }
+    }
+
+    /// Checks some leaves from `first` on, and fetches them again if any is damaged. Returns where to go on.
+    async fn scrub_archive(&self, first: u64) -> anyhow::Result<u64> {
+        let whole = self.replica.head().state().archive().clone();
+        let scrubbed = self.index.scrub_archive(&whole, first).await;
+        if !matches!(scrubbed, Err(indexer::Error::Damaged)) || !self.index.covers(&whole).await? {
+            return Ok(scrubbed?);
+        }
+        let fetching = async {
+            let others = self.sources.archive.as_ref().context("`other_indexers` is empty")?;
+            let prefix = self.index.archive_of(first).await?;
+            let stretch = others.stretch(&prefix, &whole).await?;
+            let end = stretch.last.index + 1;
+            self.index.rewrite_leaves(&prefix, stretch, &whole).await?;
+            anyhow::Ok(end % whole.leaves)
+        };
+        fetching.await.context(indexer::Error::Damaged)
     }
 
     /// Fetches the first leaves of a gap, or else the first that another indexer has after a gap of its own.

@@ -106,6 +106,11 @@ impl Index {
         .await
     }
 
+    /// The range of its first so many leaves.
+    pub async fn archive_of(&self, leaves: u64) -> Result<Archive, Error> {
+        self.in_time(0, peaks_at(&self.readers, leaves)).await
+    }
+
     /// Whether it has every leaf of `range`.
     pub async fn covers(&self, range: &Archive) -> Result<bool, Error> {
         self.in_time(0, async {

@@ -59,6 +59,42 @@ impl Index {
         })
         .await
     }
+
+    /// Writes another indexer's leaves over its own, if they follow `prefix` within `whole`.
+    pub async fn rewrite_leaves(
+        &self,
+        prefix: &Archive,
+        stretch: Stretch,
+        whole: &Archive,
+    ) -> Result<(), Error> {
+        self.in_time(0, async {
+            if !stretch.lies_between(prefix, whole) {
+                return Err(Error::FalseLeaves);
+            }
+            let (mut write, mut range) = (self.begin().await?, prefix.clone());
+            let leaves = [stretch.entries, vec![stretch.last.entry]].concat();
+            let nodes = leaves.iter().filter_map(|it| range.push(it)).flatten();
+            let positions = Vec::from_iter(nodes.map(|(position, _)| position as i64));
+            let old = query("DELETE FROM nodes WHERE position BETWEEN $1 AND $2");
+            old.bind(positions.first().copied())
+                .bind(positions.last().copied())
+                .execute(&mut *write)
+                .await?;
+            // A row whose own number is damaged may lie outside the archive.
+            let held = Counter::Leaves.get(&mut write).await?;
+            let old = query(
+                "DELETE FROM crossings WHERE leaf >= $1 AND leaf < $2 OR leaf >= $3 OR leaf < 0",
+            );
+            old.bind(prefix.leaves as i64)
+                .bind(range.leaves as i64)
+                .bind(held)
+                .execute(&mut *write)
+                .await?;
+            append(&mut write, prefix.leaves, &leaves).await?;
+            Ok(write.commit().await?)
+        })
+        .await
+    }
 }
 
 /// Stores `leaves`, which lead from the archive of `before` to `after`, wherever the index lacks them.

@@ -8,7 +8,8 @@ use anyhow::{Context, bail, ensure};
 use node_runtime::Secret;
 use params::PeerAddress;
 use quay_client::{Client, Options};
-use quay_state::{Action, Amount, Candidacy, Outcome, SequencerIndex, keys};
+use quay_proof::Succession;
+use quay_state::{Action, Amount, Candidacy, Outcome, SequencerIndex, Successor, keys};
 
 use crate::{Config, account_key};
 
@@ -69,7 +70,7 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
             let candidacy: Candidacy =
                 read().with_context(|| format!("can't read {}", file.display()))?;
             println!("{}", describe(&candidacy));
-            if quay.succession().has_seated(&candidacy.successor.key) {
+            if holds_its_seat(&quay.succession(), &candidacy.successor)? {
                 println!("It has been given the seat already.");
                 return Ok(());
             }
@@ -91,11 +92,23 @@ fn apply(
 
     let keys = (&account_key(secret), &cosigner::keypair(secret));
     let candidacy = Candidacy::sign((SequencerIndex(seat), outgoing), keys, peer_address, url);
+    holds_its_seat(&quay.succession(), &candidacy.successor)?;
     std::fs::write(out, serde_json::to_vec_pretty(&candidacy)?)
         .with_context(|| format!("can't write {}", out.display()))?;
     println!("{}\nWrote {}.", describe(&candidacy), out.display());
     println!("Start this node now: it follows Quay, and votes once it has the seat.");
     Ok(())
+}
+
+/// Whether `candidate` sits already, just as it applied. Fails if its key can never be seated so.
+fn holds_its_seat(succession: &Succession, candidate: &Successor) -> anyhow::Result<bool> {
+    let holds = succession.sitting().contains(&candidate.key)
+        && succession.successors().any(|it| it == candidate);
+    ensure!(
+        holds || !succession.has_seated(&candidate.key),
+        "this key has had a seat, and no key is seated twice: apply with a new one, even to change only the addresses"
+    );
+    Ok(holds)
 }
 
 fn is_unspecified(address: &SocketAddr) -> bool {
@@ -152,4 +165,21 @@ async fn list(quay: &Client) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sitting_key_that_only_changes_its_addresses_is_refused() {
+        let network = testkit::world::World::new().genesis.network();
+        let (seat, key) = (SequencerIndex(0), network.sequencers[0]);
+        let peer_address = "127.0.0.1:1".into();
+        let moved = Successor { seat, key, peer_address, url: "http://127.0.0.1:2".into() };
+        let succession = Succession::new(network);
+        assert!(holds_its_seat(&succession, &moved).unwrap_err().to_string().contains("a new one"));
+        let newcomer = Successor { key: quay_state::AccountId([7; 32]), ..moved };
+        assert!(!holds_its_seat(&succession, &newcomer).unwrap());
+    }
 }

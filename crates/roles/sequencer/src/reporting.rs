@@ -138,6 +138,18 @@ pub(crate) async fn show_lack(
              no sequencer's disk was put back, go on by creating {}",
             data_dir.join(CONSENT_FILE).display()
         ),
+        Lack::Comparison => format!(
+            "most sequencers have restarted, and it has yet to check that Keelchain shows no later \
+             block. Start its Keelchain node, or let this node catch up. Failing that, and if no \
+             sequencer's disk was put back, go on by creating {}",
+            data_dir.join(CONSENT_FILE).display()
+        ),
+        Lack::Approval => format!(
+            "Keelchain shows a sealed spend that no block within reach approves, so Quay had later \
+             blocks, or has forked. Start every sequencer, operator, relay and lender that is down. \
+             Without those blocks the bridge must be refounded. To drop them, create {}",
+            data_dir.join(CONSENT_FILE).display()
+        ),
     };
     let mut due = None;
     loop {

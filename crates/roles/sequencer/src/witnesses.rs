@@ -1,21 +1,25 @@
 //! Asks the other members which blocks they hold, before a sequencer that has started votes.
 //!
 //! One certified header from anyone proves its block. Sequencers that all come back on old images of
-//! their disks can't tell that from a power cut, so they also wait to hear from somebody who could:
-//! see [`Members::is_enough`] and `journal/old-images.md`.
+//! their disks can't tell that from a power cut, so they also wait to hear from somebody who could,
+//! and from Keelchain: see [`Members::lack`] and `journal/old-images.md`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Router, body::Bytes, routing::post};
-use consensus::Epochs;
 use consensus::rejoin::{Testimony, Witnesses};
-use futures::{FutureExt, future};
+use consensus::{Epochs, Lack};
+use futures::{
+    FutureExt,
+    future::{self, Either},
+};
 use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
 use quay_proof::CertifiedHeader;
-use quay_state::bridge::OperatorStatus;
+use quay_state::bridge::{OperatorStatus, Subject};
 use quay_state::{QuayHeight, State};
 use replica::Replica;
 use tokio::runtime::Handle;
@@ -68,6 +72,21 @@ fn has_an_operator_run(state: &State) -> bool {
     !state.deleted_accounts.is_empty() || accounts.any(|it| it.nonces.highest().is_some())
 }
 
+/// Whether `state` has neither approved nor seen this spend of a baton that it watches.
+fn is_unknown_spend(state: &State, baton: &bitcoin::OutPoint, txid: bitcoin::Txid) -> bool {
+    state.watches.get(baton).is_some_and(|it| it.spender.is_none_or(|by| by.txid != txid))
+        && state.attempts.iter().all(|((_, approved), _)| *approved != txid)
+}
+
+/// The epoch and view that a head has reached.
+fn round(head: &Option<CertifiedHeader>) -> (u64, u64) {
+    match head {
+        Some(it) if it.header.successor.is_some() => (it.certificate.epoch + 1, 0),
+        Some(it) => (it.certificate.epoch, it.certificate.view),
+        None => (0, 0),
+    }
+}
+
 /// A member's answer.
 struct Held {
     client: Client,
@@ -80,6 +99,7 @@ struct Members {
     shown: Shown,
     consent: Consent,
     config: Option<bridge::Config>,
+    keelchain: Option<keel_client::Client>,
     replica: Replica,
     epochs: Epochs,
     peers_needed: usize,
@@ -94,7 +114,10 @@ pub(crate) fn members(
 ) -> Witnesses {
     let (config, replica, epochs) = (config.cloned(), replica.clone(), engine.epochs.clone());
     let peers_needed = engine.member.committee.intact_peers_needed();
-    let members = Members { shown, consent, config, replica, epochs, peers_needed };
+    let keelchain = config
+        .as_ref()
+        .map(|it| keel_client::Client::new(&it.keelchain_url).with_timeout(PATIENCE));
+    let members = Members { shown, consent, config, keelchain, replica, epochs, peers_needed };
     let calls = calls.clone();
     Arc::new(move |proven| {
         let asking = calls.spawn(members.clone().ask(proven));
@@ -116,18 +139,63 @@ impl Members {
             self.ask_each(self.operator_urls(true)),
             self.ask_each(self.operator_urls(false)),
         );
-        let is_enough = is_excused || self.is_enough(&sequencers, &operators, proven).await;
+        let lack = if is_excused { None } else { self.lack(&sequencers, &operators, proven).await };
         let answers = [sequencers, operators, former].into_iter().flatten().flatten();
         let unasked = self.shown.0.lock().clone();
         let mut heads = Vec::from_iter(answers.filter_map(|it| it.head).chain(unasked));
         heads.sort_by_key(|head| std::cmp::Reverse(head.header.height));
         let newest = heads.iter().map(|it| blocks::finality(it.header.digest(), &it.certificate));
-        Testimony { newest: newest.collect(), is_enough }
+        Testimony { newest: newest.collect(), lack }
+    }
+
+    /// What it still takes to rule out a later block. Peers that are running make up for all of it.
+    async fn lack(
+        &self,
+        sequencers: &[Option<Held>],
+        operators: &[Option<Held>],
+        proven: (u64, u64),
+    ) -> Option<Lack> {
+        let is_enough = self.is_enough(sequencers, operators, proven);
+        let lack = self.compare_with_keelchain(proven).map(|lack| match lack {
+            None | Some(Lack::Comparison) if !is_enough => Some(Lack::Witness),
+            lack => lack,
+        });
+        match future::select(pin!(lack), pin!(self.are_running(sequencers))).await {
+            Either::Left((None, _)) | Either::Right((true, _)) => None,
+            Either::Left((lack, are_running)) => {
+                if are_running.await {
+                    None
+                } else {
+                    lack
+                }
+            }
+            Either::Right((false, lack)) => lack.await,
+        }
+    }
+
+    /// Looks for a spend of a baton, mined or not, that this node's state never approved. Only a seal
+    /// spends one, so no stranger can hold Quay up this way.
+    async fn compare_with_keelchain(&self, proven: (u64, u64)) -> Option<Lack> {
+        let (keelchain, asked) = (self.keelchain.as_ref()?, self.replica.head());
+        let watches =
+            asked.state().watches.iter().filter(|(_, it)| matches!(it.subject, Subject::Baton(_)));
+        let batons = Vec::from_iter(watches.map(|(outpoint, _)| *outpoint));
+        let Ok(spenders) = keelchain.spenders(&batons).await else {
+            // A node with no index of spenders can never tell.
+            let missing = keelchain.missing_indexes().await.unwrap_or_default();
+            return (!missing.contains(&"txospenderindex")).then_some(Lack::Comparison);
+        };
+        let own = self.replica.head();
+        let mut spends =
+            batons.iter().zip(spenders).filter_map(|(baton, by)| Some((baton, by?.txid)));
+        spends.find(|&(baton, txid)| is_unknown_spend(own.state(), baton, txid))?;
+        // The approval may be in a block that it has yet to execute.
+        Some(if round(&own.certified()) < proven { Lack::Comparison } else { Lack::Approval })
     }
 
     /// Whether those who have answered would know of a later block. Only one operator is sure to be
     /// honest and live, so one that kept up is enough. Failing that, it takes all who could know.
-    async fn is_enough(
+    fn is_enough(
         &self,
         sequencers: &[Option<Held>],
         operators: &[Option<Held>],
@@ -135,11 +203,6 @@ impl Members {
     ) -> bool {
         let time_ms =
             |head: &Option<CertifiedHeader>| head.as_ref().map_or(0, |it| it.header.time_ms);
-        let round = |head: &Option<CertifiedHeader>| match head {
-            Some(it) if it.header.successor.is_some() => (it.certificate.epoch + 1, 0),
-            Some(it) => (it.certificate.epoch, it.certificate.view),
-            None => (0, 0),
-        };
         let own = self.replica.head();
         let peers_ms = sequencers.iter().flatten().map(|it| time_ms(&it.head));
         let newest_ms = peers_ms.fold(time_ms(&own.certified()), u64::max);
@@ -153,7 +216,6 @@ impl Members {
         };
         operators.iter().flatten().any(is_level)
             || (all_answer(sequencers) && (all_answer(operators) || is_new && executed >= proven))
-            || self.are_running(sequencers).await
     }
 
     /// Whether enough of them are caught up to include an honest signer of every block.

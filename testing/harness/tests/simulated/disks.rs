@@ -51,7 +51,7 @@ fn all_twelve_come_back_though_one_disk_is_old_and_one_empty() {
 }
 
 fn testimony(shown: &Mutex<Vec<Finality>>) -> consensus::rejoin::Testimony {
-    consensus::rejoin::Testimony { newest: shown.lock().clone(), is_enough: true }
+    consensus::rejoin::Testimony { newest: shown.lock().clone(), lack: None }
 }
 
 /// Has an operator hold all that `machine` has confirmed so far. Returns what the operator shows.

@@ -69,7 +69,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !arguments.deed.exists() {
         let (_, keys) = WalletFile::load(&arguments.wallet)?;
         let funding = wallet::payment(&keelchain, &keys, endowment).await?;
-        let deed = FundedGenesis { genesis_spec: genesis_spec.clone(), funding, predecessor };
+        let deed = FundedGenesis {
+            genesis_spec: genesis_spec.clone(),
+            funding,
+            predecessor: predecessor.clone(),
+        };
         deed.try_out()?;
         if deed.predecessor.is_some() {
             Review::new(deed.clone(), &arguments.old, &arguments.keelchain)?;
@@ -79,8 +83,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let deed: FundedGenesis = files::read(&arguments.deed)?;
     let shown = arguments.deed.display();
+    let chosen = |it: &Predecessor| (it.rescuers.clone(), it.fee_rate, it.gift);
+    let has_same_moves =
+        deed.predecessor.iter().zip(&predecessor).all(|(old, new)| chosen(old) == chosen(new));
     ensure!(
-        deed.genesis_spec == genesis_spec,
+        deed.genesis_spec == genesis_spec && has_same_moves,
         "{shown} has other founders or terms; move it away first"
     );
     let burial = bury(&deed, &keelchain).await?;
@@ -118,13 +125,14 @@ impl Arguments {
             lost,
             rescuers: self.rescuers.iter().copied().map(tx_graph::OperatorId).collect(),
             fee_rate: FeeRate::from_sat_per_vb_u32(self.move_fee_rate),
+            gift: Amount::from_sat(self.gift_units),
             cut_off: None,
         };
         let context = genesis_spec.context()?;
         let output = context.escape_output();
         let forecast =
             Settlement::of(&old, &predecessor, (output.script_pubkey(), None), &chain).await?;
-        let mut gift = forecast.fees() + Amount::from_sat(self.gift_units);
+        let mut gift = forecast.fees() + predecessor.gift;
         // A Sweep takes several escape outputs, and has a graph signed for each full lot in them.
         while gift > Amount::ZERO {
             let part = gift.min(context.params().lot_max);

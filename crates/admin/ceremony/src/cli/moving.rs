@@ -54,7 +54,7 @@ pub(super) async fn sign(arguments: SignArguments) -> anyhow::Result<()> {
     ensure!(review.predecessor.cut_off.is_none(), "the books have closed, so no more may move");
     let keypair = cosigner::keypair(&Secret::unlock(&key, review.old.kept().rules().devnet)?);
     let settled = review.settlement().await?;
-    let signed = Signatures::make(&keypair, settled.pending())?;
+    let signed = Signatures::make(&keypair, settled.to_sign())?;
     review.print(&settled)?;
     files::write_json(&out, &signed)?;
     println!(
@@ -68,14 +68,17 @@ pub(super) async fn sign(arguments: SignArguments) -> anyhow::Result<()> {
 pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
     let MoveArguments { sources, signatures, abandon, out } = arguments;
     let mut review = sources.review()?;
-    ensure!(review.predecessor.cut_off.is_none(), "the books have closed, so no more may move");
+    let signed =
+        signatures.iter().map(|it| files::read(it)).collect::<Result<Vec<Signatures>, _>>()?;
+    if review.predecessor.cut_off.is_some() {
+        eprintln!("The books have closed, so only operators' stakes may still move.");
+        return return_stakes(&review, &signed).await;
+    }
     ensure!(
         !out.exists(),
         "{} exists, and a second cut-off would make a second genesis",
         out.display()
     );
-    let signed =
-        signatures.iter().map(|it| files::read(it)).collect::<Result<Vec<Signatures>, _>>()?;
     let (node, mut said) = (&review.node, BTreeSet::new());
     let depth = u32::from(review.deed.genesis_spec.terms.settings.params.burial_blocks) - 1;
     let cut_off = loop {
@@ -113,7 +116,32 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
     };
     review.predecessor.cut_off =
         Some(KeelBlockId { height: KeelHeight(cut_off.height), hash: cut_off.hash });
-    close(&review, &out).await
+    close(&review, &out).await?;
+    return_stakes(&review, &signed).await
+}
+
+/// Sends each signed stake back to its operator as it matures, until none is left.
+async fn return_stakes(review: &Review, signed: &[Signatures]) -> anyhow::Result<()> {
+    let (node, mut stakes, mut said) =
+        (&review.node, review.settlement().await?.stakes, BTreeSet::new());
+    stakes.retain(|of| of.drafts.iter().all(|it| complete(of, it, signed).is_some()));
+    let outpoints = Vec::from_iter(stakes.iter().map(|it| it.coin.outpoint));
+    loop {
+        let tip = node.tip().await?;
+        let count = node.coins(&outpoints, false).await?.iter().flatten().count();
+        if count == 0 {
+            return Ok(());
+        }
+        let mut news = vec![format!(
+            "The new bridge can start now. Waiting to return {count} stakes of open claims, \
+             which `ceremony move` also does with the settled deed..."
+        )];
+        for stake in &stakes {
+            news.extend(send(node, stake, signed).await?);
+        }
+        news.into_iter().filter(|it| said.insert(it.clone())).for_each(|it| eprintln!("{it}"));
+        node.wait_for_tip(tip.hash, RESEND_INTERVAL).await?;
+    }
 }
 
 async fn close(review: &Review, out: &std::path::Path) -> anyhow::Result<()> {

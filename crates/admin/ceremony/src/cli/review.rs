@@ -135,7 +135,7 @@ impl Review {
                 .iter()
                 .for_each(|(id, amount)| builder.fund(*id, *amount));
             settled.moved.iter().for_each(|coin| builder.add_escape_output(*coin));
-            builder.inherit_policies(self.old.kept());
+            builder.inherit(&self.old.sides);
             builder.burn(settled.shares.surplus);
         })?;
         genesis.state()?.check_invariants()?;
@@ -197,6 +197,8 @@ pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyh
     let account = account.map(|it| sources.old.account(it)).transpose()?;
     let balance =
         account.map(|it| settled.shares.opening_balances.get(&it).copied().unwrap_or_default());
+    let crossings =
+        Vec::from_iter(settled.crossings.iter().filter(|it| Some(it.account) == account));
     if json {
         let report = json!({
             "fingerprint": review.fingerprint().to_string(),
@@ -210,12 +212,16 @@ pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyh
             "shortfall": settled.shares.shortfall,
             "surplus": settled.shares.surplus,
             "balance": balance,
+            "crossings": crossings,
         });
         println!("{report}");
         return Ok(());
     }
     review.print(&settled)?;
     balance.inspect(|it| println!("The account opens with {}", coins(*it)));
+    for it in crossings {
+        println!("  {:<20} {}  {}", it.ending, it.id, coins(it.amount));
+    }
     network.inspect(|id| println!("Network {id}"));
     Ok(())
 }

@@ -16,6 +16,20 @@ pub(super) struct Books {
     pub bonds: Column,
     /// What operators fronted on another side of a fork, for users who had spent it on this one.
     pub unbacked_credit: Column,
+    /// The crossings that these books end otherwise than the kept state shows.
+    pub crossings: Vec<Crossing>,
+}
+
+/// A change of a balance that neither bridge's history has.
+#[derive(Clone, serde::Serialize)]
+pub(crate) struct Crossing {
+    #[serde(skip)]
+    pub account: AccountId,
+    /// `deposit_minted`, `mint_undone` or `withdrawal_returned`.
+    pub ending: &'static str,
+    /// A deposit's outpoint, or a withdrawal's number on the old bridge.
+    pub id: String,
+    pub amount: Amount,
 }
 
 pub(super) fn add(column: &mut Column, account: AccountId, amount: Amount) {

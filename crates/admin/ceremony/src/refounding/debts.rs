@@ -21,8 +21,12 @@ pub(super) async fn close(
     (vault, mints): (&Vault, &Mints),
     chain: &impl Chain,
 ) -> anyhow::Result<Books> {
-    let (mut books, mut charges) = (as_stated(old.kept())?, mints.undone.clone());
-    mints.missed.iter().for_each(|(payee, amount)| add(&mut books.balances, *payee, *amount));
+    let (mut books, mut charges) = (
+        as_stated(old.kept())?,
+        Vec::from_iter(mints.undone.iter().map(|it| (it.account, it.amount))),
+    );
+    mints.missed.iter().for_each(|it| add(&mut books.balances, it.account, it.amount));
+    books.crossings = [&mints.missed[..], &mints.undone].concat();
     restore_undone_takes(old, undone, &mut books, chain).await?;
     let payouts = Payouts::find(old, undone, chain).await?;
     payouts.return_escrow(&mut books, &mut charges);

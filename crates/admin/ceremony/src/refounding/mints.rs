@@ -6,17 +6,18 @@ use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use quay_state::bridge::DepositStatus;
 use quay_state::{AccountId, State};
 
+use super::books::Crossing;
 use super::chain::Chain;
 use super::old_bridge::OldBridge;
 
 #[derive(Default)]
 pub(super) struct Mints {
     /// Those of mined Sweeps that the kept state has not minted for.
-    pub missed: Vec<(AccountId, Amount)>,
+    pub missed: Vec<Crossing>,
     /// Those Sweeps. The kept state has settled no spend of their lots.
     pub missed_sweeps: BTreeMap<Txid, Transaction>,
     /// The kept state's mints for Sweeps that are not mined.
-    pub undone: Vec<(AccountId, Amount)>,
+    pub undone: Vec<Crossing>,
 }
 
 impl Mints {
@@ -34,12 +35,14 @@ impl Mints {
                 mined.as_ref().is_some_and(|(height, _)| may_be_archived(kept, *height)),
                 |it| matches!(it.status, DepositStatus::Minted { sweep: by, .. } if by == sweep),
             );
+            let crossing =
+                |ending| Crossing { account: payee, ending, id: outpoint.to_string(), amount };
             match (is_minted, mined) {
                 (false, Some((_, transaction))) => {
-                    found.missed.push((payee, amount));
+                    found.missed.push(crossing("deposit_minted"));
                     found.missed_sweeps.entry(sweep).or_insert_with(|| transaction.clone());
                 }
-                (true, None) => found.undone.push((payee, amount)),
+                (true, None) => found.undone.push(crossing("mint_undone")),
                 _ => {}
             }
         }

@@ -127,6 +127,28 @@ impl Move {
         }
         Ok(moves.into_values().collect())
     }
+
+    /// For each operator's claim that was open at the halt, a spend of its stake back to its wallet.
+    /// It matures only after the Take would have, so the books don't wait for it.
+    pub(super) fn returning_stakes(old: &OldBridge, deed: &Predecessor) -> Vec<Self> {
+        let mut moves = BTreeMap::new();
+        for state in &old.sides {
+            let open = state.lots.iter().flat_map(|(_, lot)| {
+                state.claims_on(lot).filter_map(move |claim| Some((claim.operator()?, &**lot)))
+            });
+            let stranded = state.stakes.iter().map(|((operator, _), lot)| (*operator, &**lot));
+            let returning = |(operator, lot): (_, &Lot)| {
+                let graph = state.claim_graph(lot, operator).ok()?;
+                let wallet = state.latest_context().wallet(state.rotated_to(operator)).ok()?;
+                let draft =
+                    Draft::emptying(vec![graph.stake()], wallet.script_pubkey(), deed.fee_rate);
+                let (coin, drafts) = (graph.claim().coin(0)?, vec![draft.ok()?]);
+                Some((coin.outpoint, Self { coin, drafts, sequencers: Vec::new() }))
+            };
+            moves.extend(open.chain(stranded).filter_map(returning));
+        }
+        moves.into_values().collect()
+    }
 }
 
 /// A lot's way out by the recovery leaves: its Branches, and each claim, Escape and `onward` spend.

@@ -19,7 +19,7 @@ pub(crate) enum Guard {
 /// A bridge that has halted for good.
 pub(crate) struct OldBridge {
     /// The state that is kept, and then each other side's.
-    pub(super) sides: Vec<State>,
+    pub sides: Vec<State>,
     /// Each with the first side that knows it, whose rosters its numbers refer to.
     pub(super) vault_scripts: HashMap<ScriptBuf, (usize, Guard)>,
     pub(super) baton_scripts: HashSet<ScriptBuf>,

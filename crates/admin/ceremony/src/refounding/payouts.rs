@@ -8,7 +8,7 @@ use quay_state::bridge::{Withdrawal, WithdrawalStatus};
 use quay_state::{AccountId, State};
 use tx_graph::Payout;
 
-use super::books::{Books, Column, add, take};
+use super::books::{Books, Column, Crossing, add, take};
 use super::chain::Chain;
 use super::old_bridge::OldBridge;
 
@@ -142,6 +142,23 @@ impl<'a> Payouts<'a> {
         }
         // An operator may have earned its lots only after a withdrawal of its own.
         arrears.iter_mut().for_each(|due| due.collect(books));
+        let unpaid = open
+            .into_values()
+            .flatten()
+            .filter(|it| !matches!(it.status, WithdrawalStatus::Reclaimed(_)));
+        let unpaid = BTreeSet::from_iter(unpaid.map(std::ptr::from_ref));
+        let rows = self
+            .old
+            .kept()
+            .withdrawals
+            .iter()
+            .filter(|(_, it)| unpaid.contains(&std::ptr::from_ref(*it)));
+        books.crossings.extend(rows.map(|(id, it)| Crossing {
+            account: it.account,
+            ending: "withdrawal_returned",
+            id: id.0.to_string(),
+            amount: it.amount + it.fee,
+        }));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The part of a deed that names the bridge which the new one replaces.
 
-use bitcoin::{FeeRate, Transaction};
+use bitcoin::{Amount, FeeRate, Transaction};
 use quay_state::{Digest, NetworkId, bridge::KeelBlockId};
 use serde::{Deserialize, Serialize};
 use tx_graph::OperatorId;
@@ -20,6 +20,9 @@ pub struct Predecessor {
     pub rescuers: Vec<OperatorId>,
     /// What the moves pay miners, in units for 1,000 of weight. No balance depends on it.
     pub fee_rate: FeeRate,
+    /// What the organiser chose to give towards a shortfall. Only the funding's outputs count.
+    #[serde(default)]
+    pub gift: Amount,
     /// The Keelchain block at which the books close. It is chosen once the vault has moved.
     pub cut_off: Option<KeelBlockId>,
 }

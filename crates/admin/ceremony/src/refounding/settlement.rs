@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, Script, Transaction};
 use tx_graph::Coin;
 
+use super::books::Crossing;
 use super::chain::Chain;
 use super::debts;
 use super::mints::Mints;
@@ -25,6 +26,8 @@ pub(crate) struct Settlement {
     pub stranded: Vec<(Coin, String)>,
     /// Operators' coins that fund a Payout which could still be mined.
     pub cancellations: Vec<Move>,
+    /// The stakes of the claims that were open, whether or not Keelchain has those claims.
+    pub stakes: Vec<Move>,
     /// A deposit of each old Sweep that could still be mined. After the cut-off that would take its
     /// deposits into lots which no bridge counts. One Refund ends it.
     pub unrefunded: BTreeSet<OutPoint>,
@@ -32,6 +35,7 @@ pub(crate) struct Settlement {
     pub unsweeps: Vec<Transaction>,
     /// With no cut-off yet, this counts on every one of `moves`.
     pub shares: Shares,
+    pub crossings: Vec<Crossing>,
 }
 
 impl Settlement {
@@ -101,9 +105,11 @@ impl Settlement {
             moves,
             stranded,
             cancellations,
+            stakes: Move::returning_stakes(old, deed),
             unrefunded,
             unsweeps: unsweeps.into_values().flatten().collect(),
             shares: Shares::of(&books, assets)?,
+            crossings: books.crossings,
         })
     }
 
@@ -123,6 +129,11 @@ impl Settlement {
             left.to_sat()
         );
         Ok(())
+    }
+
+    /// Everything that the old members sign.
+    pub fn to_sign(&self) -> impl Iterator<Item = &Move> {
+        self.pending().chain(&self.stakes)
     }
 
     /// Everything that the old members have yet to get mined.

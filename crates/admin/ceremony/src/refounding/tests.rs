@@ -49,6 +49,7 @@ async fn settle(
         lost: lost.to_vec(),
         rescuers: Vec::from_iter(has_seal.then_some(OperatorId(0))),
         fee_rate: RATE,
+        gift: Amount::ZERO,
         cut_off: None,
     };
     let new = testkit::Cast::new(2, 1, 0).unwrap();
@@ -105,6 +106,12 @@ async fn crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_nev
     let settled = refound(&mut world, &[], Vec::new()).await;
     assert_has(&settled, By::User, OPENING_BALANCE - coins(7) + coins(3));
     assert_has(&settled, By::Operator(1), BOND + coins(7));
+    let listed = Vec::from_iter(settled.crossings.iter().map(|it| (it.ending, it.id.clone())));
+    let returned = world.state.withdrawals.iter().next_back().unwrap().0.0.to_string();
+    assert_eq!(
+        listed,
+        [("deposit_minted", deposit.outpoint.to_string()), ("withdrawal_returned", returned)]
+    );
     assert!(world.keelchain.submit(withheld).is_err(), "a returned withdrawal was paid too");
 }
 
@@ -209,7 +216,7 @@ async fn an_operator_that_fronts_its_own_double_spend_takes_nothing_from_the_oth
 }
 
 #[tokio::test]
-#[should_panic(expected = "and not 163 BTC")] // Known issue N750.
+#[should_panic(expected = "160 BTC, and not 163 BTC")] // Known issue N750.
 async fn a_deposit_that_another_side_minted_long_before_its_halt_is_kept() {
     let mut world = World::with(|settings| settings.finished_blocks = 12);
     world.open().unwrap();
@@ -439,4 +446,37 @@ async fn an_honest_takers_withdrawal_is_repaid_to_whoever_fronted_it() {
         let settled = with_a_takers_own_withdrawal(is_first, false).await;
         assert_has(&settled, By::Operator(2), BOND + coins(50));
     }
+}
+
+#[tokio::test]
+async fn the_stake_of_a_claim_that_was_open_goes_back_to_its_operator() {
+    let mut world = world();
+    let receipt = world.earn(1, coins(12));
+    let (graph, claim) = world.claim(1, LotId(0));
+    let release = world.release(1, LotId(0), &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(1);
+    let forecast = settle(&world, &[], &[], true).await;
+    let signed = [Signatures::make(&world.cast.operators[1], forecast.to_sign()).unwrap()];
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    (0..world.state.params().stake_blocks()).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    settled.stakes.iter().for_each(|it| world.send(&complete(it, &it.drafts[0], &signed).unwrap()));
+    world.keelchain.mine(world.time_ms);
+    let stake = graph.claim().coin(0).unwrap();
+    let (_, back) = world.spender(stake.outpoint).await.unwrap().expect("the stake is frozen");
+    let wallet = world.cast.context.wallet(OperatorId(1)).unwrap();
+    assert_eq!(back.output[0].script_pubkey, *wallet.script_pubkey());
+    assert!(back.output[0].value > stake.value / 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "9.99998290 BTC, and not 0 BTC")] // Known issue U38.
+async fn a_false_claim_costs_its_bond_though_another_side_had_halted_before_it() {
+    let mut world = world();
+    let other = world.state.clone();
+    let (_, claim) = world.claim(2, LotId(0));
+    world.mine_alone(&claim);
+    world.mine(8);
+    assert!(world.seat(2).ejected);
+    assert_has(&settle(&world, &[other], &[], true).await, By::Operator(2), Amount::ZERO);
 }

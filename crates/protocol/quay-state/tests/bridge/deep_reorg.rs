@@ -1,6 +1,7 @@
 //! Sequencers' reports of a reorg that removed a buried block.
 
 use keelchain::Reorg;
+use quay_state::Forge;
 use quay_state::bridge::{Aftermath, BridgeAction, BridgeRefusal, LotId, Reburial, Unknown};
 use quay_state::bridge::{ReclaimForm, WithdrawalStatus};
 use testkit::world::{Answer, By, World, coins};
@@ -191,4 +192,113 @@ fn a_release_and_a_donation_that_are_read_again_count_once_and_eject_nobody() {
     assert_eq!(books(&world), before);
     assert!(world.state.alarms.is_empty() && !world.state.lots.contains(&LotId(0)));
     assert_eq!(world.state.sitting_operators().count(), 4);
+}
+
+/// Has a quorum report the reorg, and then ask for `action`.
+fn vote(world: &mut World, action: BridgeAction) -> Answer {
+    let mut seats = 0..world.state.quorum() as u8;
+    seats.clone().for_each(|seat| _ = report(world, By::Sequencer(seat)));
+    seats.try_fold(None, |_, seat| world.ask(By::Sequencer(seat), action.clone()))
+}
+
+fn missing(world: &World) -> Vec<bitcoin::Txid> {
+    let Aftermath::Missing(txids) = world.view.aftermath(&world.state) else { panic!() };
+    txids.into_iter().collect()
+}
+
+#[test]
+fn a_quorum_can_give_up_a_lost_refund_but_no_minted_sweep() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(2)]);
+    world.mine(world.state.params().refund_blocks);
+    let (terms, destination, fee_rate) = (world.terms(), world.user_script(), testkit::world::RATE);
+    let refund = tx_graph::Refund { deposit, terms, destination, fee_rate }
+        .draft(&world.cast.context)
+        .unwrap();
+    let txid = refund.txid();
+    world.send(&refund.sign(&world.cast.user).unwrap().finish().unwrap());
+    world.mine(7);
+    let give_up = BridgeAction::GiveUpSettled { txid };
+    assert_eq!(world.ask(By::Sequencer(0), give_up.clone()), Err(BridgeRefusal::Outdated));
+    world.reorg(Reorg { depth: 8, drop: vec![txid], ..Reorg::default() });
+    assert_eq!(missing(&world), [txid]);
+    vote(&mut world, give_up).unwrap();
+    report_reburial(&mut world);
+    world.mine(1);
+    withdraw(&mut world).unwrap();
+
+    let mut world = after_a_reorg(true);
+    world.mine(6);
+    let txid = missing(&world)[0];
+    assert_eq!(
+        vote(&mut world, BridgeAction::GiveUpSettled { txid }),
+        Err(BridgeRefusal::Outdated)
+    );
+}
+
+#[test]
+fn a_donation_that_is_given_up_leaves_quays_stock() {
+    let mut world = World::new();
+    world.mine(8);
+    let stock = |world: &World| world.state.stake_outputs_left(tx_graph::Claimant::Quay);
+    let before = stock(&world);
+    world.donate(1);
+    assert!(stock(&world) > before);
+    let txid = world.state.stake_trees.iter().next_back().unwrap().1.root.txid;
+    world.reorg(Reorg { depth: 8, drop: vec![txid], ..Reorg::default() });
+    assert_eq!(missing(&world), [txid]);
+    vote(&mut world, BridgeAction::GiveUpSettled { txid }).unwrap();
+    report_reburial(&mut world);
+    world.mine(1);
+    assert_eq!(stock(&world), before);
+    withdraw(&mut world).unwrap();
+}
+
+#[test]
+fn a_lot_whose_stake_tree_quay_gave_up_begins_no_escape_and_is_due_a_migration() {
+    let mut world = World::new();
+    let lot = world.state.lots.get(&LotId(0)).unwrap().clone();
+    assert!(world.state.may_escape(&lot) && world.state.migrations_due(false) == 0);
+    world.state.lost_stake_trees.insert(lot.stake_outputs[&tx_graph::Claimant::Quay].tree, ());
+    assert!(!world.state.may_escape(&lot) && world.state.migrations_due(false) > 0);
+}
+
+#[test]
+fn a_reorg_past_the_upgrade_from_rules_2_waits_for_what_the_orphaned_blocks_settled() {
+    let mut world = World::with(|settings| settings.finished_blocks = 1);
+    world.must_be_solvent = false;
+    world.open().unwrap();
+    let funding = world.operator_coin(0);
+    world.mine(8);
+    let (id, [deposit]) = (world.withdraw(coins(3)), world.deposit([coins(5)]));
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    let payout = world.payout(0, world.batch_of(id), funding).unwrap();
+    [&sweep, &payout].into_iter().for_each(|it| world.send(it));
+    world.mine(7);
+    let blocks = (0..).map_while(|height| world.keelchain.chain().at(height));
+    let blocks =
+        Vec::from_iter(blocks.map(|it| bitcoin::consensus::deserialize(&it.encode()).unwrap()));
+    // Rules 2 kept no such rows.
+    for height in Vec::from_iter(world.state.settled.iter().map(|(height, _)| *height)) {
+        world.state.settled.remove(&height);
+    }
+    let books = |it: &World| (it.balance(By::User), it.credit(0), it.state.archive().leaves);
+    let before = books(&world);
+    world.reorg(Reorg { depth: 8, ..Reorg::default() });
+    assert_eq!(world.view.aftermath(&world.state), Aftermath::TooDeep);
+    while world.view.aftermath(&world.state) == Aftermath::TooDeep {
+        let height = world.state.block_to_recall().unwrap().height;
+        let report = world.state.recollection_of(&blocks[height.0 as usize]);
+        vote(&mut world, BridgeAction::RecallSettled(report.into())).unwrap();
+    }
+    let lost = [&sweep, &payout].map(|it| it.compute_txid());
+    assert_eq!(world.view.aftermath(&world.state), Aftermath::Missing(lost.into()));
+    world.mine(6);
+    world.must_be_solvent = true;
+    report_reburial(&mut world);
+    world.mine(8);
+    assert_eq!(books(&world), before);
+    assert!(world.state.alarms.is_empty() && world.state.deposits.is_empty());
+    withdraw(&mut world).unwrap();
 }

@@ -17,6 +17,7 @@ use crate::pages::{address, list};
 use crate::served::{Closed, Served};
 
 on_both!(
+    a_damaged_leaf_of_the_archive_is_fetched_again,
     the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost,
     an_indexer_lists_every_crossing_once_and_another_node_says_that_it_may_not,
     an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped,
@@ -131,6 +132,16 @@ async fn a_node_with_no_index_says_that_an_old_withdrawal_is_archived() {
     }
 }
 
+/// This is all that a sequencer or an operator serves, and a bridge needs no other node.
+#[tokio::test]
+#[should_panic(expected = "no member has it\n  left: 410")] // Known issue U14.
+async fn a_bridge_with_no_indexer_still_shows_an_old_withdrawal() {
+    let mut served = busy(Engine::Sqlite).await;
+    served.router =
+        quay_api::router(served.replica.clone(), Arc::new(Closed), &Monitor::new("test"));
+    assert_eq!(served.call("withdrawals/0").await.status(), 200, "no member has it");
+}
+
 /// The follower takes these blocks dozens at a time, so most rows come and go between two heads.
 async fn an_indexer_that_catches_up_by_blocks_misses_nothing_however_often_it_is_stopped(
     engine: Engine,
@@ -205,6 +216,39 @@ async fn a_gap_raises_an_alarm_and_is_filled_from_an_honest_indexer_and_not_from
         };
         tokio::select! { () = mending => unreachable!(), () = alarm_follows => {} }
         assert_eq!(contents(&served, &late).await == contents(&served, &whole).await, is_whole);
+    }
+}
+
+async fn a_damaged_leaf_of_the_archive_is_fetched_again(engine: Engine) {
+    let mut served = busy(Engine::Sqlite).await;
+    let (source, database) = (served.index.clone().unwrap(), Database::new(engine));
+    served.catch_up().await;
+    let (index, head) = (open(&served, &database).await, served.replica.head());
+    let others = client(&served, &[serve(served.router.clone())]);
+    for damage in [
+        "SELECT 1",
+        "UPDATE crossings SET row_key = account WHERE leaf = 1",
+        "UPDATE crossings SET leaf = 4096 WHERE leaf = 1",
+        "UPDATE nodes SET hash = (SELECT hash FROM nodes WHERE position = 1) WHERE position = 0",
+    ] {
+        database.execute(damage).await;
+        let sources = follower::Sources { archive: Some(others.clone()), ..<_>::default() };
+        let mending = follower::keep_whole(
+            index.clone(),
+            served.replica.clone(),
+            sources,
+            Monitor::new("test"),
+        );
+        let range = head.state().archive();
+        let is_whole = tokio::time::timeout(std::time::Duration::from_secs(60), async {
+            while !index.covers(range).await.unwrap()
+                || index.scrub_archive(range, 0).await.is_err()
+            {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        });
+        tokio::select! { () = mending => unreachable!(), ended = is_whole => ended.expect(damage) }
+        assert!(contents(&served, &index).await == contents(&served, &source).await, "{damage}");
     }
 }
 

@@ -30,8 +30,8 @@ pub type Witnesses = Arc<dyn Fn((u64, u64)) -> BoxFuture<'static, Testimony> + S
 pub struct Testimony {
     /// The votes that confirmed their newest blocks.
     pub newest: Vec<Finality>,
-    /// Whether those who answered would know of any block that old images of the sequencers' disks lack.
-    pub is_enough: bool,
+    /// What it still takes to rule out a block that old images of the sequencers' disks lack.
+    pub lack: Option<Lack>,
 }
 
 /// One start's search for blocks that this node must hold before it votes.
@@ -55,8 +55,8 @@ impl Inquiry {
         if let Some(mut answered) = self.from_intact_peers.take() {
             let standing = loop {
                 // A witness that proves a block tells the owner not to consent.
-                self.fetch_what_is_shown(context, proven).await;
-                self.report(Some(Lack::IntactPeers));
+                let lack = self.fetch_what_is_shown(context, proven).await;
+                self.report(lack.filter(|it| *it == Lack::Approval).or(Some(Lack::IntactPeers)));
                 tokio::select! {
                     biased;
                     standing = &mut answered => break standing,
@@ -67,26 +67,26 @@ impl Inquiry {
             let Ok(standing) = standing else { return std::future::pending().await };
             standing.certificates().into_iter().for_each(|it| self.learn(it, proven));
         }
-        while !self.fetch_what_is_shown(context, proven).await {
-            self.report(Some(Lack::Witness));
+        while let Some(lack) = self.fetch_what_is_shown(context, proven).await {
+            self.report(Some(lack));
             context.sleep(RETRY_GAP).await;
         }
         self.report(None);
     }
 
-    /// Returns once this node holds the newest block that any witness proves, and says whether
-    /// enough of them answered.
+    /// Returns once this node holds the newest block that any witness proves, and says what else
+    /// their answers lack.
     async fn fetch_what_is_shown(
         &self,
         context: &mut (impl Clock + CryptoRng),
         proven: &mut RejoinStanding,
-    ) -> bool {
-        let Some(witnesses) = &self.witnesses else { return true };
+    ) -> Option<Lack> {
+        let witnesses = self.witnesses.as_ref()?;
         // Whoever supplies a block may have started since the last round, and hold later ones. So
         // it ends with a round that began after all earlier rounds' blocks were held.
         let (mut is_first, mut was_fetched) = (true, false);
         loop {
-            let Testimony { newest, is_enough } = witnesses(self.round_of(proven)).await;
+            let Testimony { newest, lack } = witnesses(self.round_of(proven)).await;
             for finality in newest {
                 self.hear(context, &finality, proven);
             }
@@ -98,7 +98,7 @@ impl Inquiry {
             }
             let is_fetched = is_held();
             if is_fetched && (was_fetched || was_held && is_first) {
-                return is_enough;
+                return lack;
             }
             (is_first, was_fetched) = (false, is_fetched);
             self.report((!is_fetched).then_some(Lack::Block));

@@ -108,8 +108,18 @@ pub fn last_state(folder: &Path, genesis: &Genesis) -> Result<Option<FinalState>
         undo(folder)?;
         return Ok(checkpointed(folder)?.filter(|it| it.next_rules() == RULES_VERSION));
     }
-    let replica = Replica::open(folder, genesis, Options::default())?;
+    // A replica mends its files as it opens, at the price of blocks that may be the last copies.
+    let scratch = tempfile::tempdir()?;
+    for name in NEW.files().iter().filter(|name| folder.join(name).is_file()) {
+        fs::copy(folder.join(name), scratch.path().join(name))?;
+    }
+    let replica = Replica::open_with_copy(scratch.path(), genesis, Options::default())?;
     let (head, handovers) = (replica.head(), replica.succession().since(0).to_vec());
+    let log = peek(&folder.join(NEW.log()))?
+        .ok_or_else(|| StoreError::damaged("its log of blocks can't be read"))?;
+    Log(Arc::new(log)).scan_from(head.height().next(), |_| {
+        Err(StoreError::damaged("it has blocks that no sound checkpoint leads to"))
+    })?;
     let Some(certified) = head.certified().filter(|_| head.is_provable()) else {
         return Ok(FinalState::read(&folder.join(FINAL_STATE_FILE))?);
     };

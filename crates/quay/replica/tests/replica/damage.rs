@@ -279,3 +279,21 @@ fn blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later() {
     confirm_each(&replica, &runs);
     assert_eq!(replica.runs_after(QuayHeight(2), usize::MAX).unwrap(), runs[2..]);
 }
+
+#[test]
+fn reading_the_last_state_changes_no_file_and_gives_no_older_state() {
+    for damaged in [CHECKPOINTS[0], "blocks.v2.redb"] {
+        let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+        follow(&chain, open_with_copy(&chain, folder.path()));
+        std::fs::write(folder.path().join(damaged), [7; 4096]).unwrap();
+        let files = || {
+            [CHECKPOINTS[0], "blocks.v2.redb"]
+                .map(|it| std::fs::read(folder.path().join(it)).unwrap())
+        };
+        let before = files();
+        let last = replica::conversion::last_state(folder.path(), &chain.genesis);
+        assert!(files() == before, "it has changed the folder");
+        let height = last.ok().map(|it| it.unwrap().head.header.height);
+        assert_eq!(height, (damaged == CHECKPOINTS[0]).then(|| chain.leader.head().height()));
+    }
+}

@@ -306,3 +306,14 @@ fn every_configuration_flushes_every_block() {
         assert_eq!(options.flush, replica::Flush::EveryBlock);
     }
 }
+
+#[test]
+#[should_panic(expected = "they have fronted, and claim nothing")] // Known issue U35.
+fn operators_that_all_missed_blocks_of_an_honest_quay_are_repaid() {
+    let mut crew = Crew::with_veto(0, 4);
+    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.batch(coins(100));
+    crew.run(20);
+    assert!(crew.paid() >= coins(100));
+    assert!(crew.world.view.claims().count() > 0, "they have fronted, and claim nothing");
+}

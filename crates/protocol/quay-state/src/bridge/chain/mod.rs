@@ -24,8 +24,10 @@
 mod deep_reorg;
 mod facts;
 mod gathering;
+mod giving_up;
 mod invariants;
 mod reburial;
+mod recalling;
 mod rows;
 mod stall;
 mod stride;
@@ -34,5 +36,7 @@ mod view;
 pub use facts::{Arrival, Facts, FalseClaim, Spend};
 pub use gathering::Unknown;
 pub use reburial::Aftermath;
-pub use rows::{KeelBlockId, Keelchain, Mined, Reburial, Settled, Stride, Subject, Watch};
+pub use rows::{
+    KeelBlockId, Keelchain, Mined, Reburial, Recollection, Settled, Stride, Subject, Watch,
+};
 pub use view::View;

@@ -12,7 +12,7 @@ use crate::bridge::{BridgeRefusal, Facts, KeelBlockId, Mined, Reburial, Settled,
 use crate::{SequencerIndex, State};
 
 /// The deepest reorg that Quay can outlive: half a day of ten-minute blocks.
-const SETTLED_BLOCKS_MAX: u32 = 72;
+pub(super) const SETTLED_BLOCKS_MAX: u32 = 72;
 
 /// How a view's branch stands to the transactions that Quay settled on another.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -107,6 +107,7 @@ impl Step<'_> {
         let spends = facts.spends.iter().map(|it| it.by).filter(|by| by.height <= height);
         let donations = facts.stake_donations.iter().map(|root| root.outpoint.txid);
         let new = BTreeSet::from_iter(spends.map(|by| by.txid).chain(donations));
+        self.note_dispensable(facts);
         if !self.settled.contains(&height) {
             self.settled.insert(height, Settled { hash, txids: new });
         } else if !new.is_empty() {
@@ -115,7 +116,11 @@ impl Step<'_> {
         while let Some(oldest) = self.oldest_settled()
             && height.since(oldest) > SETTLED_BLOCKS_MAX
         {
-            self.settled.remove(&oldest);
+            for txid in self.settled.remove(&oldest).into_iter().flat_map(|it| it.txids) {
+                if self.dispensable.contains(&txid) {
+                    self.dispensable.remove(&txid);
+                }
+            }
         }
         if !facts.is_partial && self.common_ancestor.contains(&()) {
             self.common_ancestor.remove(&());

@@ -42,6 +42,15 @@ pub struct Settled {
     pub txids: BTreeSet<Txid>,
 }
 
+/// A sequencer's word on what Quay settled in a block for which it kept no record.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recollection {
+    /// The block, and its transactions that Quay relies on.
+    pub block: Settled,
+    /// The block before it.
+    pub parent: BlockHash,
+}
+
 /// A sequencer's word that the branch which won a deep reorg has buried all that Quay had settled.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reburial {

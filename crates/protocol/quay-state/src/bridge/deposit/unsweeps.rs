@@ -49,7 +49,7 @@ impl State {
         all.take_while(move |(key, _)| key.0 == deposit).map(|(key, _)| key.1)
     }
 
-    pub(super) fn unsweeps_of(
+    pub(crate) fn unsweeps_of(
         &self,
         plan: SweepPlanId,
     ) -> impl Iterator<Item = (&UnsweepId, &Overdue)> {

@@ -1,0 +1,29 @@
+//! Every member comes back on an old image of its disk, so that only Keelchain can tell.
+
+use bitcoin::Amount;
+use harness::bridge::{OPERATOR, SEQUENCER};
+use harness::cluster::Disk;
+
+use super::{resuming::site, users::Users};
+use crate::operating::site::PATIENCE;
+use crate::quay::old_disks::{consent, hold_back, put_back_images};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_on_images_from_before_a_payout_wait_for_consent() {
+    let site = site(4).await;
+    let (cluster, users) = (&site.bridge.cluster, Users::of(&site.bridge));
+    site.bridge.start_nodes().await.unwrap();
+    let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
+    let all = [&sequencers[..], &operators[..]].concat();
+    all.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    users.withdraw(0, Amount::ONE_BTC).await;
+    users.until_paid(Amount::ONE_BTC).await;
+    cluster.kill(&all);
+
+    put_back_images(cluster, &sequencers, Disk::Old);
+    cluster.start(&operators, Disk::Old).unwrap();
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, "Keelchain shows a sealed spend").await;
+    consent(cluster, &sequencers);
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+}
