@@ -28,7 +28,7 @@ An independent tester ran it on real processes at about 1,500 times normal fees,
 
 ## A batch with no offer
 
-Nothing that pays such a batch can have been sealed, so it needs no Void. Its users now leave it once the Void has been unmined for 36 blocks, at any fees and with no coins of theirs. That covers operators who have simply gone. The test was seen to fail first.
+Nothing that pays such a batch can have been sealed, so it needs no Void. Its users now leave it once the Void has been unmined for 36 blocks, at any fees and with no coins of theirs. That covers operators who have simply gone. The test was seen to fail first. On real processes at 6,000 times normal fees, such a reclaim ended in 37 blocks, and before had not in 60.
 They don't leave at once, since a Void also rules out a Payout by the other side of a fork.
 
 ## What is left open
