@@ -1,16 +1,20 @@
-//! How far one caller, or one sequencer, can grow a node. Each attack has a sequencer to itself.
+//! How far one caller, or one sequencer, can grow a node.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use consensus::{Channel, Seat};
-use harness::cluster::NodeId;
-use harness::quay::TestbedPlan;
+use harness::bridge::{Blueprint, OPERATOR, WATCHER};
+use harness::cluster::{Disk, Usage};
+use harness::quay::{RELAY, TestbedPlan};
 use quay_client::wire::{Call, MAX_BATCH, MAX_CALL_BYTES, Read};
 use quay_state::{Blob, MAX_BLOCK_BYTES, QuayHeight, codec};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::{TlsConnector, rustls};
 
+use crate::operating::site::{PATIENCE, Site, first, run_json, until};
 use crate::quay::setup::{Quay, plan};
 use crate::quay::slow_to_read::take_over;
 
@@ -64,7 +68,11 @@ enum Order {
     InTurn,
 }
 
-async fn until_answered(stream: &mut TcpStream) -> std::io::Result<()> {
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+async fn until_answered(stream: &mut impl Stream) -> std::io::Result<()> {
     let mut head = [0; 9];
     while head[3] != HEADERS {
         stream.read_exact(&mut head).await?;
@@ -75,7 +83,12 @@ async fn until_answered(stream: &mut TcpStream) -> std::io::Result<()> {
 }
 
 /// Sends `bytes` on each of many connections.
-async fn flood(quay: &Quay, target: NodeId, connections: usize, order: Order, bytes: &[u8]) {
+async fn flood(
+    (address, tls): (SocketAddr, Option<&TlsConnector>),
+    connections: usize,
+    order: Order,
+    bytes: &[u8],
+) {
     let (first, later) = match order {
         Order::Plain => (bytes.to_vec(), &[][..]),
         Order::AsEachConnects => ([&preface(0), bytes].concat(), &[][..]),
@@ -84,26 +97,29 @@ async fn flood(quay: &Quay, target: NodeId, connections: usize, order: Order, by
     };
     let mut held = Vec::new();
     for _ in 0..connections {
-        let mut stream = TcpStream::connect(quay.cluster.address(target)).await.unwrap();
+        let stream = TcpStream::connect(address).await.unwrap();
+        let mut stream: Box<dyn Stream> = match tls {
+            Some(tls) => match tls.connect("localhost".try_into().unwrap(), stream).await {
+                Ok(stream) => Box::new(stream),
+                Err(_hung_up) => continue,
+            },
+            None => Box::new(stream),
+        };
         let _the_node_may_hang_up = stream.write_all(&first).await;
         if order == Order::InTurn {
             let _the_node_may_hang_up = until_answered(&mut stream).await;
         }
         held.push(stream);
     }
+    assert!(!held.is_empty(), "no handshake succeeded");
     for stream in &mut held {
         let _the_node_may_hang_up = stream.write_all(later).await;
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
-    drop(
-        node_runtime::listen(([127, 0, 0, 1], 0).into())
-            .expect("it raises the limit on open files"),
-    );
-    let quay = Quay::start(TestbedPlan { sequencers: 12, wallets: 100, ..plan() }).await;
+/// Each has a name, its connections, and what it sends on each.
+fn attacks() -> [(&'static str, usize, Order, Vec<u8>); 10] {
     let long_head = [&b"GET /health HTTP/1.1\r\nx: "[..], &[b'x'; 16_000]].concat();
     let keys = vec![Blob::default(); MAX_BATCH];
     let read = codec::encode(&Read { min_height: QuayHeight(u64::MAX), keys });
@@ -116,7 +132,7 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
         frame(DATA, END_STREAM, 1, &[]),
     ];
     use Order::*;
-    let attacks = [
+    [
         ("bodies that never end", 1_000, Plain, long_body),
         ("heads that never end", CONNECTIONS, Plain, long_head),
         ("documents on every connection", CONNECTIONS, AsEachConnects, documents.clone()),
@@ -147,12 +163,22 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
             AsEachConnects,
             calls(50, (POST, Read::PATH), &[], Some(&read)),
         ),
-    ];
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
+    drop(
+        node_runtime::listen(([127, 0, 0, 1], 0).into())
+            .expect("it raises the limit on open files"),
+    );
+    let quay = Quay::start(TestbedPlan { sequencers: 12, wallets: 100, ..plan() }).await;
     let peak_bytes = |node| quay.cluster.usage(node).peak_rss_bytes;
     let mut grown = Vec::new();
-    for ((name, connections, order, bytes), &target) in attacks.into_iter().zip(&quay.all()[2..]) {
+    for ((name, connections, order, bytes), &target) in attacks().into_iter().zip(&quay.all()[2..])
+    {
         let before = peak_bytes(target);
-        flood(&quay, target, connections, order, &bytes).await;
+        flood((quay.cluster.address(target), None), connections, order, &bytes).await;
         grown.push((name, peak_bytes(target) - before));
     }
 
@@ -171,4 +197,80 @@ async fn no_caller_or_single_sequencer_grows_a_node_by_256_mib() {
 
     grown.iter().for_each(|(name, bytes)| println!("{name}: {} MiB", bytes >> 20));
     assert!(grown.iter().all(|(_, bytes)| *bytes < GROWTH_BYTES_MAX), "{grown:?}");
+}
+
+/// Each attack has a new process. With `EVERY_ATTACK` set it takes ten minutes, so by default it makes two.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_caller_grows_any_other_server_by_256_mib_with_tls_or_without() {
+    let site = Site::found(Blueprint::new(4, 2, 1, 500)).await;
+    site.start().await;
+    let cluster = &site.bridge.cluster;
+    let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let [certificate_file, key_file] = ["chain", "key"].map(|it| site.folder.path().join(it));
+    std::fs::write(&certificate_file, issued.cert.pem()).unwrap();
+    std::fs::write(&key_file, issued.signing_key.serialize_pem()).unwrap();
+    let files = toml::Value::try_from(tls::Config { certificate_file, key_file }).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let client = rustls::ClientConfig::builder_with_provider(provider);
+    let client = client.with_safe_default_protocol_versions().unwrap();
+    let client = client.with_root_certificates(roots).with_no_client_auth();
+    let connector = TlsConnector::from(std::sync::Arc::new(client));
+
+    let (_, wallet) = run_json(&mut site.ferry("wallet --wallet shop new --no-passphrase")).await;
+    let path = format!("/v1/wallets/{}/updates", wallet["account"].as_str().unwrap());
+    let streams = ("wallets' streams", 10, Order::InTurn, calls(1_000, (GET, &path), &[], None));
+    let count = if std::env::var_os("EVERY_ATTACK").is_some() { usize::MAX } else { 2 };
+    let attacks = Vec::from_iter([streams].into_iter().chain(attacks()).take(count));
+    let mut grown = Vec::new();
+    for (role, tls) in [
+        (RELAY, None),
+        (RELAY, Some(&connector)),
+        (OPERATOR, None),
+        (OPERATOR, Some(&connector)),
+        (WATCHER, None),
+    ] {
+        let node = first(role);
+        if tls.is_some() {
+            let text = std::fs::read_to_string(site.config(node)).unwrap();
+            let mut config: toml::Table = text.parse().unwrap();
+            config.insert("tls".into(), files.clone());
+            std::fs::write(site.config(node), config.to_string()).unwrap();
+        }
+        for (name, connections, order, bytes) in &attacks {
+            cluster.kill(&[node]);
+            cluster.start(&[node], Disk::Kept).unwrap();
+            cluster.wait_ready(&[node], PATIENCE).await.unwrap();
+
+            let flood = flood((cluster.address(node), tls), *connections, *order, bytes);
+            grown.push((
+                role,
+                tls.is_some(),
+                *name,
+                growth_bytes(|| cluster.usage_of_this_life(node), flood).await,
+            ));
+        }
+    }
+    let service = "wallet --wallet shop serve --tls-certificate chain --tls-key key";
+    for (command, tls) in [("web", None), (service, None), (service, Some(&connector))] {
+        for (name, connections, order, bytes) in &attacks {
+            let address = cluster.new_address().unwrap();
+            let server = site.ferry(&format!("{command} --listen {address}")).spawn().unwrap();
+            until(async || TcpStream::connect(address).await.is_ok(), |it| *it).await;
+            let flood = flood((address, tls), *connections, *order, bytes);
+            let bytes = growth_bytes(|| Usage::of_process(server.id().unwrap()), flood).await;
+            grown.push((command, tls.is_some(), *name, bytes));
+        }
+    }
+    for (server, has_tls, attack, bytes) in &grown {
+        println!("{server}, TLS {has_tls}, {attack}: {} MiB", bytes >> 20);
+    }
+    assert!(grown.iter().all(|(.., bytes)| *bytes < GROWTH_BYTES_MAX), "{grown:?}");
+}
+
+async fn growth_bytes(usage: impl Fn() -> Usage, flood: impl Future<Output = ()>) -> u64 {
+    let before = usage().peak_rss_bytes;
+    flood.await;
+    usage().peak_rss_bytes.checked_sub(before).expect("the server has ended")
 }
