@@ -1,14 +1,22 @@
 //! Middleware that answers 503 until the node is ready, and counts calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use node_runtime::{Caller, Counter, Gauge, Monitor};
 use quay_client::wire::{Call, Code, Newest, Piece, Snapshot};
+use tokio::time::Instant;
 
 use crate::error::ApiError;
+
+/// A node that is not ready for less than this keeps its streams, so that no crowd moves for a moment's lag.
+const UNREADY_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Readiness {
     monitor: Monitor,
@@ -58,5 +66,18 @@ pub(crate) async fn check(
     if !response.status().is_success() {
         node.errors.inc();
     }
+    if response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream") {
+        return response.map(|events| while_ready(node, events));
+    }
     response
+}
+
+/// Keep-alives from a node that has stopped following Quay would pass for a lack of news.
+fn while_ready(node: Arc<Readiness>, events: Body) -> Body {
+    let mut unready_since = None;
+    Body::from_stream(events.into_data_stream().take_while(move |_| {
+        unready_since =
+            (!node.monitor.is_ready()).then(|| unready_since.unwrap_or_else(Instant::now));
+        std::future::ready(unready_since.is_none_or(|since| since.elapsed() < UNREADY_MAX))
+    }))
 }

@@ -73,6 +73,23 @@ fn a_key_file_in_ages_binary_form_opens() {
 }
 
 #[test]
+fn a_byte_order_mark_is_no_part_of_a_passphrase_but_keys_made_with_one_open() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut earlier = age::scrypt::Recipient::new("\u{feff}right".into());
+    earlier.set_work_factor(2);
+    let earlier = age::encrypt(&earlier, b"key").unwrap();
+    for text in ["\u{feff}right\r\n", "right"] {
+        std::fs::write(&file, text).unwrap();
+        let passphrase = Passphrase::read(file.path()).unwrap();
+        let (mut typed, made) =
+            (age::scrypt::Identity::new("right".into()), passphrase.encrypt(b"key"));
+        typed.set_max_work_factor(22);
+        assert_eq!(age::decrypt(&typed, made.as_bytes()).unwrap(), b"key");
+        assert_eq!(*passphrase.decrypt(&earlier).unwrap(), b"key");
+    }
+}
+
+#[test]
 fn only_a_devnet_accepts_a_test_key() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");

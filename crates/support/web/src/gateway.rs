@@ -100,7 +100,7 @@ async fn pass(State(nodes): State<Arc<Nodes>>, call: Parts, body: Bytes) -> Resp
         };
         if answer.status() == StatusCode::TOO_MANY_REQUESTS {
             busy = Some(as_data(answer));
-        } else if !answer.status().is_server_error()
+        } else if may_be_an_answer(answer.status())
             && let Some(answer) = unless_a_strangers(as_data(answer)).await
         {
             nodes.favourite.store(index, Ordering::Relaxed);
@@ -112,6 +112,11 @@ async fn pass(State(nodes): State<Arc<Nodes>>, call: Parts, body: Bytes) -> Resp
     }
     let silence = || problem(StatusCode::SERVICE_UNAVAILABLE, "behind", "no node of Quay answers");
     busy.unwrap_or_else(silence)
+}
+
+/// A node asks for no login and sends nobody elsewhere, so those statuses are a proxy's.
+fn may_be_an_answer(status: StatusCode) -> bool {
+    !matches!(status.as_u16(), 300..400 | 401 | 403 | 407 | 500..)
 }
 
 /// A 404 without the API's own code comes from a proxy, or from another server at the node's address.

@@ -335,6 +335,16 @@ async fn a_proxys_404_is_not_passed_on_as_a_nodes_answer() {
 }
 
 #[tokio::test]
+async fn nor_is_a_proxys_refusal_or_redirection() {
+    let node = serve(Router::new().route("/v1/head", get(async || "{}"))).await;
+    for status in [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::FOUND] {
+        let proxy = serve(Router::new().fallback(async move || status)).await;
+        let url = serve(web::gateway(vec![proxy, node.clone()])).await;
+        assert_eq!(http().get(url + "/v1/head").send().await.unwrap().status(), StatusCode::OK);
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_passes_on_the_cursor_of_a_stream_that_resumes() {
     let echo = async |headers: header::HeaderMap| format!("{:?}", headers.get("last-event-id"));
     let url = serve(web::gateway(vec![serve(Router::new().fallback(echo)).await])).await;

@@ -1,6 +1,7 @@
 //! The waits that a deposit's quote gives.
 
 use bitcoin::Amount;
+use futures::StreamExt;
 use serde_json::{Value, json};
 use testkit::world::{World, coins};
 
@@ -56,4 +57,24 @@ async fn a_queue_for_signers_lengthens_the_quote_though_every_block_holds_a_swee
     }
     served.world.mine(1);
     assert_eq!(quoted(&mut served, "expected_blocks", &[coins(1)]).await, json!([7]));
+}
+
+#[tokio::test]
+async fn a_stream_ends_once_its_node_has_stopped_answering() {
+    let (mut served, monitor) = (Served::new(), node_runtime::Monitor::new("test"));
+    let seated = monitor.condition("seated");
+    seated.set(true);
+    let sink = std::sync::Arc::new(crate::served::Closed);
+    let router = quay_api::router(served.replica.clone(), sink, &monitor);
+    let account = crate::pages::address(testkit::world::By::User);
+    served.router = router;
+    let stream = served.call(&format!("/v1/accounts/{account}/updates")).await;
+    assert_eq!(stream.status(), 200);
+    let mut events = stream.into_body().into_data_stream();
+    events.next().await.unwrap().unwrap();
+
+    seated.set(false);
+    tokio::time::pause();
+    let keep_alives = events.take(10).count().await;
+    assert_eq!(keep_alives, 1);
 }

@@ -10,6 +10,8 @@ use zeroize::Zeroizing;
 use super::SecretError;
 
 const FILE_VARIABLE: &str = "FERRY_PASSPHRASE_FILE";
+/// Some editors begin each file with it.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 const CHARACTERS_MIN: usize = 12;
 /// Each guess at the passphrase costs 256 MiB and about a second. It is fixed, and not timed on the
 /// spot, so that a file made on a fast machine opens on a slow one.
@@ -53,7 +55,7 @@ impl Passphrase {
         let text = std::fs::read_to_string(file).map(Zeroizing::new).map_err(|error| {
             SecretError::NoPassphrase(format!("can't read {}: {error}", file.display()))
         })?;
-        Ok(Self(text.lines().next().unwrap_or_default().into()))
+        Ok(Self(text.trim_start_matches(BYTE_ORDER_MARK).lines().next().unwrap_or_default().into()))
     }
 
     /// An armored age file that holds `plain`.
@@ -66,9 +68,14 @@ impl Passphrase {
 
     /// What an age file holds, unless the passphrase is wrong or the file is damaged.
     pub fn decrypt(&self, file: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        let mut identity = age::scrypt::Identity::new(self.0.clone());
-        identity.set_max_work_factor(SCRYPT_LOG_N_MAX);
-        age::decrypt(&identity, file).ok().map(Zeroizing::new)
+        let open = |passphrase| {
+            let mut identity = age::scrypt::Identity::new(passphrase);
+            identity.set_max_work_factor(SCRYPT_LOG_N_MAX);
+            age::decrypt(&identity, file).ok().map(Zeroizing::new)
+        };
+        // Releases up to b1c5baa3 kept the mark in the passphrase.
+        open(self.0.clone())
+            .or_else(|| open(format!("{BYTE_ORDER_MARK}{}", self.0.expose_secret()).into()))
     }
 
     fn ask(prompt: &str) -> Result<Self, SecretError> {
