@@ -46,6 +46,20 @@ The flood of headers then took 210 MiB in one run and 256 in the next. I blamed 
 adapter for hyper, which puts a call off until its task first runs, so nothing was being charged early after all.
 An answer is also copied to its exact size: `/metrics` was built in a buffer that doubled, and 128 MiB of answers took the node to 330.
 
+### The other servers
+
+`no_caller_grows_any_other_server_…` with `EVERY_ATTACK=1` makes eleven floods at each, a new process for each. One run of a development build, on a crowded machine, in MiB:
+
+| server | 10,000 wallets' streams | the worst flood | the same two with TLS |
+| --- | ---: | ---: | ---: |
+| relay | 107 | 137 | 106, 138 |
+| operator | 44 | 132 | 35, 162 |
+| watcher | 6 | 122 | |
+| `ferry web` | 72 | 130 | |
+| wallet service | 42 | 194 | 50, 195 |
+
+That takes ten minutes, so by default it makes only two: the streams, and bodies that never end. The wallet service's worst, refusals that nobody takes, is not among them. Its callers had no token.
+
 ## Runs
 
 Either a follower learns to read a run of any length, or consensus makes no long ones. Sending headers first and then a body a frame does the first, but the replica
