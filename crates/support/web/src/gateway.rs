@@ -116,7 +116,7 @@ async fn pass(State(nodes): State<Arc<Nodes>>, call: Parts, body: Bytes) -> Resp
 
 /// A node asks for no login and sends nobody elsewhere, so those statuses are a proxy's.
 fn may_be_an_answer(status: StatusCode) -> bool {
-    !matches!(status.as_u16(), 300..400 | 401 | 403 | 407 | 500..)
+    !matches!(status.as_u16(), 300..=399 | 401 | 403 | 407 | 500..)
 }
 
 /// A 404 without the API's own code comes from a proxy, or from another server at the node's address.
