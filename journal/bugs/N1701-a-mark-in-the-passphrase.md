@@ -8,4 +8,4 @@ An independent test of the tools saved a passphrase file as some editors do, wit
 The file's first line was taken as it was. The mark is now left out. Keys and wallets that were made with one must still open, so a passphrase that fails is tried again with the mark before it, whether it was typed or read.
 The cost is that a wrong passphrase takes twice as long to refuse.
 
-The test was seen to fail without the fix. The first case was not rerun.
+The test was seen to fail without the fix. The first case was rerun on real processes: it failed before the fix, and passes. A key that b1c5baa3 made with the mark opens with it and without.

@@ -21,4 +21,4 @@ With `..` after a link, a folder might also exist where the text led. An index t
 
 ## What was run
 
-The test was seen to fail without the fix. The first case had no script, and was not rerun on a relay.
+The test was seen to fail without the fix. The first case was rerun on real processes: it failed before the fix, and passes.

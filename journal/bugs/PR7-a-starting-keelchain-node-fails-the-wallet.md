@@ -17,4 +17,4 @@ That error counts as no answer, alone or anywhere in a batch, so the next node i
 
 ## What was run
 
-The test was seen to fail without the fix. The first case had no script, and was not rerun as a command.
+The test was seen to fail without the fix. The first case was rerun on real processes: it failed before the fix, and passes.
