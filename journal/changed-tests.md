@@ -789,3 +789,11 @@ Independent reviews read these changes, and ran none of the tests.
 | The audit excuses no spare node, false stall or long pause. Tests that only compute have ten minutes again. N82's and N876's expected failures name their results. The watcher's tests arm in steps | Stricter, and the watcher's as strict. Those would now show a blocking read as a hang, and not by their own message |
 
 The copies of outside scripts whose set-up had to change were reviewed too. All keep their verdicts but PR3's, which is weaker: its kill may come before the export begins.
+
+## Coming back
+
+| test | change | review |
+| --- | --- | --- |
+| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` | It expects the exact wrong balance. | Not reviewed |
+| The simulated disks' witness | It says `lack: None` for `is_enough: true`. | Not reviewed |
+| `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Not reviewed |

@@ -43,7 +43,13 @@ async fn settle(
     has_seal: bool,
 ) -> Settlement {
     let old = OldBridge::new([std::slice::from_ref(&world.state), others].concat()).unwrap();
-    let deed = Predecessor {
+    let new = testkit::Cast::new(2, 1, 0).unwrap();
+    let script = new.context.escape_output().script_pubkey();
+    Settlement::of(&old, &deed(lost, has_seal), (script, None), world).await.unwrap()
+}
+
+fn deed(lost: &[Transaction], has_seal: bool) -> Predecessor {
+    Predecessor {
         network: NetworkId([0; 32]),
         blocks: Vec::new(),
         lost: lost.to_vec(),
@@ -51,10 +57,7 @@ async fn settle(
         fee_rate: RATE,
         gift: Amount::ZERO,
         cut_off: None,
-    };
-    let new = testkit::Cast::new(2, 1, 0).unwrap();
-    let script = new.context.escape_output().script_pubkey();
-    Settlement::of(&old, &deed, (script, None), world).await.unwrap()
+    }
 }
 
 /// Moves the vault with the seal, and closes the books.
@@ -479,4 +482,25 @@ async fn a_false_claim_costs_its_bond_though_another_side_had_halted_before_it()
     world.mine(8);
     assert!(world.seat(2).ejected);
     assert_has(&settle(&world, &[other], &[], true).await, By::Operator(2), Amount::ZERO);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bonds are short at 10 times the rate")] // Known issue TI6.
+async fn a_fee_rate_that_is_raised_after_the_funding_costs_no_bond() {
+    let (world, new) = (world(), testkit::Cast::new(2, 1, 0).unwrap());
+    let (old, to) =
+        (OldBridge::new(vec![world.state.clone()]).unwrap(), new.context.escape_output());
+    let funding = Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: bitcoin::absolute::LockTime::ZERO,
+        input: Vec::new(),
+        output: vec![to.holding(settle(&world, &[], &[], true).await.fees())],
+    };
+    for times in [1, 10] {
+        let deed = Predecessor { fee_rate: RATE.checked_mul(times).unwrap(), ..deed(&[], true) };
+        let settled =
+            Settlement::of(&old, &deed, (to.script_pubkey(), Some(&funding)), &world).await;
+        let short = settled.unwrap().shares.shortfall.bonds;
+        assert_eq!(short, Amount::ZERO, "bonds are short at {times} times the rate");
+    }
 }

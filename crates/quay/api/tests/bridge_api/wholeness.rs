@@ -90,3 +90,11 @@ async fn nor_does_one_whose_replica_skipped_past_it() {
     _ = kept.try_catching_up().await;
     assert_ne!(lost.call("/v1/history/items").await.status(), 200, "it lists what Quay dropped");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it hides every payment up to there")] // Known issue TI5.
+async fn a_cursor_from_a_bridge_that_this_one_replaces_is_refused() {
+    let mut served = Story::told(Engine::Sqlite).await.served;
+    let path = format!("/v1/history/account/{}?order=oldest&cursor=9999-1", address(SHOP));
+    assert_ne!(served.call(&path).await.status(), 200, "it hides every payment up to there");
+}

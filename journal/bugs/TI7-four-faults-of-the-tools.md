@@ -1,0 +1,10 @@
+# TI7: Four small faults of the tools
+
+Status: open
+Tests: none for what is left
+
+An independent test ran the documented procedures, and found these.
+
+- A deed of b1c5baa3's is refused, and the changelog didn't say so. It does now.
+- `doctor` passes another bridge's `data_dir`, since it looks only at the release. That was not reached.
+- `accept --indexer` published a login, and a byte-order mark became part of a passphrase.
