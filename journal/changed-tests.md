@@ -797,3 +797,4 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` | It expects the exact wrong balance. | Not reviewed |
 | The simulated disks' witness | It says `lack: None` for `is_enough: true`. | Not reviewed |
 | `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Not reviewed |
+| `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | Not reviewed |

@@ -16,6 +16,7 @@ use super::resuming::{has_stopped, site};
 use super::users::{COUNT, Users};
 use crate::ceremony::party::{Party, field};
 use crate::operating::site::{PATIENCE, Site, until};
+use crate::quay::old_disks::{consent, hold_back};
 
 /// One folder stands for all members' folders, and for the post between them.
 struct Members<'a> {
@@ -249,7 +250,11 @@ async fn after_a_fork_by_six_what_the_other_side_paid_is_charged_back() {
         sequencer::mark_as_original(&data).unwrap();
     }
     bridge.cluster.start(&operators[1..], Disk::Kept).unwrap();
-    members.start(&[cheats, &sequencers[9..]].concat()).await;
+    let side = [cheats, &sequencers[9..]].concat();
+    bridge.cluster.start(&side, Disk::Kept).unwrap();
+    hold_back(&bridge.cluster, &side, "Keelchain shows a sealed spend").await;
+    consent(&bridge.cluster, &side);
+    bridge.cluster.wait_ready(&side, PATIENCE).await.unwrap();
     let users = users.follow(bridge, bridge.public.clone());
     users.send(0, 1, twice_spent).await;
     join_all((2..COUNT).map(async |rank| {
