@@ -16,7 +16,7 @@ A start asked each member once, and took silence for an answer.
 ## Fix
 
 Sequencers that restart together [wait for an operator that was following](../old-images.md), or for consent. That entry has the options and the cost. With the images of the first case they now hold back.
-They also hold back if Keelchain shows a sealed spend that their state lacks. That test was seen to fail first.
+They also hold back if Keelchain shows a sealed spend that their state lacks. That test was seen to fail first. The independent test's images were tried again, and the sequencers held back.
 
 ## What is left
 

@@ -8,3 +8,5 @@ An independent test had a sequencer apply with new addresses and its old key. `f
 **Cause.** It asked only whether the key had ever sat.
 
 **Fix.** It compares the whole candidacy with the handover. It and `apply` refuse any other key that has sat, and say that a new one is needed. The test came with the fix.
+
+Rerun, the first case now stops in its set-up, at that refusal by `apply`. So its `replace` was not rerun.

@@ -10,3 +10,5 @@ An independent test halted Quay during a claim. Its stake of 0.0014 coin stayed 
 **Fix.** `ceremony sign` also signs each stake back to its operator, and `ceremony move` sends those as they mature, after it has written the settled deed. The test came with the fix.
 
 **Cost.** `move` may run on for up to 145 blocks. Making the cut-off wait would have been less code, but would have frozen every balance for that day.
+
+The first case was rerun on real processes, and passed.

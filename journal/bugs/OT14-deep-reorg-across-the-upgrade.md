@@ -9,3 +9,5 @@ An independent test made a reorg of 10, three blocks after the upgrade. No trans
 
 **Fix.** A quorum [extends the record backwards](../resuming-after-a-reorg.md#blocks-from-before-the-record), from the orphaned blocks. It costs one request a sequencer for each such block. A reorg that really is too deep is now logged as such.
 The test came with the fix, and asserts the old verdict before the votes.
+
+The first case was rerun on real processes, and passed.

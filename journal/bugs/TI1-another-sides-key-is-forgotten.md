@@ -8,3 +8,5 @@ An independent test paid an invoice on the side of a fork that was not kept. The
 **Cause.** Only the kept side's keys were inherited.
 
 **Fix.** Every side's withdrawals keep their keys. One that was never mined so counts as unknown too, as on the kept side. The test came with the fix.
+
+The first case was rerun on real processes, and passed.

@@ -8,3 +8,5 @@ An independent test damaged the first checkpoint of a stopped operator. The comm
 **Cause.** It opened a replica on the folder itself, without the checkpoint's copy, and a replica mends by dropping.
 
 **Fix.** It opens copies of the files, that one included, and fails if the log is damaged or runs past the state. It needs room for them in the temporary folder. The test was seen to fail first.
+
+The first case was rerun on real processes, and passed.

@@ -1,7 +1,7 @@
 # U39: A lost Refund or donation stopped the bridge for good
 
 Status: fixed
-Tests: `a_quorum_can_give_up_a_lost_refund_but_no_minted_sweep`, `a_donation_that_is_given_up_leaves_quays_stock`, `a_lot_whose_stake_tree_quay_gave_up_begins_no_escape_and_is_due_a_migration`
+Tests: `the_bridge_goes_on_without_a_donation_that_a_deep_reorg_took_for_good`, `a_quorum_can_give_up_a_lost_refund_but_no_minted_sweep`, `a_donation_that_is_given_up_leaves_quays_stock`, `a_lot_whose_stake_tree_quay_gave_up_begins_no_escape_and_is_due_a_migration`
 
 A review found it admitted in the journal.
 

@@ -114,3 +114,33 @@ async fn a_lost_parent_that_pays_no_fee_is_sent_again_with_its_child() {
     node.send_again(&lost).await.unwrap();
     assert!(node.transaction(outpoint.txid).await.unwrap().is_some());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_bridge_goes_on_without_a_donation_that_a_deep_reorg_took_for_good() {
+    let site = site(4).await;
+    let (bridge, users) = (&site.bridge, Users::of(&site.bridge));
+    bridge.start_nodes().await.unwrap();
+    let genesis =
+        follower::read_genesis(&bridge.cluster.folder().join(harness::bridge::GENESIS_FILE));
+    let state = genesis.unwrap().state().unwrap();
+    let script = state.donation_context().stake_script(tx_graph::Claimant::Quay).unwrap();
+    let donation =
+        bitcoin::TxOut { value: state.donated_trees()[0].1, script_pubkey: script.into() };
+    users.mine(2).await;
+    let txid = bridge.controls.fund(&[donation]).await.unwrap()[0].txid;
+    users.mine(6).await;
+    let is_awaited =
+        async || users.quay.read(&keys::dispensable(&txid)).await.unwrap().value.is_some();
+    assert!(is_awaited().await);
+
+    let reorg = Reorg { depth: 8, drop: vec![txid], remine: true, ..Reorg::default() };
+    bridge.controls.reorg(&reorg).await.unwrap();
+    until(async || has_stopped(&users).await, |has_stopped| *has_stopped).await;
+    let step = async || {
+        bridge.controls.mine(1).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        has_stopped(&users).await
+    };
+    until(step, |has_stopped| !has_stopped).await;
+    assert!(!is_awaited().await);
+}
