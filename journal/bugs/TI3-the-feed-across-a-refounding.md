@@ -9,3 +9,5 @@ An independent test followed the feed through a refounding. Its back end skipped
 
 **Fix.** The feed refuses a number past its end, and `ceremony show --account` lists the crossings that the refounding ended. The guide has the steps. The assertion came with the fix.
 A back end that ignores them, and first calls once the new feed has passed its old number, is [TI5](TI5-old-cursors-after-a-refounding.md).
+
+Rerun, the first case stops in its own code once the feed gives no page, so the guide's steps have not been run on real processes.
