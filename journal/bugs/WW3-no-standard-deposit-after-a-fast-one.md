@@ -1,8 +1,16 @@
 # WW3: No standard deposit after a fast one
 
 Status: open
-Tests: none
+Tests: `an_empty_account_turns_fast_off_for_nothing`
 
 After a fast deposit, an empty account can't make a standard one in the web wallet.
 
-An independent test of the web pages saw it in a browser. It was not reached: no fix has been tried, and no test shows it yet.
+An independent test of the web pages saw it in a browser.
+
+## Cause
+
+Turning `fast` off costs Quay's fee, so that no replay can do it, and the account has nothing to pay with. The page says so. The next deposit is then fast, for at most 0.012% more.
+
+## What was weighed
+
+Its test is expected to fail, and no cure was built. Making that opening free would be wrong: released wallets send a free one with `fast: false` merely to keep an address open, and would turn it off unasked. It needs a request of its own.

@@ -404,9 +404,9 @@ export class Wallet {
   }
 
   /** The largest withdrawal that the balance covers with its fees and Quay has room for, on one node's word. */
-  async withdrawalMax(address: string): Promise<number> {
+  async withdrawalMax(address: string, { key }: Keyed = {}): Promise<number> {
     const [balance, limits] = await Promise.all([this.balance(), this.bridge.limits()]);
-    const budget = balance - this.bridge.network.fee;
+    const budget = balance - this.bridge.network.fee * (key === undefined ? 1 : 2);
     const most = Math.min(budget, limits.withdrawal_max, limits.withdrawal_room);
     let [amount, best] = [most, 0];
     // The fee grows far more slowly than the amount, so each round comes closer.

@@ -109,4 +109,8 @@ async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_fo
         controls.mine(6).await.unwrap();
         assert_eq!(alice.run("status").await["payments"][0]["state"], "never_made");
     }
+    // Nothing on Keelchain has closed that id, so no copy of the wallet may ask for another.
+    alice.run(&format!("{pay} --id february")).await;
+    controls.mine(1).await.unwrap();
+    assert_eq!(coins_of(&bob).await, 3.0);
 }

@@ -36,3 +36,13 @@ test("a withdrawal is signed with the key that it is given", () => {
   });
   assert.ok("keyed" in action);
 });
+
+test("the largest withdrawal leaves the fee of its key", async (context) => {
+  const bridge = new Bridge({ ...vectors.parameters, quay_urls: [] });
+  const limits = { withdrawal_min: 1, withdrawal_max: 1e9, withdrawal_room: 1e9 };
+  context.mock.method(bridge, "balance", async () => 1e6);
+  context.mock.method(bridge, "limits", async () => limits);
+  context.mock.method(bridge, "quoteWithdrawal", async () => ({ fee: 500 }));
+  const most = await bridge.wallet(keys).withdrawalMax(keys.address, { key: "a" });
+  assert.equal(most, 1e6 - 500 - 2 * bridge.network.fee);
+});

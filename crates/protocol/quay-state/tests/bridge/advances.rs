@@ -325,6 +325,36 @@ fn a_free_opening_that_outlives_its_owners_later_choice_cannot_undo_it() {
 }
 
 #[test]
+#[should_panic(expected = "the opening can land again")] // Known issue TD6.
+fn a_free_opening_from_under_rules_3_cannot_undo_a_later_choice() {
+    let (mut world, by) = (World::new(), By::Stranger);
+    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
+    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
+    let on = until(expiry + 86_400, opening(&world, by, (true, Amount::ZERO), 0));
+    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
+    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
+    let terms = tx_graph::DepositTerms { account: by.key().id().0, ..world.terms() };
+    // Rules 3 kept no such row.
+    let row = quay_state::keys::fast_openings(&AddressId::of(RosterId(0), &terms));
+    let rest = Vec::from_iter(world.state.entries().filter(|it| it.key != *row.bytes()));
+    assert!(
+        quay_state::State::restore(&rest).unwrap().admit(&on).is_err(),
+        "the opening can land again"
+    );
+}
+
+#[test]
+#[should_panic(expected = "left: Err(FeeTooLow")] // Known issue WW3.
+fn an_empty_account_turns_fast_off_for_nothing() {
+    let (mut world, by) = (World::new(), By::Stranger);
+    let expiry = world.expiry().0;
+    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
+    world.land(vec![until(expiry, opening(&world, by, (true, Amount::ZERO), 0))]);
+    let off = until(expiry + 1, opening(&world, by, (false, Amount::ZERO), 1));
+    assert_eq!(world.state.admit(&off), Ok(()));
+}
+
+#[test]
 fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     let (world, deposit) = ready();
     let action = Action::from(BridgeAction::Advance(world.advance_offer(&[deposit; ADVANCES_MAX])));

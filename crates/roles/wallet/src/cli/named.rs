@@ -43,12 +43,21 @@ impl NamedPayments {
 
     /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
     pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
+        let failure = Some(format!("{failure} To pay anew, use another --id."));
+        self.change(txid, |named| Named { failure: failure.clone(), ..named });
+    }
+
+    /// Lets the `--id` of a payment be paid anew.
+    pub(super) fn reopen(&mut self, txid: Txid) {
+        self.change(txid, |Named { order, .. }| Named { order, ..<_>::default() });
+    }
+
+    fn change(&mut self, txid: Txid, change: impl Fn(Named) -> Named) {
         for text in self.0.values_mut() {
             if let Ok(named) = serde_json::from_str::<Named>(text.get())
                 && named.txid == Some(txid)
             {
-                let failure = Some(format!("{failure} To pay anew, use another --id."));
-                *text = text_of(&Named { failure, ..named });
+                *text = text_of(&change(named));
             }
         }
     }

@@ -203,22 +203,23 @@ impl Session {
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
         let Some(id) = self.asked.id else { return Ok(None) };
         let named = self.memory().named.get(id)?;
-        let Some(Named { order, result: Some(result), txid, mut failure }) = named else {
+        let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
             return Ok(None);
         };
         if let (None, Some(txid)) = (&failure, txid) {
             failure = self.why_unmade(txid).await.context("can't check that --id's payment")?;
         }
         if let Some(failure) = failure {
-            // Another copy of the wallet may have paid it since.
-            if txid.is_some()
-                && self
-                    .found_under_id()
-                    .await?
-                    .is_some_and(|it| !self.is_cancellation(&it.transaction))
-            {
-                self.memory().named.set(id, &Named { order, ..<_>::default() });
-                return Ok(None);
+            if let Some(txid) = txid {
+                let goes_on = match self.found_under_id().await? {
+                    // Another copy of the wallet may have paid it since.
+                    Some(found) => !self.is_cancellation(&found.transaction),
+                    None => self.has_left_id_open(txid).await?,
+                };
+                if goes_on {
+                    self.memory().named.reopen(txid);
+                    return self.save().map(|()| None);
+                }
             }
             bail!("nothing was sent, and that --id is not paid. {failure}");
         }

@@ -171,13 +171,32 @@ impl Session {
         }
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
             self.memory().note_buried(&versions);
-            if let Standing::Spent { txid, pays: false, .. } = standings[&versions.id()] {
+            let standing = standings[&versions.id()];
+            if self.leaves_id_open(&versions, standing) {
+                self.memory().named.reopen(versions.id());
+            } else if let Standing::Spent { txid, pays: false, .. } = standing {
                 let line = self.line_of(&versions, News::NeverMade(txid));
                 self.memory().named.note_failure(versions.id(), &line.text);
             }
         }
         self.save()?;
         Ok(lines)
+    }
+
+    /// Whether a payment with a marker has lost its coins for good, and was not cancelled here. Any
+    /// other copy of the wallet would go by the marker alone, so this one must not ask for another id.
+    fn leaves_id_open(&self, versions: &Versions, standing: Standing) -> bool {
+        matches!(standing, Standing::Spent { pays: false, depth: Depth::Buried, .. })
+            && versions.marker().is_some()
+            && !versions.is_cancelled(&self.keys.script())
+    }
+
+    /// Whether that is so of the open payment `id`.
+    pub(super) async fn has_left_id_open(&self, id: Txid) -> anyhow::Result<bool> {
+        let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
+            return Ok(false);
+        };
+        Ok(self.leaves_id_open(versions, self.standings().await?[&id]))
     }
 
     /// What `status` says of the open payment `id`, if no block or mempool has a version that pays.
