@@ -57,5 +57,5 @@ At first a repeat that found its key paid skipped the check for a command that i
 
 ## The seeded test
 
-`business::faults` gives the same keys to two services on any of their backups, to `pay-batch` and to `--id`, through kills, pauses, cancels, halts of Quay and clocks that step by an hour. Every fourth key is a withdrawal. `scripts/bugs/paid-key-is-forgotten.patch` is its planted bug.
+`business::faults` gives the same keys to two services on any of their backups, to `pay-batch` and to `--id`, through kills, pauses, cancels, halts of Quay and clocks that step by an hour. Every fourth key is a withdrawal, and a back end that follows both feeds by one cursor must end at the proven balance. Seeds 0 to 3 pass. `scripts/bugs/paid-key-is-forgotten.patch` is its planted bug, which was seen to be caught.
 TypeScript's `faults.test.ts` does the same to programs that send, withdraw and pay on Keelchain, on old copies of their storage. It shares a devnet, so it doesn't halt Quay.

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::firm::{Firm, Server, run_sql};
+use super::firm::{Firm, Server, run_sql, until};
 use crate::{machines::libfaketime, wallet::user::User};
 
 const UNITS: u64 = 20_000;
@@ -31,6 +31,8 @@ struct Payer<'a> {
     dice: StdRng,
     /// Whether it has said that each key is paid, or else that it never will be.
     answers: BTreeMap<u64, bool>,
+    /// The last number and the sum of the feed's entries, as the exchange's guide keeps them.
+    books: (u64, i64),
 }
 
 impl<'a> Payer<'a> {
@@ -44,7 +46,7 @@ impl<'a> Payer<'a> {
         ];
         firm.user.run(&format!("send 0.4 {}", user.account())).await;
         let dice = StdRng::from_seed(Digest::of(name, &setting("PAY_ONCE_SEED", 0)).0);
-        Self { firm, name, user, dice, answers: BTreeMap::new() }
+        Self { firm, name, user, dice, answers: BTreeMap::new(), books: (0, 0) }
     }
 
     fn payee(&self, key: u64) -> String {
@@ -89,6 +91,14 @@ impl<'a> Payer<'a> {
         self.hear_payout(key, &server.api.pay(&format!("k{key}"), &order).await.unwrap());
     }
 
+    async fn follow_feed(&mut self, server: &Server) {
+        let page = server.api.get(&format!("/v1/feed?after={}", self.books.0)).await;
+        for entry in page["entries"].as_array().unwrap_or_else(|| panic!("{page}")) {
+            let change = entry["change"].as_i64().unwrap();
+            self.books = (entry["number"].as_u64().unwrap(), self.books.1 + change);
+        }
+    }
+
     async fn serve(&self, copy: u64) -> Server {
         Server::start(&self.user, &format!("--database {}", self.copy(copy))).await
     }
@@ -102,6 +112,7 @@ impl<'a> Payer<'a> {
             for key in [self.dice.random_range(0..step), step - 1] {
                 self.order(server, key).await;
             }
+            self.follow_feed(server).await;
             let backup = format!("VACUUM INTO '{}'", self.copy(step));
             run_sql(server.about["database"].as_str().unwrap(), backup).await;
             match self.dice.random_range(0..4) {
@@ -134,6 +145,10 @@ impl<'a> Payer<'a> {
                 self.hear_payout(key, &payout);
             }
         }
+        let balance = self.firm.balance_of(self.user.account().parse().unwrap()).await;
+        until(async || (new.api.get("/v1/status").await["balance"] == balance).then_some(())).await;
+        self.follow_feed(&new).await;
+        assert_eq!(self.books.1, balance.cast_signed(), "the feed told a change twice, or never");
         self.check(steps).await;
     }
 

@@ -282,7 +282,8 @@ async fn a_cursor_past_the_end_of_the_feed_is_refused() {
     let server = Server::start(&firm.user, "").await;
     assert_eq!(server.api.get("/v1/feed?after=1").await["entries"], json!([]));
     server.api.feed_of(1).await;
-    assert_eq!(server.api.get("/v1/feed?after=2").await["code"], "invalid");
+    let code = until(async || server.api.get("/v1/feed?after=2").await.get("code").cloned()).await;
+    assert_eq!(code, "invalid");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -293,4 +294,23 @@ async fn verify_counts_the_entries_whose_details_a_statement_leaves_out() {
     (entry["proven"], entry["address"], entry["memo"]) = (false.into(), Value::Null, Value::Null);
     let verdict = firm.user.run(&format!("verify {}", firm.write("erased.json", statement))).await;
     assert_eq!(verdict["entries_without_details"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "one payment has the numbers 3 and 2")] // Known issue N1600.
+async fn a_rebuilt_feed_has_the_numbers_of_one_that_numbered_a_transfer_of_nothing() {
+    let firm = Firm::start().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    firm.receive(0, "nothing").await;
+    entries_by(&firm, "old", &[&honest]).await.unwrap();
+    // As b1c5baa3 numbered it.
+    let insert = "INSERT INTO entries SELECT 2, time_ms, cause, NULL, NULL, NULL,
+        json_set(body, '$.number', 2, '$.change', 0) FROM entries";
+    super::firm::run_sql(&firm.user.file("old"), insert.into()).await;
+    firm.receive(500, "ann").await;
+    let number = async |name| {
+        entries_by(&firm, name, &[&honest]).await.unwrap().pop().unwrap()["number"].take()
+    };
+    let (old, new) = (number("old").await, number("new").await);
+    assert!(old == new, "one payment has the numbers {old} and {new}");
 }

@@ -91,7 +91,12 @@ pub(super) async fn entries(service: Shared, Query(asked): Query<Following>) -> 
     let Account { feed, bridge, .. } = &service.account;
     let catch_up = async {
         bridge.quay.refresh().await?;
-        feed.catch_up().await
+        feed.catch_up().await?;
+        // Another copy may have seen a block that only nodes which are now silent have.
+        if after > feed.last_number().await? {
+            feed.reach(feed.newest().await?.time_ms + 1).await?;
+        }
+        anyhow::Ok(())
     };
     if after > feed.last_number().await?
         && matches!(timeout(CATCH_UP_PATIENCE, catch_up).await, Ok(Ok(())))
