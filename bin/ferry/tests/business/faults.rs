@@ -177,7 +177,9 @@ impl<'a> Payer<'a> {
             }
             let key = step.checked_sub(steps).unwrap_or_else(|| self.dice.random_range(0..=step));
             let payee = self.payee(key);
-            let verb = if payee.starts_with("bcrt") { "withdraw --no-wait" } else { "send" };
+            // Just after a halt, Quay rightly turns away a withdrawal that has a deadline.
+            let verb =
+                if payee.starts_with("bcrt") { "withdraw --no-wait --no-deadline" } else { "send" };
             let command = format!("{verb} {COINS} {payee} --id k{key}");
             if self.may_kill(&command, step < steps).await {
                 self.hear(key, true);
