@@ -307,6 +307,7 @@ export class Wallet {
   /** What Keelchain's fee would be if {@link pay} were called now. */
   async paymentFee(address: string, amount: number, { key }: Keyed = {}): Promise<number> {
     const marker = this.#markerOf(key);
+    if (marker && (await this.#payer.marked(marker))) return 0;
     return feeOf(
       await this.#payer.inTurn((payer) => payer.draft(address, amount, Infinity, marker)),
     );

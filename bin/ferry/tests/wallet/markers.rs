@@ -114,3 +114,34 @@ async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_fo
     controls.mine(1).await.unwrap();
     assert_eq!(coins_of(&bob).await, 3.0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let pay = |coins, id| format!("pay {coins} {} --id {id}", bob.keelchain_address());
+    give(&town, &alice, 5).await;
+    let power = txid_of(&alice.run(&pay(2, "power")).await);
+    let rent = txid_of(&alice.run(&pay(1, "rent")).await);
+    lose_the_mempool(&town).await;
+    let made = txid_of(&town.restore("second", &alice).await.run(&pay(1, "rent")).await);
+    let kept = sent(&town, made).await;
+    lose_the_mempool(&town).await;
+    alice.run(&format!("cancel {rent}")).await;
+    town.bridge.controls.mine(1).await.unwrap();
+    town.bridge.keelchain.send(&kept).await.unwrap();
+    assert!(alice.fail(&format!("cancel {power}")).await.contains("stays open"));
+    let third = town.restore("third", &alice).await;
+    assert!(third.fail(&pay(3, "rent")).await.contains("another payment"));
+    assert_eq!(txid_of(&third.run(&pay(1, "rent")).await), made);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_another_copy_has_lowered_is_made() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    alice.run(&format!("pay all {} --id a", bob.keelchain_address())).await;
+    town.restore("second", &alice).await.run("bump --from-amount --fee-rate 50").await;
+    town.bridge.controls.mine(6).await.unwrap();
+    assert!(alice.run("status").await["payments"][0].is_null());
+}

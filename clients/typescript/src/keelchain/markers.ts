@@ -40,7 +40,8 @@ export interface Marked {
 
 /**
  * The first transaction, in a block or the mempool, that has `marker` and spends a coin of the `own`
- * script. Anyone can pay a marker, so the rest count for nothing.
+ * script. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
+ * cancellation, which may be of another try.
  */
 export async function findMarked(
   keelchain: Keelchain,
@@ -50,6 +51,7 @@ export async function findMarked(
   // The mempool is read first, so that one which is mined meanwhile is not missed by both.
   const waiting = await keelchain.unconfirmed([hex.decode(marker)]);
   const { unspents } = await keelchain.scan([hex.decode(marker)]);
+  let cancellation: Marked | null = null;
   for (const { txid } of [...unspents.sort(byAge), ...waiting].filter((it) => it.vout === 1)) {
     const { inputs, outputs, confirmations } = await keelchain.transaction(txid);
     const [coin, first] = [inputs[0]!, outputs[0]!];
@@ -57,9 +59,11 @@ export async function findMarked(
     const spent = (await keelchain.transaction(hex.encode(coin.txid))).outputs[coin.index];
     if (!spent || !equalBytes(spent.script, own)) continue;
     const [payee, amount] = [hex.encode(first.script), Number(first.amount)];
-    return { txid, payee, amount, confirmations: confirmations ?? 0 };
+    const found = { txid, payee, amount, confirmations: confirmations ?? 0 };
+    if (!equalBytes(first.script, own)) return found;
+    cancellation ??= found;
   }
-  return null;
+  return cancellation;
 }
 
 /** Puts mined outputs oldest first, in the order that `ferry wallet` has too. */

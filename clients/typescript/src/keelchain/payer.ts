@@ -16,7 +16,7 @@ import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
 import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
-import { byAge, findMarked, markerOutputs } from "./markers.ts";
+import { byAge, findMarked, type Marked, markerOutputs } from "./markers.ts";
 import { scriptOf } from "./scripts.ts";
 import {
   type Coin,
@@ -149,8 +149,13 @@ export class Payer {
     return txid;
   }
 
+  /** What has used a key. */
+  marked(marker: Hex): Promise<Marked | null> {
+    return findMarked(this.bridge.keelchain, this.#script, marker);
+  }
+
   async #madeUnder(marker: Hex, order: { amount: number; payees: Hex[] }): Promise<Hex | null> {
-    const found = await findMarked(this.bridge.keelchain, this.#script, marker);
+    const found = await this.marked(marker);
     if (!found) return null;
     const { txid, payee, amount, confirmations } = found;
     const isLowered = this.#unburied.has(
@@ -186,6 +191,8 @@ export class Payer {
   }
 
   async max(address: string, marker?: Hex): Promise<number> {
+    const found = marker && (await this.marked(marker));
+    if (found) return found.amount;
     const script = scriptOf(address);
     return paymentMax((await this.#fundsFor(script, marker)).funds, script, markerOutputs(marker));
   }
@@ -225,8 +232,7 @@ export class Payer {
   }
 
   async sendAgain(sent: SentPayment): Promise<void> {
-    const found =
-      sent.marker && (await findMarked(this.bridge.keelchain, this.#script, sent.marker));
+    const found = sent.marker && (await this.marked(sent.marker));
     if (found && found.payee === sent.payee) return this.#unburied.prefer(sent.marker!, found.txid);
     if (found) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
     await this.#broadcast(sent);
@@ -266,8 +272,12 @@ export class Payer {
     const coin = isReplaced ? null : await this.#firstFree(line);
     if ((coin ? [outpointOf(coin)] : sent.coins).some((it) => reserved.has(it)))
       throw new FerryError(ADVANCED);
-    if (!coin) return null;
-    const funds = await this.#funds(standing, [coin], reserved);
+    // A rival with no marker leaves the key open, so a cancellation must close it from other coins.
+    const closes = isReplaced && sent.marker && !(await this.marked(sent.marker));
+    if (!coin && !closes) return null;
+    const funds = coin
+      ? await this.#funds(standing, [coin], reserved)
+      : (await this.#fundsFor(this.#script, sent.marker)).funds;
     const draft = make(funds);
     if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
@@ -384,6 +394,7 @@ export class Payer {
       if (required.some((it) => coins.includes(outpointOf(it)))) continue;
       const coin = await this.#firstFree(coins);
       if (coin) required.push(coin);
+      else if (sent.marker && (await this.#hasBuriedRival(sent, standing))) continue;
       else if (!sent.isExcused || (marker && sent.marker === marker))
         throw this.#noConflict(sent, standing);
     }
@@ -393,6 +404,14 @@ export class Payer {
     if (oldest)
       funds.required = [oldest, ...required.filter((it) => outpointOf(it) !== outpointOf(oldest))];
     return { standing, funds };
+  }
+
+  async #hasBuriedRival(sent: SentPayment, standing: Standing): Promise<boolean> {
+    const { keelchain, params } = this.bridge;
+    for (const txid of new Set(standing.rivalsOf(sent).map((it) => it.txid)))
+      if (((await keelchain.transaction(txid)).confirmations ?? 0) > params.burial_blocks)
+        return true;
+    return false;
   }
 
   #noConflict(sent: SentPayment, standing: Standing): FerryError {

@@ -101,3 +101,43 @@ test("the fee and the most that are shown for a key are what it pays", async (co
   await wallet().pay(shop, most, { feeMax, ...A });
   assert.deepEqual([chain.feeOf(chain.mempool[0]!), most + 330 + feeMax], [feeMax, 5e8]);
 });
+
+test("a key's payment counts before any cancellation of another try", async (context) => {
+  const { wallet, bare, chain } = await town(context);
+  await wallet().pay(shop, 5e7, B);
+  await wallet().pay(shop, 1e8, A);
+  chain.mempool = [];
+  const made = await bare().pay(shop, 1e8, A);
+  await wallet().giveUp((await wallet().dropped()).at(-1)!);
+  chain.mempool.reverse();
+  assert.equal(await bare().pay(shop, 1e8, A), made);
+});
+
+/** Key A's payment is dropped, and another program's takes its coin. */
+async function displaced(context: TestContext) {
+  const made = await town(context);
+  await made.wallet().pay(shop, 1e8, A);
+  made.chain.mempool = [];
+  await made.bare().pay(shop, 5e7, B);
+  made.chain.mine();
+  return made;
+}
+
+test("giving up a displaced payment closes its key", async (context) => {
+  const { wallet, bare, chain } = await displaced(context);
+  await wallet().giveUp((await wallet().dropped())[0]!);
+  chain.mine(params.burial_blocks);
+  await assert.rejects(bare().pay(shop, 1e8, A), KeyUsedError);
+});
+
+test("a displaced key pays once its rival is buried, and can still be quoted then", async (context) => {
+  const { wallet, bare, chain } = await displaced(context);
+  await bare().pay(shop, 5e7);
+  chain.mine(params.burial_blocks);
+  const made = await wallet().pay(shop, 1e8, A);
+  const feeMax = await wallet().paymentFee(shop, 1e8, A);
+  assert.equal(
+    await wallet().pay(shop, await wallet().paymentMax(shop, A), { feeMax, ...A }),
+    made,
+  );
+});

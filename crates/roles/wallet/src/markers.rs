@@ -29,7 +29,8 @@ pub(crate) fn carried_by(transaction: &Transaction) -> Option<&TxOut> {
 }
 
 /// The first transaction, in a block or the mempool, that has `marker` and spends a coin of the `own`
-/// script. Anyone can pay a marker, so the rest count for nothing.
+/// script. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
+/// cancellation, which may be of another try.
 pub(crate) async fn find(
     keelchain: &Client,
     own: &Script,
@@ -41,6 +42,7 @@ pub(crate) async fn find(
     let mut mined = keelchain.scan(&scripts).await?.unspents;
     mined.sort_by_key(|it| it.height);
     let outpoints = mined.iter().map(|it| it.outpoint).chain(waiting.iter().map(|it| it.outpoint));
+    let mut cancellation = None;
     for outpoint in Vec::from_iter(outpoints.filter(|it| it.vout == 1)) {
         // One that has gone may have been replaced by another version, which was not listed.
         let found = keelchain.transaction(outpoint.txid).await?.ok_or(Error::KeyChanging)?;
@@ -52,8 +54,11 @@ pub(crate) async fn find(
         }
         let parent = keelchain.transaction(coin.txid).await?.ok_or(Error::KeyChanging)?.transaction;
         if parent.output.get(coin.vout as usize).is_some_and(|it| it.script_pubkey == *own) {
-            return Ok(Some(found));
+            if found.transaction.output.first().is_some_and(|it| it.script_pubkey != *own) {
+                return Ok(Some(found));
+            }
+            cancellation.get_or_insert(found);
         }
     }
-    Ok(None)
+    Ok(cancellation)
 }

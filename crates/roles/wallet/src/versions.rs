@@ -141,9 +141,15 @@ impl Versions {
             Some(version) => self.pays(version, own),
             // An outside wallet that raises a fee may put the outputs in any order.
             None => found.is_some_and(|it| {
-                let has = |paid: &TxOut| it.transaction.output.contains(paid);
-                self.payments(own).iter().all(has)
-                    && self.marker().map_or(markers::carried_by(&it.transaction).is_none(), has)
+                let outputs = &it.transaction.output;
+                let has = |paid: &TxOut| outputs.contains(paid);
+                match self.marker() {
+                    Some(marker) => has(marker) && self.pays(&it.transaction, own),
+                    None => {
+                        markers::carried_by(&it.transaction).is_none()
+                            && self.payments(own).iter().all(has)
+                    }
+                }
             }),
         };
         Ok(Standing::Spent { txid, pays, depth })

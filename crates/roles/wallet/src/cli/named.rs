@@ -43,7 +43,7 @@ impl NamedPayments {
 
     /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
     pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
-        let failure = Some(format!("{failure} To pay anew, use another --id."));
+        let failure = Some(failure.to_owned());
         self.change(txid, |named| Named { failure: failure.clone(), ..named });
     }
 

@@ -178,7 +178,7 @@ impl Session {
         }
     }
 
-    /// Ties this command's `--id` to its `order` for good.
+    /// Ties this command's `--id` to its `order`, for good once anything is signed for it.
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
         self.key = Some(PaymentKey::named(self.signer.id(), id));
@@ -187,8 +187,12 @@ impl Session {
             "nothing was sent: this wallet has used that --id on another network, such as one that \
              this one replaces. If the payment doesn't count here, give it another --id"
         );
-        let all = &mut self.memory().named;
-        match all.get(hash)? {
+        let memory = self.memory();
+        let mut begun =
+            memory.unreported.iter().map(|it| it.asked).chain(memory.asked.iter().map(|it| it.1));
+        let is_begun = begun.any(|it| it.id == Some(hash));
+        let all = &mut memory.named;
+        match all.get(hash)?.filter(|it| is_begun || it.result.is_some()) {
             Some(Named { order: first, .. }) => ensure!(
                 first == order,
                 "nothing was sent: that --id belongs to another payment, `{first}`"
@@ -221,7 +225,7 @@ impl Session {
                     return self.save().map(|()| None);
                 }
             }
-            bail!("nothing was sent, and that --id is not paid. {failure}");
+            bail!("nothing was sent, and Keelchain doesn't show that --id as paid. {failure}");
         }
         let withdrawals = result.json["withdrawals"].as_array().into_iter().flatten();
         let open = withdrawals.filter(|it| it["state"] != "paid");

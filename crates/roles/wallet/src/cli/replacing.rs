@@ -108,6 +108,15 @@ impl Session {
             Standing::Undone => bail!("a reorg has undone its coins; see `ferry wallet status`"),
             Standing::Spent { txid, pays, depth } => (txid, pays, depth),
         };
+        if let Some(marker) = versions.marker().filter(|_| !wants_paid && !pays) {
+            ensure!(
+                keelchain
+                    .transaction(txid)
+                    .await?
+                    .is_some_and(|it| it.transaction.output.contains(marker)),
+                "nothing was cancelled: {txid} has taken its coins, and its --id stays open. To pay anew, use that same --id"
+            );
+        }
         if depth == Depth::Waiting {
             let rate = paying::rate_or_going(keelchain, fee_rate).await?;
             let is_done = pays == wants_paid && !paying::is_under(keelchain, txid, rate).await?;
@@ -144,7 +153,10 @@ impl Session {
             outputs,
             marker,
             fee_rate: paying::rate_or_going(keelchain, fee_rate).await?,
-            earlier: versions.txids().collect(),
+            earlier: versions
+                .txids()
+                .chain(self.memories().flat_map(|it| it.buried.clone()))
+                .collect(),
         };
         let rival = match rival {
             Some(txid) => keelchain.mempool_entry(txid).await?,
@@ -221,12 +233,14 @@ impl Session {
             bail!("it spends the change of {}, and ends with that; see `status`", parent.id());
         }
         self.confirm(&format!(
-            "Forget {}. A reorg has undone its coins, so nothing can cancel it: if their payer's \
+            "Forget {}. A reorg has undone its coins, or this node is behind, so nothing can cancel it: if their payer's \
              transaction is mined again, it can be too, beside any payment that you make instead.",
             self.name_of(versions)
         ))?;
         let text = "It is forgotten, and not cancelled. It can be mined if its coins return.";
-        self.memory().named.note_failure(versions.id(), text);
+        self.memory()
+            .named
+            .note_failure(versions.id(), &format!("{text} Another --id could pay twice."));
         let memory = self.memory();
         memory.unburied.retain(|it| it != versions);
         memory

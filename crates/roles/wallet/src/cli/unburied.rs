@@ -176,7 +176,10 @@ impl Session {
                 self.memory().named.reopen(versions.id());
             } else if let Standing::Spent { txid, pays: false, .. } = standing {
                 let line = self.line_of(&versions, News::NeverMade(txid));
-                self.memory().named.note_failure(versions.id(), &line.text);
+                self.memory().named.note_failure(
+                    versions.id(),
+                    &format!("{} To pay anew, use another --id.", line.text),
+                );
             }
         }
         self.save()?;
@@ -297,7 +300,7 @@ impl Session {
                 "undone",
                 None,
                 format!(
-                    "a reorg has undone the coins that it spends. It can be mined if they return. To go on without it, run {cancel}."
+                    "a reorg has undone the coins that it spends, or this node is behind. It can be mined if they return. To go on without it, run {cancel}."
                 ),
             ),
             News::Contested(txid) => (
