@@ -1,0 +1,16 @@
+# TJ1: The cancellation of one try hides another's payment
+
+Status: fixed
+Tests: `a key's payment counts before any cancellation of another try`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+
+## How it showed
+
+An independent test of [keys on Keelchain](../keelchain-keys.md) found it. One copy paid an id whose first try had been dropped, and the other cancelled that try. Every copy then called the id closed, and another id paid twice.
+
+## Cause
+
+The first marker was believed, on the guess that all tries of a key conflict.
+
+## Fix
+
+A marked payment counts before any marked cancellation. The TypeScript test was seen to fail without the fix, and the other was written with it. The first case was not rerun.

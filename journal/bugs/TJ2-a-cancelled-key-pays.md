@@ -1,0 +1,16 @@
+# TJ2: A key pays after its displaced payment was cancelled
+
+Status: fixed
+Tests: `giving up a displaced payment closes its key`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+
+## How it showed
+
+An independent test of [keys on Keelchain](../keelchain-keys.md) found it. Another payment had taken a dropped one's coin. Cancelling it succeeded, and its key paid later.
+
+## Cause
+
+Any rival counted as a cancellation, though it had no marker.
+
+## Fix
+
+TypeScript sends a marker from other coins. The command line refuses, and says that the same id is the way to pay anew. The TypeScript test was seen to fail without the fix, and the other was written with it. The first case was not rerun.

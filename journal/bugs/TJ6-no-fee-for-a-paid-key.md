@@ -1,0 +1,16 @@
+# TJ6: `paymentFee` throws for a key that is paid
+
+Status: fixed
+Tests: `a displaced key pays once its rival is buried, and can still be quoted then`
+
+## How it showed
+
+An independent test of [keys on Keelchain](../keelchain-keys.md) found it. A program that asks for the fee first, as the guide says, never reached `pay` after a crash.
+
+## Cause
+
+Only `pay` looked for the marker.
+
+## Fix
+
+`paymentFee` gives 0 for a used key, and `paymentMax` what it paid. The test failed at an earlier step without the fixes. The first case was not rerun.
