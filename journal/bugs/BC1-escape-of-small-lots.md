@@ -22,4 +22,4 @@ Paying in parts was not built. It would split a withdrawal that clients, the arc
 
 ## Cost
 
-About 6 blocks for each round of joins. The escape lane's baton pays for them, down to a quarter of a full one, and the large withdrawal's fee refills it. At fees that it can't pay, the withdrawal waits, or its owner takes the coins on Quay.
+About 6 blocks for each round of joins. The escape lane's baton pays for them, each with [at most a quarter of what it holds](TK1-joins-drain-the-baton.md), and the large withdrawal's fee refills it. At fees that it can't pay, the withdrawal waits, or its owner takes the coins on Quay.

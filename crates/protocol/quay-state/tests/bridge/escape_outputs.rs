@@ -396,3 +396,23 @@ fn so_do_ninety_through_reorgs_while_smaller_withdrawals_are_paid_beside_it() {
     }
     assert!(world.state.alarms.is_empty());
 }
+
+/// Each join misses two blocks, and so bids four times the going rate.
+#[test]
+fn joins_at_high_fees_leave_the_baton_enough_to_go_on_once_fees_fall() {
+    let size = Size { lots: vec![coins(4); 60], lanes: 3, stake_outputs: 64 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let id = leave(&mut world, &[coins(150)])[0];
+    while world.state.escape_outputs.is_empty() {
+        world.mine_with_sequencers(1);
+    }
+    set_fee_rate(&mut world, 260);
+    for _ in 0..6 {
+        world.mine(2);
+        world.mine_with_sequencers(1);
+    }
+    assert!(baton(&world) < world.state.settings().baton_value / 2);
+    set_fee_rate(&mut world, 10);
+    world.mine_with_sequencers(60);
+    assert!(is_paid(&world, id), "it is still {:?}", world.status(id));
+}

@@ -20,9 +20,9 @@ use crate::bridge::{Batch, Lane, Payer};
 /// The baton's floor is at most a full baton divided by this. It pays for an announcement, which
 /// is mined before the users' fees reach the baton.
 const FULL_PER_RESERVE: u64 = 2;
-/// A batch that only joins escape outputs has no users' fees. It may draw the baton down to a full
-/// one divided by this, and the large withdrawal that it serves then pays that back.
-const FULL_PER_JOINING_FLOOR: u64 = 4;
+/// A batch that only joins escape outputs has no users' fees, and may cost the baton divided by this.
+/// So joins at high fees always leave enough for more at lower ones.
+const BATON_PER_JOIN: u64 = 4;
 /// The baton may dip below its floor by the floor divided by this, until the users' fees repay it.
 const RESERVE_PER_LOAN: u64 = 2;
 
@@ -124,7 +124,7 @@ impl State {
     /// its baton can pay the going rate for that.
     pub(super) fn joining_floor(&self, inputs: usize) -> Option<Amount> {
         let baton = self.last_baton(self.lanes.get(&ESCAPE_LANE)?)?;
-        let floor = self.settings().baton_value / FULL_PER_JOINING_FLOOR;
+        let floor = baton.value - baton.value / BATON_PER_JOIN;
         (floor + self.prices(FIRST_FEE_PERCENT)?.payout(inputs, 0) <= baton.value).then_some(floor)
     }
 
