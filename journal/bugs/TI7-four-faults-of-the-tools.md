@@ -7,4 +7,4 @@ An independent test ran the documented procedures, and found these.
 
 - A deed of b1c5baa3's is refused, and the changelog didn't say so. It does now.
 - `doctor` passes another bridge's `data_dir`, since it looks only at the release. That was not reached.
-- `accept --indexer` published a login, and a byte-order mark became part of a passphrase.
+- `accept --indexer` published a login, and a byte-order mark became part of a passphrase. Those are mended, under TF2 and N1701.
