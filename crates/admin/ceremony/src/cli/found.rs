@@ -88,7 +88,9 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         deed.predecessor.iter().zip(&predecessor).all(|(old, new)| chosen(old) == chosen(new));
     ensure!(
         deed.genesis_spec == genesis_spec && has_same_moves,
-        "{shown} has other founders or terms; move it away first"
+        "{shown} has other founders or terms. To change only a refounding's `fee_rate` or `rescuers`, \
+         edit them there. Otherwise move it away first: but if its funding was sent, those coins are \
+         lost, and a new deed pays again"
     );
     let burial = bury(&deed, &keelchain).await?;
     if deed.predecessor.is_some() || arguments.old.is_given() {
