@@ -126,3 +126,17 @@ fn while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits() {
     }
     assert_eq!(deposits.map(|it| world.row(it).plans.len()), [1, 1, 1, 0, 0, 0, 0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "the older deposit begins again")] // Known issue R13.
+fn an_older_deposit_is_swept_first_though_its_coordinators_accuse_signers() {
+    let mut world = opened();
+    let [older] = world.deposit([coins(2)]);
+    world.proposer = SequencerIndex(1);
+    let [newer] = world.deposit([coins(2)]);
+    let plans = [older, newer].map(|it| world.plan_of(it));
+    let members = vec![Member::Operator(OperatorId(3))];
+    world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+    let goes_on = plans.map(|id| world.state.open_plans.contains(&id));
+    assert!(goes_on != [false, true], "the older deposit begins again, while the newer goes on");
+}
