@@ -13,4 +13,4 @@ The first marker was believed, on the guess that all tries of a key conflict.
 
 ## Fix
 
-A marked payment counts before any marked cancellation. The TypeScript test was seen to fail without the fix, and the other was written with it. The first case was not rerun.
+A marked payment counts before any marked cancellation. The TypeScript test was seen to fail without the fix, and the other was written with it. The case that first showed it passes.

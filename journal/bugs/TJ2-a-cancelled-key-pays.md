@@ -13,4 +13,4 @@ Any rival counted as a cancellation, though it had no marker.
 
 ## Fix
 
-TypeScript sends a marker from other coins. The command line refuses, and says that the same id is the way to pay anew. The TypeScript test was seen to fail without the fix, and the other was written with it. The first case was not rerun.
+TypeScript sends a marker from other coins. The command line refuses, and says that the same id is the way to pay anew. The TypeScript test was seen to fail without the fix, and the other was written with it. In the first case both now refuse to cancel, TypeScript because it has no mined coin just then. Its script ignores the command line's refusal and uses another id, so it still reports the bug.

@@ -13,4 +13,4 @@ It looked for a coin to conflict with a try whose rival was buried already.
 
 ## Fix
 
-Such a try needs no conflict. The test was seen to fail without the fix. The first case was not rerun.
+Such a try needs no conflict. The test was seen to fail without the fix. The case that first showed it passes.

@@ -13,4 +13,4 @@ Another program's version had to pay the very same amount.
 
 ## Fix
 
-The same marker and payee are enough. The test was written with the fix. The first case was not rerun.
+The same marker and payee are enough. The test was written with the fix. The case that first showed it passes.

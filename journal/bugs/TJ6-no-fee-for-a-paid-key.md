@@ -13,4 +13,4 @@ Only `pay` looked for the marker.
 
 ## Fix
 
-`paymentFee` gives 0 for a used key, and `paymentMax` what it paid. The test failed at an earlier step without the fixes. The first case was not rerun.
+`paymentFee` gives 0 for a used key, and `paymentMax` what it paid. The test failed at an earlier step without the fixes. The case that first showed it passes.

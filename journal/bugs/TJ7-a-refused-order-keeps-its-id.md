@@ -13,4 +13,4 @@ The file tied an id to its order before any ledger was asked.
 
 ## Fix
 
-An id is tied only once something is signed or printed for it. The test was written with the fix. The first case was not rerun.
+An id is tied only once something is signed or printed for it. The test was written with the fix. The case that first showed it passes.

@@ -13,4 +13,4 @@ The fix for [TH8](TH8-an-earlier-payment-passes-for-a-new-one.md) kept only firs
 
 ## Fix
 
-Replacements avoid them too. The test covers first versions alone. The first case was not rerun.
+Replacements avoid them too. The test covers first versions alone. The case that first showed it passes.

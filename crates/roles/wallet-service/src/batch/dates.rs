@@ -6,10 +6,11 @@ const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec mrz mär m
 
 /// Each language saves these in its own way, so an id is refused before its first use too.
 pub(super) fn may_be_rewritten(id: &str) -> bool {
-    let id = &id.to_lowercase();
+    let id = &id.to_lowercase().replace(|it: char| it.is_numeric() && !it.is_ascii(), "1");
     // An apostrophe marks a cell as text, and a file of results has one before what looks like a formula.
     let is_marked = id.split(';').any(|it| it.starts_with('\''));
     is_marked
+        || id.starts_with('=')
         || ["true", "false"].contains(&&**id)
         || is_like_a_number(id)
         || is_like_a_time(id)

@@ -98,7 +98,7 @@ fn an_id_that_is_a_date_in_any_language_is_refused() {
 #[test]
 fn an_id_that_a_spreadsheet_takes_for_a_time_or_a_number_is_refused() {
     let with_id = |id| read(format!("id;address;coins\n{id};x;1"));
-    let ids = "2027-01-05 10:30|2027/01/05 10:30:00|2027-01-06T10:30:15Z|1042:1|9 pm|12E3|(77)|-007|$101|101-|5%|true";
+    let ids = "2027-01-05 10:30|2027/01/05 10:30:00|2027-01-06T10:30:15Z|1042:1|9 pm|12E3|(77)|-007|$101|101-|5%|true|１０２|٣٤|=1+1";
     for id in ids.split('|') {
         assert!(with_id(id).is_err_and(|it| it.contains("a spreadsheet")), "{id}");
     }
