@@ -784,7 +784,7 @@ Independent reviews read these changes, and ran none of the tests.
 | The test of `ferry web`'s way to each node has a real network file, in place of one with no sequencers. The test of passwords covers more commands | As strict, or stricter |
 | `a_release_is_sent_again_after_a_restart_with_quay_down` goes by Quay's buried block, not the node's depth (N1201). K13's expected failure names the wrong answer | Not reviewed |
 | The growth test's floods, and the set-up of junk Unsweeps, became functions that new tests share | The same loads and limits |
-| TypeScript's test of a Sweep that waits for fees also waits for the indexer, which serves its list. It once read `signing` in the block at which the deposit became refundable | Not reviewed |
+| TypeScript's test of a Sweep that waits for fees also waits for the indexer, which serves its list. It once read `signing` in the block at which the deposit became refundable | As strict: it waits longer, and asserts the same |
 | The fuzzer lets a refused request tally its fee. The API's fuzzer swaps in a real refund key inside a keyed action too. The flood of idle streams ends at its first refusal | The first is **slightly looser**: it exempts only the sender's own tallies of fees, but not by their amount. The others are as strict |
 | The expected failures of U4 and U26 are plain tests, and U26's gives a key. U27's gives a key and has no storage, which is what is left of it. TypeScript's Keelchain in memory gives bytes for a gift, and the web's stand-in wallet has `sent`. `business::faults` also withdraws and steps clocks | Stricter, but for U26 and U27, which are **narrower**: nothing now shows that a payment with no key is still made twice |
 | The audit excuses no spare node, false stall or long pause. Tests that only compute have ten minutes again. N82's and N876's expected failures name their results. The watcher's tests arm in steps | Stricter, and the watcher's as strict. Those would now show a blocking read as a hang, and not by their own message |
@@ -795,7 +795,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` | It expects the exact wrong balance. | Not reviewed |
-| The simulated disks' witness | It says `lack: None` for `is_enough: true`. | Not reviewed |
-| `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Not reviewed |
-| `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | Not reviewed |
+| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` | It expects the exact wrong balance. | Stricter |
+| The simulated disks' witness | It says `lack: None` for `is_enough: true`. | As strict |
+| `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Stricter |
+| `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | As strict. But its fork now takes honest owners' consent, which six cheats can't give |
