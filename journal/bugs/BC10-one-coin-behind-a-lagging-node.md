@@ -17,4 +17,4 @@ Ages go by Quay's tip. An operator that lags cuts a large coin into as many as s
 
 The test was seen to fail first. On real processes the first case has a slowest wait of 9 blocks, which leaves no room for a reorg of 5 at that moment.
 
-The cut has since given way to [TF4's fix](TF4-one-coin-and-one-blocks-lag.md).
+That wait is now 3 blocks, by [TF4's fix](TF4-one-coin-and-one-blocks-lag.md).

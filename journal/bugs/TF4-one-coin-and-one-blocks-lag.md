@@ -13,7 +13,7 @@ It used a Payout's change only once its own node showed that, so its coin paid i
 
 ## Fix
 
-Quay's state already says which Payouts are mined. The operator now funds the next Payout from their change, and enters no race that Quay knows to be over (`decide/unseen.rs`). The even cut is deleted.
+Quay's state already says which Payouts are mined. The operator now funds the next Payout from their change, and enters no race that Quay knows to be over (`decide/unseen.rs`). Deleting the even cut as well was [a mistake](TK2-cuts-behind-a-lagging-node.md).
 That trusts Quay with nothing new: sequencers check the funding on their own nodes, and change that doesn't exist pays nobody. Such change funds no Release or bump, since only the operator's own node would carry those.
 
 The test was seen to fail first, with a wait of 7. The first case's script was not kept. BC10's, with one coin and two blocks' lag on real processes, now has a slowest wait of 3 blocks, where it had 9.

@@ -1,7 +1,7 @@
 # TK1: Joins at high fees drain the escape lane's baton, and a large withdrawal then waits for good
 
-Status: fixed
-Tests: `joins_at_high_fees_leave_the_baton_enough_to_go_on_once_fees_fall`
+Status: open
+Tests: none for what is left. For the rest, `joins_at_high_fees_leave_the_baton_enough_to_go_on_once_fees_fall`
 
 ## How it showed
 
@@ -18,3 +18,7 @@ A join may cost a quarter of what the baton holds. So it leaves three times its 
 ## Cost
 
 At fees that stay high, joins still stop until they fall: from about 70 times normal with a full baton and 4 sequencers (derived).
+
+## What is left open
+
+The first case still fails, and that was not traced. It bribes against each join's first two bids for good. Our guess is that the second is now at the cap, so that no dearer one replaces it.

@@ -17,6 +17,9 @@ use super::{
     unseen,
 };
 
+/// Twice what a batch in each block ties up behind a node that lags by two, and few enough to fund
+/// one Payout together.
+const EVEN_PIECES_MAX: u64 = FUNDING_COINS_MAX as u64 - 1;
 /// A batch this old has missed a block in which any operator could have paid it.
 const NEGLECTED_BLOCKS: u32 = 2;
 /// The fewest pieces worth a split, which keeps its coin out of Payouts for a block. A coin that
@@ -64,13 +67,16 @@ pub(super) fn cut(
             && !unseen::is_spent(turn.observation, &it.baton.outpoint)
             && turn.observation.may_pay(turn.keys.id, it.batch)
     }));
-    if neglected.len() < PIECES_MIN {
+    // A node that lags shows a Payout's change that much later.
+    let is_lagging = turn.observation.state.tip() > turn.observation.tip();
+    if neglected.len() < if is_lagging { 2 } else { PIECES_MIN } {
         return Ok(None);
     }
     neglected.sort_by_key(|it| it.id);
     let Some(coin) = turn.funds.to_cut().max_by_key(|coin| coin.value) else { return Ok(None) };
     let lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
-    let Some(values) = to_fit(turn, coin, lacking) else { return Ok(None) };
+    let spare = || evenly(turn, coin, &lacking).filter(|_| is_lagging);
+    let Some(values) = to_fit(turn, coin, lacking.clone()).or_else(spare) else { return Ok(None) };
     let own = turn.context().wallet(turn.keys.id)?;
     let outputs = values.into_iter().map(|value| own.holding(value)).collect();
     let fee_rate = LEISURELY.bid(turn.leisurely_rate(), 0);
@@ -89,6 +95,16 @@ fn to_fit(turn: &DecisionTurn, coin: Coin, mut lacking: Vec<Amount>) -> Option<V
         Some(need + margin)
     }));
     (values.len() >= PIECES_MIN).then_some(values)
+}
+
+/// Even pieces, less one for the change, if the coin is much of the wallet and a piece would do
+/// for a batch that is `lacking` one.
+fn evenly(turn: &DecisionTurn, coin: Coin, lacking: &[Amount]) -> Option<Vec<Amount>> {
+    let count = (coin.value * EVEN_PIECES_MAX).to_sat() / turn.wallet.balance().to_sat();
+    let piece = Coin { value: coin.value.checked_div(count)?, ..coin };
+    let is_of_use =
+        is_float(turn.context().params(), &piece) && lacking.iter().any(|it| *it <= piece.value);
+    (count >= 2 && is_of_use).then(|| vec![piece.value; count as usize - 1])
 }
 
 /// The coins that unpaid batches could use as they are. "Unpaid" is as Quay sees it, so a batch
