@@ -5,4 +5,4 @@ Tests: none
 
 An independent test attacked [TF4's fix](TF4-one-coin-and-one-blocks-lag.md), with two blocks' lag and three pauses of 4 blocks. The slowest withdrawal took 21 blocks, and 10 before that fix.
 
-The fix had deleted the even cut. So each backlog had the only coin cut to fit, and its pieces stood idle for the lag, which built the next backlog. The even cut is restored, but no test holds it in place yet.
+The fix had deleted the even cut. So each backlog had the only coin cut to fit, and its pieces stood idle for the lag, which built the next backlog. The even cut is restored, and the first case then has a slowest wait of 9 blocks. But no test holds it in place yet.
