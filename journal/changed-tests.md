@@ -782,7 +782,9 @@ Independent reviews read these changes, and ran none of the tests.
 | R13's test also checks the signers' order. The workers' tests rank plans by their deposits' age, against their numbers. LD4's test is renamed, as it now shows a share that was not repaired. `nor_do_pools_of_old_addresses_that_give_way` counts the block of the lapse too, where those pools are now met | As strict. The upper bound now covers two blocks, and so does the lower, which only shows that the pools were met |
 | `reorgs_that_use_up_a_batchs_voids_on_one_baton_leave_it_one_on_another` has a withheld offer for its second batch, which would now be let out long before the last reorg (K11). BC1's expected failure is a plain test, and BC8's test has one more case | As strict. Its assertions are unchanged, and the offer keeps the batch in the state that they need |
 | The test of `ferry web`'s way to each node has a real network file, in place of one with no sequencers. The test of passwords covers more commands | As strict, or stricter |
-| `a_release_is_sent_again_after_a_restart_with_quay_down` goes by Quay's buried block, not the node's depth (N1201). K13's expected failure names the wrong answer | Not reviewed |
+| `a_release_is_sent_again_after_a_restart_with_quay_down` goes by Quay's buried block, not the node's depth (N1201). K13's expected failure names the wrong answer | Stricter, but the Release's case of one block short of burial is gone. K13's still passes for any `Unavailable` |
+| `a_file_that_is_saved_again_…` pays the id `@SUM(A1)`, since `=2+2` is now refused (TJ9), and checks that refusal | As strict |
+| The seeded test's withdrawals by `--id` ask for no deadline, after one was rightly refused just after a halt | As strict about paying once. It no longer tries those with a deadline |
 | The growth test's floods, and the set-up of junk Unsweeps, became functions that new tests share | The same loads and limits |
 | TypeScript's test of a Sweep that waits for fees also waits for the indexer, which serves its list. It once read `signing` in the block at which the deposit became refundable | As strict: it waits longer, and asserts the same |
 | The fuzzer lets a refused request tally its fee. The API's fuzzer swaps in a real refund key inside a keyed action too. The flood of idle streams ends at its first refusal | The first is **slightly looser**: it exempts only the sender's own tallies of fees, but not by their amount. The others are as strict |

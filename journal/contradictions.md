@@ -7,11 +7,12 @@ An independent review listed what the documents of b1c5baa3 promise, and found 2
 | The five promises were "always" in the list, and conditional elsewhere | The list names the first trust row. The gap from the brief is [K46](bugs/K46-nine-and-an-operator.md) and [K67](bugs/K67-honest-and-able.md) |
 | The README's trust rows left out conditions | They have them |
 | The audit excuses less than the 2 hours do | It says that it is stricter. The list had left out round trips, which are [K66](bugs/K66-hours-need-short-trips.md) |
-| Nonces, stepped clocks, shedding, refused withdrawals, an unchallenged claim's stake, and what twelve words restore | The list had shortened the manual until it said something else. It says what the manual does |
+| Nonces, stepped clocks, refused withdrawals, and an unchallenged claim's stake | The list had shortened the manual until it said something else. It says what the manual does |
 | "Old folders are harmless" | The promise stays. Where they aren't, that is [N422](bugs/N422-images-of-disks-drop-blocks.md) |
 | "Quay pays any 32 bytes", proof after expiry, a break-in's cost, a quarantined operator's claims, and a watcher's memory | The sentence that was too broad is corrected |
 | "Move `data_dir` aside", and "the node fetches it again" | That could have lost an operator's graphs or a relay's index. Both pages say what to keep |
 | "Don't stop an operator" | The runbook names the exception |
 | A failed row of `pay-batch` | It was mended earlier: such a row is `stopped` |
 | The examples' ports | The sequencer's example uses the operator's ports for operators |
+| What overload sheds, and what twelve words restore | **Not mended.** Overload also sheds users' other requests, and some wallets need their signer's descriptor or `--account`. A first edit narrowed both promises to match, and was undone |
 | An upgrade "loses nothing" | **Not mended.** The promise stays. An earlier release's deed is still refused, and a transfer from before rules 3 has a proof only while its block is kept |

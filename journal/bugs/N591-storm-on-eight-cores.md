@@ -25,6 +25,7 @@ Challenges are built oldest first, 4,000 at a time, on every core. Each step's a
 | --- | ---: | ---: | ---: | ---: |
 | before | 4 | **-8** | 31,981 | 21.7 |
 | after | 4 | 14 | 0 | 24.7 |
+| after, in the whole suite | 8 | 19 | 0 | |
 
 The unit test fails if a step takes every claim, as the round used to.
 

@@ -11,3 +11,4 @@ Under rules 4, beside other builds and scenarios, `bad_week` failed its one run 
 `a_long_list_says_…` raced the archive, and now keeps its rows.
 
 In a later whole run `bad_week` had a p99 of 21. Its record shows plans that accusations ended again and again while Quay was starved: [R13](R13-older-deposits-fall-behind.md#what-is-left-open).
+The same code then had a p99 of 10, in one run on 8 cores that nothing else used.

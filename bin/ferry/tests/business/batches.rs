@@ -72,7 +72,7 @@ async fn a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_n
     let batch = |name, rows: String| {
         format!("pay-batch {}", firm.write(name, format!("id,address,coins\n{rows}")))
     };
-    let first = batch("june.csv", format!("00101,{ADDRESS},0.01\n=2+2,{shop},0.02\n"));
+    let first = batch("june.csv", format!("00101,{ADDRESS},0.01\n@SUM(A1),{shop},0.02\n"));
     let shown = user.run_unagreed(&first).await;
     assert!(shown.contains("Transfers    1, for 0.02 coins\nWithdrawals  1, for 0.01"), "{shown}");
     let capped = user.fail(&format!("{first} --max-fee 0.00000001")).await;
@@ -83,9 +83,9 @@ async fn a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_n
         json!({ "rows": 1, "amount": 2_000_000 })
     );
     let results = std::fs::read_to_string(user.file("june.results.csv")).unwrap();
-    assert!(results.contains(&format!("\n3,'=2+2,{shop},0.02,paid,")), "{results}");
+    assert!(results.contains(&format!("\n3,'@SUM(A1),{shop},0.02,paid,")), "{results}");
 
-    let saved_again = batch("june-1.csv", format!("101,{ADDRESS},1E-02\r\n=2+2,{shop},0.020\r\n"));
+    let saved_again = batch("june-1.csv", format!("101,{ADDRESS},1E-02\r\n@SUM(A1),{shop},0.020\r\n"));
     assert_eq!(user.run(&saved_again).await["plan"]["seen_before"], 2);
     let repeat = format!("new,{shop},0.02");
     for (rows, cause) in [
@@ -93,6 +93,7 @@ async fn a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_n
         (format!("x,{shop},0.1\ny,{shop}q,0.1"), "line 3: that Quay account is mistyped"),
         (format!("x,{ADDRESS},0.00000001"), "line 2: a withdrawal must be for"),
         (format!("x,{shop},0.1\ny,{shop},2"), "the balance is too low"),
+        (format!("=2+2,{shop},0.1"), "line 2: a spreadsheet may have rewritten the id"),
         (repeat.clone(), "add --again"),
     ] {
         let refusal = user.fail(&batch("bad.csv", rows)).await;
