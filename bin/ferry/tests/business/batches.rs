@@ -85,7 +85,8 @@ async fn a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_n
     let results = std::fs::read_to_string(user.file("june.results.csv")).unwrap();
     assert!(results.contains(&format!("\n3,'@SUM(A1),{shop},0.02,paid,")), "{results}");
 
-    let saved_again = batch("june-1.csv", format!("101,{ADDRESS},1E-02\r\n@SUM(A1),{shop},0.020\r\n"));
+    let saved_again =
+        batch("june-1.csv", format!("101,{ADDRESS},1E-02\r\n@SUM(A1),{shop},0.020\r\n"));
     assert_eq!(user.run(&saved_again).await["plan"]["seen_before"], 2);
     let repeat = format!("new,{shop},0.02");
     for (rows, cause) in [
