@@ -10,3 +10,16 @@ The release and dcb37c3b played `peak.toml`, [cut to 30 blocks](../../docs/refer
 | p99 of Quay's confirmations, ms | 435, 429, 432 | 423, **442**, 427 |
 
 So no cost shows. In the worst run the host kept the machine's cores waiting for 44 s in all, against 1 to 8 s in the others. No fix was timed alone, and the whole 120 blocks were not played.
+
+## At f1d54020
+
+The same method and seeds, on another such machine. All six runs passed, and no request was refused.
+
+| | b1c5baa3 | f1d54020 |
+| --- | --- | --- |
+| CPU a crossing, ms | 16.2, 14.8, 14.2 | 16.0, 14.3, **17.6** |
+| vbytes a crossing | 105.9, 106.2, 105.9 | 106.0, 106.1, 105.7 |
+| p99 wait of a deposit, and of a withdrawal, blocks | 7 and 2 | 7 and 2 |
+| p99 of Quay's confirmations, ms | 458, 430, 425 | 446, 424, **561** |
+
+The median CPU is 8% higher, within the release's own range. In the worst run the host kept the cores waiting for 384 s, against 3 to 25 s in the others. That is the likely cause, but it was not run again, so a small cost isn't ruled out.
