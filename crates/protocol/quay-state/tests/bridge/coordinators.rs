@@ -2,9 +2,10 @@
 //! every fourth turn, as when three of twelve are evenly spaced, and one sequencer plays all three.
 
 use quay_state::{
-    SequencerIndex,
-    bridge::{BridgeAction, Member, Settings},
+    Forge, SequencerIndex,
+    bridge::{Absence, BridgeAction, Member, Settings},
 };
+use testkit::Cast;
 use testkit::world::{By, World, coins};
 use tx_graph::{Coin, OperatorId};
 
@@ -127,16 +128,43 @@ fn while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits() {
     assert_eq!(deposits.map(|it| world.row(it).plans.len()), [1, 1, 1, 0, 0, 0, 0, 0]);
 }
 
-#[test]
-#[should_panic(expected = "the older deposit begins again")] // Known issue R13.
-fn an_older_deposit_is_swept_first_though_its_coordinators_accuse_signers() {
-    let mut world = opened();
+/// Twelve sequencers, so that it takes four to suspend a member. Each coordinator accuses `absent`
+/// if its plan needs that, and then the next sequencer leads. Returns how many plans a deposit that
+/// has missed a block loses, and whether a new deposit's plan still asks `absent`.
+fn plans_lost_to(absent: Member) -> (u8, bool) {
+    let mut world = World::of(Cast::new(4, 12, 0).unwrap().with_frost().unwrap(), |_| {});
+    let twelve = (0..12).map(|seat| By::Sequencer(seat).key().id()).collect();
+    world.state.rules.update(&(), |rules| rules.sequencers = twelve);
+    for spare in (9..12).map(SequencerIndex).map(Member::Sequencer) {
+        let (past_accusers, until) = ((0..4).map(SequencerIndex).collect(), world.state.tip());
+        world.state.absences.insert(spare, Absence { past_accusers, until, ..Absence::default() });
+    }
+    world.open().unwrap();
+    (0..4).for_each(|seat| accuse(&mut world, SequencerIndex(seat), 0));
     let [older] = world.deposit([coins(2)]);
-    world.proposer = SequencerIndex(1);
+    world.mine(1);
+    let needs_it = |world: &World, deposit| {
+        world.state.plans.get(&world.plan_of(deposit)).unwrap().awaits().any(|it| it == absent)
+    };
+    let mut lost = 0;
+    while needs_it(&world, older) {
+        let by = By::Sequencer(coordinator(&world, older).0);
+        lost += 1;
+        world.proposer = SequencerIndex(lost);
+        world.ask(by, BridgeAction::Accuse { members: vec![absent] }).unwrap();
+    }
     let [newer] = world.deposit([coins(2)]);
-    let plans = [older, newer].map(|it| world.plan_of(it));
-    let members = vec![Member::Operator(OperatorId(3))];
-    world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
-    let goes_on = plans.map(|id| world.state.open_plans.contains(&id));
-    assert!(goes_on != [false, true], "the older deposit begins again, while the newer goes on");
+    let is_asked = needs_it(&world, newer);
+    world.sweep(older);
+    (lost, is_asked)
+}
+
+#[test]
+fn an_absent_signer_costs_a_late_deposit_one_plan_and_one_accuser_keeps_it_from_no_new_one() {
+    assert_eq!(plans_lost_to(Member::Operator(OperatorId(3))), (1, true));
+}
+
+#[test]
+fn so_does_an_absent_substitute_whose_spares_have_worse_records() {
+    assert_eq!(plans_lost_to(Member::Sequencer(SequencerIndex(8))).0, 1);
 }

@@ -35,7 +35,7 @@ impl State {
         (self.oldest_height(deposits), id)
     }
 
-    fn oldest_height(&self, deposits: &[SweptDeposit]) -> KeelHeight {
+    pub(super) fn oldest_height(&self, deposits: &[SweptDeposit]) -> KeelHeight {
         let first = deposits.first().and_then(|it| self.deposits.get(&it.coin.outpoint));
         first.and_then(|it| it.mined).unwrap_or(self.tip())
     }

@@ -10,7 +10,7 @@ use bitcoin::XOnlyPublicKey;
 use signing::frost::{Contribution, Formation, Group};
 use tx_graph::{RosterId, SweepPath, SweptDeposit};
 
-use crate::bridge::{BridgeRefusal, Change, Member, Sealing, Step};
+use crate::bridge::{BridgeRefusal, Change, Member, Sealing, Signers, Step};
 use crate::{SequencerIndex, State};
 
 impl State {
@@ -33,18 +33,24 @@ impl State {
         }
     }
 
-    /// Who would seal these deposits in a plan of `coordinator`'s, for each FROST key among them.
+    /// Who would seal these deposits in a plan of `coordinator`'s, for each FROST key among them: its
+    /// substitutes, if they all have shares.
     pub(crate) fn sealings(
         &self,
         deposits: &[SweptDeposit],
         coordinator: SequencerIndex,
+        Signers { substitutes, .. }: &Signers,
     ) -> Option<Vec<Sealing>> {
         let rescued = deposits.iter().filter(|deposit| deposit.path != SweepPath::Covenant);
         let mut keys: Vec<_> = rescued.filter_map(|it| self.seal_key(it.roster)).collect();
         keys.sort_unstable();
         let sealing = |same: &[XOnlyPublicKey]| {
             let (key, inputs) = (same[0], same.len().try_into().ok()?);
-            Some(Sealing { key, sequencers: self.sealers(key, coordinator)?, inputs })
+            let can_seal = self.seal_groups.get(&key)?.threshold() == substitutes.len()
+                && substitutes.iter().all(|seat| self.is_share_held((key, *seat)));
+            let sequencers =
+                if can_seal { substitutes.clone() } else { self.sealers(key, coordinator)? };
+            Some(Sealing { key, sequencers, inputs })
         };
         keys.chunk_by(PartialEq::eq).map(sealing).collect()
     }

@@ -1,7 +1,8 @@
 //! Signers that are left out for a while, so that one silent machine can't stop deposits.
 //!
 //! Silence can't be proved. So an accusation suspends a signer only for the plans that its accuser
-//! coordinates, until more sequencers agree than can cheat. See `journal/benching.md`.
+//! coordinates, until more sequencers agree than can cheat. Meanwhile other coordinators heed it only
+//! for deposits that have missed a block. See `journal/benching.md`.
 
 use bitcoin::XOnlyPublicKey;
 use params::KeelHeight;
@@ -83,6 +84,28 @@ impl State {
             operators,
             substitutes,
         })
+    }
+
+    /// `signers`, less those that any sequencer accuses, as far as a plan can do without them. That is
+    /// as safe as what each accuser may do in its own plans. With the veto on it returns nothing,
+    /// since an operator can't guard a lot that it didn't sign.
+    pub(crate) fn unaccused(
+        &self,
+        signers: &Signers,
+        coordinator: SequencerIndex,
+    ) -> Option<Signers> {
+        let is_clear = |member| self.absences.get(&member).is_none_or(|it| it.accusers.is_empty());
+        let mut operators = signers.operators.clone();
+        if operators.iter().any(|id| is_clear(Member::Operator(*id))) {
+            operators.retain(|id| is_clear(Member::Operator(*id)));
+        }
+        let is_whole = operators.len() == self.latest_roster_version().seats();
+        let wanted = if is_whole { 0 } else { self.quorum() };
+        let clear = self.sequencers().filter(|index| is_clear(Member::Sequencer(*index)));
+        let substitutes = (self.least_accused(clear, wanted, coordinator))
+            .or_else(|| self.least_accused(self.sequencers(), wanted, coordinator))?;
+        let unaccused = Signers { roster: signers.roster, operators, substitutes };
+        (unaccused != *signers && !self.params().veto_is_on()).then_some(unaccused)
     }
 
     /// The `wanted` least accused of these sequencers, for a plan of `coordinator`'s, in order of
