@@ -48,4 +48,4 @@ Half of the idle cost is in the kernel (31%) and tokio (18%), so what would lowe
 - A new connection takes two round trips in place of one, so it has 4 s in place of 2.
 - A proxy in front of a member must pass TCP through.
 - Someone on a link can still cut it. That looks like an outage, and a sequencer that can't reach a signer accuses it as for any other. Nothing can tell those apart.
-- Operators' calls to each other, for vetoes, attestations and vouching, are not on the channel. They carry their own signatures.
+- Operators' calls to each other, for vetoes, attestations and vouching, joined the channel [later](bugs/U34-operators-calls-are-readable.md).

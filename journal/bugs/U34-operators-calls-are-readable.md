@@ -1,11 +1,19 @@
 # U34: Operators' calls to each other can be read on the way
 
-Status: open
-Tests: `a_link_cant_read_what_one_operator_asks_another` (expected to fail)
+Status: fixed
+Tests: `a_link_cant_read_what_one_operator_asks_another`, `nobody_on_a_link_can_stand_in_for_an_attester`
+
+## How it showed
 
 A review of the project's own journal found it admitted in [the members' channel](../members-channel.md).
+At an `http://` address, the calls for shares of Vetoes, attestations, vouches and landmarks were plain. They hold no secret and can't be forged, but a link could drop these calls and pass the rest.
 
-At an `http://` address, the calls for shares of Vetoes, attestations, vouches and landmarks are plain. Each answer is signed, and is served to any stranger who asks, so a link learns no secret and can forge nothing.
-It can drop these calls and pass the rest.
+## Fix
 
-No fix was tried. The change is small: the two clients would use the members' channel. But an attester's connection lasts for one turn, so each turn would pay for a handshake, within a patience of 200 to 800 ms. That must first be measured between continents.
+They use the members' channel, with a client for each operator that takes only that operator's key. Taking any key would have been shorter, but then whoever is on the link could end the TLS there, and still choose what to pass.
+The routes still answer plain calls. The first test was seen to fail; the second was written with the fix.
+
+## Cost
+
+An attester's connection lasts for one turn, and now takes one more round trip. Calls are made four blocks ahead, which should hide that while blocks are large. At worst an operator checks a block's signatures itself.
+That was not measured between continents.

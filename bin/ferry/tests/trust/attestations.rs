@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use axum::{Router, routing::get};
+use axum::{Router, body::Body, routing::get};
 use bitcoin::secp256k1::{Message, Secp256k1};
+use futures::{StreamExt, stream};
 use harness::{
     bridge::{OPERATOR, SEQUENCER},
     cluster::NodeId,
@@ -13,7 +14,6 @@ use quay_state::{
     AccountId, Action, Amount, Block, Digest, Nonce, Request, SequencerIndex, Signature,
     bridge::FalseClaim,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tx_graph::OperatorId;
 
 use crate::trust::{
@@ -53,6 +53,11 @@ async fn forged_block(captors: &Captors, turn_of: NodeId) -> Block {
 
 /// Certifies that block. `attester` signs that it checked it, and that is served at the accomplice's address.
 async fn forge(captors: &Captors, turn_of: NodeId, attester: NodeId) {
+    forge_through(captors, turn_of, attester, ACCOMPLICE).await;
+}
+
+/// The same, if whoever answers at that address has `holder`'s key.
+async fn forge_through(captors: &Captors, turn_of: NodeId, attester: NodeId, holder: NodeId) {
     let (block, network) = (forged_block(captors, turn_of).await, captors.replica.network());
     let message = Digest::of("bridge/attestation", &(network.id, block.header.body));
     let keypair = cosigner::keypair(&secret(&captors.bridge, attester));
@@ -60,9 +65,16 @@ async fn forge(captors: &Captors, turn_of: NodeId, attester: NodeId) {
         Secp256k1::new().sign_schnorr_no_aux_rand(&Message::from_digest(message.0), &keypair);
     let routes = Router::new()
         .route("/v1/attestations/{height}", get(async move || signed.serialize().to_vec()));
-    let listener = node_runtime::listen(captors.bridge.cluster.address(ACCOMPLICE)).unwrap();
-    tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+    serve_as(captors, holder, routes);
     captors.replica.confirm(vec![captors.certified(block)]).unwrap();
+}
+
+/// Serves `routes` at the accomplice's address, with `holder`'s key.
+fn serve_as(captors: &Captors, holder: NodeId, routes: Router) {
+    let keypair = cosigner::keypair(&secret(&captors.bridge, holder));
+    let own = node_runtime::Credentials::of_member(None, keypair, |_| None);
+    let listener = node_runtime::listen(captors.bridge.cluster.address(ACCOMPLICE)).unwrap();
+    tokio::spawn(node_runtime::serve_with(listener, own, routes, Shutdown::new()));
 }
 
 async fn assert_refused(captors: &Captors) {
@@ -106,6 +118,14 @@ async fn nor_with_it_off() {
     }
 }
 
+/// With the accomplice's own key at that address, the attestation is taken: see the test above.
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_on_a_link_can_stand_in_for_an_attester() {
+    let captors = guarded(0).await;
+    forge_through(&captors, ACCOMPLICE, ACCOMPLICE, NodeId { role: SEQUENCER, index: 0 }).await;
+    assert_refused(&captors).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_ejected_operators_attestation_counts_for_nothing() {
     let mut captors = guarded(0).await;
@@ -124,18 +144,15 @@ async fn an_ejected_operators_attestation_counts_for_nothing() {
 async fn an_attester_that_never_ends_its_answer_is_not_waited_for() {
     let captors = guarded(0).await;
     let block = forged_block(&captors, ACCOMPLICE).await;
-    let listener =
-        tokio::net::TcpListener::bind(captors.bridge.cluster.address(ACCOMPLICE)).await.unwrap();
-    captors.replica.confirm(vec![captors.certified(block)]).unwrap();
-    let _held_open = loop {
-        let (mut caller, _) = listener.accept().await.unwrap();
-        let mut call = [0; 32];
-        let read_bytes = caller.read(&mut call).await.unwrap();
-        if call[..read_bytes].starts_with(b"GET /v1/attestations") {
-            caller.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 64\r\n\r\n0").await.unwrap();
-            break caller;
-        }
+    let (called, mut calls) = tokio::sync::mpsc::unbounded_channel();
+    let begin = async move || {
+        _ = called.send(());
+        let body = stream::iter([Ok::<_, std::io::Error>("0")]).chain(stream::pending());
+        ([("content-length", "64")], Body::from_stream(body))
     };
+    serve_as(&captors, ACCOMPLICE, Router::new().route("/v1/attestations/{height}", get(begin)));
+    captors.replica.confirm(vec![captors.certified(block)]).unwrap();
+    calls.recv().await.unwrap();
     let refused = captors.until_alarm("quay_invalid_block", "signature");
     tokio::time::timeout(Duration::from_secs(5), refused).await.unwrap();
 }

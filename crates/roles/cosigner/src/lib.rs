@@ -44,7 +44,7 @@ pub use envelope::{Envelope, Identity, keypair};
 pub use feed::Feed;
 pub use funding::Funding;
 pub use part::Part;
-pub use peers::{CallError, Peers};
+pub use peers::{CallError, Peers, member_client};
 pub use refusal::Refusal;
 pub use resolver::Resolver;
 pub use routes::{credentials, routes};

@@ -7,7 +7,7 @@ use params::{KeelHeight, formats};
 use parking_lot::RwLock;
 use quay_state::{QuayHeight, State, bridge::Member, codec};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
-use tls::member::Expected;
+use tls::member::{Expected, Keypair};
 
 use crate::{
     Answer, Call, Identity, Refusal, Resolver,
@@ -65,17 +65,22 @@ impl Link {
         key: Option<XOnlyPublicKey>,
         resolver: Resolver,
     ) -> io::Result<Self> {
-        let http = tls::member::client(me.keypair, Expected::Holder(key))
+        let http = member_client(me.keypair, Expected::Holder(key))
             .dns_resolver(Arc::new(resolver.clone()))
-            .http2_initial_connection_window_size(WINDOW_BYTES)
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_INTERVAL)
-            .connect_timeout(CONNECT_TIMEOUT)
             .timeout(CALL_TIMEOUT)
             .build()
             .map_err(io::Error::other)?;
         Ok(Self { url, key, http, resolver })
     }
+}
+
+/// A client of one member, on the members' channel. It gives up a connection that has gone silent.
+pub fn member_client(own: Keypair, member: Expected) -> reqwest::ClientBuilder {
+    tls::member::client(own, member)
+        .http2_initial_connection_window_size(WINDOW_BYTES)
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_timeout(PING_INTERVAL)
+        .connect_timeout(CONNECT_TIMEOUT)
 }
 
 fn route_at(url: &str) -> Option<Url> {

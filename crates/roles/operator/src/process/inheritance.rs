@@ -78,9 +78,8 @@ async fn take_page(
     oldest: QuayHeight,
     heads: Heads,
 ) -> Option<Vec<Landmark>> {
-    let (url, path) = (vouching.url_of(peer)?, format!("{PATH}/{oldest}"));
     let answer: [u8; size_of::<Vouch>() + PAGE_BYTES] =
-        vouching.peers.fetch(url, &path, PATIENCE).await?;
+        vouching.peers.fetch(peer, &format!("{PATH}/{oldest}"), PATIENCE).await?;
     let (vouch, page) = answer.split_first_chunk()?;
     let landmarks = Vec::from_iter(page.chunks(LANDMARK_BYTES).map_while(|bytes| {
         let (height, digest) = bytes.split_first_chunk()?;
@@ -132,12 +131,13 @@ mod tests {
             let standing = Standing::open(disk.path(), quay_state::NetworkId([0; 32])).unwrap();
             landmarks.iter().for_each(|it| standing.advance(*it));
             standing.write_now();
-            let vouching = Vouching::new(peers.unwrap().unwrap(), standing);
+            let vouching = Vouching::new(peers.unwrap(), standing);
             vouching.offer(&replica.head());
             let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
             let url = Some(format!("http://{}", listener.local_addr().unwrap()));
             let routes = vouching.clone().routes().merge(routes(vouching.clone()));
-            tokio::spawn(node_runtime::serve(listener, routes, Shutdown::new()));
+            let own = node_runtime::Credentials::of_member(None, keypair, |_| None);
+            tokio::spawn(node_runtime::serve_with(listener, own, routes, Shutdown::new()));
             (vouching, Attester { id: OperatorId(id), key: world.key(id), url }, disk)
         };
         let heads = watch::Sender::new(VecDeque::from([replica.head()]));

@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use node_runtime::Alarm;
+use quay_state::bridge::Member;
+use tls::member::Expected;
 use tokio::sync::watch;
 use tx_graph::OperatorId;
 use watcher::OpenClaim;
@@ -58,9 +60,11 @@ impl Node {
                 peers.extend(url.map(|url| (*id, url)));
             }
             peers.retain(|id, _| *id != self.keys.id && head.state().params().veto_operators > 1);
+            let holder = |id| Expected::Holder(head.state().key_of(Member::Operator(id)));
+            let peers = peers.into_iter().map(|(id, url)| (id, (url, holder(id)))).collect();
             drop(head);
             if peers != known {
-                _readers = Some(self.shares.read(peers.iter().map(|(id, url)| (*id, url)))?);
+                _readers = Some(self.shares.read(self.keys.keypair, &peers)?);
                 known = peers;
             }
             tokio::time::sleep(ADDRESS_PAUSE).await;

@@ -12,6 +12,7 @@ use cosigner::Resolver;
 use params::formats;
 use parking_lot::Mutex;
 use quay_state::codec;
+use tls::member::{Expected, Keypair};
 use tokio::{sync::watch, task::JoinSet};
 use tx_graph::OperatorId;
 
@@ -52,16 +53,18 @@ impl Exchange {
         std::mem::take(&mut self.heard.lock())
     }
 
-    /// Starts a reader for each of `peers`. They stop when the set is dropped.
-    pub(super) fn read<'a>(
+    /// Starts a reader for each of `peers`, on the members' channel. They stop when the set is dropped.
+    pub(super) fn read(
         &self,
-        peers: impl Iterator<Item = (OperatorId, &'a String)>,
+        own: Keypair,
+        peers: &BTreeMap<OperatorId, (String, Expected)>,
     ) -> anyhow::Result<JoinSet<()>> {
         let mut readers = JoinSet::new();
-        for (peer, url) in peers {
-            let url = address(url)?;
+        for (&peer, (url, holder)) in peers {
+            let url = tls::member::url(address(url)?);
             let resolver = self.resolvers.lock().entry(peer).or_default().clone();
-            let http = tls::client().dns_resolver(resolver).timeout(CALL_TIMEOUT).build()?;
+            let http = cosigner::member_client(own, *holder).dns_resolver(resolver);
+            let http = http.timeout(CALL_TIMEOUT).build()?;
             let (heard, mut is_wanting) = (self.heard.clone(), self.is_wanting.subscribe());
             readers.spawn(node_runtime::watched(async move {
                 while is_wanting.wait_for(|is_wanting| *is_wanting).await.is_ok() {
@@ -98,13 +101,17 @@ mod tests {
 
     use super::*;
 
+    fn keypair(byte: u8) -> Keypair {
+        Keypair::from_seckey_slice(&signing::SECP, &[byte; 32]).unwrap()
+    }
+
     #[tokio::test]
-    #[should_panic(expected = "the link read `GET /v1/vetoes`")] // Known issue U34.
     async fn a_link_cant_read_what_one_operator_asks_another() {
         let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, exchange) =
             (format!("http://{}", link.local_addr().unwrap()), Exchange::default());
-        let _readers = exchange.read([(OperatorId(1), &url)].into_iter()).unwrap();
+        let peer = (url, Expected::Holder(Some(keypair(2).x_only_public_key().0)));
+        let _readers = exchange.read(keypair(1), &[(OperatorId(1), peer)].into()).unwrap();
         exchange.publish(&[], true);
         let mut start = [0; 14];
         link.accept().await.unwrap().0.read_exact(&mut start).await.unwrap();

@@ -10,7 +10,7 @@ use axum::{Router, extract::Path, http::StatusCode, routing::get};
 use bitcoin::secp256k1::Message;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use quay_state::{Digest, QuayHeight, bridge::Member, keys};
+use quay_state::{Digest, QuayHeight, keys};
 use replica::Head;
 use signing::{SECP, Signature};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
@@ -141,13 +141,8 @@ impl Vouching {
         (from, landmark): Landmark,
         heads: Heads,
     ) -> Option<bool> {
-        let (url, path) = (self.url_of(peer)?, format!("{PATH}/{from}"));
-        self.is_true(&self.peers.fetch(url, &path, PATIENCE).await?, (peer, landmark), heads).await
-    }
-
-    /// Where another operator than this one is.
-    pub(super) fn url_of<'a>(&self, peer: &'a Attester) -> Option<&'a str> {
-        peer.url.as_deref().filter(|_| Member::Operator(peer.id) != self.peers.me.member)
+        let answer = self.peers.fetch(peer, &format!("{PATH}/{from}"), PATIENCE).await?;
+        self.is_true(&answer, (peer, landmark), heads).await
     }
 
     /// Whether `answer` is `peer`'s word that one of `heads` follows from `landmark`. Blocks come in
