@@ -28,7 +28,7 @@ A graph that comes too late is rejected, with no outcome in a block. A sequencer
 
 ## What remains
 
-Each member has one duty in every block whatever it costs. So while an Unsweep is due, cheats' copies with bad signatures can still take three quarters of a block's requests' bytes, until the honest one lands beside them.
+Each member has one duty in every block whatever it costs, which [padded copies of an Unsweep](U15-one-peers-flood.md) made use of.
 A cheating leader can fill its own blocks with anything that is admitted.
 
 A fee would stop the duties of an operator that has no coins on Quay. A quota for each Keelchain block would have to allow what a lone honest operator needs at the peak, for each of 39 cheats. Neither was tried.

@@ -1,16 +1,24 @@
 # U23: A stalling leader shrinks the budget
 
-Status: open
-Tests: `a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare` (expected to fail)
+Status: fixed
+Tests: `a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare`, `a_load_that_was_carried_is_stopped_too_if_the_stall_lasts_or_the_load_grows`
 
-A leader that stalls can have Quay refuse up to a sixth of withdrawals.
+## How it showed
 
-A review of the project's own documents and journal found it admitted there.
+A review of the project's own documents and journal found it admitted there. In the first test a leader stalls for 5 s in each 20, at 15% of Quay's capacity, and 1,772 withdrawals were refused.
 
 ## Cause
 
-A queue that grows through views with no block counts as an overload. The first budget is 70% of what blocks held lately, which is then nothing.
+A queue that grew through views with no block counted as an overload, unless the load was under a fixed, light one. The first budget is 70% of what blocks held lately, which is then nothing.
 
-## What to try
+## Fix
 
-No fix has been built. Leaving such views out is not enough by itself: a starved Quay loses views too, and only the budget ends that. The two could be told apart by whether the views were all one leader's.
+The governor remembers the pace that Quay last carried promptly. For 10 s, a backlog that is within 1.5 times what that pace would leave says nothing. Three cheats in a row can stall for 7.2 s (derived).
+The first late block ends the excuse, so blocks that come and are slow are judged as before.
+
+We had meant to ask whether the lost views were all one leader's. But three cheats can lead in a row, and the pool would have to know who led.
+
+## Cost
+
+If machines that were keeping up are starved so suddenly that no block comes, refusals begin after 11 s and not 3. A flood on top of the stall is stopped as soon as before.
+It was run only on the pool's model: no leader on real processes was made to stall.

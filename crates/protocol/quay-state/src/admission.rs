@@ -211,8 +211,8 @@ impl State {
             Action::Bridge(BridgeAction::StoreGraph { lot, .. }) => {
                 self.plan_awaiting(self.sequencer_of(request.account)?, *lot)?;
             }
-            Action::Bridge(BridgeAction::StoreUnsweep { unsweep, .. }) => {
-                self.unsigned_unsweep(*unsweep)?;
+            Action::Bridge(BridgeAction::StoreUnsweep { unsweep, signatures }) => {
+                self.unsweep_awaiting(*unsweep, signatures)?;
             }
             _ => {}
         }

@@ -29,6 +29,11 @@ const LIGHT_LOAD: u64 = WorkBudget::MIN.0 as u64;
 const BUILD_UP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(20));
 /// If no view has ended for this long, Quay has had no quorum. The wait until then shows no overload.
 const HALT: Duration = Duration::from_secs(3);
+/// For this long with no block, a queue that grows at the pace which Quay was carrying shows only that
+/// leaders stall. Three cheats in a row can't stall for longer, and a Quay that is starved can.
+const STALL_MAX: Duration = Duration::from_secs(10);
+/// That pace may be exceeded by this much, since loads vary.
+const STALL_PACE_PERCENT: u64 = 150;
 /// The budget is reviewed this often.
 const PERIOD: Duration = Duration::from_secs(1);
 /// The first budget is this much of the work that blocks have lately held, over [`PACE_SPAN`] at most.
@@ -73,6 +78,10 @@ pub(super) struct Governor {
     blocks: VecDeque<(SystemTime, Work)>,
     /// When the last [`STARVED_BLOCKS`] came.
     block_times: VecDeque<SystemTime>,
+    /// Whether the last sample's wait was under the aim.
+    is_prompt: bool,
+    /// If the last block was prompt, the users' work in [`Self::blocks`]. Otherwise zero.
+    carried_us: u64,
     round_trip: Option<Duration>,
     last_sample: Option<SystemTime>,
     /// When the last [`HALT`] ended.
@@ -92,6 +101,9 @@ impl Governor {
         self.block_times.drain(..self.block_times.len().saturating_sub(STARVED_BLOCKS));
         self.blocks.push_back((now, work));
         self.blocks.retain(|(at, _)| is_within(Some(*at), PACE_SPAN, now));
+        let users = |work: &Work| work.iter().sum::<u64>() - work[Share::Duties as usize];
+        let carried = self.blocks.iter().filter(|_| self.is_prompt);
+        self.carried_us = carried.map(|(_, work)| users(work)).sum();
     }
 
     /// Notes that `budget` turned a request away. If it was the other sequencers', it is now this one's.
@@ -128,8 +140,9 @@ impl Governor {
         }
         let running = self.resumed.and_then(|it| sample.at.duration_since(it).ok());
         let wait = sample.oldest_wait.min(running.unwrap_or(Duration::MAX)).div_duration_f64(aim);
+        self.is_prompt = sample.oldest_wait < aim;
         let says_nothing = match self.budget {
-            None => sample.oldest_wait < aim,
+            None => self.is_prompt || self.is_only_a_stall(sample),
             // A request that was let in before the last cut can't show whether that was enough.
             Some(_) => is_within(self.last_cut, sample.oldest_wait, sample.at),
         };
@@ -151,6 +164,14 @@ impl Governor {
                 None => {}
             }
         }
+    }
+
+    /// Whether the backlog is what the load that Quay last carried promptly would leave in a stall.
+    fn is_only_a_stall(&self, sample: Sample) -> bool {
+        let spans = sample.oldest_wait.div_duration_f64(PACE_SPAN);
+        sample.oldest_wait < STALL_MAX
+            && sample.backlog_us
+                < (self.carried_us as f64 * spans) as u64 * STALL_PACE_PERCENT / 100
     }
 
     /// Whether a period in which no wait was under the aim shows more load than Quay can carry.

@@ -416,7 +416,6 @@ fn a_flood_that_is_spread_over_the_doors_counts_as_a_whole() {
 
 /// Blocks could carry 4,000 a second, and 600 come. A leader makes no block for 5 s in each 20.
 #[test]
-#[should_panic(expected = "withdrawals were turned away")] // Known issue U23.
 fn a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare() {
     let mut door = Door::for_everyone(1_000);
     for view in 0..240 {
@@ -425,4 +424,17 @@ fn a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare() 
     }
     let count: usize = door.turned_away.values().sum();
     assert!(count == 0, "{count} withdrawals were turned away");
+}
+
+#[test]
+fn a_load_that_was_carried_is_stopped_too_if_the_stall_lasts_or_the_load_grows() {
+    for (offered, views) in [(150, 108), (1_200, 12)] {
+        let mut door = Door::for_everyone(1_000);
+        door.play(40, &[(Withdrawals, 150)]);
+        for _ in 0..200 {
+            door.offer(Withdrawals, offered);
+            door.skip();
+        }
+        assert!(door.waiting() <= offered * views, "{} of {offered} a view", door.waiting());
+    }
 }

@@ -81,10 +81,20 @@ impl State {
         })
     }
 
-    /// The row of an Unsweep that lacks its signatures.
-    pub(crate) fn unsigned_unsweep(&self, id: UnsweepId) -> Result<&Overdue, BridgeRefusal> {
+    /// The row of an Unsweep that lacks its signatures, if `given` has just as many as it takes.
+    pub(crate) fn unsweep_awaiting(
+        &self,
+        id: UnsweepId,
+        given: &UnsweepSignatures,
+    ) -> Result<&Overdue, BridgeRefusal> {
         let row = self.unsweeps.get(&id).ok_or(BridgeRefusal::Unknown)?;
-        if row.signatures.is_some() { Err(BridgeRefusal::AlreadyDone) } else { Ok(row) }
+        if row.signatures.is_some() {
+            return Err(BridgeRefusal::AlreadyDone);
+        }
+        let quorum = self.context(row.signers.roster)?.sealer().quorum();
+        let fits = [given.signatures.len(), given.seals.len()] == [row.unsweep.lot_count(); 2]
+            && given.seals.iter().all(|seal| seal.0.len() == quorum);
+        fits.then_some(row).ok_or(BridgeRefusal::BadSeal)
     }
 
     /// The Unsweep by `operator`'s path, unsigned.
@@ -194,13 +204,12 @@ impl Step<'_> {
         id: UnsweepId,
         given: &UnsweepSignatures,
     ) -> Result<(), BridgeRefusal> {
-        let row = self.unsigned_unsweep(id)?;
+        let row = self.unsweep_awaiting(id, given)?;
         let draft = self.unsweep_draft(row, operator)?;
         let key = self.key_of(Member::Operator(operator)).ok_or(BridgeRefusal::NotYours)?;
         let (sealer, sighashes) =
             (self.context(row.signers.roster)?.sealer(), draft.seal_sighashes());
-        let is_valid = [given.signatures.len(), given.seals.len()] == [sighashes.len(); 2]
-            && signing::verify(&key, &draft.messages(&key), &given.signatures).is_ok()
+        let is_valid = signing::verify(&key, &draft.messages(&key), &given.signatures).is_ok()
             && (sighashes.iter().zip(&given.seals))
                 .all(|(sighash, seal)| sealer.verify_input(*sighash, seal).is_ok());
         if !is_valid {
