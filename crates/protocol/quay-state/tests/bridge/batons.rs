@@ -1,8 +1,11 @@
 //! Draining batons with Voids, while no operator pays.
 
 use bitcoin::Amount;
+use quay_state::Forge;
 use quay_state::bridge::{BridgeAction, LaneId, ReclaimForm, WithdrawalId, WithdrawalStatus};
-use testkit::world::{By, World, coins};
+use testkit::Cast;
+use testkit::world::{By, Size, World, coins};
+use tx_graph::RosterId;
 
 /// Withdraws and reclaims, with a miner that holds each Void back until its fee is at its height.
 fn reclaim_dearly(world: &mut World) -> WithdrawalId {
@@ -51,4 +54,30 @@ fn an_operator_that_returns_refills_a_baton_and_pays_in_the_next_block() {
     assert!(matches!(world.status(id), WithdrawalStatus::Paid(_)));
     assert_eq!(baton_value(&world, lane), world.state.settings().baton_value);
     assert_eq!(world.state.receipts.len(), 1);
+}
+
+/// With no operator to pay them, some blocks after a sequencer is replaced.
+fn assert_every_baton_leaves_the_earlier_seal(mut world: World) {
+    assert!(world.state.batches.iter().any(|(_, it)| it.mined.is_none() && !it.is_reclaimed));
+    world.replace(0).unwrap();
+    world.mine_with_sequencers(48);
+    let batches = world.state.batches.iter().map(|(_, it)| it.baton_roster);
+    let mut rosters = batches.chain(world.state.lanes.iter().map(|(_, it)| it.roster));
+    assert!(rosters.all(|it| it == RosterId(1)), "the old seal is in use");
+}
+
+#[test]
+fn a_refill_that_nobody_pays_keeps_no_earlier_seal_in_use() {
+    assert_every_baton_leaves_the_earlier_seal(drained());
+}
+
+#[test]
+fn nor_do_openings_of_lanes_however_many() {
+    for lanes in [3, 80] {
+        let size = Size { lots: vec![coins(100)], lanes, stake_outputs: 16 };
+        let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+        world.state.fixed_lanes.remove(&());
+        world.mine(1);
+        assert_every_baton_leaves_the_earlier_seal(world);
+    }
 }

@@ -1,6 +1,7 @@
 //! Replacing a Sweep whose small deposits a rise in fees has made not worth sweeping.
 
 use bitcoin::{Amount, Transaction};
+use keelchain::Reorg;
 use quay_state::bridge::{BridgeAction, DepositStatus};
 use testkit::world::{By, RATE, World, coins};
 use tx_graph::Coin;
@@ -58,4 +59,22 @@ fn smaller_deposits_outbid_it_only_once_they_have_waited_for_fees_to_fall() {
     assert!(fee_of(&world, deposit) < deposit.value / 50);
     world.send(&shared);
     world.sweep(deposit);
+}
+
+/// Quay can't tell whether the lost payment waits in the mempool, with that Sweep as its child.
+#[test]
+fn a_sweep_that_lost_a_deposit_in_a_reorg_is_outbid_only_once_it_has_kept_a_plain_one_out() {
+    let (mut world, [large, middling], _) = stuck([coins(100), coins(1) / 100]);
+    let outbidding = fee_of(&world, large);
+    world.reorg(Reorg { depth: 1, drop: vec![middling.outpoint.txid], ..Reorg::default() });
+    world.mine(1);
+    assert!(world.row(large).mined.is_some() && world.row(middling).mined.is_none());
+    let (plan, fee) = (world.plan_of(large), fee_of(&world, large));
+    assert!(fee < outbidding / 4, "it pays {fee}, for a Sweep that can't be mined");
+
+    world.sign_plan(plan);
+    let coordinator = world.holder(world.state.plans.get(&plan).unwrap().coordinator);
+    world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+    world.mine(2);
+    assert!(fee_of(&world, large) >= outbidding);
 }

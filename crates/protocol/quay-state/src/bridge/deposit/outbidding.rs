@@ -59,17 +59,23 @@ impl State {
     }
 
     /// The highest fee of any Sweep of these deposits that may be in the mempool, and pays too
-    /// little to be mined.
+    /// little to be mined. One that a reorg has left without a deposit is likely to be gone, so it
+    /// counts only once a Sweep that paid enough has been kept out.
     fn stuck_fee(&self, deposits: &[SweptDeposit]) -> Option<Amount> {
         let rows = deposits.iter().filter_map(|it| self.deposits.get(&it.coin.outpoint));
         let earlier = BTreeSet::from_iter(rows.flat_map(|it| &it.plans));
-        let is_stuck = |plan: &SweepPlan| {
-            plan.fee_rate < self.keelchain().fee_rate
-                && plan.sweep.deposits.len() > deposits.len()
-                && plan.sweep.deposits.iter().all(|it| self.spender(&it.coin.outpoint).is_none())
+        let earlier = Vec::from_iter(earlier.into_iter().filter_map(|id| self.plans.get(id)));
+        let pays_enough = |plan: &SweepPlan| plan.fee_rate >= self.keelchain().fee_rate;
+        let is_kept_out = earlier.last().is_some_and(|plan| pays_enough(plan));
+        let may_be_spent = |SweptDeposit { coin, .. }: &SweptDeposit| {
+            let is_mined = self.deposits.get(&coin.outpoint).is_some_and(|it| it.mined.is_some());
+            (is_mined || is_kept_out) && self.spender(&coin.outpoint).is_none()
         };
-        let stuck =
-            earlier.into_iter().filter_map(|id| self.plans.get(id)).filter(|it| is_stuck(it));
+        let stuck = earlier.iter().filter(|plan| {
+            !pays_enough(plan)
+                && plan.sweep.deposits.len() > deposits.len()
+                && plan.sweep.deposits.iter().all(may_be_spent)
+        });
         stuck.map(|plan| plan.fee_each * plan.sweep.deposits.len() as u64).max()
     }
 }
