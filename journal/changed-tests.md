@@ -801,3 +801,12 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The simulated disks' witness | It says `lack: None` for `is_enough: true`. | As strict |
 | `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Stricter |
 | `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | As strict. But its fork now takes honest owners' consent, which six cheats can't give |
+
+## Deposits and cheats
+
+| test | change | review |
+| --- | --- | --- |
+| `anyone_can_give_quay_seeds_and_a_lot_escapes_by_one` | The payment that must not count is a unit under the least price, since one over it now counts (U28). | |
+| The tests of junk Unsweeps | Their junk must be admitted to a block, and no longer to a pool, which now refuses it (U15). It is still put in the pool, so the load is the same. | |
+| `trust::attestations`, and the test of inherited landmarks | Their stand-ins answer on the members' channel, with the operator's key (U34). The answer that never ends is an HTTP/2 body. | |
+| R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | |

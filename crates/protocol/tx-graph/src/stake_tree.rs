@@ -38,6 +38,20 @@ impl StakeTree {
         trees.into_iter().filter_map(|it| Some((it, it.root_value(context).ok()?))).collect()
     }
 
+    /// The largest tree like this one, of at least the first of [`StakeTree::COUNTS`] and under `limit`
+    /// stake outputs, that `root` pays for. With it comes what `root` holds beyond that.
+    pub fn bought_by(self, context: &Context, root: Coin, limit: u32) -> Option<(Self, Amount)> {
+        let of = |count| Self { root: root.outpoint, count, ..self };
+        let surplus = |count| root.value.checked_sub(of(count).root_value(context).ok()?);
+        let (mut paid, mut unpaid) = (Self::COUNTS[0], limit);
+        (surplus(paid).is_some() && surplus(unpaid).is_none()).then_some(())?;
+        while unpaid - paid > 1 {
+            let between = paid.midpoint(unpaid);
+            *(if surplus(between).is_some() { &mut paid } else { &mut unpaid }) = between;
+        }
+        Some((of(paid), surplus(paid)?))
+    }
+
     /// The root, and the nodes on the way from it to the last stake output. Every other node is
     /// full, so only these could be mistaken, by their value, for the root of a new tree.
     pub fn spine(&self, context: &Context) -> Result<Vec<OutPoint>, Error> {
@@ -71,17 +85,33 @@ impl StakeTree {
 
     /// The outpoint of stake output `index`. Costs a few hashes a level.
     pub fn stake_output(&self, context: &Context, index: u32) -> Result<OutPoint, Error> {
-        Ok(self.descend(context, index)?.1)
+        Ok(self.descend(context, index, Amount::ZERO)?.1)
     }
 
     /// The branches from the root down to stake output `index`, parents first. Neighbouring stake
     /// outputs share all or most of them. The owner signs them: an operator with its key, Quay with
     /// the seal.
     pub fn branches(&self, context: &Context, index: u32) -> Result<Vec<Draft>, Error> {
-        Ok(self.descend(context, index)?.0)
+        self.overpaid_branches(context, index, Amount::ZERO)
     }
 
-    fn descend(&self, context: &Context, index: u32) -> Result<(Vec<Draft>, OutPoint), Error> {
+    /// The same, if the root holds `surplus` beyond [`StakeTree::root_value`]. That adds to the first
+    /// branch's fee, so it changes what the owner signs, and no txid.
+    pub fn overpaid_branches(
+        &self,
+        context: &Context,
+        index: u32,
+        surplus: Amount,
+    ) -> Result<Vec<Draft>, Error> {
+        Ok(self.descend(context, index, surplus)?.0)
+    }
+
+    fn descend(
+        &self,
+        context: &Context,
+        index: u32,
+        surplus: Amount,
+    ) -> Result<(Vec<Draft>, OutPoint), Error> {
         if index >= self.count {
             return Err(Error::NoSuchStakeOutput { index, count: self.count });
         }
@@ -89,7 +119,7 @@ impl StakeTree {
         let (mut index, mut stake_outputs) = (u64::from(index), u64::from(self.count));
         let mut node = Coin {
             outpoint: self.root,
-            value: self.node_value(stake_outputs, self.height(), cost)?,
+            value: fee::sum([self.node_value(stake_outputs, self.height(), cost)?, surplus])?,
         };
         let mut branches = Vec::new();
         for height in (0..self.height()).rev() {

@@ -9,7 +9,7 @@ use quay_state::State;
 use quay_state::bridge::{Lot, LotId, Payer};
 use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
-use tx_graph::{Claimant, Coin, Draft, EscapeKind, InputSeal};
+use tx_graph::{Coin, Draft, EscapeKind, InputSeal};
 
 use super::chain::Chain;
 use super::old_bridge::{Guard, OldBridge};
@@ -159,9 +159,8 @@ fn escapes(
 ) -> anyhow::Result<Vec<Draft>> {
     let (context, covenant) = (state.context(lot.signers.roster)?, state.covenant(&lot.signers)?);
     let signed = state.graphs.get(&LotId(lot.output.number)).context("no state has its graph")?;
-    let (tree, index) = state.stake_output_of(lot, Claimant::Quay).context("it has no Escape")?;
+    let branches = state.escape_branches(lot).context("it has no Escape")?;
     let mut stake_context = state.context(lot.stake_roster)?;
-    let branches = tree.branches(stake_context, index)?;
     let mut drafts =
         branches.iter().map(|it| stake_context.by_recovery(it)).collect::<Result<Vec<_>, _>>()?;
     for (graph, signatures) in state.escape_graphs(lot)?.iter().zip(&signed.escapes) {

@@ -62,7 +62,7 @@ fn anyone_can_give_quay_seeds_and_a_lot_escapes_by_one() {
     let mut world = World::sized(testkit::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
     world.open().unwrap();
     let root = quay_root(&world, 12);
-    world.fund(root.script_pubkey.clone(), root.value + Amount::ONE_SAT);
+    world.fund(root.script_pubkey.clone(), root.value - Amount::ONE_SAT);
     world.fund(root.script_pubkey, root.value);
     world.mine(4);
     assert_eq!(quay_stake_outputs_left(&world,), 0, "the root is only 5 deep");
@@ -163,8 +163,54 @@ fn every_donation_counts_however_many_share_a_block() {
 }
 
 #[test]
-#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
 fn a_donation_that_is_a_unit_over_its_price_counts() {
     let gained = gained_from_donations(1, Amount::ONE_SAT);
+    assert!(gained == 12, "it gave {gained} stake outputs");
+}
+
+fn price_of(world: &World, count: u32) -> Amount {
+    let tree = StakeTree { count, ..world.state.donated_trees()[0].0 };
+    tree.root_value(world.state.donation_context()).unwrap()
+}
+
+/// A tree of 16 has the value of a larger tree's inner node.
+#[test]
+fn a_donation_of_any_value_gives_all_that_it_pays_for() {
+    let world = World::new();
+    for count in [13, 16, 17, 100] {
+        let over = price_of(&world, count) - price_of(&world, 12);
+        let gained = [over - Amount::ONE_SAT, over].map(|it| gained_from_donations(1, it) as u32);
+        assert_eq!(gained, [count - 1, count]);
+    }
+}
+
+#[test]
+fn a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations() {
+    let size = Size { lots: vec![coins(50); 3], lanes: 3, stake_outputs: 3 };
+    let mut world = World::sized(testkit::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
+    world.fund(script, price_of(&world, 100) + Amount::from_sat(777));
+    world.mine(6);
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(400)]);
+    world.sweep(deposit);
+    world.mine(6);
+    let trees = world.state.stake_trees.len();
+    escape(&mut world, coins(5));
+    assert_eq!(quay_stake_outputs_left(&world), 99);
+    assert!(world.state.escape_outputs.iter().any(|(_, it)| it.value > coins(390)));
+    assert_eq!(world.state.stake_trees.len(), trees);
+}
+
+#[test]
+#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
+fn a_donation_that_is_buried_after_a_sequencers_replacement_counts() {
+    let mut world = World::new();
+    let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
+    world.fund(script, price_of(&world, 12));
+    world.replace(0).unwrap();
+    let had = quay_stake_outputs_left(&world);
+    world.mine(6);
+    let gained = quay_stake_outputs_left(&world) - had;
     assert!(gained == 12, "it gave {gained} stake outputs");
 }

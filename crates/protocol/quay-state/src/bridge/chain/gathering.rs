@@ -247,12 +247,22 @@ impl Survey<'_> {
 
     fn stake_donations(&self) -> Vec<Coin> {
         let newly_buried = self.state.first_with_unread_donations().0..=self.buried.0;
-        let mut roots = Vec::new();
+        let (mut roots, list) =
+            (Vec::new(), std::cell::LazyCell::new(|| self.state.listed_donations()));
         for size in self.state.donation_sizes().filter(|_| !newly_buried.is_empty()) {
             let Some(key) = self.state.donation_key_for(size) else { continue };
-            let paid = newly_buried.clone().flat_map(|it| self.view.payments(KeelHeight(it), key));
-            let priced = std::cell::LazyCell::new(|| self.state.donated_trees_of(size));
-            roots.extend(paid.filter(|coin| self.state.donation_among(&priced, *coin).is_some()));
+            let blocks = newly_buried.clone().filter_map(|it| self.view.block(KeelHeight(it)));
+            for block in blocks {
+                // A Branch pays the same script, by a script path, and never a listed price.
+                let may_be_a_root = |output: &&Output| {
+                    !block.is_by_script(output) || list.iter().any(|it| it.1 == output.value)
+                };
+                let paid = paying(&block.outputs, key).filter(may_be_a_root);
+                roots.extend(paid.map(|it| block.coin(it)).filter(|coin| {
+                    let donation = self.state.donation_among(&list, *coin);
+                    donation.is_some_and(|(tree, _)| tree.stake_size == size)
+                }));
+            }
         }
         roots.truncate(STAKE_DONATIONS_MAX);
         roots

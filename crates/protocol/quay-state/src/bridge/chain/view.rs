@@ -218,7 +218,12 @@ impl Summary {
         paying(&self.outputs, key).map(|output| self.coin(output))
     }
 
-    fn coin(&self, output: &Output) -> Coin {
+    /// Whether the transaction that makes `output` takes a script path.
+    pub(super) fn is_by_script(&self, output: &Output) -> bool {
+        self.by_script[output.transaction as usize]
+    }
+
+    pub(super) fn coin(&self, output: &Output) -> Coin {
         let outpoint = OutPoint::new(self.txid(output.transaction), output.vout);
         Coin { outpoint, value: output.value }
     }

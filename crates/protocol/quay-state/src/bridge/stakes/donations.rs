@@ -1,8 +1,9 @@
-//! Quay's own stake trees, which anyone can donate by paying the right amount to its stake script.
+//! Quay's own stake trees, which anyone can donate by paying its stake script.
 
 use bitcoin::Amount;
 use tx_graph::{Claimant, Coin, Context, EscapeKind, StakeTree};
 
+use super::stake_outputs::STAKE_OUTPUTS_PER_TREE_MAX;
 use crate::{OutputKey, State, bridge::TreeId};
 
 impl State {
@@ -12,8 +13,8 @@ impl State {
         self.context(self.resealed_roster()).unwrap_or_else(|_| self.latest_context())
     }
 
-    /// The stake trees that anyone may donate to Quay, each with the amount to pay to Quay's stake
-    /// script for it.
+    /// The stake trees that operators donate to Quay, each with the amount to pay to Quay's stake
+    /// script for it. These are the *listed* prices, which no Branch's output can be mistaken for.
     pub fn donated_trees(&self) -> Vec<(StakeTree, Amount)> {
         self.donated_trees_of(self.params().quay_stake_size())
     }
@@ -44,30 +45,49 @@ impl State {
         earlier.into_iter().chain([self.params().quay_stake_size()])
     }
 
-    /// The new tree whose root is this payment to Quay's stake script, if it is one.
+    /// The new tree whose root is this payment to Quay's stake script, if it has a listed price.
     pub fn stake_donation_at(&self, root: Coin) -> Option<StakeTree> {
-        self.donation_among(&self.donated_trees(), root)
+        let tree = listed(&self.donated_trees(), root)?;
+        (!self.is_in_a_tree(Claimant::Quay, root.outpoint)).then_some(tree)
     }
 
-    /// The same, for a payment to the script of these `priced` trees.
+    /// The listed trees of all of [`Self::donation_sizes`].
+    pub(crate) fn listed_donations(&self) -> Vec<(StakeTree, Amount)> {
+        self.donation_sizes().flat_map(|it| self.donated_trees_of(it)).collect()
+    }
+
+    /// The new tree that `root` pays for, and what is left over: the one that has its price in the
+    /// `list`, or else the largest of the present size.
     pub(crate) fn donation_among(
         &self,
-        priced: &[(StakeTree, Amount)],
+        list: &[(StakeTree, Amount)],
         root: Coin,
-    ) -> Option<StakeTree> {
-        let &(tree, _) = priced.iter().find(|(_, value)| *value == root.value)?;
-        let is_new = !self.is_in_a_tree(Claimant::Quay, root.outpoint);
-        is_new.then_some(StakeTree { root: root.outpoint, ..tree })
+    ) -> Option<(StakeTree, Amount)> {
+        let (present, _) = list.last()?;
+        let is_enough = list.iter().any(|(_, price)| *price <= root.value);
+        (is_enough && !self.is_in_a_tree(Claimant::Quay, root.outpoint)).then_some(())?;
+        let largest =
+            || present.bought_by(self.donation_context(), root, STAKE_OUTPUTS_PER_TREE_MAX);
+        listed(list, root).map(|tree| (tree, Amount::ZERO)).or_else(largest)
     }
 
     /// Registers a donated stake tree for Quay. Its root must be buried: unlike an operator's tree,
     /// a fake one would cost its maker nothing.
     pub(crate) fn accept_stake_donation(&mut self, root: Coin) {
-        let priced = Vec::from_iter(self.donation_sizes().flat_map(|it| self.donated_trees_of(it)));
-        let Some(tree) = self.donation_among(&priced, root) else { return };
+        let Some((tree, surplus)) = self.donation_among(&self.listed_donations(), root) else {
+            return;
+        };
+        if surplus > Amount::ZERO {
+            self.donation_surpluses.insert(root.outpoint, surplus);
+        }
         if self.add_tree(tree).is_ok() && self.is_outdated(&tree) {
             let next = TreeId(self.next_numbers().trees);
             self.stake_terms.update(&(), |terms| terms.first_tree = next);
         }
     }
+}
+
+fn listed(list: &[(StakeTree, Amount)], root: Coin) -> Option<StakeTree> {
+    let &(tree, _) = list.iter().find(|(_, value)| *value == root.value)?;
+    Some(StakeTree { root: root.outpoint, ..tree })
 }
