@@ -416,3 +416,25 @@ fn joins_at_high_fees_leave_the_baton_enough_to_go_on_once_fees_fall() {
     world.mine_with_sequencers(60);
     assert!(is_paid(&world, id), "it is still {:?}", world.status(id));
 }
+
+/// Miners are paid to leave out each of its bids for good, up to the one that costs all that it may.
+#[test]
+fn a_join_whose_highest_bid_is_left_out_is_mined_once_fees_fall() {
+    let size = Size { lots: vec![coins(4); 40], lanes: 3, stake_outputs: 48 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let id = leave(&mut world, &[coins(90)])[0];
+    set_fee_rate(&mut world, 300);
+    while world.state.escape_outputs.is_empty() {
+        world.mine_with_sequencers(1);
+    }
+    for _ in 0..6 {
+        for approval in world.state.own_approvals() {
+            let Approval::Attempt { txid, .. } = approval else { continue };
+            world.keelchain.prioritise(txid, -bitcoin::SignedAmount::ONE_BTC).unwrap();
+        }
+        world.mine_with_sequencers(1);
+    }
+    set_fee_rate(&mut world, 10);
+    world.mine_with_sequencers(60);
+    assert!(is_paid(&world, id), "it is still {:?}", world.status(id));
+}

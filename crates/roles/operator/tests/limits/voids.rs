@@ -198,3 +198,24 @@ fn a_reclaim_ends_though_a_cheat_offers_and_bribes_against_every_void() {
     }
     assert!(has_ended(&world, id), "60 blocks after the reclaim it is {:?}", world.status(id));
 }
+
+/// The bribes end, but those that were paid stand, and no Void may cost more than the last.
+#[test]
+fn a_void_whose_highest_bid_is_left_out_is_mined_once_fees_fall() {
+    let mut world = production_world(vec![coins(100)]);
+    let (coin, id) = (world.operator_coin(CHEAT), world.withdraw(coins(1)));
+    world.mine(18);
+    world.payout(CHEAT, world.batch_of(id), coin).unwrap();
+    report_fees(&mut world, 300);
+    reclaim(&mut world, id);
+    for _ in 0..12 {
+        for approval in world.state.own_approvals() {
+            let Approval::Attempt { txid, .. } = approval else { continue };
+            world.keelchain.prioritise(txid, -SignedAmount::ONE_BTC).unwrap();
+        }
+        world.mine_with_sequencers(1);
+    }
+    report_fees(&mut world, 10);
+    world.mine_with_sequencers(12);
+    assert!(has_ended(&world, id), "it is still {:?}", world.status(id));
+}

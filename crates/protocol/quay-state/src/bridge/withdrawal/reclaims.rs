@@ -69,7 +69,7 @@ impl State {
     }
 
     /// The lane's oldest unmined batch, and the transaction with which Quay itself would settle it.
-    fn own_attempt(&self, lane: &Lane) -> Option<(BatchId, Payer)> {
+    pub(crate) fn own_attempt(&self, lane: &Lane) -> Option<(BatchId, Payer)> {
         let unmined = self.unmined_batches(lane);
         let (id, batch) = *unmined.first()?;
         let baton = self.baton_for(id)?;
@@ -140,8 +140,8 @@ impl State {
         Some(attempt(fee_rate.min(most).max(FeeRate::BROADCAST_MIN)))
     }
 
-    /// A rate a little above that of the batch's highest-paying Void. Only that Void is sent, so
-    /// when fees fall, one that a miner was paid to hold back would otherwise never be replaced.
+    /// A rate a little above that of the batch's highest-paying Void. When fees fall, that is
+    /// still what it takes to replace one that a small bribe holds back in the mempool.
     fn outbidding_rate(&self, id: BatchId) -> Option<FeeRate> {
         let rates = self.attempts_at(id).filter_map(|(_, attempt)| match &attempt.payer {
             Payer::Nobody(void) => Some(void.fee_rate),
