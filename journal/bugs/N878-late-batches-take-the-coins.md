@@ -14,7 +14,7 @@ Tests: `and_one_that_leaves_too_little_for_a_full_batchs_fee`, `and_one_that_nee
 - **The fee reserve.** An operator keeps 0.4 coin for fees, which the audit counts as coins that it has. It fronts them for a late batch, or for its smallest withdrawal that is in time.
   It still keeps 0.05 for a Release, as the expected failure shows, and the Payout's highest bid. That was always 0.04, and now goes by how many withdrawals there are, from under 0.01: the first test failed before that. With the veto on or Takes unsealed it keeps both reserves whole, since a lot may hang on a bump.
 - **Coins stand idle after a reorg.** Three blocks in eight stand in this scenario, and an operator that holds 10 or 30 coins may pay next to nothing in the first one or two.
-  By reading, its one coin is locked to the small Payouts that the reorg undid, and it redoes those one a block. That has no test.
+  One coin redid the Payouts that a reorg undid at one a block, and never caught up. It is now cut evenly once two batches have waited for it: `one_coin_pays_a_small_withdrawal_in_each_block_through_repeated_reorgs` was seen to fail first.
 
 ## What to try
 

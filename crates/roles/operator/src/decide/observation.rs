@@ -61,6 +61,11 @@ impl Observation<'_> {
         self.view.tip().map(|tip| tip.height).unwrap_or_default()
     }
 
+    /// That height, or Quay's if the operator's own node lags. A withdrawal's 2 hours go by this.
+    pub(super) fn newest_tip(&self) -> KeelHeight {
+        self.tip().max(self.state.tip())
+    }
+
     /// Whether the view is within ordinary lag of Quay's picture of Keelchain. An older one would
     /// show too many coins that are already spent.
     pub(super) fn is_current(&self) -> bool {

@@ -22,6 +22,9 @@ use super::{
 const EVEN_PIECES_MAX: u64 = FUNDING_COINS_MAX as u64 - 1;
 /// A batch this old has missed a block in which any operator could have paid it.
 const NEGLECTED_BLOCKS: u32 = 2;
+/// With this many, an operator whose coin pays a batch a block would never catch up, and each reorg
+/// would put it further behind.
+const NEGLECTED_MIN: usize = 2;
 /// The fewest pieces worth a split, which keeps its coin out of Payouts for a block. A coin that
 /// fits fewer batches is used up within as many blocks anyway.
 const PIECES_MIN: usize = 4;
@@ -61,21 +64,19 @@ pub(super) fn cut(
     turn: &DecisionTurn,
     open: &[OpenBatch],
 ) -> Result<Option<Payment>, tx_graph::Error> {
-    let tip = turn.observation.tip().max(turn.observation.state.tip());
+    let tip = turn.observation.newest_tip();
     let mut neglected = Vec::from_iter(open.iter().filter(|it| {
         tip.since(it.batch.made) >= NEGLECTED_BLOCKS
             && !unseen::is_spent(turn.observation, &it.baton.outpoint)
             && turn.observation.may_pay(turn.keys.id, it.batch)
     }));
-    // A node that lags shows a Payout's change that much later.
-    let is_lagging = turn.observation.state.tip() > turn.observation.tip();
-    if neglected.len() < if is_lagging { 2 } else { PIECES_MIN } {
+    if neglected.len() < NEGLECTED_MIN {
         return Ok(None);
     }
     neglected.sort_by_key(|it| it.id);
     let Some(coin) = turn.funds.to_cut().max_by_key(|coin| coin.value) else { return Ok(None) };
     let lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
-    let spare = || evenly(turn, coin, &lacking).filter(|_| is_lagging);
+    let spare = || evenly(turn, coin, &lacking);
     let Some(values) = to_fit(turn, coin, lacking.clone()).or_else(spare) else { return Ok(None) };
     let own = turn.context().wallet(turn.keys.id)?;
     let outputs = values.into_iter().map(|value| own.holding(value)).collect();

@@ -59,6 +59,20 @@ fn and_one_just_under_the_ceiling() {
     assert!(wait.is_some_and(|blocks| blocks <= 12), "blocks to the payout: {wait:?}");
 }
 
+/// By its own node's tip the withdrawal has two blocks left, which would be worth its whole ceiling.
+#[test]
+fn an_operator_whose_node_lags_does_not_hurry_for_a_withdrawal_that_is_late_already() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    let id = crew.batch(coins(5));
+    crew.world.mine(11);
+    crew.lag_blocks = 2;
+    run_bribed(&mut crew, 200, 30);
+    let WithdrawalStatus::Paid(by) = crew.world.status(id) else { panic!("it is unpaid") };
+    let fee = crew.world.keelchain.chain().transaction(&by.txid).unwrap().transaction.fee;
+    assert!(fee < coins(1) / 10, "it paid {fee}");
+}
+
 fn fill_the_queue(crew: &mut Crew, most: usize) -> Vec<WithdrawalId> {
     let (script, amount) = (crew.world.user_script(), coins(130));
     let withdraw = BridgeAction::Withdraw { script, amount, fee_max: coins(10) };

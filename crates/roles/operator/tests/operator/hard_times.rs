@@ -178,3 +178,36 @@ fn one_coin_behind_a_node_that_lags_pays_within_six_blocks() {
         crew.assert_in_good_standing();
     }
 }
+
+#[test]
+fn one_coin_behind_a_node_that_lags_works_off_what_three_pauses_leave() {
+    let mut crew = with_wallet(coins(200));
+    crew.world.mine(2);
+    crew.lag_blocks = 2;
+    let mut ids = Vec::new();
+    for block in 0..26 {
+        ids.extend([(); 2].map(|()| crew.world.withdraw(coins(1) / 2)));
+        let is_paused = (2..6).contains(&(block % 8));
+        if is_paused { crew.world.mine(1) } else { crew.run(1) }
+    }
+    crew.run(40);
+    let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
+    assert!(waits.iter().all(|it| *it <= 12), "{waits:?}");
+}
+
+/// Each reorg undoes five Payouts that fund one another, and one coin redoes one a block.
+#[test]
+fn one_coin_pays_a_small_withdrawal_in_each_block_through_repeated_reorgs() {
+    let (mut crew, mut ids) = (with_wallet(coins(20)), Vec::new());
+    for block in 1..=45 {
+        ids.push(crew.world.withdraw(coins(1) / 8));
+        crew.run(1);
+        if block % 9 == 7 {
+            crew.world.reorg(keelchain::Reorg { depth: 5, ..Default::default() });
+        }
+    }
+    crew.run(20);
+    let waits = Vec::from_iter(ids.iter().map(|id| crew.wait_blocks(*id)));
+    assert!(waits.iter().all(|it| *it <= 12), "{waits:?}");
+    crew.assert_in_good_standing();
+}
