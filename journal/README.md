@@ -41,4 +41,4 @@ Each entry uses the words and figures of its own time. [The manual](../docs/READ
 | **Paying once** | [Payment keys](payment-keys.md) · [Keys in TypeScript](typescript-keys.md) · [Keys on Keelchain](keelchain-keys.md) · [A spent nonce stays spent](spilled-nonces.md) |
 | **Classes of bugs** | [A "no" is about one branch](answers-and-branches.md) · [An operator that has the coins pays](coins-for-a-deadline.md) · [The price of a connection](connection-prices.md) · [Exact books](exact-books.md) |
 | **Businesses** | [The wallet service](wallet-service.md) · [Accounts with a policy](policies.md) · [Watch-only addresses](watch-only.md) · [Cancelling a withdrawal](cancelling.md) · [Large wallets](wallet-timings.md) |
-| **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) · [At production's timing](production-timing.md) · [Members' own nodes in the simulation](simulated-nodes.md) · [What new seeds found](new-seeds.md) · [Invariants](invariants.md) · [Searching the order of blocks](search.md) · [One set of cheats, one world](test-lab.md) · [Were the changed tests as strict?](changed-tests.md) · [The test loop](test-loop.md) · [The rig: shipped settings, slow syncs and pauses](test-rig.md) · [The tests of each trust row](trust-tests.md) |
+| **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) · [At production's timing](production-timing.md) · [Members' own nodes in the simulation](simulated-nodes.md) · [Books in the simulation](books-in-the-simulation.md) · [What new seeds found](new-seeds.md) · [Invariants](invariants.md) · [Searching the order of blocks](search.md) · [One set of cheats, one world](test-lab.md) · [Were the changed tests as strict?](changed-tests.md) · [The test loop](test-loop.md) · [The rig: shipped settings, slow syncs and pauses](test-rig.md) · [The tests of each trust row](trust-tests.md) |

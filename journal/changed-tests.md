@@ -810,3 +810,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The tests of junk Unsweeps | Their junk must be admitted to a block, and no longer to a pool, which now refuses it (U15). It is still put in the pool, so the load is the same. | |
 | `trust::attestations`, and the test of inherited landmarks | Their stand-ins answer on the members' channel, with the operator's key (U34). The answer that never ends is an HTTP/2 body. | |
 | R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | |
+
+## Payouts
+
+| test | change | review |
+| --- | --- | --- |
+| The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | Not yet reviewed |
+| `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | Not yet reviewed |

@@ -39,5 +39,4 @@ Our first stuck pools had up to 120 deposits, and found BC3 in one seed of 8 or 
 
 Sixty stuck pools passed too. The 10,000 new seeds were not run.
 
-Ordinary seed 772 is a lead. An operator whose node lagged by two blocks paid 0.15 coin for a Payout that a cheat kept cycling out, just after a reorg of 4. That is under its ceiling, but the books allow
-that much only while the withdrawal can still be in time, and it was 12 blocks old. We didn't trace whether the operator or the books are wrong.
+Ordinary seed 772 was [N2400](bugs/N2400-a-lagging-operator-hurries-too-late.md).

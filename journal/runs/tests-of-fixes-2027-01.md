@@ -25,5 +25,4 @@ None of these has a test or a file of its own yet.
 - A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence.
 - With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted.
 - U17's reserve may not pay for a rotation to a larger policy.
-- The simulation fails `--faulty-nodes --seeds 772`: a lagging operator pays a fee of 0.15 coin. Either it or the books are wrong.
 - The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words.

@@ -1,4 +1,4 @@
-//! The whole bridge in one thread, with no socket, disk or clock.
+//! The whole bridge in one thread, with no socket, disk or clock until it has ended.
 //!
 //! Every decision is made by the code that real nodes run, against a Keelchain with real scripts and
 //! a real mempool. This crate supplies what lies between them: time, the network, the order of

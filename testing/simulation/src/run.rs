@@ -84,6 +84,7 @@ impl<'a> Run<'a> {
             }
         }
         self.books.close(&self.stage)?;
+        self.books.check_statements(&self.stage, &self.users)?;
         self.stage.coverage.add("quay: block, empty or not", self.stage.quay.blocks);
         let SimulationStage { keel, quay, coverage, .. } = self.stage;
         Ok(Report { keelchain: keel.chain().tip().hash, quay: quay.digest, coverage })

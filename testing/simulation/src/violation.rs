@@ -42,6 +42,8 @@ pub enum Violation {
     NoEscape(LotId),
     #[error("honest operator {operator} {reason}")]
     Wronged { operator: OperatorId, reason: &'static str },
+    #[error("the books are wrong: {0}")]
+    Books(String),
     #[error("{0} used a nonce twice")]
     NonceReused(Member),
     #[error("an alarm was raised inside the trust assumptions: {0}")]

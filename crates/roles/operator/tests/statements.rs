@@ -248,3 +248,19 @@ async fn a_lost_bond_counts_in_the_last_day_only_for_a_day() {
         assert_eq!(dated(&books, "bond_lost"), -units(BOND));
     }
 }
+
+#[tokio::test]
+async fn the_child_of_a_branch_is_a_fee_for_a_claim() {
+    let mut crew = Crew::small();
+    crew.keep_only(|id| id == 0);
+    crew.batch(coins(100));
+    crew.run(4);
+    let before = books_since(KeelHeight(0), &crew.world.state, crew.world.keelchain.clone()).await;
+    crew.world.keelchain.set_strangers(keelchain::Strangers::new(1.0, 3.0).unwrap());
+    crew.run(12);
+    let after = books(crew.world).await;
+    let bumps = Vec::from_iter(after.entries.iter().filter(|it| it.what == "Fee bump"));
+    assert!(!bumps.is_empty(), "{after}");
+    assert!(bumps.iter().all(|it| it.changes[&Item::ClaimFees] == it.profit_units));
+    assert_eq!(after.get(Item::WalletFees), before.get(Item::WalletFees));
+}

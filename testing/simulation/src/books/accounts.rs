@@ -70,6 +70,14 @@ impl Accounts {
         std::iter::successors(Some(operator), earlier).collect()
     }
 
+    pub(super) fn balance_of(&self, account: AccountId) -> Amount {
+        self.balances.get(&account).copied().unwrap_or_default()
+    }
+
+    pub(super) fn bond_of(&self, operator: OperatorId) -> Amount {
+        self.bonds.get(&operator).copied().unwrap_or_default()
+    }
+
     pub(super) fn cashed_by(&self, operator: OperatorId) -> Amount {
         self.cashed.get(&operator).copied().unwrap_or_default()
     }

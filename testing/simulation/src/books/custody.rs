@@ -118,6 +118,8 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
             || stage.migration_fee_scripts.get(script) == Some(&id)
             || stage.in_some_roster(|then| **script == *then.baton().script_pubkey())
             || is_stake_donation(output)
+            // A partial Payout's padding holds nothing.
+            || output.value == Amount::ZERO
             || *output == anchor::output())
     });
     let to_itself = || {

@@ -11,7 +11,9 @@ mod closed_lots;
 mod custody;
 mod deadlines;
 mod ending;
+mod figures;
 mod paths;
+mod statements;
 mod unsweeps;
 
 use bitcoin::{Amount, BlockHash};
@@ -24,6 +26,8 @@ use self::{
 use crate::{Scenario, Violation, roles::Users, stage::SimulationStage};
 
 pub(crate) struct Books {
+    /// Keelchain as the bridge was founded on it.
+    founding: Reading,
     /// Keelchain up to its newest buried block.
     buried: Reading,
     /// Keelchain up to its tip.
@@ -35,12 +39,14 @@ pub(crate) struct Books {
     entered: usize,
     is_liquid: bool,
     must_repay: bool,
+    lenders: usize,
 }
 
 impl Books {
     pub(crate) fn new(scenario: &Scenario, stage: &SimulationStage) -> Self {
         let buried = Reading::new(scenario, stage);
         Self {
+            founding: buried.clone(),
             newest: buried.clone(),
             buried,
             tip: None,
@@ -49,6 +55,7 @@ impl Books {
             entered: 0,
             is_liquid: scenario.is_liquid(),
             must_repay: scenario.must_repay,
+            lenders: scenario.lenders.len(),
         }
     }
 
@@ -125,7 +132,7 @@ impl Books {
         let fronted = payments.filter(|it| it.operator.is_some_and(|id| keys.contains(&id)));
         let earned =
             fronted.map(|it| it.amount + self.accounts.fee_of(it.withdrawal, it.amount)).sum();
-        let taken = |id| self.newest.taken.get(id).copied().unwrap_or_default();
-        (earned, keys.iter().map(|id| taken(id) + self.accounts.cashed_by(*id)).sum())
+        let cashed = keys.iter().map(|id| self.accounts.cashed_by(*id)).sum();
+        (earned, self.newest.taken_by(&keys) + cashed)
     }
 }

@@ -42,6 +42,11 @@ pub(crate) fn payee(withdrawal: usize) -> ScriptBuf {
 }
 
 impl Users {
+    /// Where each deposit that was made is, or would be.
+    pub(crate) fn outpoints(&self) -> std::collections::BTreeSet<bitcoin::OutPoint> {
+        self.deposits.iter().map(|it| it.coin.outpoint).collect()
+    }
+
     pub(crate) fn new(scenario: &Scenario, purses: Vec<Coin>) -> Self {
         let planned = scenario.deposits.iter().copied().zip(purses).collect();
         Self {

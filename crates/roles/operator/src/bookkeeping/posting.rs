@@ -200,6 +200,14 @@ impl Rules {
         posting
     }
 
+    /// Whether a spend of the wallet alone is the child of a Release, which is of version 3, or of a
+    /// Branch, whose anchor pays the wallet.
+    fn bumps_a_claim(&self, child: &Transaction, inputs: &Inputs) -> bool {
+        matches!(&child.output[..], [change] if self.holding(change).is_some())
+            && (child.version == Version(3)
+                || inputs.own.first().is_some_and(|it| it.1 == DUST_VALUE))
+    }
+
     fn own_part(&self, outputs: &[TxOut]) -> i64 {
         sum(outputs.iter().filter(|it| self.holding(it).is_some()))
     }
@@ -263,6 +271,7 @@ impl Rules {
             () if inputs.has(Item::Receipts) => ("Merge or Cash", Item::ClaimFees),
             () if inputs.has(Item::StakeOutputs) => ("Stake outputs split", Item::ClaimFees),
             () if has_others_input => ("Fee bump", Item::BumpFees),
+            () if self.bumps_a_claim(transaction, inputs) => ("Fee bump", Item::ClaimFees),
             () => ("Coins sorted", Item::WalletFees),
         };
         for (_, TxOut { value, .. }) in &inputs.others {
