@@ -27,4 +27,8 @@ So we know of no leak in that build. We did not check ARM, the `production` prof
 
 `frost-secp256k1-tr` 3.0.0 is the newest, and needs `k256` 0.13, which needs 0.5. No 0.5 has the cure. The other ways off are to fork the library or to write the ciphersuite ourselves, and either is a greater risk than this.
 The registry was asked again on 2027-01-09: 3.0.0, `k256` 0.13.4 and `crypto-bigint` 0.5.5 are still the last of their lines.
+
+We also looked for another library that could keep the stored keys. `k256` 0.14 has the cure, but FROST's ciphersuite can't use it. `schnorr_fun` 0.13 has a FROST for BIP 340 with no `crypto-bigint`.
+But its authors call it experimental, and its curve library little reviewed and not for production. It has no repair of shares, and another DKG, so we would have to write the code that reads a stored key's transcript. We didn't port to it.
+
 Upgrade as soon as FROST moves to `k256` 0.14, and until then repeat the check for each new compiler.

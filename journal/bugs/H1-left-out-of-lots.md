@@ -1,9 +1,7 @@
-# H1: With the veto on, a deposit can still make lots that no honest operator can be repaid from
+# H1: With the veto on, a deposit could make lots that no honest operator can be repaid from
 
-Status: open
-Tests: `with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators`, `an_outage_of_three_hours_lets_no_stranger_freeze_other_users_coins`, `a_deposit_just_after_the_honest_operator_rotates_makes_lots_that_it_can_claim`, `so_does_one_that_is_larger_than_it_can_stock_for`, `lots_that_were_made_without_the_honest_operator_repay_it`, `an_operator_that_does_not_heed_a_notice_is_left_out`
-
-It is fixed with the veto off, which is the default. The first test shows what remains, and is expected to fail.
+Status: fixed
+Tests: `with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators`, `such_a_deposit_needs_only_as_many_claimants_as_a_veto_takes_and_holds_up_no_other`, `an_outage_of_three_hours_lets_no_stranger_freeze_other_users_coins`, `a_deposit_just_after_the_honest_operator_rotates_makes_lots_that_it_can_claim`, `so_does_one_that_is_larger_than_it_can_stock_for`, `lots_that_were_made_without_the_honest_operator_repay_it`, `an_operator_that_does_not_heed_a_notice_is_left_out`
 
 ## How it showed
 
@@ -27,11 +25,23 @@ so it made lots without it.
   The second checker passed the first run's record, and the audit agreed with the operator's books in the second.
 - Games 1,300 to 3,299 were clean, with about 1,000 Redeems mined. So were seeds 3,000,000 to 3,000,499, but none of those had a Redeem: drawn seeds seldom leave a lot unmigrated.
 
-## What remains
+## With the veto on
 
-With the veto on a lot has no Redeem path, since nobody could veto a Redeem. A deposit that outruns every honest operator's stake outputs still makes lots that only a cheat can claim,
-until a migration that the cheat must sign. Two cures are untried: making no such lot until as many operators have stake outputs as must sign it, and a path for the seal and
-all but k - 1 operators, who would need a way to gather each other's signatures.
+A lot then has no Redeem path, since nobody could veto a Redeem. Quay made a lot as soon as one signer had stake outputs, so with the veto at 2 one cheat could be the only claimant of 48 lots.
+
+It now makes no lot until as many operators have stake outputs for it as a veto takes. Closing a lot to every honest operator then takes k cheats, who could [veto every claim](K56-one-cheat-vetoes-all.md) anyway. So at k = 1 nothing changes.
+Fewer than k operators are ever left out of a lot's signers, so one of the k claimants signs. That made the older rule needless, and with it the early end of a claimant's suspension.
+
+The first two tests were seen to fail without it, and `scripts/bugs/one-claimant-is-enough.patch` plants it. All of this was played in memory.
+
+It costs a deposit that fewer than k operators can afford stake outputs for: that waits, and is refunded. Lots that were made before keep their claimants until they migrate.
+
+| option | why not |
+| --- | --- |
+| All but k - 1 operators must have stake outputs | At k = 1 one poor operator would stop deposits, to guard against cheats who can freeze the vault already. |
+| A path for the seal and all but k - 1 operators | It changes every lot's script, and operators would have to gather each other's signatures. Only [H2](H2-challenged-claim.md) and [N78](N78-no-unsweep-under-other-settings.md) still need it. |
+
+## What remains
 
 Quay approves no Redeem while an operator has an unused Claim, and doesn't watch stake outputs. So an operator that spent its own stake output another way couldn't be repaid from that lot. The simulation's closing check looks for this, and has found no case.
 

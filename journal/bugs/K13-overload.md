@@ -51,3 +51,12 @@ Refusing sooner after a stall would spare only the withdrawals of those 4 s: one
 
 An independent tester mined bursts of blocks under real processes. After 10 no quote was refused; after 240, quotes were refused from the fourth second until Quay had nearly caught up, and there was room again with no further block, even after a loss of power. No overload was run.
 The audit and the independent check were looser than the rule, and are no longer ([K77](K77-loosened-tests.md)).
+
+## Why the rest may have no fix
+
+**The held request.** It is signed, and a silent node has it. Until its expiry, that node can land it in any block. So a true answer needs one of three things in a block: the request, a rival for its nonce, or a time past its expiry.
+The first two need room, and any finite Quay can be offered more than it has room for. The third is the signer's choice: one that signs a lifetime of 25 s has a proven verdict within 30, from empty blocks.
+Nothing that a node or a client does can shorten the lifetime of a request that is already signed.
+
+**The late withdrawal.** Each Payout needs a quorum's seal, and approves one transaction, which can't be made before Quay has confirmed the withdrawal. If the quorum stalls for over 2 hours just after that block, nobody can pay it.
+Quay can't know of that stall when it confirms. A Payout that needed no seal could be mined beside the user's reclaim, and so pay twice.

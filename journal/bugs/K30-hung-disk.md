@@ -1,7 +1,7 @@
 # K30: A disk that hangs stops a node's Challenges and Vetoes
 
 Status: open
-Tests: none for what is left. For the rest, `while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones`, `a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim`
+Tests: `while_its_disk_hangs_it_challenges_a_claim_whose_graph_quay_withholds` (expected to fail), `while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones`, `a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim`
 
 ## How it showed
 
@@ -34,4 +34,4 @@ An independent tester hung the disk of a real operator, and then of a watcher, p
 
 ## What is left open
 
-With a hung disk, and Quay withholding graphs, a node can't challenge or veto. That was not reached: no fix has been tried.
+With a hung disk, and Quay withholding graphs, a node can't challenge or veto. The first test shows that for a Challenge. No fix has been tried. One would hold in memory, up to a bound, the graphs that an operator has signed: about 45 MB for 4,000 lots (derived).

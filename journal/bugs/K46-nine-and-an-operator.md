@@ -12,6 +12,11 @@ The trust tests show the robbery. With the veto on it fails, but one cheat can t
 
 Keelchain takes the seal's word for who is owed.
 
+## Where it stands
+
+**A fix remains untried.** We have no argument that a whole fix is impossible on Keelchain. We have one for designs that use only keys, thresholds and timelocks, in which each operator more that a robbery needs is one fewer that can freeze the vault.
+So we ship none of those as the default. A proof system escapes that argument. Nobody has built one, or shown that it can't work.
+
 ## What to try
 
 Two independent studies weighed the cures, and neither is built. [Our own argument](../signatures-alone.md) that none exists covers only designs in which every secret can be revealed whatever Quay's history is.

@@ -24,3 +24,10 @@ An independent review, which read the code and ran nothing, refuted the claim th
    Another graph then spends another outpoint, and no lot's script changes. Planning must assign stakes before it derives the txid, and a migration needs that output too, at 43 vbytes.
 
 None of these has been built. The first can't pass the test, whose two empty disks are asked on the same day.
+
+## Weighed again
+
+**The third cure remains untried.** It would take a new table for the hash, since a plan's row can't change, 43 vbytes on each migration, and changes to both checkers.
+
+It would also save few lots. A second graph needs every honest signer to have lost its disk, and so the first graph too. Captors can then [hide the lot](U40-what-a-captured-quay-can-hide.md), and claim it by the first.
+The cure helps only where an honest operator that didn't sign the lot holds that graph.

@@ -28,3 +28,7 @@ Transfers that were confirmed on the losing side would still be lost.
 A second independent review, which ran nothing, found that the argument for the fork stands only where messages can be delayed without bound. Six cheats need three honest votes for each side, so the honest sequencers must not hear each other in time.
 An honest sequencer could show each certificate to the others, and wait a few seconds for a rival one before it seals anything from that block. Every seal needs three honest sequencers, so a double payment would then take a partition as well.
 That is smaller than either fix above, and replaces neither. The bug stays open.
+
+## Where it stands
+
+The fork itself has no fix, by the argument above, which two reviews tried. The freeze ends by a refounding. **The two fixes for the double payment remain untried**, so the bug is open.

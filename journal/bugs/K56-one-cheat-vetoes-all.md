@@ -22,3 +22,17 @@ An independent review, which read the code and ran nothing, refuted the claim th
    A first try changed only the script and the in-memory operators, and 50 of the operator's tests gave the same results. It was undone: the ceremony, the roster's format and the clients were not done, and no test showed an ejected operator's Veto refused.
    By reading, it has two costs to weigh: at 40 operators a Veto grows from 149 vbytes to about 500, against a Claim of 154; and an operator that rotates its key can no longer veto on the lots that its old key signed.
 2. **The lots that it signed (months).** Only the proof system of [K46](K46-nine-and-an-operator.md), in which a true claim can't be vetoed.
+
+## Weighed again
+
+Nothing was built. The first cure **is not to be shipped as it stands**, since it would weaken the veto against a captured Quay.
+
+| a Veto's path | size at 40 operators | `take_blocks` that a storm needs, of 144 | why not |
+| --- | ---: | ---: | --- |
+| The shared key | 149 vbytes | 84 | This bug. |
+| One leaf that lists every key | 484, as an Escape's last Veto | 175 | Cheats who fill blocks with Claims could outlast the Vetoes, and rob. The roster can grow, and the wait can't. |
+| A leaf for each key | about 200 | 98 | The covenant's signature names its leaf, so a lot would need 1,600 of them for its Vetoes. |
+
+The waits are derived, by the bound in `Params::least_take_blocks`. Neither path stops a cheat that keeps its seat, which it can, since a Veto costs nothing.
+
+**A new shared key after each ejection, exit or rotation remains untried.** It keeps the size. One operator would deal it to the others, and each would sign no lot until it held that key on its disk. It needs a new request and a new change of roster, which clients must learn.

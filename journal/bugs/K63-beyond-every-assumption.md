@@ -26,3 +26,8 @@ An independent review, which read the code and ran nothing, refuted the claim th
 
 A second independent review, which ran nothing, agreed that each of the three has a part that can be fixed, so the bug stays open.
 Two limits stood. No quorum of 12 is both safe against 3 cheats and live with 4 absent, unless messages are timely. And a reorg that removes a minted deposit breaks promise 1 at once, whatever Quay does. A reserve in the vault could make up such a loss afterwards, but only up to its size.
+
+## Where it stands
+
+Four absent sequencers, and a reorg that removes a minted deposit, have no fix beyond a refounding, by the arguments above, which two reviews tried. **The fix for a robbery by all operators remains untried**, so the bug is open.
+It changes the script of every deposit and lot.

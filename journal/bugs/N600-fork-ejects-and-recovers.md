@@ -1,7 +1,7 @@
 # N600: Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 
 Status: open
-Tests: none for what is left. For the rest, `a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf`
+Tests: `without_the_seal_one_missing_operator_freezes_no_lot`, `nor_does_an_earlier_ejection` (both expected to fail), `a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf`
 
 ## How it shows
 
@@ -28,4 +28,4 @@ In a roster that has lost a seat to an ejection, the leaves take as many sequenc
 
 ## What is left open
 
-With the seal lost, one missing operator or any earlier ejection freezes lots. That was not reached: no fix has been tried.
+With the seal lost, one missing operator or any earlier ejection freezes lots. The first two tests show each. No fix has been tried: either changes the scripts of new lots, and a roster's row has no place to say which scripts it has.

@@ -1,7 +1,7 @@
 # N601: Six sequencers and 27 operators can rob the vault, though an honest operator is running
 
 Status: open
-Tests: none for what is left. For the rest, `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
+Tests: `a_bridge_with_the_veto_on_can_be_refounded` (expected to fail), `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
 
 ## How it shows
 
@@ -31,4 +31,4 @@ That is bb0feab3's bound again. Stake outputs keep two thirds, since their roste
 
 ## What is left open
 
-A bridge with the veto on can't be refounded. That was not reached: no fix has been tried.
+A bridge with the veto on can't be refounded. The first test shows the refusal. No fix has been tried. Its lots have only their key, so the ceremony would have to run MuSig2 among all of each lot's signers.

@@ -1,7 +1,7 @@
 # N68: With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
 
 Status: open
-Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected to fail), `an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner`, `with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator`, `blocks_that_the_sequencers_lack_come_from_an_operator_though_another_lies`, `or_from_the_one_sequencer_that_has_them`, `what_it_catches_up_on_is_flushed_at_once`
+Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected to fail), `an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner`, `with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator`, `blocks_that_the_sequencers_lack_come_from_an_operator_though_another_lies`, `or_from_the_one_sequencer_that_has_them`, `with_the_veto_on_it_keeps_the_blocks_that_it_has_checked`, `what_it_catches_up_on_is_flushed_at_once`
 
 ## How it showed
 
@@ -32,20 +32,21 @@ Without them, captors who wait for a restart take whole lots from the vault, whi
 - **An operator flushes what it fetches until it has caught up.** A loss of power then costs it only blocks that came since its last start.
 - **Before it takes a snapshot, it asks every sequencer for the blocks, and with the veto on every operator** (`follower/src/holders.rs`). Those that offer them take turns of 10 s, in random order.
   It checks and executes what it gets, so it trusts none of them, and H10's and N40's fixes stand as they were.
+- **With the veto on, an operator keeps old blocks as a sequencer does**, up to `old_blocks_bytes`. It used to drop those that it had checked, and so held only its log of 256 MiB. That test was seen to fail first, on a real process.
 
 Seed 604 was run again, once, with 74 losses of power and 7 of disks. Every operator mended unaided, and no stake was lost. One quote of 341 was far from its fee, which was that of the next quote, as in [N150](N150-quote-far-from-fee.md).
 
 ## What remains
 
-It is still sent to a snapshot if no node that answers within 5 s holds the blocks. An operator holds only its log, 256 MiB by default. So it takes an outage that is longer than that,
-and also longer than the sequencers' old blocks reach. Or every operator that has them is down or cheats. Cheats that send a trickle also take turns from an honest holder, and the search ends after 10 minutes.
+It is still sent to a snapshot if no node that answers within 5 s holds the blocks. So it takes an outage that is longer than any sequencer's or operator's old blocks reach,
+which is 16 GiB by default. Or every operator that has them is down or cheats. Cheats that send a trickle also take turns from an honest holder, and the search ends after 10 minutes.
 
 No cure for that keeps N40. With the blocks gone, an honest Quay and captors can show an operator the same snapshot, the same Keelchain and the same words from other operators, who may all cheat.
 It must veto the claim in one case and spare it in the other, and nothing that it can see tells them apart.
 
 ## Cost
 
-A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 minutes later if some send a trickle. An operator that is catching up flushes after each batch of blocks.
+A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 minutes later if some send a trickle. An operator that is catching up flushes after each batch of blocks. With the veto on, an operator uses up to 16 GiB more of its disk, and writes each block twice.
 
 ## Review
 

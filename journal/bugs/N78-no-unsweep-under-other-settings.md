@@ -14,4 +14,7 @@ With the veto on, a lot has no script path, so nothing could return the coins of
 
 ## What to try
 
-A path for the seal and all but k - 1 operators, which [H1](H1-left-out-of-lots.md) wants too. It has not been tried.
+A path for the seal and all but k - 1 operators, which [H2](H2-challenged-claim.md) wants too, **has not been tried**. It changes every lot's script. Two cheaper cures were weighed, and each trades this wait for a loss.
+
+- **An Unsweep by the lot's own key** needs no new script. But a Sweep's deadline must follow from its txid alone, so a late one would not be minted whether or not its Unsweep was signed. One signer that refused, or had been ejected, would then cost the depositor its coins.
+- **Letting the replacement go ahead.** A Sweep that was mined later would make a lot whose Takes nobody can seal.

@@ -194,6 +194,27 @@ async fn a_long_outage_is_no_breach_and_hides_no_lie() {
     captors.until_alarm("quay_untrusted", "which Keelchain doesn't show").await;
 }
 
+/// Nobody can vouch for a snapshot then, so an operator that was away needs them from somewhere.
+#[tokio::test(flavor = "multi_thread")]
+async fn with_the_veto_on_it_keeps_the_blocks_that_it_has_checked() {
+    let mut captors = Captors::start(1).await;
+    serve_another_branch(&mut captors);
+    let file = shorten_its_log(&captors);
+    captors.start_guard().await;
+    let early = captors.replica.head().height().next();
+    for _ in 0..600 {
+        captors.certify(None, 0);
+        captors.until_heard().await;
+    }
+    captors.bridge.cluster.kill(&[GUARD]);
+    let operator::Config { genesis_file, data_dir, replica, .. } =
+        operator::Config::load(&file).unwrap();
+    let keeping = replica::Options { old_blocks_after: early, ..replica };
+    let own = follower::open_replica(&genesis_file, &data_dir, &keeping).unwrap();
+    assert!(own.oldest() > early.next());
+    assert_eq!(own.facts_after(early, 1).len(), 1, "it has dropped them");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator() {
     gets_its_blocks_from_another_operator(&[]).await;

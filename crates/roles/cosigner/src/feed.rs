@@ -94,15 +94,7 @@ impl Feed {
                 }
             }
         };
-        let check = || {
-            let buried = replica.head().state().keelchain().buried.height;
-            std::future::ready(match self.view().tip().map(|tip| tip.height).unwrap_or_default() {
-                read if read < buried => {
-                    Err(format!("it is read up to block {read}, and Quay has buried {buried}"))
-                }
-                _ => Ok(()),
-            })
-        };
+        let check = || std::future::ready(self.check_reaches(replica.head().state()));
         let known = || {
             let row = replica.head().state().keelchain().clone();
             let tip = row.tip.height.max(KeelHeight(self.height_elsewhere.load(Relaxed)));
@@ -113,6 +105,18 @@ impl Feed {
             monitor.watchdog(Alarm::KeelchainLost, OUTAGE_MAX).keep_checking(check),
             monitor.clone().watch_keelchain(keelchain.clone(), known),
         );
+    }
+
+    /// Fails while the view is short of a block that Quay has settled. No duty is done meanwhile, and
+    /// a captured Quay can name any block.
+    fn check_reaches(&self, state: &State) -> Result<(), String> {
+        let buried = state.settled_block().height;
+        match self.view().tip().map(|tip| tip.height).unwrap_or_default() {
+            read if read < buried => {
+                Err(format!("it is read up to block {read}, and Quay has buried {buried}"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Takes a height that an honest sequencer's Keelchain node has reached, to judge this one's by.
@@ -174,5 +178,26 @@ impl Feed {
             view.prune(self.first_block(state, KeelHeight(connected.id.height)));
         });
         self.giver.give(block);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::{Forge, bridge::Settled};
+    use testkit::world::World;
+
+    use super::*;
+
+    #[test]
+    fn a_settled_block_that_stops_every_duty_is_reported() {
+        let World { mut state, view, .. } = World::new();
+        let feed = Feed::new(&state);
+        feed.update(|own| *own = view);
+        assert_eq!(feed.check_reaches(&state), Ok(()));
+
+        let (hash, txids) = (state.keelchain().tip.hash, Default::default());
+        state.settled.insert(state.tip() + 10_000u32, Settled { hash, txids });
+        assert_eq!(feed.view().check(&state), Err(Unknown::Behind));
+        assert!(feed.check_reaches(&state).is_err(), "it has stopped, with no alarm");
     }
 }

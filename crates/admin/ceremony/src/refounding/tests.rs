@@ -288,6 +288,46 @@ async fn without_the_seal_a_lot_outlasts_two_vetoes_and_the_third_puts_it_in_the
     }
 }
 
+/// How many lots can't be moved by two of the four sequencers and the first `operators`.
+async fn lots_frozen_without_the_seal(world: &World, operators: usize) -> usize {
+    let forecast = settle(world, &[], &[], false).await;
+    let keys = world.cast.operators[..operators].iter().chain(&world.cast.sequencers[..2]);
+    let signed = Vec::from_iter(keys.map(|it| Signatures::make(it, forecast.pending()).unwrap()));
+    let stuck = forecast.pending();
+    let stuck = stuck.filter(|of| of.drafts.iter().any(|it| complete(of, it, &signed).is_none()));
+    stuck.count() + forecast.stranded.len()
+}
+
+#[tokio::test]
+#[should_panic(expected = "lots are frozen: 3")] // Known issue N600.
+async fn without_the_seal_one_missing_operator_freezes_no_lot() {
+    assert_eq!(lots_frozen_without_the_seal(&world(), 4).await, 0, "the control");
+    let frozen = lots_frozen_without_the_seal(&world(), 3).await;
+    assert!(frozen == 0, "lots are frozen: {frozen}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "lots are frozen: 1")] // Known issue N600.
+async fn nor_does_an_earlier_ejection() {
+    let mut world = world();
+    let (_, claim) = world.claim(3, LotId(0));
+    world.mine_alone(&claim);
+    world.mine(6);
+    assert_eq!(lots_frozen_without_the_seal(&world, 4).await, 0, "the control");
+    let [deposit] = world.deposit([coins(3)]);
+    world.sweep(deposit);
+    world.mine(6);
+    let frozen = lots_frozen_without_the_seal(&world, 4).await;
+    assert!(frozen == 0, "lots are frozen: {frozen}");
+}
+
+#[test]
+#[should_panic(expected = "a bridge with the veto on can't be refounded")] // Known issue N601.
+fn a_bridge_with_the_veto_on_can_be_refounded() {
+    let world = World::of(testkit::Cast::new(4, 4, 1).unwrap(), |_| {});
+    OldBridge::new(vec![world.state]).unwrap();
+}
+
 #[tokio::test]
 async fn a_redeem_that_is_mined_after_the_halt_is_charged_for_whatever_its_fee() {
     let mut world = world();

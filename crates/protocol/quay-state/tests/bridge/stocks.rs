@@ -121,9 +121,9 @@ fn a_donation_from_before_an_upgrade_counts_until_one_pays_the_new_script() {
     assert_eq!(stock(&world), (had + 24, 12));
 }
 
-/// With the veto on no lot is made without it, so its whole suspension would hold up every deposit.
+/// With the veto at 2 a lot needs two claimants, and one of them may be suspended.
 #[test]
-fn the_only_operator_with_stake_outputs_may_return_after_one_block() {
+fn the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit() {
     let size = Size { lots: vec![coins(50); 3], lanes: 3, stake_outputs: 3 };
     let mut world = World::sized(testkit::Cast::new(4, 4, 2).unwrap(), |_| {}, &size);
     world.open().unwrap();
@@ -139,8 +139,10 @@ fn the_only_operator_with_stake_outputs_may_return_after_one_block() {
     world.ask(By::Operator(2), BridgeAction::AddStakeOutputs(tree)).unwrap();
     world.mine(1);
     assert!(world.row(deposit).plans.is_empty());
-    let answer = world.ask(By::Operator(2), BridgeAction::Return);
-    assert_eq!(answer, Ok(None), "the only claimant is kept out");
+    let tree = StakeTree { owner: Claimant::Operator(OperatorId(1)), ..tree };
+    world.ask(By::Operator(1), BridgeAction::AddStakeOutputs(tree)).unwrap();
+    world.mine(1);
+    assert!(world.state.is_suspended(Member::Operator(OperatorId(2))));
     world.sweep(deposit);
 }
 

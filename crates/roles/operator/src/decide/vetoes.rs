@@ -30,6 +30,12 @@ use crate::Policy;
 /// the smallest, so more would not be mined any sooner.
 pub const OBJECTIONS_MAX: usize = 6_000;
 
+/// A wait for Quay is counted in blocks, so it would never end while the view stands still. It ends
+/// once the vetoer has run with no new block for this long, for each block of the wait.
+const BLOCK_MS: u64 = 600_000;
+/// A longer gap between two reviews is a pause, in which Quay was given no time.
+const REVIEW_GAP_MS_MAX: u64 = 60_000;
+
 /// A lot as it was signed: a state that its graph can be derived from, its row and its signatures.
 pub type Mirrored = (State, Arc<Lot>, Arc<GraphSignatures>);
 
@@ -63,16 +69,22 @@ struct Watch {
     left_at: KeelHeight,
     /// How far Keelchain had got when it came back. Its node may still have to fetch those blocks.
     back_at: Option<KeelHeight>,
+    /// The time of the last review.
+    looked_ms: u64,
+    /// How long it has run since `seen` last rose.
+    blind_ms: u64,
 }
 
 impl Watch {
-    fn see(&mut self, tip: KeelHeight, params: &Params) {
+    fn see(&mut self, tip: KeelHeight, params: &Params, now_ms: u64) {
+        let gap_ms = now_ms.saturating_sub(std::mem::replace(&mut self.looked_ms, now_ms));
+        self.blind_ms += gap_ms.min(REVIEW_GAP_MS_MAX);
         let reached = tip.max(self.headers);
         if self.back_at.is_none() || reached.since(self.known) > params.burial_blocks.into() {
             (self.left_at, self.back_at) = (self.seen, Some(reached));
         }
         if tip > self.seen {
-            (self.seen, self.known) = (tip, reached);
+            (self.seen, self.known, self.blind_ms) = (tip, reached, 0);
         }
     }
 
@@ -86,10 +98,15 @@ impl Watch {
     }
 
     /// Whether `claim` can wait no longer. Each return begins a new wait, so returns that come one
-    /// after another would otherwise spare it until its Take.
+    /// after another would otherwise spare it until its Take. The margin leaves room for another
+    /// absence as long as the last.
     fn has_run_out_for(&self, claim: Mined, params: &Params) -> bool {
+        let wait_blocks = u32::from(params.burial_blocks);
         let left_blocks = (claim.height + params.take_blocks).since(self.seen);
-        claim.height <= self.left_at && left_blocks <= 2 * u32::from(params.burial_blocks)
+        let away_blocks = self.back_at.map_or(0, |at| at.since(self.left_at));
+        let margin_blocks = wait_blocks + away_blocks.max(wait_blocks);
+        claim.height <= self.left_at && left_blocks <= margin_blocks
+            || self.blind_ms >= u64::from(wait_blocks) * BLOCK_MS
     }
 }
 
@@ -172,7 +189,7 @@ impl Vetoer {
         }
         (self.reviewed, self.reviews) = (now, self.reviews + 1);
         if let Some(tip) = view.tip() {
-            self.watch.see(tip.height, briefing.checked.params());
+            self.watch.see(tip.height, briefing.checked.params(), now_ms);
         }
         let mut last = std::mem::take(&mut self.open);
         let mut by_lot = BTreeMap::<_, Vec<_>>::new();

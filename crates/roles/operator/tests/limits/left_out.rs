@@ -275,7 +275,6 @@ fn a_bribe_of_a_coin_a_block_closes_no_lot_to_the_honest_operator() {
 
 /// Three of the four are honest, so the one cheat can veto nothing. Each holds 100 coins.
 #[test]
-#[should_panic(expected = "closed to every honest operator")] // Known issue H1.
 fn with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators() {
     let mut crew = Crew::new(4, 2, vec![coins(100); 4], coins(100));
     crew.keep_only(|id| id < 3);
@@ -287,6 +286,54 @@ fn with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators() {
     let lots = state.lots.iter().map(|(_, lot)| Lot { status: LotStatus::Free, ..(**lot).clone() });
     let closed = lots.filter(|lot| !(0..3).any(|id| state.is_open_to(lot, OperatorId(id)))).count();
     assert!(closed == 0, "{closed} lots are closed to every honest operator");
+}
+
+/// Whether a deposit of 100 lots, and a small one behind it, are minted with the veto at 2. The first
+/// `stocked` operators have stake outputs for any number, and the rest buy none.
+fn are_minted_with(stocked: u16) -> [bool; 2] {
+    let mut crew = Crew::new(4, 2, vec![coins(100); 4], coins(100));
+    crew.keep_only(|_| false);
+    imagine_stake_outputs(&mut crew.world, 0..stocked);
+    let had = crew.world.balance(By::User);
+    stranger_deposits(&mut crew.world, coins(500 * 100));
+    crew.world.open().unwrap();
+    crew.world.deposit([coins(2)]);
+    run(&mut crew, 30);
+    [crew.world.balance(By::Stranger) > coins(49_999), crew.world.balance(By::User) > had]
+}
+
+#[test]
+fn such_a_deposit_needs_only_as_many_claimants_as_a_veto_takes_and_holds_up_no_other() {
+    assert_eq!([1, 2].map(are_minted_with), [[false, true], [true, true]]);
+}
+
+/// Every operator is honest, and bribes have had the claims of the first `challenged` challenged.
+/// Returns how many of them can claim the vault's coins after an operator offers to pay for a migration.
+fn claimants_left_after(veto_operators: u16, challenged: u16) -> usize {
+    let size = Size { lots: vec![coins(10), coins(400)], lanes: 3, stake_outputs: 16 };
+    let mut world = World::sized(cast(veto_operators), |_| {}, &size);
+    world.must_be_solvent = false;
+    for id in 0..challenged {
+        let receipt = world.earn(id, coins(10));
+        let (graph, claim) = world.claim(id, LotId(0));
+        world.release(id, LotId(0), &[receipt]).unwrap();
+        world.mine_alone(&claim);
+        world.mine(world.state.params().release_blocks);
+        let signatures = world.state.graphs.get(&LotId(0)).unwrap().claims[&OperatorId(id)];
+        world.send(&graph.challenge(&signatures).unwrap());
+        world.mine(7);
+    }
+    if world.state.migrations_due(false) > 0 {
+        world.migration(3);
+    }
+    let lots = || world.state.lots.iter().map(|(_, lot)| lot);
+    (0..4).filter(|id| lots().all(|lot| world.state.is_open_to(lot, OperatorId(*id)))).count()
+}
+
+#[test]
+fn with_the_veto_on_a_lot_migrates_once_it_has_fewer_claims_left_than_a_veto_takes() {
+    assert_eq!([3, 4].map(|challenged| claimants_left_after(1, challenged)), [1, 4]);
+    assert_eq!([2, 3].map(|challenged| claimants_left_after(2, challenged)), [2, 4]);
 }
 
 #[test]

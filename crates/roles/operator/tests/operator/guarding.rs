@@ -367,9 +367,28 @@ fn so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers() {
 
 /// The next burst would bring the Take.
 #[test]
-#[should_panic(expected = "the claim is spared until its Take")] // Known issue N284.
 fn so_does_one_whose_bursts_are_longer_than_its_last_margin() {
     assert!(vetoes_within(&[8, 13]), "the claim is spared until its Take");
+}
+
+/// Quay is silent. A vetoer's node first shows a theft 20 blocks deep, and then shows nothing more.
+/// Returns how many minutes the vetoer then runs before it vetoes, if it is first paused for a time.
+fn minutes_of_blindness_before_a_veto(paused_minutes: u64) -> Option<u64> {
+    let mut crew = Crew::with_veto(1, 1);
+    let briefing = Briefing::of(&crew.world.state);
+    steal(&mut crew, LOT);
+    crew.world.mine(19);
+    let vetoer = &mut crew.operators.get_mut(&0).unwrap().vetoer;
+    let mut review =
+        |minute: u64| vetoer.review(&crew.world.view, &briefing, |_| None, minute * 60_000);
+    assert!(review(200).is_empty());
+    (1..160).find(|minute| !review(200 + paused_minutes + minute).is_empty())
+}
+
+#[test]
+fn one_that_goes_blind_in_its_first_wait_gives_quay_an_hour_and_then_vetoes() {
+    assert_eq!(minutes_of_blindness_before_a_veto(0), Some(60));
+    assert_eq!(minutes_of_blindness_before_a_veto(120), Some(60), "a pause gives Quay no time");
 }
 
 #[test]

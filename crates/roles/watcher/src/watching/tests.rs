@@ -186,6 +186,38 @@ async fn a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim() {
 }
 
 #[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "holding it is the fault")]
+#[should_panic(expected = "it has no Challenge")] // Known issue K30.
+async fn while_its_disk_hangs_it_challenges_a_claim_whose_graph_quay_withholds() {
+    let (mut world, lot) = world_with_a_lot();
+    let (mirror, hang) = mirror_of(&world.state).await;
+    let (mut guard, mut withholding) = (guard_of_claims(&mut world, &[lot]), world.state.clone());
+    withholding.graphs.remove(&lot);
+
+    let hung = hang.write();
+    arm(&mut guard, &mirror).await;
+    mirror.fetch_stand_ins(&[source(&withholding)]).await;
+    let lacking = arm(&mut guard, &mirror).await;
+    drop(hung);
+    assert_eq!(armed(guard, &mirror).await, 1, "the graph was on its disk");
+    assert!(lacking.is_empty(), "it has no Challenge");
+}
+
+/// It would do to have the Challenge, or to raise an alarm.
+#[tokio::test]
+#[should_panic(expected = "the lot is hidden")] // Known issue U40.
+async fn a_captured_quay_hides_no_lot_from_a_watcher() {
+    let (mut world, lot) = world_with_a_lot();
+    let mut hiding = world.state.clone();
+    hiding.lots.remove(&lot);
+    hiding.graphs.remove(&lot);
+    let ((mirror, _), monitor) = (mirror_of(&hiding).await, Monitor::new("watcher"));
+    let is_missed = calls_a_graph_lost(&hiding, &mirror, &monitor).await;
+    let mut guard = guard_of_claims(&mut world, &[lot]);
+    assert!(is_missed || arm(&mut guard, &mirror).await.is_empty(), "the lot is hidden");
+}
+
+#[tokio::test]
 async fn a_graph_that_is_lost_with_its_listing_is_missed() {
     for is_deleted in [false, true] {
         let ((world, lot), folder) = (world_with_a_lot(), tempfile::tempdir().unwrap());

@@ -15,7 +15,7 @@ use crate::budget::READ;
 pub struct ExitBlockers {
     /// Lots that it could claim, or that may need its signature to move. Planned ones count until
     /// their Unsweep is signed, or if they can have none, until their deposits have timed out. Those
-    /// that another key claims count until a week after its seat was given up.
+    /// that another key claims, or that only others can, count until a week after its seat was given up.
     pub lots: usize,
     /// Its approved Payouts that could still be mined.
     pub payouts: usize,
@@ -49,10 +49,16 @@ impl State {
         let vacated_at = self.operators.get(&self.rotated_to(id)).and_then(|it| it.left_at);
         let is_overdue = vacated_at.is_some_and(|at| self.tip().since(at) > MIGRATING_BLOCKS);
         let is_anothers = move |lot: &Lot| lot.status.operator().is_some_and(|it| it != id);
+        // Nor can anyone be made to sign a migration, which is all that it could do for such a lot.
+        let is_left_to_others = move |lot: &Lot| {
+            self.params().veto_is_on()
+                && !lot.stake_outputs.contains_key(&Claimant::Operator(id))
+                && !self.lacks_claims(lot)
+        };
         self.lots.iter().map(|(_, lot)| &**lot).filter(move |lot| {
             self.is_tied_to(lot, id)
                 && !lot.plan().is_some_and(|plan| self.is_forlorn(plan))
-                && !(is_overdue && is_anothers(lot))
+                && !(is_overdue && (is_anothers(lot) || is_left_to_others(lot)))
         })
     }
 
