@@ -60,3 +60,6 @@ Nothing that a node or a client does can shorten the lifetime of a request that 
 
 **The late withdrawal.** Each Payout needs a quorum's seal, and approves one transaction, which can't be made before Quay has confirmed the withdrawal. If the quorum stalls for over 2 hours just after that block, nobody can pay it.
 Quay can't know of that stall when it confirms. A Payout that needed no seal could be mined beside the user's reclaim, and so pay twice.
+
+An independent review read both arguments. The second holds, given that nothing is accepted once a stall is visible, which the first test and [PC1](PC1-withdrawals-taken-while-blind.md)'s show but for the 4 s above.
+The first holds only for requests that others sign. For our own clients a shorter lifetime is a fix that **remains untried**, so the bug stays open. It would have to bear clocks that are wrong by more than that lifetime.
