@@ -806,10 +806,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| `anyone_can_give_quay_seeds_and_a_lot_escapes_by_one` | The payment that must not count is a unit under the least price, since one over it now counts (U28). | |
-| The tests of junk Unsweeps | Their junk must be admitted to a block, and no longer to a pool, which now refuses it (U15). It is still put in the pool, so the load is the same. | |
-| `trust::attestations`, and the test of inherited landmarks | Their stand-ins answer on the members' channel, with the operator's key (U34). The answer that never ends is an HTTP/2 body. | |
-| R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | |
+| `anyone_can_give_quay_seeds_and_a_lot_escapes_by_one` | The payment that must not count is a unit under the least price, since one over it now counts (U28). | As strict |
+| The tests of junk Unsweeps | Their junk must be admitted to a block, and no longer to a pool, which now refuses it (U15). It is still put in the pool, so the load is the same. | As strict. The padded copies now come in four shapes |
+| `trust::attestations`, and the test of inherited landmarks | Their stand-ins answer on the members' channel, with the operator's key (U34). The answer that never ends is an HTTP/2 body. | `trust::attestations` is as strict. The other was not read |
+| R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | As strict for an absent signer. Nothing now tests that older deposits go first when coordinators accuse different signers |
 
 ## Payouts
 
@@ -817,3 +817,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | --- | --- | --- |
 | The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | Not yet reviewed |
 | `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | Not yet reviewed |
+
+## The veto
+
+| test | change | review |
+| --- | --- | --- |
+| `the_only_operator_with_stake_outputs_may_return_after_one_block` | It made a lot with one claimant at a veto of 2, which is H1. It is now `the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit`: with a second claimant the deposit is swept while the first is still suspended. The rule that it tested is gone, and so is `bench-the-only-claimant.patch`. | |
+| The tests of H1, M6 and N284 | They are no longer expected to fail, and are otherwise the same. | |
