@@ -147,6 +147,5 @@ exceed its balance.
 
 ## What is left
 
-- One peer's flood can still take the links' thread, and so slow other peers' votes.
 - Strangers behind a member's own proxy can keep out its first call, before it has proved itself.
 - A snapshot can still be dragged out to a second for each MiB of the state, by each cheat in turn.

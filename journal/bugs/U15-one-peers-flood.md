@@ -1,7 +1,7 @@
 # U15: One peer's flood can take the links' thread, and cheats' free duties can fill most of a block
 
-Status: open
-Tests: none for the links' thread. For the rest, `padded_copies_of_an_unsweep_that_is_due_get_little_of_a_block`
+Status: fixed
+Tests: `padded_copies_of_an_unsweep_that_is_due_get_little_of_a_block`, `a_peer_gets_only_so_many_bytes_decrypted_in_a_second_and_a_burst_of_blocks_at_once`
 
 A review of the project's own journal found both admitted, in [hostile peers](../hostile-peers.md) and [K38](K38-free-duties.md).
 
@@ -14,4 +14,9 @@ We first took the seal's size from Quay's quorum, which some tests' bridges don'
 
 ## The links
 
-A peer's bytes are limited only once they are decrypted.
+A peer's bytes were limited only once they were decrypted. We had thought that limiting them sooner meant changing the library, but it reads through a stream of ours.
+That stream now reads 128 MiB a second at most, after a burst of 32. The test was seen to fail. On real processes, a flood of 20 s cost the links' thread 2.8 s of CPU, where [an earlier run](../hostile-peers.md) took 7.8. Three cheats leave it over half idle (derived).
+
+## Cost
+
+No link between sequencers carries much over a gigabit, though each of two channels allowed that much.

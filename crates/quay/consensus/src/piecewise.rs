@@ -5,14 +5,21 @@
 //! Readers also give way to the other tasks on their thread. tokio lets a task make 128 reads in a row, each of which can bring a whole block. A peer that sends
 //! faster than this node decrypts would keep the thread for that long. Meanwhile no other link would
 //! be read, and nothing would drop the messages that are beyond [its queue](crate::queues).
+//! Nor is a link read faster than [`BYTES_A_SECOND`], since the [meter](crate::meter) sees only what
+//! has been decrypted. TCP then slows the sender, and nothing is lost.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
+use tokio::time::Instant;
 
 /// A reader yields once it has read this much. Votes are so small that theirs seldom does.
 const BYTES_A_TURN: usize = 256 << 10;
+/// About a gigabit, which is what the largest channel allows. It takes a seventh of a core.
+const BYTES_A_SECOND: f64 = (128 << 20) as f64;
+/// A link that has been quiet may run this far ahead of that pace.
+const BURST: Duration = Duration::from_millis(250);
 /// A link that brings neither a ping nor one piece of a message for this long is dropped and dialled again.
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// So a link needs 26 kbit/s to stay up.
@@ -39,19 +46,26 @@ impl<S: Sink> Sink for PiecewiseSink<S> {
 pub struct PiecewiseStream<S> {
     inner: S,
     read_bytes: usize,
+    /// When all that has been read would have come, at [`BYTES_A_SECOND`].
+    paced_until: Instant,
 }
 
 impl<S> PiecewiseStream<S> {
     pub(crate) fn new(inner: S) -> Self {
-        Self { inner, read_bytes: 0 }
+        Self { inner, read_bytes: 0, paced_until: Instant::now() }
     }
 }
 
 impl<S: Stream> Stream for PiecewiseStream<S> {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
         if self.read_bytes >= BYTES_A_TURN {
-            self.read_bytes = 0;
-            tokio::task::yield_now().await;
+            let (now, turn_bytes) = (Instant::now(), std::mem::take(&mut self.read_bytes));
+            let due = Duration::from_secs_f64(turn_bytes as f64 / BYTES_A_SECOND);
+            self.paced_until = self.paced_until.max(now) + due;
+            match (self.paced_until - now).checked_sub(BURST) {
+                Some(ahead) => tokio::time::sleep(ahead).await,
+                None => tokio::task::yield_now().await,
+            }
         }
         self.read_bytes += len;
         let mut message = IoBufs::default();
@@ -131,6 +145,21 @@ mod tests {
         let dripped = PiecewiseStream::new(Thin(100.0)).recv(4 << 20).await;
         assert!(matches!(dripped, Err(Error::Timeout)));
         assert_eq!(began.elapsed(), SILENCE_MAX);
+    }
+
+    /// The clock moves only while the reader sleeps.
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_gets_only_so_many_bytes_decrypted_in_a_second_and_a_burst_of_blocks_at_once() {
+        let (mut link, began) = (PiecewiseStream::new(Flood), tokio::time::Instant::now());
+        for _ in 0..4 {
+            link.recv(4 << 20).await.unwrap();
+        }
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        for _ in 0..100 {
+            link.recv(4 << 20).await.unwrap();
+        }
+        let took = began.elapsed();
+        assert!((2..=3).contains(&took.as_secs()), "400 MiB were read in {took:?}");
     }
 
     #[tokio::test]
