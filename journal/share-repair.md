@@ -27,7 +27,7 @@ The helpers are those who would seal, so one that is accused of silence is repla
   would have read that secret off the total. Each box now starts with a hash of the repair and its sender.
 - **Collect shares over the years.** Three of a key's makers may cheat, and so may each newcomer, in turn. So shares are repaired for at most 5 seats of 12, or 1 of 4, which leaves cheats one short of a quorum.
   A seat that has had a repair can have any number more. This adds nothing to the standing risk that replaced holders keep their keys.
-- **Spoil it.** A wrong piece shows only in the total, so nobody is named. The newcomer doesn't confirm, and the address is as it was before this change. One sequencer can stop the DKG in the same way.
+- **Spoil it.** A wrong piece shows only in the total, so nobody is named. The newcomer doesn't confirm, and after 24 blocks the repair begins again with other helpers. Three cheats can spoil every try.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # LD4: After a sequencer is replaced, older deposit addresses need more than a quorum
 
 Status: open
-Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`
+Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`, `a_repair_that_a_helper_spoils_begins_again_with_others`
 
 The case that showed it is fixed.
 
@@ -20,7 +20,17 @@ On real processes the first case is now minted after 6 blocks. So, after 7, were
 
 We had thought that this needs a refresh of all the shares too. It doesn't: the newcomer gets only what the replaced holder had, and a bound on the seats keeps a succession of cheats short of a quorum.
 
-## What is left open
+## A spoilt repair
 
-A replacement still costs an older address a spare if a helper spoils the repair, if five other seats have been repaired already, or if the address has the seal in script.
-Nor can a newcomer among the operators rescue an address from before it joined. Those last two are written in the address, so nothing can mend them.
+One helper could spoil a repair for good, with a wrong piece that names nobody, or by silence while it answers heartbeats. A repair that isn't done in 24 blocks now begins again, with helpers drawn afresh. The test was seen to fail.
+Nine of eleven must help, so one cheat is left out after 5.5 tries on average, and two after 55, which is nine days (derived). It was not run on real processes.
+
+## What is left
+
+An address fixes its seal for good. With an operator away its Sweep needs a quorum of that seal's keys or shares, and no message among fewer can make the signature. So a replacement still costs an older address a spare in these cases:
+
+- Three of the eleven other holders cheat. The eight honest shares are too few to repair a ninth.
+- The address has the seal in script, whose keys can't be passed on.
+- Five other seats have been repaired already. A sixth could give a quorum to three cheating makers and six cheating heirs, and coins come before availability.
+
+Nor can a newcomer among the operators rescue an address from before it joined. In each case the deposit is swept once all of its operators or enough sequencers are back, or else refunded.

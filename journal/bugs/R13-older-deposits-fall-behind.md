@@ -40,12 +40,15 @@ That takes a second on an idle machine, and several of Keelchain's blocks on a s
 
 A pool that has missed a block is planned without any signer that stands accused, as far as enough are left. Its FROST sealers are its substitutes. Both tests were seen to fail, with four plans lost for one.
 
+We ran `bad-week` once before and once after, on 4 and 6 cores of a crowded machine, and replayed both records. Before, 27 of the 105 plans that late deposits lost were lost to a signer that already stood accused when the plan was ordered.
+After, 2 of 55 were, both while four sequencers stood accused, so that one had to sign. Both runs **failed** their limits, the second by more, at a load average of about 200.
+
 | not chosen | why |
 | --- | --- |
 | The accuser keeps the deposit | A cheat would keep it for good, by accusing one signer after another. |
 | Every plan heeds one accuser | One cheat could keep an honest operator out of every lot, and put every Sweep on the rescue path. |
 | The same for old addresses, or with the veto on | The accused may be needed: an old seal can be short of holders, and an operator guards only what it signed. |
-| A plan with stored graphs outlives operators that its Sweep doesn't need | It would have saved about 5 of 55 dropped plans in one run. It only saves time, so it was not built. |
+| A plan with stored graphs outlives operators that its Sweep doesn't need | It would have saved about a tenth of one run's dropped plans. See [U7](U7-deposits-refunded-unswept.md). |
 
 ### Cost
 

@@ -19,7 +19,6 @@ None of these has a test or a file of its own yet.
 - After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once.
 - By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint.
 - Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay.
-- A replaced sequencer keeps its share of old addresses' keys for good. The trust table counts it only until its lots have migrated.
 - By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration.
 - OT14's fix misses a Take that paid an address outside its operator's wallet. A Refund that was given up is still shown as its deposit's end.
 - A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence.

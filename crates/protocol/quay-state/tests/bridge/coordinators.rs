@@ -168,3 +168,17 @@ fn an_absent_signer_costs_a_late_deposit_one_plan_and_one_accuser_keeps_it_from_
 fn so_does_an_absent_substitute_whose_spares_have_worse_records() {
     assert_eq!(plans_lost_to(Member::Sequencer(SequencerIndex(8))).0, 1);
 }
+
+#[test]
+#[should_panic(expected = "its graph is signed again")] // Known issue U7.
+fn a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need() {
+    let mut world = opened();
+    accuse(&mut world, CHEAT, 0);
+    let [deposit] = world.deposit([coins(2)]);
+    let plan = world.plan_of(deposit);
+    let path = world.state.plans.get(&plan).unwrap().sweep.deposits[0].path;
+    assert_eq!(path, tx_graph::SweepPath::Rescue(OperatorId(1)));
+    world.sign_plan(plan);
+    accuse(&mut world, CHEAT, 3);
+    assert!(world.plan_of(deposit) == plan, "its graph is signed again");
+}

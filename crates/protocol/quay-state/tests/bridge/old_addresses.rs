@@ -248,3 +248,28 @@ fn an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions
     world.mine(6);
     assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
 }
+
+/// Three seats of four have changed hands, and every lot has left the old seal.
+#[test]
+#[should_panic(expected = "replaced sequencers and one operator spend it")] // Known issue N2302.
+fn replaced_sequencers_have_no_hold_on_a_deposit_to_an_address_of_their_time() {
+    let mut world = World::new();
+    world.open().unwrap();
+    let replaced = world.cast.clone();
+    for seat in 1..4 {
+        world.replace(seat).unwrap();
+        world.donate(12);
+        world.mine_with_sequencers(8);
+        world.migration(0);
+    }
+    let address = DepositOutput::new(world.state.founding_context(), &world.terms());
+    let deposit = world.fund(address.script_pubkey().into(), coins(5));
+    let mut own = SweepPlan::clone(world.state.plans.get(&world.plan_of(deposit)).unwrap());
+    (own.sweep.plan, own.sweep.deposits[0].path) = (1 << 20, SweepPath::Rescue(THIEF));
+    let sealed = replaced.seal(world.state.sweep_draft(&own).unwrap()).unwrap();
+    let theft = world.signed(sealed, THIEF.0).finish().unwrap();
+    assert!(
+        world.keelchain.submit(theft).is_err(),
+        "replaced sequencers and one operator spend it"
+    );
+}

@@ -2,7 +2,7 @@
 
 use cosigner::{Answer, Call, Part, Refusal, by_key, duties};
 use quay_state::{
-    SequencerIndex,
+    Forge, SequencerIndex,
     bridge::{BridgeAction, BridgeRefusal, Change, DepositStatus, Member},
 };
 use testkit::Cast;
@@ -157,4 +157,24 @@ fn a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement() {
     table.world.send(&sweep);
     table.world.mine(6);
     assert!(matches!(table.world.row(deposit).status, DepositStatus::Minted { .. }));
+}
+
+/// Seven seats, so that a repair can do without one of the six other holders. The cheat sends nothing,
+/// and is not accused, since it answers heartbeats.
+#[test]
+fn a_repair_that_a_helper_spoils_begins_again_with_others() {
+    let mut world = World::of(Cast::new(4, 7, 0).unwrap().with_frost().unwrap(), |_| {});
+    let seven = (0..7).map(|seat| By::Sequencer(seat).key().id()).collect();
+    world.state.rules.update(&(), |rules| rules.sequencers = seven);
+    let candidacy = world.candidacy(6);
+    (0..5).for_each(|seat| _ = world.endorse(By::Sequencer(seat), Some(&candidacy)).unwrap());
+    world.cast.sequencers[6] = testkit::world::seal_keypair(6);
+    for _ in 0..40 {
+        repair(&mut world, &[1, 2, 3, 4, 5, 6]);
+        if world.state.seal_repairs_due().next().is_none() {
+            return;
+        }
+        world.mine(24);
+    }
+    panic!("the newcomer never gets its share");
 }

@@ -7,13 +7,15 @@ use bitcoin::XOnlyPublicKey;
 use signing::frost::{Group, Repair, RepairMessage};
 
 use crate::bridge::{BridgeRefusal, Member, Step};
-use crate::{SequencerIndex, State};
+use crate::{Digest, SequencerIndex, State};
 
 /// A FROST key, and a seat.
 type Share = (XOnlyPublicKey, SequencerIndex);
 
 /// How many repairs run at once. Each takes tens of milliseconds of a helper's time in a block.
 const REPAIRS_AT_ONCE: usize = 8;
+/// A repair takes four blocks. One that isn't done in this many begins again with other helpers.
+const TRY_BLOCKS: u32 = 24;
 
 impl State {
     /// A FROST key with all who have been given its shares.
@@ -51,9 +53,28 @@ impl State {
             return None;
         }
         let key_at = |seat| self.key_of(Member::Sequencer(seat));
-        let helpers = self.sealers(key, seat)?.into_iter().filter_map(key_at).collect();
+        let helpers = self.repair_helpers(share)?.into_iter().filter_map(key_at).collect();
         let new = Repair::new(key, (seat.0, key_at(seat)?), helpers);
         Some(begun.filter(|it| it.id() == new.id()).cloned().unwrap_or(new))
+    }
+
+    /// Those who would seal, and after that a new draw for each try. A helper can spoil a repair with
+    /// nothing to show which one did.
+    fn repair_helpers(&self, share @ (key, seat): Share) -> Option<Vec<SequencerIndex>> {
+        let sealers = self.sealers(key, seat)?;
+        let (_, (_, replaced_at)) = self.tree_rosters.iter().next_back()?;
+        let tries = self.tip().since(*replaced_at) / TRY_BLOCKS;
+        if tries == 0 {
+            return Some(sealers);
+        }
+        let mut drawn = Vec::from_iter(self.sequencers().filter(|other| {
+            self.is_share_held((key, *other))
+                && !self.is_suspended_by(Member::Sequencer(*other), seat)
+        }));
+        drawn.sort_by_cached_key(|other| Digest::of("bridge/helpers", &(share, tries, other)).0);
+        drawn.truncate(sealers.len());
+        drawn.sort_unstable();
+        Some(drawn)
     }
 
     fn repairs_of(&self, key: XOnlyPublicKey) -> impl Iterator<Item = &Repair> {
