@@ -66,7 +66,7 @@ def close(file: str) -> None:
     debits = [it for it in statement.entries if it.payout and it.change < 0]
     if sorted((it.payout, -it.change - it.fee) for it in debits) != ordered:
         sys.exit("the debits are not the orders")
-    booked = number(f"SELECT SUM(change) FROM postings WHERE entry <= {len(statement.entries)}")
+    booked = number(f"SELECT SUM(change) FROM postings WHERE entry <= {statement.entries[-1].number}")
     if booked != statement.closing_balance:
         sys.exit(f"the books have {booked} units, and Quay has {statement.closing_balance}")
     print(f"{len(ordered)} orders were each paid once. The books and Quay both have {booked} units.")

@@ -3,8 +3,15 @@
 import { hex } from "@scure/base";
 import { accountBytes } from "./accounts.ts";
 import { checkHistory } from "./answers.ts";
-import { demand, messageOf, RefusedError, RejectedError, UnreachableError } from "./errors.ts";
-import { cursorIn } from "./payment-cursors.ts";
+import {
+  demand,
+  FerryError,
+  messageOf,
+  RefusedError,
+  RejectedError,
+  UnreachableError,
+} from "./errors.ts";
+import { cursorIn, OTHER_BRIDGE } from "./payment-cursors.ts";
 import { checkGoesOn, paymentsAfter } from "./payments.ts";
 import type { Quay, Status } from "./quay/client.ts";
 import { Behind, Node } from "./quay/nodes.ts";
@@ -244,6 +251,8 @@ export class History {
     urls: string[],
     private readonly network: Network,
     private readonly quay: Quay,
+    /** What ends the numbers in this bridge's cursors. */
+    private readonly suffix = "",
   ) {
     this.#urls = urls;
     this.#wholeBlocks = new WholeBlocks(quay);
@@ -288,7 +297,9 @@ export class History {
     cursor?: string | null,
     { trustIndexers = false } = {},
   ): AsyncGenerator<TransferItem> {
-    const [path, start] = [`account/${encodeURIComponent(account)}`, cursorIn(cursor || "0-0")];
+    const path = `account/${encodeURIComponent(account)}`;
+    const start = cursorIn(cursor || `0-0${this.suffix}`);
+    if (start.suffix !== this.suffix) throw new FerryError(OTHER_BRIDGE);
     const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100 };
     const { floor } = this.quay;
     const sourceAt = (url: string) => ({

@@ -8,6 +8,7 @@ import { demand } from "./errors.ts";
 import type { TransferItem } from "./history.ts";
 import { bytes, hash, whole } from "./keelchain/rpc.ts";
 import type { Node } from "./quay/nodes.ts";
+import { OTHER_BRIDGE, suffixOf } from "./payment-cursors.ts";
 import * as rows from "./quay/rows.ts";
 import type { Reader } from "./reader.ts";
 import type { Deposit, Header, Hex, Withdrawal } from "./types.ts";
@@ -82,9 +83,11 @@ const HEAD = v.object({
 const ACCEPTED = "0000";
 
 /** The block and the number in it at which a cursor stands in the history. */
-function placeOf(cursor: string): [number, number] {
-  const [, height, number] = /^(\d{1,12})-(\d{1,8})(\.\d{1,20}){0,3}$/.exec(cursor) ?? [];
+function placeOf(cursor: string, { published }: Reader): [number, number] {
+  const [, height, number, suffix = ""] =
+    /^(\d{1,12})-(\d{1,8})(g\d{1,2})?(\.\d{1,20}){0,3}$/.exec(cursor) ?? [];
   demand(height && number, "no stream gave that cursor");
+  demand(suffix === suffixOf(published), OTHER_BRIDGE);
   return [Number(height), Number(number)];
 }
 
@@ -111,7 +114,7 @@ export class NewsChecker {
     this.#key = keyOf(account, bridge.network);
     this.account = accountOf(this.#key, bridge.network);
     this.#cursor = cursor;
-    this.#place = cursor === undefined ? [0, 0] : placeOf(cursor);
+    this.#place = cursor === undefined ? [0, 0] : placeOf(cursor, bridge);
   }
 
   /** Begins a stream, and returns what to ask it for. */
@@ -127,7 +130,7 @@ export class NewsChecker {
       if (this.#isNew(news)) yield news;
     }
     if (!event.id || event.id === this.#cursor) return;
-    const place = placeOf(event.id);
+    const place = placeOf(event.id, this.bridge);
     // A cursor from the future would hide every payment until then, at honest nodes too.
     if (place[0] > this.bridge.quay.floor) return;
     this.#advance(place);
@@ -183,7 +186,7 @@ export class NewsChecker {
     checkHistory({ items });
     for (const item of items as TransferItem[]) {
       demand([item.from, item.to].includes(this.account), "the payment is another account's");
-      const place = placeOf(item.cursor);
+      const place = placeOf(item.cursor, this.bridge);
       demand(place[0] === item.height, "a payment's cursor is of another block");
       if (!this.#isAhead(place) || this.#paid.has(item.request)) continue;
       const isIt = (outcome: { id: Hex }) => outcome.id === item.request;

@@ -91,7 +91,7 @@ async function* spansOf<T extends Payment>(
   let [payments, listed] = [[] as T[], new Set<Hex>()];
   // The block in hand, and whether every page that it runs over has had it.
   let [height, isCovered] = [Math.max(start.height, 1), true];
-  for (let cursor = `${start.height}-${start.number}`; ;) {
+  for (let cursor = placeText({ ...start, request: "" }); ;) {
     const page = await source.page(cursor, height);
     const isInGap = (at: number) =>
       page.gaps.some((it) => it.first_height <= at && at <= it.last_height);
@@ -175,7 +175,8 @@ export async function* paymentsAfter<T extends Payment>(sources: Source<T>[], st
         const { since, given } = absences.get(tag) ?? { since: place, given: 0 };
         absences.set(tag, { since, given: given + 1 });
       }
-      place = { height, number: height === start.height ? start.number : 0, request };
+      const number = height === start.height ? start.number : 0;
+      place = { height, number, suffix: start.suffix, request };
       yield { ...payments.get(request)!, cursor: cursorText(place, absences) };
     }
     const later = await Promise.all(due.map((head) => advance(head.tag, head.spans)));

@@ -20,6 +20,7 @@ import { origin, originOf } from "./roster-chain.ts";
 import { Rosters } from "./rosters.ts";
 import { memoryStorage, type Storage } from "./storage.ts";
 import type * as api from "./types.ts";
+import { suffixOf } from "./payment-cursors.ts";
 import { checkNetworkFile, checkStorage } from "./versions.ts";
 
 /** A full page, and the crossing after it. Each may need an earlier header, which is dear to check. */
@@ -85,7 +86,7 @@ export class Reader {
     );
     this.quay = new Quay(network, quay_urls, { storage, timeoutMs, followsSeats, indexUrls });
     this.#indexers = new Indexers(index_urls);
-    this.history = new History(indexUrls, network, this.quay);
+    this.history = new History(indexUrls, network, this.quay, suffixOf(published));
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
     this.announcementReader = new AnnouncementReader(this.keelchain, published);

@@ -50,6 +50,8 @@ export interface Public {
   };
   /** The founders. */
   roster: Roster;
+  /** How many refoundings lie behind it, if any do. */
+  generation?: number;
   /** Sequencers, operators or relays. None of them is trusted. */
   quay_urls: string[];
   /** Relays that keep finished crossings. They are not trusted either, and none is needed. */

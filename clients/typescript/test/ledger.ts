@@ -73,7 +73,8 @@ export function indexer(
   gaps: unknown[] = [],
   height = 99,
 ) {
-  const rank = (cursor: string) => cursor.split("-").reduce((sum, it) => sum * 1e6 + Number(it), 0);
+  const rank = (cursor: string) =>
+    cursor.split("-").reduce((sum, it) => sum * 1e6 + parseInt(it), 0);
   return serve(context, async ({ url }) => {
     const [, id] = /request\/(\w+)\/proof$/.exec(url.pathname) ?? [];
     if (id) return { status: proofOf(id, landed) ? 200 : 404, json: proofOf(id, landed) };

@@ -297,20 +297,20 @@ async fn verify_counts_the_entries_whose_details_a_statement_leaves_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "one payment has the numbers 3 and 2")] // Known issue N1600.
-async fn a_rebuilt_feed_has_the_numbers_of_one_that_numbered_a_transfer_of_nothing() {
+async fn a_cursor_that_the_feeds_numbers_have_leapt_over_is_refused() {
     let firm = Firm::start().await;
-    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
-    firm.receive(0, "nothing").await;
-    entries_by(&firm, "old", &[&honest]).await.unwrap();
-    // As b1c5baa3 numbered it.
-    let insert = "INSERT INTO entries SELECT 2, time_ms, cause, NULL, NULL, NULL,
-        json_set(body, '$.number', 2, '$.change', 0) FROM entries";
-    super::firm::run_sql(&firm.user.file("old"), insert.into()).await;
+    let server = Server::start(&firm.user, "").await;
+    server.api.feed_of(1).await;
+    let (database, leap) = (server.stop().await, 1u64 << 40);
+    let sql =
+        format!("UPDATE entries SET number = {leap}, body = json_set(body, '$.number', {leap})");
+    super::firm::run_sql(&database, sql).await;
     firm.receive(500, "ann").await;
-    let number = async |name| {
-        entries_by(&firm, name, &[&honest]).await.unwrap().pop().unwrap()["number"].take()
-    };
-    let (old, new) = (number("old").await, number("new").await);
-    assert!(old == new, "one payment has the numbers {old} and {new}");
+    let server = Server::start(&firm.user, "").await;
+    let feed = server.api.feed_of(2).await;
+    assert_eq!(server.api.get("/v1/feed?after=3").await["code"], "invalid");
+    assert_eq!(
+        server.api.get(&format!("/v1/feed?after={leap}")).await["entries"],
+        json!([feed[1]])
+    );
 }

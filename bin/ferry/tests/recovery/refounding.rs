@@ -145,6 +145,7 @@ impl<'a> Members<'a> {
         .await;
         let folder = desk.folder.join(members[0].to_string());
         let public = wallet::Public::load(&folder.join("network.json")).unwrap();
+        assert_eq!(public.generation.0, 1);
         for url in &public.quay_urls {
             let status =
                 async || reqwest::get(format!("{url}/health")).await.ok().map(|it| it.status());

@@ -42,6 +42,18 @@ test("payments stop at a gap, unless another indexer has those blocks", async (c
   assert.deepEqual(shop.credited, [3, 7, 12]);
 });
 
+test("a cursor from before a refounding is refused, and hides no payment", async (context) => {
+  const old = new Shop();
+  await old.poll(historyAt(await indexer(context, [transfer("9-1", 9)])));
+  const all = [3, 7, 12].map((height) => transfer(`${height}-1g1`, height));
+  const urls = { quay_urls: [], index_urls: [await indexer(context, all)], keelchain_url: "" };
+  const { history } = new Bridge({ ...vectors.parameters, ...urls, generation: 1 });
+  assert.match((await old.poll(history))!, /refounding/);
+  const shop = new Shop();
+  assert.equal(await shop.poll(history), null);
+  assert.deepEqual([old.credited, shop.credited], [[9], [3, 7, 12]]);
+});
+
 // Such a transfer is real, so `prove` would vouch for it.
 test("an indexer can't list a transfer to someone else as a payment", async (context) => {
   const paid = transfer("3-1", 5);

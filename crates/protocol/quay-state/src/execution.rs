@@ -92,6 +92,9 @@ impl Execution {
             elected: None,
             backers: BTreeSet::new(),
         };
+        if parent.has_bridge() && !parent.first_under_rules_4.contains(&()) {
+            execution.state.first_under_rules_4.insert((), slot.height);
+        }
         if let Some(facts) = facts {
             let facts = codec::decode::<Facts>(facts)
                 .ok()

@@ -210,6 +210,7 @@ impl GenesisBuilder {
     /// policy, since its first key may have been stolen, and all that stops it from paying twice.
     pub fn inherit(&mut self, sides: &[State]) {
         let Some(earlier) = sides.first() else { return };
+        self.0.follow_generation_of(earlier);
         self.0.inherit_payment_keys(sides);
         for (id, account) in earlier.accounts.iter() {
             if let Some(nonces) = account.nonces.of_unkeyed_payouts() {

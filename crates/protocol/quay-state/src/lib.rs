@@ -28,6 +28,7 @@ mod expiry;
 mod fate;
 #[cfg(feature = "forge")]
 mod forge;
+mod generation;
 mod genesis;
 mod ids;
 mod key_use;
@@ -63,6 +64,7 @@ pub use expiry::{Day, Expiry, MAX_LIFETIME, USUAL_LIFETIME};
 pub use fate::Fate;
 #[cfg(feature = "forge")]
 pub use forge::{Forge, ForgeCoins};
+pub use generation::Generation;
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};
 pub use ids::{
     AccountId, Digest, NetworkId, OutputKey, PaymentKey, QuayHeight, RequestId, SequencerIndex,

@@ -124,9 +124,17 @@ impl Index {
             log_file = Some(Path::new(&name).into());
         }
         let readers = pool(READERS, for_readers).connect_lazy_with(options);
-        let (damaged, refusal, lasting_gaps, rival_height) = <_>::default();
-        let index =
-            Self { readers, writer, log_file, damaged, refusal, lasting_gaps, rival_height };
+        let (generation, damaged, refusal, lasting_gaps, rival_height) = <_>::default();
+        let index = Self {
+            readers,
+            writer,
+            generation,
+            log_file,
+            damaged,
+            refusal,
+            lasting_gaps,
+            rival_height,
+        };
         index.convert_entries().await?;
         Ok(index)
     }

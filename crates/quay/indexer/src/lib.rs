@@ -73,6 +73,8 @@ pub struct Index {
     readers: AnyPool,
     /// It has a connection of its own, so that readers can't hold up following.
     writer: AnyPool,
+    /// Its cursors name this.
+    generation: quay_state::Generation,
     /// SQLite's write-ahead log.
     log_file: Option<Arc<Path>>,
     /// The entries that reads have found damaged, until they are written again.

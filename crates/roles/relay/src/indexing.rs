@@ -88,6 +88,7 @@ pub(crate) async fn start(
         None if config.webhooks.is_empty() => return Ok(None),
         None => bail!("webhooks need an index: remove `index = false`"),
     };
+    let index = index.of(replica.head().state().generation());
     index.skip_to(replica.head().height()).await?;
     let client = |urls: &[String]| (!urls.is_empty()).then(|| Client::new(network.clone(), urls));
     let (genesis, folder) =

@@ -21,7 +21,7 @@ use axum::routing::post;
 use futures::future::join_all;
 use indexer::Index;
 use indexer::history::{
-    Adjustment, AdjustmentReason, Entry, Gap, Item, Next, Position, Record, date_of,
+    Adjustment, AdjustmentReason, Cursor, Entry, Gap, Item, Next, Position, Record, date_of,
 };
 use node_runtime::{Alarm, Monitor};
 use parking_lot::Mutex;
@@ -234,7 +234,8 @@ impl Hook {
             self.index.is_lasting(gap) && self.monitor.is_raised(Alarm::IndexIncomplete);
         if is_lasting {
             let now = date_of(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
-            let id = format!("{GAP}{}-{}", gap.first_height, gap.last_height);
+            let suffix = Cursor::suffix(self.index.cursor_at(place).generation);
+            let id = format!("{GAP}{}-{}{suffix}", gap.first_height, gap.last_height);
             self.post(&id, json!({ "type": "gap", "timestamp": now, "data": gap })).await?;
             self.unless_replayed(replays, self.index.step_over(&self.reader, place, gap)).await?;
         }
@@ -253,7 +254,8 @@ impl Hook {
         {
             return None;
         }
-        let (mut id, mut event) = (entry.position.to_string(), body_of(entry));
+        let cursor = self.index.cursor_at(entry.position);
+        let (mut id, mut event) = (cursor.to_string(), body_of(entry, cursor));
         if entry.record.payee().is_some_and(|payee| !is_wanted(payee)) {
             id += AS_PAYER;
             event["as_payer"] = true.into();
@@ -291,10 +293,10 @@ fn wait_in(retry_after: &str) -> Option<Duration> {
     retry_after.parse().ok().map(Duration::from_secs).or_else(until)
 }
 
-fn body_of(entry: &Entry) -> Value {
+fn body_of(entry: &Entry, cursor: Cursor) -> Value {
     let kind: &str = entry.record.kind().into();
     let name = entry.record.state().map_or(kind.to_owned(), |state| format!("{kind}.{state}"));
-    let item = Item::of(entry.position, std::slice::from_ref(entry));
+    let item = Item::of(cursor, std::slice::from_ref(entry));
     json!({ "type": name, "timestamp": date_of(entry.time_ms), "data": item })
 }
 
@@ -309,13 +311,17 @@ struct Replay {
 }
 
 impl Replay {
-    fn place(&self) -> Option<Position> {
+    fn place(&self, index: &Index) -> Option<Position> {
+        if self.after == "0-0" {
+            return Some(Position::default());
+        }
         // A gap's event comes before whatever is later found in the gap.
         if let Some(gap) = self.after.strip_prefix(GAP) {
             let first_height: u64 = gap.split_once('-')?.0.parse().ok()?;
             return Some(*Position::of_blocks(0..=first_height.checked_sub(1)?).end());
         }
-        self.after.parse().ok().or_else(|| self.after.strip_suffix(AS_PAYER)?.parse().ok())
+        let read = |id| index.position_in(id).ok();
+        read(&self.after).or_else(|| read(self.after.strip_suffix(AS_PAYER)?))
     }
 }
 
@@ -340,7 +346,7 @@ async fn replay(
         );
     };
     let asked = serde_json::from_slice::<Replay>(&body).ok();
-    let Some((place, skip)) = asked.and_then(|it| Some((it.place()?, it.skip))) else {
+    let Some((place, skip)) = asked.and_then(|it| Some((it.place(&hook.index)?, it.skip))) else {
         return problem(StatusCode::BAD_REQUEST, "malformed", r#"send {"after": an event's id}"#);
     };
     let mut replays = hook.replays.lock().await;

@@ -27,7 +27,7 @@ impl Account {
     ) -> anyhow::Result<Self> {
         let database = Database::open(file, public.network.id, id).await?;
         let bridge = Bridge::new(public.clone())?;
-        let mut history = History::new(bridge.quay.clone(), &public.index_urls)?;
+        let mut history = History::new(bridge.quay.clone(), &public)?;
         history.changes_at_once = changes_at_once;
         let journal = Journal::start(database.clone());
         let feed =

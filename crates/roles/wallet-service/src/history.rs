@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use backon::{ExponentialBuilder, Retryable};
 use bitcoin::OutPoint;
 use futures::{StreamExt, TryStreamExt, stream};
-use indexer::history::Position;
+use indexer::history::{Cursor, Position};
 use parking_lot::Mutex;
 use quay_client::{
     Client, Lookup,
@@ -19,7 +19,8 @@ use quay_client::{
 };
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
-    AccountAddress, AccountId, Blob, Header, Key, Outcome, PaymentKey, QuayHeight, RequestId,
+    AccountAddress, AccountId, Blob, Generation, Header, Key, Outcome, PaymentKey, QuayHeight,
+    RequestId,
     bridge::{CrossingId, Deposit, Finished, Withdrawal, WithdrawalId},
     codec, keys,
 };
@@ -29,6 +30,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
+use wallet::Public;
 
 /// A node gives one caller this many jobs at once.
 pub(crate) const CALLS_AT_ONCE: usize = 8;
@@ -128,8 +130,14 @@ struct Stretch {
 
 impl Stretch {
     /// What its first page has of it, and what is left.
-    fn read(self, page: Page) -> anyhow::Result<(Vec<Change>, Option<Self>)> {
-        let position = |text: &str| text.parse::<Position>().map_err(anyhow::Error::msg);
+    fn read(
+        self,
+        page: Page,
+        generation: Generation,
+    ) -> anyhow::Result<(Vec<Change>, Option<Self>)> {
+        let position = |text: &str| {
+            Cursor::parse(text, generation).map(|it| it.position).map_err(anyhow::Error::msg)
+        };
         let (mut cursor, mut changes) = (self.after, Vec::new());
         for change in page.items {
             let at = position(&change.cursor)?;
@@ -166,6 +174,7 @@ pub(crate) struct History {
     pub quay: Client,
     /// A list with more is cut short, between two blocks.
     pub changes_at_once: usize,
+    pub generation: Generation,
     urls: Arc<[String]>,
     /// When each last gave no answer.
     failures: Arc<Mutex<HashMap<String, Instant>>>,
@@ -174,12 +183,14 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(quay: Client, urls: &[String]) -> anyhow::Result<Self> {
+    pub fn new(quay: Client, public: &Public) -> anyhow::Result<Self> {
+        let urls = &public.index_urls;
         let archive = Client::new(quay.network().clone(), urls).ok();
         let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
         Ok(Self {
             quay,
             changes_at_once: CHANGES_AT_ONCE,
+            generation: public.generation,
             urls,
             failures: Arc::default(),
             http: tls::client().timeout(PATIENCE).build()?,
@@ -241,7 +252,7 @@ impl History {
                     let gap = page.gaps.iter().copied().find(|it| {
                         it.last_height >= *heights.start() && it.first_height <= *heights.end()
                     });
-                    anyhow::Ok((stretch.after, gap, stretch.read(page)?))
+                    anyhow::Ok((stretch.after, gap, stretch.read(page, own.generation)?))
                 });
             }
             let answer = calls.join_next().await.expect("the first open stretch is being read");
@@ -268,9 +279,10 @@ impl History {
         &self,
         url: &str,
         account: AccountId,
-        cursor: Position,
+        position: Position,
         height: u64,
     ) -> anyhow::Result<Page> {
+        let cursor = Cursor { position, generation: self.generation };
         let (account, began) = (self.address_of(account), Instant::now());
         let list = format!("account/{account}?order=oldest&limit=100&cursor={cursor}");
         loop {
@@ -448,7 +460,8 @@ mod tests {
     }
 
     fn read_by_halves(list: &[Position], stretch: Stretch, limit: usize) -> Vec<Position> {
-        let (changes, rest) = stretch.read(page_after(list, stretch.after, limit)).unwrap();
+        let (changes, rest) =
+            stretch.read(page_after(list, stretch.after, limit), Generation(0)).unwrap();
         let parts = rest.and_then(Stretch::halves).map_or(Vec::from_iter(rest), Vec::from);
         let later = parts.into_iter().flat_map(|it| read_by_halves(list, it, limit));
         changes.iter().map(|it| it.cursor.parse().unwrap()).chain(later).collect()

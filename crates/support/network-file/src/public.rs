@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use params::formats::{NETWORK_FILE, Stamp};
-use quay_state::{Digest, Network, State, bridge::Settings};
+use quay_state::{Digest, Generation, Network, State, bridge::Settings};
 use serde::{Deserialize, Serialize};
 use tx_graph::Roster;
 
@@ -21,6 +21,9 @@ pub struct Public {
     pub settings: Settings,
     /// The founding operators' and sequencers' Keelchain keys.
     pub roster: Roster,
+    /// Clients put this in the cursors that they make. Indexers refuse any other.
+    #[serde(default, skip_serializing_if = "Generation::is_first")]
+    pub generation: Generation,
     /// Sequencers, operators or relays, none of them trusted. As many as there are sequencers, from
     /// the first, are asked before the rest.
     pub quay_urls: Vec<String>,
@@ -47,6 +50,7 @@ impl Public {
             network,
             settings,
             roster,
+            generation: genesis.generation(),
             quay_urls,
             index_urls: Vec::new(),
             keelchain_url,

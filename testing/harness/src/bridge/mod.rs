@@ -96,6 +96,7 @@ impl Bridge {
             network: genesis.network(),
             settings: blueprint.settings.clone(),
             roster: context.roster().clone(),
+            generation: Default::default(),
             quay_urls: servers(&cluster).into_iter().map(url).collect::<Result<_, _>>()?,
             index_urls: Vec::new(),
             keelchain_url: url(KEELCHAIN_NODE)?,

@@ -44,8 +44,12 @@ pub struct Story {
 impl Story {
     /// Each part takes an hour. By the end, every crossing has left the state.
     pub async fn told(engine: Engine) -> Self {
-        let mut served =
-            Served::of(World::with(|it| it.finished_blocks = 12)).indexed(engine).await;
+        Self::told_in(|world| world, engine).await
+    }
+
+    pub async fn told_in(change: fn(World) -> World, engine: Engine) -> Self {
+        let world = change(World::with(|it| it.finished_blocks = 12));
+        let mut served = Served::of(world).indexed(engine).await;
         served.world.time_ms = START_MS;
         let deposits = deposit_four_ways(&mut served.world);
         next_hour(&mut served).await;
@@ -130,7 +134,7 @@ fn withdraw_three_ways(world: &mut World) -> [Txid; 2] {
     let receipt = world.earn(0, coins(10));
     world.claim_and_take(0, LotId(0), receipt);
     let withdrawal = world.withdraw(coins(5));
-    assert_eq!(withdrawal, WithdrawalId(2));
+    assert_eq!(withdrawal, WithdrawalId(world.state.generation().first_withdrawal().0 + 2));
     world.mine(18);
     world.ask(By::User, BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay }).unwrap();
     world.mine_with_sequencers(7);

@@ -24,7 +24,7 @@ use crate::archive::serve;
 use crate::databases::{Database, Engine, on_both};
 use crate::history::{INVOICES, SHOP, Story, claim_falsely};
 use crate::pages::address;
-use crate::served::{Closed, Served};
+use crate::served::{Closed, Served, refounded};
 
 on_both!(
     killed_at_random_it_has_a_clean_runs_rows_and_loses_no_webhook,
@@ -70,8 +70,11 @@ struct Rig {
 
 impl Rig {
     async fn new(engine: Engine) -> Self {
-        let (served, folder) =
-            (Story::told(Engine::Sqlite).await.served, tempfile::tempdir().unwrap());
+        Self::of(Story::told(Engine::Sqlite).await, engine).await
+    }
+
+    async fn of(story: Story, engine: Engine) -> Self {
+        let (served, folder) = (story.served, tempfile::tempdir().unwrap());
         served.scan_keelchain().await;
         std::fs::write(folder.path().join("genesis"), served.world.genesis.to_file()).unwrap();
         std::fs::write(folder.path().join("secret"), SECRET).unwrap();
@@ -462,6 +465,19 @@ async fn with_keelchain_down_a_damaged_challenge_comes_from_a_trusted_indexer() 
     rig.keelchain_url = serve(Router::new());
     let _relay = rig.start(&whole, &whole);
     rig.ends_whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refounded_bridges_webhooks_have_none_of_the_old_ones_ids() {
+    let mut rig = Rig::of(Story::told_in(refounded, Engine::Sqlite).await, Engine::Sqlite).await;
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    rig.ends_whole().await;
+    let ids = Vec::from_iter(rig.taken.lock().unwrap().keys().cloned());
+    assert!(ids.iter().all(|id| id.contains("g1")), "{ids:?}");
+    assert_eq!(rig.replay(SECRET, &ids[0].replace("g1", "")).await, StatusCode::BAD_REQUEST);
+    for after in [&ids[0], "0-0"] {
+        assert_eq!(rig.replay(SECRET, after).await, StatusCode::NO_CONTENT);
+    }
 }
 
 /// Stops an indexer halfway through the story, and starts it again after `damage`.

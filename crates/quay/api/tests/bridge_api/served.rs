@@ -28,6 +28,18 @@ impl Sink for Closed {
     }
 }
 
+/// The same world, with the generation that refounding it would give.
+pub fn refounded(mut world: World) -> World {
+    let mut builder = quay_state::GenesisBuilder::default();
+    builder.inherit(std::slice::from_ref(&world.state));
+    let withdrawals = builder.state().next_numbers().withdrawals;
+    let counters = quay_state::bridge::Counters { withdrawals, ..world.state.next_numbers() };
+    let (key, row) = (quay_state::keys::counters(&()), quay_state::codec::encode(&counters));
+    world.state.restore_entry(key.bytes(), &row).unwrap();
+    world.genesis = quay_state::Genesis::new(world.state.rules().clone(), &world.state);
+    world
+}
+
 pub struct Served {
     pub world: World,
     pub replica: Replica,
@@ -60,7 +72,8 @@ impl Served {
     /// Makes it an indexer.
     pub async fn indexed(self, engine: Engine) -> Self {
         let (database, replica) = (Database::new(engine), self.replica.clone());
-        let index = Some(database.open(replica.network().id).await);
+        let index = database.open(replica.network().id).await;
+        let index = Some(index.of(self.world.state.generation()));
         let (sink, monitor) = (Arc::new(Closed), node_runtime::Monitor::new("test"));
         let router = quay_api::router_with(replica, sink, &monitor, index.clone(), <_>::default());
         Self { index, router, database: Some(database), ..self }

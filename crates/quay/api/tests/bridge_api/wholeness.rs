@@ -3,13 +3,13 @@
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Request, Version};
 use indexer::history::{Gap, Position};
-use testkit::world::coins;
+use testkit::world::{By, World, coins};
 use tower::ServiceExt;
 
 use crate::databases::{Engine, on_both};
 use crate::history::{SHOP, Story};
 use crate::pages::address;
-use crate::served::Served;
+use crate::served::{Served, refounded};
 
 on_both!(a_database_that_fell_behind_keeps_the_checkpoint_that_mends_it);
 
@@ -92,9 +92,31 @@ async fn nor_does_one_whose_replica_skipped_past_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it hides every payment up to there")] // Known issue TI5.
 async fn a_cursor_from_a_bridge_that_this_one_replaces_is_refused() {
-    let mut served = Story::told(Engine::Sqlite).await.served;
-    let path = format!("/v1/history/account/{}?order=oldest&cursor=9999-1", address(SHOP));
-    assert_ne!(served.call(&path).await.status(), 200, "it hides every payment up to there");
+    let (user, mut given) = (address(By::User), Vec::<(String, u64)>::new());
+    let list = format!("/v1/history/account/{user}?order=oldest&kind=withdrawal");
+    let export = format!("/v1/history/account/{user}/csv?kind=withdrawal");
+    for world in [World::new(), refounded(World::new()), refounded(refounded(World::new()))] {
+        let mut served = Served::of(world).indexed(Engine::Sqlite).await;
+        let ids = [1, 2].map(|amount| served.world.withdraw(coins(amount)).0);
+        let page = served.get(&format!("{list}&limit=1")).await;
+        let cursor = page["next_cursor"].as_str().unwrap().to_owned();
+        assert_eq!(page["items"][0]["cursor"], cursor);
+        assert_eq!(served.get(&format!("{list}&cursor={cursor}")).await["items"][0]["id"], ids[1]);
+        let paths = |cursor: &str| {
+            let stream = format!("/v1/wallets/{user}/updates?cursor={cursor}.0.0.0");
+            [format!("{list}&cursor={cursor}"), format!("{export}&cursor={cursor}"), stream]
+        };
+        for path in paths(&cursor) {
+            assert_eq!(served.call(&path).await.status(), 200, "{path}");
+        }
+        for (old_cursor, old_id) in &given {
+            for path in paths(old_cursor) {
+                assert!(served.call(&path).await.status().is_client_error(), "{path}");
+            }
+            assert!(ids[0] > *old_id);
+            assert_eq!(served.call(&format!("withdrawals/{old_id}")).await.status(), 404);
+        }
+        given.push((cursor, ids[1]));
+    }
 }

@@ -1,9 +1,9 @@
 //! An item of the history: one thing, folded from all of its entries.
 
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Cause, Entry, Position, Record};
+use super::{Cause, Cursor, Entry, Record};
 
 /// A thing as it stands now, and how it got there.
 #[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
@@ -12,9 +12,8 @@ pub struct Item {
     #[serde(flatten)]
     pub record: Record,
     /// Its place in this list. A list that is given this goes on from the next item.
-    #[serde(serialize_with = "as_text")]
     #[schema(value_type = String, example = "81230-4")]
-    pub cursor: Position,
+    pub cursor: Cursor,
     /// The block of Quay in which it began, or in which it made its `change`.
     pub height: u64,
     /// That block's time, in milliseconds of Unix time.
@@ -60,7 +59,7 @@ pub struct Step {
 
 impl Item {
     /// Folds one thing's entries, of which there is at least one.
-    pub fn of(cursor: Position, entries: &[Entry]) -> Self {
+    pub fn of(cursor: Cursor, entries: &[Entry]) -> Self {
         let (first, mut record) = (&entries[0], entries[entries.len() - 1].record.clone());
         entries.iter().for_each(|earlier| record.inherit(&earlier.record));
         let step = |it: &Entry| {
@@ -90,8 +89,4 @@ impl Item {
             exact_nonce,
         }
     }
-}
-
-fn as_text<S: Serializer>(position: &Position, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_str(position)
 }

@@ -10,7 +10,7 @@ use sqlx::AnyConnection;
 use utoipa::ToSchema;
 
 use super::{
-    Coverage, Entry, Item, Position, Term,
+    Coverage, Cursor, Entry, Item, Position, Term,
     damage::{Named, named_by, named_in},
     entry::put_in_order,
     packs::{PACK_TERM_TABLES, Pack, pack_key},
@@ -52,8 +52,8 @@ pub struct Page {
     /// A page may be short and yet not the last.
     pub items: Vec<Item>,
     /// The `cursor` for the next page, unless this is the last for now.
-    #[schema(required, example = "81230-4")]
-    pub next_cursor: Option<String>,
+    #[schema(value_type = Option<String>, required, example = "81230-4")]
+    pub next_cursor: Option<Cursor>,
     /// The blocks that it is drawn from.
     #[serde(flatten)]
     pub coverage: Coverage,
@@ -66,7 +66,8 @@ impl Index {
         let has_term =
             |it: &&Entry| it.record.terms().iter().flatten().any(|it| terms.contains(it));
         let item = |entry: &Entry, all: &[Entry]| {
-            (all.iter().find(has_term) == Some(entry)).then(|| Item::of(entry.position, all))
+            (all.iter().find(has_term) == Some(entry))
+                .then(|| Item::of(self.cursor_at(entry.position), all))
         };
         self.page_of(terms, paging, item).await
     }
@@ -82,7 +83,7 @@ impl Index {
                 change: movements.iter().map(|it| it.units).sum::<i128>().try_into().ok(),
                 height: entry.position.height(),
                 time_ms: entry.time_ms,
-                ..Item::of(entry.position, all)
+                ..Item::of(self.cursor_at(entry.position), all)
             })
         };
         self.page_of(terms, paging, item).await
@@ -134,8 +135,10 @@ impl Index {
                 named_by(read, |table| format!("{} AND position = {own}", every(table))).await?;
             block.entry(own).or_default();
             let block = self.entries_at(read, &block).await?;
-            let subject = block.first().map(|entry| Item::of(entry.position, &block));
-            let item = |entry: &Entry, all: &[Entry]| Some(Item::of(entry.position, all));
+            let subject =
+                block.first().map(|entry| Item::of(self.cursor_at(entry.position), &block));
+            let item =
+                |entry: &Entry, all: &[Entry]| Some(Item::of(self.cursor_at(entry.position), all));
             Ok(Page { subject, ..paging.page((self, read), coverage, found, item).await? })
         })
         .await
@@ -147,7 +150,7 @@ impl Index {
         let mut paging = Paging { cursor: None, limit: 2, order: Order::Oldest };
         loop {
             let page = self.page(std::slice::from_ref(&term), paging).await?;
-            paging.cursor = page.next_cursor.and_then(|it| it.parse().ok());
+            paging.cursor = page.next_cursor.map(|it| it.position);
             if !page.items.is_empty() || paging.cursor.is_none() {
                 return Ok(page.items.into_iter().next());
             }
@@ -258,7 +261,8 @@ impl Paging {
         let searched = all.iter().position(|it| Some(*it) == packed.reached).map(|at| at + 1);
         let positions = &all[..self.limit.min(searched.unwrap_or(all.len()))];
         let has_more = positions.len() < all.len() || searched.is_some();
-        let next_cursor = positions.last().filter(|_| has_more).map(|it| Position(*it).to_string());
+        let next_cursor =
+            positions.last().filter(|_| has_more).map(|it| index.cursor_at(Position(*it)));
         let mut found = packed.entries;
         found.retain(|entry| positions.contains(&entry.position.0));
         named.retain(|position, _| positions.contains(position));

@@ -12,6 +12,7 @@ mod challenges;
 mod changes;
 mod continuity;
 mod conversion;
+mod cursor;
 mod damage;
 mod entry;
 mod feed;
@@ -29,6 +30,7 @@ mod terms;
 
 pub use cells::as_cell;
 pub use changes::{Batch, Executed};
+pub use cursor::Cursor;
 pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};
 pub use feed::{Next, Portion};

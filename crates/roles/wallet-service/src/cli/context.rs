@@ -41,7 +41,7 @@ impl Context {
         let public = self.network.load()?;
         let bridge = Bridge::new(public.clone())?;
         bridge.quay.refresh().await.context(UNREACHABLE)?;
-        let history = History::new(bridge.quay.clone(), &public.index_urls)?;
+        let history = History::new(bridge.quay.clone(), &public)?;
         Ok((bridge, history))
     }
 

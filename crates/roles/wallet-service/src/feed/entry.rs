@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 /// One change of the balance. It is final, and is never changed or removed.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Entry {
-    /// Its place in the feed, counted from 1 with no gaps.
+    /// Its place in the feed, counted from 1. Numbers only rise, and leap at a refounding.
     pub number: u64,
     /// The block of Quay that made it.
     pub height: u64,

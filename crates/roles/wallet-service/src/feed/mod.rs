@@ -9,6 +9,7 @@ mod checkpoint;
 mod doubt;
 mod entry;
 mod listing;
+mod numbers;
 mod proving;
 mod stored;
 

@@ -2,13 +2,16 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
+use anyhow::Context;
 use indexer::history::Cause;
 use quay_proof::CertifiedHeader;
-use quay_state::{AccountId, QuayHeight};
+use quay_state::{AccountId, QuayHeight, keys};
 use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
 use wallet::Bridge;
 
-use super::{checkpoint::Checkpoint, entry::Entry, listing::Listing, proving::Span};
+use super::{
+    checkpoint::Checkpoint, entry::Entry, listing::Listing, numbers::Numbers, proving::Span,
+};
 use crate::{
     database::{BODIES_A_ROW, Database, json, parse_all, parse_joined},
     history::History,
@@ -29,6 +32,7 @@ pub(crate) struct Feed {
     journal: Journal,
     /// Held while it is extended, so that one process doesn't prove a span twice.
     turn: Arc<tokio::sync::Mutex<()>>,
+    new_rules_from: tokio::sync::OnceCell<u64>,
 }
 
 impl Feed {
@@ -43,7 +47,8 @@ impl Feed {
         let handovers: Vec<CertifiedHeader> =
             parse_all(select.fetch_all(&database.readers).await?)?;
         bridge.quay.resume(&handovers, QuayHeight(newest(&database.readers).await?.height))?;
-        Ok(Self { account, bridge, history, database, journal, turn: Arc::default() })
+        let (turn, new_rules_from) = <_>::default();
+        Ok(Self { account, bridge, history, database, journal, turn, new_rules_from })
     }
 
     /// Extends the feed to Quay's newest block.
@@ -61,19 +66,29 @@ impl Feed {
                 true => Listing::default(),
                 false => span.entries(Some(&self.database)).await?,
             };
+            let new_rules_from = self.new_rules_from().await?;
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
+                let last = last_number(&mut *write).await?;
+                let mut numbers = Numbers::after(last, history.generation, new_rules_from);
                 for part in listed.into_parts()? {
-                    // A change of nothing leaves the row as it was, so only some copies would see it.
-                    let changes = part?.into_iter().filter(|it| it.change != 0);
-                    let entries = changes.map(Entry::without_hearsay).collect();
-                    append(&mut write, entries).await?;
+                    let entries = part?.into_iter().filter_map(|it| numbers.give(it));
+                    append(&mut write, entries.map(Entry::without_hearsay).collect()).await?;
                 }
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
             }
         }
+    }
+
+    /// The height of the first block that no earlier release made.
+    async fn new_rules_from(&self) -> anyhow::Result<u64> {
+        let read = async || {
+            let row = self.bridge.quay.read(&keys::first_under_rules_4(&())).await?.value;
+            anyhow::Ok(row.context("Quay has made no block since its upgrade")?.0)
+        };
+        self.new_rules_from.get_or_try_init(read).await.copied()
     }
 
     /// Extends the feed to a block that is dated `time_ms` or later, and returns its checkpoint.
@@ -134,6 +149,12 @@ impl Feed {
     /// The number of its last entry.
     pub async fn last_number(&self) -> anyhow::Result<u64> {
         Ok(last_number(&self.database.readers).await?)
+    }
+
+    /// Whether it has an entry with this number.
+    pub async fn has(&self, number: u64) -> anyhow::Result<bool> {
+        let select = query_scalar("SELECT EXISTS (SELECT 1 FROM entries WHERE number = ?)");
+        Ok(select.bind(clamped(number)).fetch_one(&self.database.readers).await?)
     }
 
     /// How many withdrawals have come back.
@@ -217,16 +238,14 @@ async fn last_number(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
     query_scalar("SELECT COALESCE(MAX(number), 0) FROM entries").fetch_one(from).await
 }
 
-/// Numbers the entries, gives deposits their references, and stores them.
+/// Gives deposits their references, and stores the entries.
 async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow::Result<()> {
-    let count = last_number(&mut *write).await?;
     let terms = json(&Vec::from_iter(entries.iter().filter_map(|it| it.terms)));
     let select =
         "SELECT terms, reference FROM addresses WHERE terms IN (SELECT value FROM json_each(?))";
     let references: HashMap<String, String> =
         query_as(select).bind(terms).fetch_all(&mut *write).await?.into_iter().collect();
-    for (entry, number) in entries.iter_mut().zip(count + 1..) {
-        entry.number = number;
+    for entry in &mut entries {
         if let Some(terms) = entry.terms {
             entry.reference = references.get(&terms.to_string()).cloned();
         }

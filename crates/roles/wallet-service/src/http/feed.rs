@@ -109,6 +109,12 @@ pub(super) async fn entries(service: Shared, Query(asked): Query<Following>) -> 
     }
     loop {
         let entries = feed.page(after, limit, reference).await?;
+        if (1..feed.last_number().await?).contains(&after) && !feed.has(after).await? {
+            return Err(Problem::invalid(format!(
+                "the feed has no entry {after}, so that is another feed's: one from before a refounding, \
+                 or a lost one that release b1c5baa3 began. Find your place by an entry's `id`"
+            )));
+        }
         if !entries.is_empty() || Instant::now() >= deadline {
             return Ok(Json(Entries { entries }));
         }

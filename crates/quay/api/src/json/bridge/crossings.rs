@@ -224,6 +224,10 @@ async fn find<T: Crossing>(service: &Service, id: CrossingId, lookup: Lookup) ->
 /// Why a node has no such crossing. Withdrawals are numbered, so the state shows which there have been.
 fn absence(state: &State, id: CrossingId) -> ApiError {
     match id {
+        CrossingId::Withdrawal(id) if id < state.generation().first_withdrawal() => ApiError::new(
+            Code::NotFound,
+            format!("withdrawal {id} would be from before a refounding"),
+        ),
         CrossingId::Withdrawal(id) if id.0 < state.next_numbers().withdrawals => {
             let why = format!("withdrawal {id} has ended and is archived: ask an indexer");
             ApiError::new(Code::Archived, why)

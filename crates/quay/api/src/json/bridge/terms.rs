@@ -26,6 +26,10 @@ pub(super) struct Parameters {
     /// The founders' Keelchain keys.
     #[schema(value_type = Object)]
     roster: Roster,
+    /// How many refoundings lie behind it, if any do.
+    #[serde(skip_serializing_if = "quay_state::Generation::is_first")]
+    #[schema(value_type = u32, required = false)]
+    generation: quay_state::Generation,
 }
 
 /// What identifies the bridge.
@@ -43,6 +47,7 @@ pub(super) async fn parameters(service: Shared) -> Answer<Parameters> {
         network: service.replica.network().clone(),
         settings: head.state().settings().clone(),
         roster: head.state().founding_context().roster().clone(),
+        generation: head.state().generation(),
     }))
 }
 

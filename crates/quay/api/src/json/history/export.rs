@@ -30,7 +30,7 @@ const ROWS_AT_ONCE: usize = 200;
 #[into_params(parameter_in = Query)]
 pub(super) struct Export {
     /// Only the rows after this one.
-    #[param(pattern = "^[0-9]{1,11}-[0-9]{1,7}$")]
+    #[param(pattern = "^[0-9]{1,11}-[0-9]{1,7}(g[0-9]{1,2})?$")]
     cursor: Option<String>,
     /// The kinds to list, with commas between.
     #[param(example = "transfer")]
@@ -73,7 +73,7 @@ pub(super) async fn csv(
     let account = address.on(service.replica.network())?;
     let index = service.index_from(export.min_height).await?.clone();
     let terms = lists_of(account, export.kind.as_deref(), export.direction, Term::movements)?;
-    let mut cursor = cursor_of(export.cursor.as_deref())?;
+    let mut cursor = cursor_of(&index, export.cursor.as_deref())?;
     let since = cursor.unwrap_or_default().height();
     let check = move |gaps: &[indexer::history::Gap]| {
         let gap = gaps.iter().find(|gap| gap.last_height >= since && !export.allow_gaps);
@@ -97,7 +97,7 @@ pub(super) async fn csv(
             check(&page.coverage.gaps)?;
             yield rows(&page.items, account).map_err(|error| ApiError::new(Code::Internal, error))?;
             let Some(next) = page.next_cursor else { break };
-            cursor = cursor_of(Some(&next))?;
+            cursor = Some(next.position);
         }
     };
     let name = format!("attachment; filename=\"{address}.csv\"");

@@ -1,13 +1,14 @@
 //! Reads which entries a request asks for.
 
+use indexer::Index;
 use indexer::history::{Direction, Kind, Position, Term};
 use quay_state::AccountId;
 use strum::IntoEnumIterator;
 
 use crate::{error::ApiError, json::extract::rejected};
 
-pub(super) fn cursor_of(text: Option<&str>) -> Result<Option<Position>, ApiError> {
-    text.map(str::parse).transpose().map_err(rejected)
+pub(super) fn cursor_of(index: &Index, text: Option<&str>) -> Result<Option<Position>, ApiError> {
+    text.map(|it| index.position_in(it)).transpose().map_err(rejected)
 }
 
 /// The kinds that `list` names, each once.

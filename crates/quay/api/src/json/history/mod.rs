@@ -13,6 +13,7 @@ use axum::Json;
 use axum::extract::Request;
 use axum::middleware::{self, Next};
 use axum::response::Response;
+use indexer::Index;
 use indexer::history::{Bucket, Coverage, Direction, Order, Page, Paging, Period, Term};
 use quay_client::wire::{Code, Problem};
 use quay_state::QuayHeight;
@@ -59,7 +60,7 @@ async fn in_turn(request: Request, route: Next) -> Response {
 #[into_params(parameter_in = Query)]
 struct Listing {
     /// The last page's `next_cursor`, or any item's `cursor`.
-    #[param(pattern = "^[0-9]{1,11}-[0-9]{1,7}$")]
+    #[param(pattern = "^[0-9]{1,11}-[0-9]{1,7}(g[0-9]{1,2})?$")]
     cursor: Option<String>,
     /// The most items to list.
     #[param(minimum = 1, maximum = 100, default = 25)]
@@ -80,9 +81,9 @@ struct Listing {
 }
 
 impl Listing {
-    fn paging(&self) -> Result<Paging, ApiError> {
+    fn paging(&self, index: &Index) -> Result<Paging, ApiError> {
         let (limit, order) = (page_size(self.limit)?, self.order.unwrap_or_default());
-        Ok(Paging { cursor: cursor_of(self.cursor.as_deref())?, limit, order })
+        Ok(Paging { cursor: cursor_of(index, self.cursor.as_deref())?, limit, order })
     }
 }
 
@@ -99,7 +100,7 @@ async fn items(service: Shared, Query(listing): Query<Listing>) -> Answer<Page> 
         return Err(rejected("only an account's page has a `direction`"));
     }
     let index = service.index_from(listing.min_height).await?;
-    Ok(with_timeouts(&service, index.page(&terms, listing.paging()?).await?))
+    Ok(with_timeouts(&service, index.page(&terms, listing.paging(index)?).await?))
 }
 
 /// All that concerns one account, address, transaction, request, block or crossing.
@@ -128,7 +129,8 @@ async fn page(
     Path((page_type, id)): Path<(PageType, String)>,
     Query(listing): Query<Listing>,
 ) -> Answer<Page> {
-    let (index, paging) = (service.index_from(listing.min_height).await?, listing.paging()?);
+    let index = service.index_from(listing.min_height).await?;
+    let paging = listing.paging(index)?;
     let name = Name::parse(page_type, &id, service.replica.network())?;
     let (terms, subject) = match name {
         Name::Account(it) => {

@@ -1,17 +1,17 @@
 //! How far a wallet has been told.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
 
-use indexer::history::Position;
+use indexer::history::{self, Position};
 use quay_state::bridge::FinishedCounts;
-use quay_state::{AccountId, State};
+use quay_state::{AccountId, Generation, State};
 
 /// Every part follows from Quay's blocks alone, so any node can go on from it. Balances, coins and
 /// crossings under way need no part: a stream opens with them as they stand.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Cursor {
     /// It has had every payment up to this place in the history.
-    pub(super) payments: Position,
+    pub(super) payments: history::Cursor,
     pub(super) endings: Endings,
 }
 
@@ -42,18 +42,18 @@ impl fmt::Display for Cursor {
     }
 }
 
-impl FromStr for Cursor {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
+impl Cursor {
+    /// Reads one that a bridge of this `generation` has given.
+    pub(super) fn parse(text: &str, generation: Generation) -> Result<Self, &'static str> {
         let parse = || {
             let [payments, leaves, deposits, withdrawals] =
                 Vec::from_iter(text.split('.')).try_into().ok()?;
             let (deposits, withdrawals) = (deposits.parse().ok()?, withdrawals.parse().ok()?);
             let own = FinishedCounts { deposits, withdrawals };
             let endings = Endings { leaves: leaves.parse().ok()?, own };
-            Some(Self { payments: payments.parse().ok()?, endings })
+            Some((payments, endings))
         };
-        parse().ok_or("no stream gave that cursor")
+        let (payments, endings) = parse().ok_or("no stream gave that cursor")?;
+        Ok(Self { payments: history::Cursor::parse(payments, generation)?, endings })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::{ScriptBuf, WScriptHash};
 use bytes::Bytes;
 use coin_index::Coins;
-use indexer::history::{Order, Paging, Term};
+use indexer::history::{self, Order, Paging, Term};
 use node_runtime::{Caller, Share, Subscription};
 use quay_state::{AccountId, OutputKey, keys};
 use tokio::time::{Instant, sleep_until};
@@ -121,7 +121,10 @@ impl Listener {
         };
         let head = hub.head();
         let cursor = cursor.unwrap_or_else(|| Cursor {
-            payments: end_of(head.height().0),
+            payments: history::Cursor {
+                position: end_of(head.height().0),
+                generation: head.state().generation(),
+            },
             endings: Endings::of(head.state(), account),
         });
         service.listeners.inc();
@@ -217,7 +220,7 @@ impl Listener {
         places: impl Send,
         events: &mut Events,
     ) -> Result<(), ApiError> {
-        let (height, after) = (self.balance_height, self.cursor.payments);
+        let (height, after) = (self.balance_height, self.cursor.payments.position);
         self.wakers.more_payments = None;
         let Some(index) = self.service.index.as_ref().filter(|_| after < end_of(height)) else {
             return Ok(());
@@ -227,14 +230,14 @@ impl Listener {
         let page = index.changes(&lists, paging).await?;
         drop(places);
         let whole_to = end_of(page.coverage.height.min(height));
-        let next = page.next_cursor.and_then(|it| it.parse().ok()).filter(|it| *it < whole_to);
+        let next = page.next_cursor.map(|it| it.position).filter(|it| *it < whole_to);
         let reached = next.unwrap_or(whole_to).max(after);
         let mut gaps = page.coverage.gaps.iter();
         if gaps.any(|it| after < end_of(it.last_height) && it.first_height <= reached.height()) {
             events.push(&News::Gap { of: "payments" });
         }
         let mut items = page.items;
-        items.retain(|it| it.cursor <= reached);
+        items.retain(|it| it.cursor.position <= reached);
         items.shrink_to_fit();
         if !items.is_empty() {
             let size_bytes = items.len() * PAYMENT_BYTES + WAITING_EVENTS_BYTES;
@@ -244,7 +247,7 @@ impl Listener {
         }
         let pause = if next.is_some() { Duration::ZERO } else { INDEX_GAP };
         self.wakers.more_payments = (reached < end_of(height)).then(|| Instant::now() + pause);
-        self.cursor.payments = reached;
+        self.cursor.payments.position = reached;
         Ok(())
     }
 

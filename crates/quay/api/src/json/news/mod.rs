@@ -96,9 +96,12 @@ async fn updates(
     let account = address.on(service.replica.network())?;
     let scripts = scripts_in(asked.scripts.as_deref().unwrap_or_default())?;
     let resent = headers.get("last-event-id").map(|it| it.to_str().unwrap_or_default());
-    let cursor = resent.or(asked.cursor.as_deref()).map(str::parse::<Cursor>).transpose();
+    let generation = service.replica.head().state().generation();
+    let cursor = resent.or(asked.cursor.as_deref()).map(|it| Cursor::parse(it, generation));
+    let cursor = cursor.transpose();
     let cursor = cursor.map_err(|why| ApiError::new(Code::Malformed, why))?;
-    let floor = asked.min_height.max(QuayHeight(cursor.map_or(0, |it| it.payments.height())));
+    let floor =
+        asked.min_height.max(QuayHeight(cursor.map_or(0, |it| it.payments.position.height())));
     service.reach(floor).await?;
 
     let height = service.replica.head().height();
