@@ -824,3 +824,9 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | --- | --- | --- |
 | `the_only_operator_with_stake_outputs_may_return_after_one_block` | It made a lot with one claimant at a veto of 2, which is H1. It is now `the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit`: with a second claimant the deposit is swept while the first is still suspended. The rule that it tested is gone, and so is `bench-the-only-claimant.patch`. | |
 | The tests of H1, M6 and N284 | They are no longer expected to fail, and are otherwise the same. | |
+
+**TI5 and N1600.** Both tests that were expected to fail are replaced, as their bugs' files explain. The story of `bridge_api::history` expects its third withdrawal's id to be 2 above its generation's first, which is still 2 wherever it ran before.
+
+**U27.** A keyed payment on Keelchain now waits for a buried coin and for the last payment's block. So the tests of ids in `wallet::markers`, `dropped`, `paying_once`, `restores` and TypeScript's `markers.test.ts` bury the first coins, and mine between two payments. Their assertions stay.
+Three staged two tries that don't conflict, which no wallet makes now. `two_copies_that_cross…` and `a key whose coin was undone…` get there by a reorg, and ask that the payee is paid once. `a key's payment counts before any cancellation…` builds its cancellation by hand.
+`no_parameter_that_swells_a_reply_reaches_keelchain` lets through one script's activity in up to 16 blocks, which it refused, and refuses two scripts or 17 blocks. That is weaker, on purpose.

@@ -1,7 +1,7 @@
 # TJ8: Through a lagging node, `bump` signs a buried payment again
 
 Status: fixed
-Tests: `a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_for_that`
+Tests: `a_fee_that_is_raised_through_a_lagging_node_makes_no_earlier_payment_again`
 
 ## How it showed
 
@@ -13,4 +13,4 @@ The fix for [TH8](TH8-an-earlier-payment-passes-for-a-new-one.md) kept only firs
 
 ## Fix
 
-Replacements avoid them too. The test covers first versions alone. The case that first showed it passes.
+Replacements avoid them too. The test was written later, and was not seen to fail. The case that first showed it passes.

@@ -219,7 +219,8 @@ export class Wallet {
   /**
    * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. It conflicts
    * with any payment to that address that failed or was given up, so only one of them can be mined.
-   * If its `key` is paid already, it returns that payment.
+   * If its `key` is paid already, it returns that payment. With a key it spends all of the wallet's
+   * coins, so it first waits until earlier payments are mined, and the wallet's first coins are buried.
    */
   pay(address: string, amount: number, paying: Paying & Keyed = {}): Promise<string> {
     return this.#pay(address, amount, paying);

@@ -109,6 +109,23 @@ export class Keelchain {
     return this.#ask("getblockcount");
   }
 
+  blockHash(height: number): Promise<Hex> {
+    return this.#ask("getblockhash", [height]);
+  }
+
+  /** The outputs of `script` that these blocks of the best chain have made, or had a `spender` spend. */
+  async activity(
+    blocks: Hex[],
+    script: Uint8Array,
+  ): Promise<{ maker: Hex; value: number; spender?: Hex }[]> {
+    const asked = [blocks, descriptors([script]), false];
+    return (await this.#ask("getdescriptoractivity", asked)).activity.map((it) =>
+      it.type === "spend"
+        ? { maker: it.prevout_txid, value: it.amount, spender: it.spend_txid }
+        : { maker: it.txid, value: it.amount },
+    );
+  }
+
   /**
    * What gets into the next block, in units for 1,000 vbytes, up to a cap. If the node has no
    * estimate, it is the bridge's normal rate, or the least that the mempool takes if that is more.

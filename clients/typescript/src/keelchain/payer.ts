@@ -11,9 +11,11 @@ import {
   MayHaveLandedError,
 } from "../errors.ts";
 import type { Keys } from "../keys.ts";
+import { sleep } from "../sleep.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
+import { anchorsOf } from "./anchors.ts";
 import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
 import { byAge, findMarked, type Marked, markerOutputs } from "./markers.ts";
@@ -46,6 +48,11 @@ import {
 
 /** A payment is signed with its `feeMax` until the going fee is this many times that. */
 const FEE_RISE_MAX = 1.25;
+
+const BLOCK_POLL_MS = 1_000;
+
+/** Thrown within a turn, so that other calls can go on while this one waits. */
+class AwaitsBlock extends Error {}
 
 interface Context {
   keelchain: Keelchain;
@@ -87,9 +94,21 @@ export class Payer {
     this.#unburied = new Unburied(storage, keyOf, params.burial_blocks, keelchain, this.#script);
   }
 
-  /** A coin shows as free until its payment is sent, so all else here is called within a turn. */
-  inTurn<T>(work: (payer: Payer) => Promise<T>): Promise<T> {
-    return inTurn(this.owner.keys.address, () => work(this));
+  /**
+   * A coin shows as free until its payment is sent, so all else here is called within a turn. Work
+   * that must wait for a block gives up its turn, and starts again.
+   */
+  async inTurn<T>(work: (payer: Payer) => Promise<T>): Promise<T> {
+    for (;;) {
+      try {
+        return await inTurn(this.owner.keys.address, () => work(this));
+      } catch (error) {
+        if (!(error instanceof AwaitsBlock)) throw error;
+        if (!this.owner.isHeard())
+          throw new FerryError("the wallet was abandoned, so nothing was signed");
+        await sleep(BLOCK_POLL_MS);
+      }
+    }
   }
 
   async signAndSend(draft: Draft): Promise<Hex> {
@@ -140,7 +159,7 @@ export class Payer {
     const [draft] = await Promise.allSettled([
       this.draft(order.address, order.amount, order.feeMax, marker),
     ]);
-    // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
+    // This look comes after the coins were chosen, so a twin is either seen or excluded.
     const twin = await this.#madeUnder(marker, order);
     if (twin) return twin;
     if (draft.status === "rejected") throw draft.reason;
@@ -158,10 +177,14 @@ export class Payer {
     const found = await this.marked(marker);
     if (!found) return null;
     const { txid, payee, amount, confirmations } = found;
-    const isLowered = this.#unburied.has(
-      (it) => it.txid === txid && it.firstAmount === order.amount,
-    );
-    if (order.payees.includes(payee) && (amount === order.amount || isLowered)) {
+    const isLowered = async () => {
+      const standing = await this.#unburied.look();
+      return standing.payments.some(
+        (it) =>
+          (it.firstAmount ?? it.amount) === order.amount && standing.madeBy(it)?.txid === txid,
+      );
+    };
+    if (order.payees.includes(payee) && (amount === order.amount || (await isLowered()))) {
       this.#unburied.prefer(marker, txid);
       return txid;
     }
@@ -242,11 +265,9 @@ export class Payer {
   async giveUp(txid: Hex, feeMax?: number): Promise<Draft | null> {
     const standing = await this.#unburied.look();
     const sent = await this.#unburied.named(txid, standing);
-    const draft = await this.cancellation(txid, feeMax);
+    const draft = await this.#cancellation(sent, standing, feeMax);
     if (!standing.payments.includes(sent)) this.#unburied.put(sent);
-    const versions = standing.payments.filter(
-      (it) => !it.isGivenUp && !standing.isPresent(it) && areVersions(it, sent),
-    );
+    const versions = standing.payments.filter((it) => !it.isGivenUp && areVersions(it, sent));
     this.#unburied.mark([sent, ...versions], {
       isGivenUp: true,
       isCancelled: true,
@@ -261,9 +282,12 @@ export class Payer {
    */
   async cancellation(txid: Hex, feeMax = Infinity): Promise<Draft | null> {
     const standing = await this.#unburied.look();
-    const sent = await this.#unburied.named(txid, standing);
+    return this.#cancellation(await this.#unburied.named(txid, standing), standing, feeMax);
+  }
+
+  async #cancellation(sent: SentPayment, standing: Standing, feeMax = Infinity) {
     const make = (funds: Funds) => returning(funds, markerOutputs(sent.marker), feeMax);
-    if (standing.unspents.some((it) => it.spender === txid))
+    if (standing.unspents.some((it) => it.spender === sent.txid))
       return this.#outbid(sent, standing, feeMax, make);
     if (standing.isPresent(sent))
       throw new FerryError("that payment is no longer dropped, so it can't be given up");
@@ -277,7 +301,7 @@ export class Payer {
     if (!coin && !closes) return null;
     const funds = coin
       ? await this.#funds(standing, [coin], reserved)
-      : (await this.#fundsFor(this.#script, sent.marker)).funds;
+      : (await this.#fundsFor(this.#script, sent.marker, false)).funds;
     const draft = make(funds);
     if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
@@ -363,7 +387,7 @@ export class Payer {
     const earlier = standing.payments.filter(
       (it) => it.payee === payee && (it.isCancelled || !marker || !it.marker),
     );
-    const landed = earlier.filter((it) => it.isGivenUp && standing.isPresent(it));
+    const landed = earlier.filter((it) => standing.isRevived(it));
     if (landed.length > 0) {
       throw new MayHaveLandedError(
         () => this.#ifHeard(() => this.#unburied.mark(landed, { isGivenUp: false })),
@@ -375,7 +399,7 @@ export class Payer {
       (it) =>
         it.isGivenUp && it.isCancelled && ![payee, hex.encode(this.#script)].includes(it.payee),
     );
-    const revived = cancelled.find((it) => standing.isPresent(it));
+    const revived = cancelled.find((it) => standing.isRevived(it));
     if (revived) {
       throw new MayHaveLandedError(
         () => this.#ifHeard(() => this.#unburied.mark([revived], { isCancelled: false })),
@@ -386,32 +410,28 @@ export class Payer {
     return { standing, reserved, replaced };
   }
 
-  async #fundsFor(script: Uint8Array, marker?: Hex) {
+  /** A cancellation pays nobody, so it `isAnchored` to no coins. */
+  async #fundsFor(script: Uint8Array, marker?: Hex, isAnchored = !!marker) {
+    const { keelchain, params } = this.bridge;
     const { standing, reserved, replaced } = await this.#check(hex.encode(script), marker);
-    const required: Coin[] = [];
+    const anchors = isAnchored
+      ? await anchorsOf(keelchain, this.#script, params.burial_blocks)
+      : [];
+    if (!anchors) throw new AwaitsBlock();
+    const held = anchors.map(outpointOf).find((it) => reserved.has(it));
+    const holder = held && standing.lost.find((it) => standing.lineOf(it).includes(held));
+    if (held) throw holder ? new DroppedError(holder.txid) : new FerryError(ADVANCED);
+    const required: Coin[] = [...anchors];
     for (const sent of replaced) {
       const coins = standing.excluding(sent).filter((it) => !reserved.has(it));
       if (required.some((it) => coins.includes(outpointOf(it)))) continue;
       const coin = await this.#firstFree(coins);
       if (coin) required.push(coin);
-      else if (sent.marker && (await this.#hasBuriedRival(sent, standing))) continue;
+      else if (sent.marker && (await this.#unburied.isAnyBuried(standing.rivalsOf(sent)))) continue;
       else if (!sent.isExcused || (marker && sent.marker === marker))
         throw this.#noConflict(sent, standing);
     }
-    const funds = await this.#funds(standing, required, reserved);
-    // Every try of a key spends the oldest coin, so it conflicts with one that no storage has kept.
-    const oldest = marker && funds.others[0];
-    if (oldest)
-      funds.required = [oldest, ...required.filter((it) => outpointOf(it) !== outpointOf(oldest))];
-    return { standing, funds };
-  }
-
-  async #hasBuriedRival(sent: SentPayment, standing: Standing): Promise<boolean> {
-    const { keelchain, params } = this.bridge;
-    for (const txid of new Set(standing.rivalsOf(sent).map((it) => it.txid)))
-      if (((await keelchain.transaction(txid)).confirmations ?? 0) > params.burial_blocks)
-        return true;
-    return false;
+    return { standing, funds: await this.#funds(standing, required, reserved) };
   }
 
   #noConflict(sent: SentPayment, standing: Standing): FerryError {

@@ -18,6 +18,7 @@ const outpoint = { txid: hash, vout: whole };
 
 export const ANSWERS = {
   getblockcount: whole,
+  getblockhash: hash,
   /** A node that has seen too few blocks gives `errors` in place of `feerate`. */
   estimatesmartfee: v.object({ feerate: v.optional(units) }),
   getmempoolinfo: v.object({ mempoolminfee: units }),
@@ -42,7 +43,7 @@ export const ANSWERS = {
   getdescriptoractivity: v.object({
     activity: v.array(
       v.variant("type", [
-        v.object({ type: v.literal("spend") }),
+        v.object({ type: v.literal("spend"), amount: units, prevout_txid: hash, spend_txid: hash }),
         v.object({
           type: v.literal("receive"),
           ...outpoint,

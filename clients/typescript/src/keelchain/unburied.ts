@@ -7,7 +7,7 @@ import { FerryError } from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
 import type { Keelchain, Spender, Unspent } from "./client.ts";
-import { markerIn } from "./markers.ts";
+import { findMarked, markerIn } from "./markers.ts";
 import { addressOf } from "./scripts.ts";
 import { outpointOf } from "./transactions.ts";
 
@@ -23,7 +23,7 @@ export interface SentPayment {
   marker?: Hex;
   /** What its first version paid, if a higher fee has come out of that. */
   firstAmount?: number;
-  /** A height by which a block had spent one of its coins. */
+  /** A height by which a block had settled it. A reorg may have moved that since. */
   spentBy?: number;
   /** Whether its payer takes it as not made: it was given up, or no node was seen to take it. */
   isGivenUp?: boolean;
@@ -57,6 +57,12 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
 export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "cancellationFee"> {
   address: string;
   state: "waiting" | "mined" | "buried" | "dropped" | "giving_up" | "given_up";
+}
+
+/** Another transaction that has a payment's key, or that spends its coins and makes it. */
+interface Other extends Spender {
+  /** What it pays the payee, if it is a version of that payment. */
+  amount?: number;
 }
 
 /** How many payments stay listed once they are final. */
@@ -94,8 +100,8 @@ export class Standing {
     /** Parents come before their children. */
     readonly payments: SentPayment[],
     private readonly spenders: Map<string, Spender | undefined>,
-    /** The terms of each output of each rival which another program made. */
-    private readonly terms: Map<Hex, string[]>,
+    /** By each absent payment's txid, what another program has sent that makes it, or has its key. */
+    private readonly elsewhere: Map<Hex, Other>,
     /** The txids of the payer's newest buried payments. */
     readonly buried: Hex[],
   ) {}
@@ -119,39 +125,65 @@ export class Standing {
   }
 
   /**
-   * Those that their payer takes as made, and that aren't. A rival may be the same payment at a higher
-   * fee if it has the same payee and amount. Any spend of its own coins does the work of a cancellation.
+   * The verdict on a payment: the transaction in a block or the mempool that does its work, whichever
+   * program sent that. All else that is said of a payment follows from this.
    */
+  madeBy(sent: SentPayment): Required<Other> | null {
+    const own = [sent, ...this.payments.filter((it) => areVersions(it, sent))].find((it) =>
+      this.isPresent(it),
+    );
+    if (own) return { ...own, isMined: this.spenders.get(own.coins[0]!)!.isMined };
+    const found = this.elsewhere.get(sent.txid);
+    return found?.amount === undefined ? null : { ...found, amount: found.amount };
+  }
+
+  /** Whether its payer takes it as not made, and yet it is, in a version that the payer hasn't sent since. */
+  isRevived(sent: SentPayment): boolean {
+    const made = sent.isGivenUp && this.madeBy(sent);
+    if (!made || made.txid === sent.txid) return !!made;
+    const isOwn = this.payments.some((it) => it.txid === made.txid);
+    return !isOwn && (!!sent.isCancelled || !sent.marker);
+  }
+
+  /** Those that their payer takes as made, and that aren't. */
   get dropped(): SentPayment[] {
-    const isRemade = (sent: SentPayment) =>
-      this.rivalsOf(sent).some(({ txid }) => {
-        const kept = this.payments.find((it) => it.txid === txid);
-        const isDirect = sent.coins.some((it) => this.spenders.get(it)?.txid === txid);
-        const terms = kept ? [termsOf(kept)] : isDirect ? this.terms.get(txid) : [];
-        const isReturned = sent.payee === this.payer && (isDirect || kept?.payee === this.payer);
-        return isReturned || terms?.includes(termsOf(sent));
-      });
-    return this.payments.filter((it) => !it.isGivenUp && !this.isPresent(it) && !isRemade(it));
+    const isNeedless = (sent: SentPayment) => {
+      const rivals = this.rivalsOf(sent);
+      const kept = this.payments.filter((it) => rivals.some(({ txid }) => txid === it.txid));
+      if (sent.payee !== this.payer) return kept.some((it) => termsOf(it) === termsOf(sent));
+      // Any spend of its coins does a cancellation's work, but only a marker closes a key.
+      if (sent.marker) return this.elsewhere.has(sent.txid);
+      const isDirect = sent.coins.some((it) => this.spenders.get(it));
+      return isDirect || kept.some((it) => it.payee === this.payer);
+    };
+    return this.payments.filter((it) => !it.isGivenUp && !this.madeBy(it) && !isNeedless(it));
   }
 
   /** Each payment to another address once, oldest first. */
-  get listed(): ListedPayment[] {
+  get listed(): SentPayment[] {
     const toOthers = this.payments.filter((it) => it.payee !== this.payer && it.transaction);
-    const [present, { dropped }] = [toOthers.filter((it) => this.isPresent(it)), this];
-    const counts = (sent: SentPayment) =>
-      present.includes(sent) || !present.some((it) => areVersions(it, sent));
-    const stateOf = (sent: SentPayment): ListedPayment["state"] => {
-      if (dropped.includes(sent)) return "dropped";
-      if (sent.isGivenUp && !present.includes(sent)) return "giving_up";
-      return sent.coins.some((it) => this.spenders.get(it)?.isMined) ? "mined" : "waiting";
-    };
-    return newestOf(toOthers.filter(counts)).map((it) => ({
-      txid: it.txid,
-      amount: it.amount,
-      address: addressOf(hex.decode(it.payee)),
-      cancellationFee: present.includes(it) ? undefined : it.cancellationFee,
-      state: stateOf(it),
-    }));
+    const isOutdated = (sent: SentPayment) =>
+      toOthers.some((it) => it !== sent && it.txid === this.madeBy(sent)?.txid);
+    return newestOf(toOthers.filter((it) => !isOutdated(it)));
+  }
+
+  lineFor(sent: SentPayment): ListedPayment {
+    const [made, address] = [this.madeBy(sent), addressOf(hex.decode(sent.payee))];
+    const { txid, amount } = made ?? sent;
+    const cancellationFee = made ? undefined : sent.cancellationFee;
+    const unmade = sent.isGivenUp ? "giving_up" : "dropped";
+    const state = !made ? unmade : made.isMined ? "mined" : "waiting";
+    return { txid, amount, address, cancellationFee, state };
+  }
+
+  /** The transactions of which any, once it is buried, ends the payment for good. */
+  settlersOf(sent: SentPayment): Spender[] {
+    if (this.isPresent(sent)) return [this.spenders.get(sent.coins[0]!)!];
+    const found = this.elsewhere.get(sent.txid);
+    if (found?.amount !== undefined) return [found];
+    // A rival with no marker leaves its key open.
+    if (sent.marker && sent.isCancelled) return found ? [found] : [];
+    return this.rivalsOf(sent);
   }
 
   /** The outpoints that it and its kept ancestors spend, its own first. */
@@ -218,7 +250,8 @@ export class Unburied {
 
   /** The payments that are open or have lately ended, newest first. */
   async list(): Promise<ListedPayment[]> {
-    const open = this.has(() => true) ? (await this.look()).listed : [];
+    const standing = this.has(() => true) ? await this.look() : null;
+    const open = standing?.listed.map((it) => standing.lineFor(it)) ?? [];
     return [...this.#ended.get(), ...open].reverse();
   }
 
@@ -251,10 +284,15 @@ export class Unburied {
     this.#kept.set(this.#kept.get().map(judge));
   }
 
-  /** A kept payment, or one that another copy of the wallet has left in the mempool. */
-  async named(txid: Hex, { payments, unspents }: Standing): Promise<SentPayment> {
+  /** A kept payment in the version that counts, or one that another copy of the wallet has left in the mempool. */
+  async named(asked: Hex, standing: Standing): Promise<SentPayment> {
+    const { payments, unspents } = standing;
+    const known = payments.find((it) => it.txid === asked);
+    const txid = (known && standing.madeBy(known)?.txid) ?? asked;
     const kept = payments.find((it) => it.txid === txid);
     if (kept) return kept;
+    if (known && !unspents.some((it) => it.spender === txid))
+      throw new FerryError(`it is too late: that payment is made, as ${txid}`);
     if (!unspents.some((it) => it.spender === txid))
       throw new FerryError("that payment is neither dropped nor waiting for a block");
     const { confirmations: _, ...found } = await this.keelchain.transaction(txid);
@@ -269,7 +307,7 @@ export class Unburied {
       sent.txid === txid &&
       rest.every((it) => it === sent.marker || it === hex.encode(this.script))
     )
-      return sent;
+      return known ? { ...sent, firstAmount: known.firstAmount ?? known.amount } : sent;
     throw new FerryError("another kind of wallet sent that payment, so replace it there");
   }
 
@@ -280,49 +318,38 @@ export class Unburied {
     const coins = [...new Set(asked.flatMap((it) => it.coins))];
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
-    const [terms, buried] = [new Map<Hex, string[]>(), this.#buried.get()];
-    for (const coin of asked.filter((it) => !it.isGivenUp).flatMap((it) => it.coins)) {
-      const txid = spenders.get(coin)?.txid;
-      if (!txid || terms.has(txid) || buried.includes(txid) || asked.some((it) => it.txid === txid))
-        continue;
-      const { outputs } = await this.keelchain.transaction(txid);
-      const marker = markerIn(outputs);
-      terms.set(
-        txid,
-        outputs.map((it) =>
-          termsOf({ payee: hex.encode(it.script), amount: Number(it.amount), marker }),
-        ),
-      );
+    const [elsewhere, buried] = [new Map<Hex, Other>(), this.#buried.get()];
+    const payer = hex.encode(this.script);
+    const standing = new Standing(payer, unspents, asked, spenders, elsewhere, buried);
+    for (const sent of asked.filter((it) => !standing.madeBy(it))) {
+      const rivals = new Set(sent.coins.flatMap((it) => spenders.get(it)?.txid ?? []));
+      // An earlier payment of the payer's is no version of this one, however equal.
+      for (const txid of [...buried, ...asked.map((it) => it.txid)]) rivals.delete(txid);
+      const marked = sent.marker && (await findMarked(this.keelchain, this.script, sent.marker));
+      for (const txid of marked ? [marked.txid] : sent.marker ? [] : rivals) {
+        const other = await this.#compare(txid, sent);
+        if (marked || other.amount !== undefined) elsewhere.set(sent.txid, other);
+      }
     }
-    const standing = new Standing(
-      hex.encode(this.script),
-      unspents,
-      asked,
-      spenders,
-      terms,
-      buried,
-    );
 
+    // One that was made or displaced unexpectedly stays until its payer has been told.
     const unexpected = [
-      ...asked.filter((it) => it.isGivenUp && standing.isPresent(it)),
+      ...asked.filter((it) => standing.isRevived(it)),
       ...standing.dropped.filter((it) => it.coins.some((coin) => spenders.get(coin))),
     ];
-    const judged = new Map(
-      asked.map((sent) => {
-        const rivals = standing.rivalsOf(sent);
-        const own = standing.isPresent(sent) ? [spenders.get(sent.coins[0]!)!] : [];
-        const isMined = [...own, ...rivals].some((it) => it.isMined);
-        const spentBy = isMined ? (sent.spentBy ?? height) : undefined;
-        const isBuried = height - (spentBy ?? height) >= this.burialBlocks;
-        // One that was made or displaced unexpectedly stays until its payer has been told.
-        return [sent.txid, isBuried && !unexpected.includes(sent) ? null : { spentBy }];
-      }),
-    );
+    const judged = new Map<Hex, { spentBy?: number } | null>();
+    for (const sent of asked) {
+      const mined = standing.settlersOf(sent).filter((it) => it.isMined);
+      const spentBy = mined.length > 0 ? (sent.spentBy ?? height) : undefined;
+      const isDue = height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
+      judged.set(sent.txid, isDue && (await this.isAnyBuried(mined)) ? null : { spentBy });
+    }
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)
       this.#buried.set([...buried, ...made.map((it) => it.txid)].slice(-BURIED_KEPT));
     if ([...judged.values()].includes(null)) {
-      const ended = standing.listed.filter((it) => judged.get(it.txid) === null);
+      const settled = standing.listed.filter((it) => judged.get(it.txid) === null);
+      const ended = settled.map((it) => standing.lineFor(it));
       for (const it of ended) it.state = it.state === "mined" ? "buried" : "given_up";
       this.#ended.set([...this.#ended.get(), ...ended].slice(-ENDED_KEPT));
     }
@@ -333,13 +360,31 @@ export class Unburied {
       .map((it) => ({ ...it, ...judged.get(it.txid) }));
     if (asked.length > 0) this.#kept.set(kept);
     const left = kept.filter((it) => judged.has(it.txid));
-    return new Standing(
-      hex.encode(this.script),
-      unspents,
-      left,
-      spenders,
-      terms,
-      this.#buried.get(),
-    );
+    return new Standing(payer, unspents, left, spenders, elsewhere, this.#buried.get());
+  }
+
+  /** Whether any of these is deeper than a reorg can reach, at the present tip. */
+  async isAnyBuried(spenders: Spender[]): Promise<boolean> {
+    for (const txid of new Set(spenders.map((it) => it.txid)))
+      if ((await this.keelchain.transaction(txid)).confirmations > this.burialBlocks) return true;
+    return false;
+  }
+
+  /**
+   * A version of a payment has its key or none, and pays as much. If the fee has come out of the amount,
+   * it spends the same coins and leaves no change.
+   */
+  async #compare(txid: Hex, sent: SentPayment): Promise<Other> {
+    const { inputs, outputs, confirmations } = await this.keelchain.transaction(txid);
+    const coins = new Set(inputs.map((it) => `${hex.encode(it.txid)}:${it.index}`));
+    const mayBeLess =
+      outputs.length === (sent.marker ? 2 : 1) && sent.coins.every((it) => coins.has(it));
+    const amount = outputs
+      .filter((it) => hex.encode(it.script) === sent.payee && markerIn(outputs) === sent.marker)
+      .map((it) => Number(it.amount))
+      .find(
+        (it) => [sent.amount, sent.firstAmount].includes(it) || (mayBeLess && it < sent.amount),
+      );
+    return { txid, amount, isMined: confirmations > 0 };
   }
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Bridge, FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
+import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
 import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
 import { type Chain, keys, node, params, shop, signedElsewhere } from "../keelchain.ts";
@@ -125,18 +125,28 @@ test("a payment that was sped up is dropped once, and given up with all its vers
   assert.deepEqual([await wallet().dropped(), await wallet().givenUp()].map(toShop), [0, 1]);
 });
 
-// Known issue U27.
-test("expected to fail: with no storage, a payment from an undone coin is not mined beside its successor", async (context) => {
-  const { bridge, chain } = await node(context, []);
-  const pay = () => new Bridge(bridge().published).wallet(keys).pay(shop, 1e8, { key: "a" });
-  const gift = chain.give([9e8]);
-  await pay();
+test("a payment is given up by its first txid after it was sped up", async (context) => {
+  const { wallet, chain } = await node(context);
+  const txid = (await wallet().pay(shop, 1e8)).slice(0, 64);
+  await wallet().speedUp(txid);
+  await wallet().giveUp({ txid });
+  chain.mine();
+  assert.deepEqual(chain.paidTo(shop), []);
+});
+
+test("a payment is not called buried until it is, wherever a reorg has moved it", async (context) => {
+  const { wallet, chain } = await node(context);
+  await wallet().pay(shop, 1e8);
+  chain.mine();
+  const states = [(await wallet().sent())[0]!.state];
   chain.reorg(1);
-  chain.give([8e8]);
-  await pay();
-  chain.blocks.push([gift]);
+  chain.mine(params.burial_blocks);
   chain.mineKept(chain.seen);
-  assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });
+  for (const blocks of [0, params.burial_blocks]) {
+    chain.mine(blocks);
+    states.push((await wallet().sent())[0]!.state);
+  }
+  assert.deepEqual(states, ["mined", "mined", "buried"]);
 });
 
 test("giving a payment up spends its coin back to the payer, for the fee that was shown", async (context) => {

@@ -24,8 +24,19 @@ pub(crate) enum Standing {
     Dropped,
     /// A reorg has undone all of its coins, so nothing can spend them until they return.
     Undone,
-    /// `txid` spends its coins, and `pays` its payees or doesn't.
-    Spent { txid: Txid, pays: bool, depth: Depth },
+    /// `txid` is all that can be mined of it, or in its place.
+    Spent { txid: Txid, effect: Effect, depth: Depth },
+}
+
+/// What a transaction does to a payment.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Effect {
+    /// It makes the payment, whichever program signed it.
+    Pays,
+    /// It sends the coins back to the wallet, and closes the payment's `--id`.
+    Cancels,
+    /// It is something else, and leaves the `--id` as it was.
+    Displaces,
 }
 
 /// How far a transaction has come.
@@ -120,39 +131,82 @@ impl Versions {
         Ok(shared.into_iter().filter_map(coin).collect())
     }
 
+    /// The verdict on it. All that is said of a payment, or done to it, follows from this.
+    ///
+    /// `earlier` are the wallet's buried payments, which are no versions of this one, however equal.
     pub(crate) async fn standing(
         &self,
         keelchain: &Client,
-        own: &Script,
+        (own, earlier): (&Script, &[Txid]),
         burial_blocks: u32,
     ) -> Result<Standing, Error> {
         let spenders = paying::spenders(keelchain, &self.shared()).await?.into_iter().flatten();
-        let Some(spender) = spenders.max_by_key(|it| it.block.is_some()) else {
-            let has_coins = !self.funding(keelchain, own).await?.is_empty();
-            return Ok(if has_coins { Standing::Dropped } else { Standing::Undone });
+        let spender = match spenders.max_by_key(|it| it.block.is_some()) {
+            Some(spender) => Some((spender.txid, keelchain.transaction(spender.txid).await?)),
+            None => None,
         };
-        let (txid, found) = (spender.txid, keelchain.transaction(spender.txid).await?);
-        let depth = match found.as_ref().map_or(0, |it| it.confirmations) {
-            0 => Depth::Waiting,
-            blocks if blocks < burial_blocks => Depth::Mined,
-            _ => Depth::Buried,
+        let spent = |txid, effect, confirmations| {
+            let depth = match confirmations {
+                0 => Depth::Waiting,
+                blocks if blocks < burial_blocks => Depth::Mined,
+                _ => Depth::Buried,
+            };
+            Standing::Spent { txid, effect, depth }
         };
-        let pays = match self.get(txid) {
-            Some(version) => self.pays(version, own),
-            // An outside wallet that raises a fee may put the outputs in any order.
-            None => found.is_some_and(|it| {
-                let outputs = &it.transaction.output;
-                let has = |paid: &TxOut| outputs.contains(paid);
-                match self.marker() {
-                    Some(marker) => has(marker) && self.pays(&it.transaction, own),
-                    None => {
-                        markers::carried_by(&it.transaction).is_none()
-                            && self.payments(own).iter().all(has)
+        let standing = match spender {
+            Some((txid, found)) => {
+                let effect = match (self.get(txid), &found) {
+                    (Some(version), _) => self.effect_of(version, own),
+                    (None, Some(it)) if !earlier.contains(&txid) => {
+                        self.effect_of(&it.transaction, own)
                     }
-                }
-            }),
+                    (None, Some(_)) => Effect::Displaces,
+                    (None, None) => return Err(Error::KeyChanging),
+                };
+                spent(txid, effect, found.map_or(0, |it| it.confirmations))
+            }
+            None if self.funding(keelchain, own).await?.is_empty() => Standing::Undone,
+            None => Standing::Dropped,
         };
-        Ok(Standing::Spent { txid, pays, depth })
+        // Another copy's try of its `--id` excludes it, even from other coins.
+        if let Some(marker) = self.marker()
+            && !matches!(standing, Standing::Spent { effect: Effect::Pays, .. })
+            && let Some(found) = markers::find(keelchain, own, marker).await?
+            && self.effect_of(&found.transaction, own) == Effect::Pays
+        {
+            return Ok(spent(found.transaction.compute_txid(), Effect::Pays, found.confirmations));
+        }
+        Ok(standing)
+    }
+
+    /// What a transaction does that can't be mined beside it.
+    fn effect_of(&self, other: &Transaction, own: &Script) -> Effect {
+        let is_own = self.get(other.compute_txid()).is_some();
+        let has_same_id = match self.marker() {
+            Some(marker) => other.output.contains(marker),
+            None => markers::carried_by(other).is_none(),
+        };
+        if !is_own && !has_same_id {
+            return Effect::Displaces;
+        }
+        // An outside wallet that raises a fee may put the outputs in any order.
+        let pays_as_much =
+            self.0.iter().filter(|it| self.pays(it, own)).any(|version| {
+                payments_of(version, own).iter().all(|it| other.output.contains(it))
+            });
+        // Or the fee may have come out of the amount, where no change was left for it.
+        let coins = BTreeSet::from_iter(coins_of(other));
+        let outputs = Vec::from_iter(other.output.iter().filter(|it| Some(*it) != self.marker()));
+        let pays_less = self.shared().iter().all(|it| coins.contains(it))
+            && matches!((&outputs[..], &self.payments(own)[..]),
+                ([rest], [asked]) if rest.value < asked.value);
+        if self.pays(other, own) && (is_own || pays_as_much || pays_less) {
+            Effect::Pays
+        } else if outputs.iter().all(|it| it.script_pubkey == *own) {
+            Effect::Cancels
+        } else {
+            Effect::Displaces
+        }
     }
 }
 

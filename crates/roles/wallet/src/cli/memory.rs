@@ -18,6 +18,9 @@ const BURIED_KEPT: usize = 1_000;
 pub(super) struct Memory {
     /// The highest block seen, so that no later command is shown an older balance.
     pub(super) floor: QuayHeight,
+    /// Keelchain's height when a payment was last signed there.
+    #[serde(default)]
+    pub(super) keelchain_floor: u32,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
     /// When the latest request was first sent.

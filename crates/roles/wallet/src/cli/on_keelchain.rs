@@ -1,6 +1,6 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
-use std::slice;
+use std::{collections::BTreeSet, slice};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{FeeRate, Script, TxOut, Txid};
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Error,
     paying::{self, Order, Outputs},
-    versions::{Depth, Standing, Versions},
+    versions::{Depth, Effect, Standing, Versions},
 };
 
 const MAY_BE_SENT: &str = "it may have been sent; run the same command again";
@@ -62,17 +62,6 @@ impl Session {
         Ok(coins)
     }
 
-    /// The coin that a payment with an `--id` spends, whichever copy of the wallet signs it. So it
-    /// conflicts with an earlier try that this node has dropped, or has yet to see.
-    async fn coin_of_id(&self) -> Result<Option<Coin>, Error> {
-        if self.key.is_none() {
-            return Ok(None);
-        }
-        let coins = paying::coins_by_age(&self.bridge.keelchain, &self.keys).await?;
-        let reserved = self.reserved_coins();
-        Ok(coins.into_iter().find(|coin| !reserved.contains(&coin.outpoint)))
-    }
-
     /// The output that pays `to`, and the unsigned payment. The payment's error is returned
     /// separately, since the coins may be missing only because an earlier run has made this
     /// payment.
@@ -87,10 +76,12 @@ impl Session {
             paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
         );
         let count = coins.len();
-        let (required, marker) = (Vec::from_iter(self.coin_of_id().await?), self.marker());
-        coins.retain(|coin| !required.contains(coin));
+        let (required, marker) = (self.coins_of_id().await, self.marker());
         let earlier = self.memories().flat_map(|it| &it.buried).copied().collect();
         let draft = |outputs: Outputs| {
+            let required = required?;
+            let taken = BTreeSet::from_iter(required.iter().map(|it| it.outpoint));
+            coins.retain(|coin| !taken.contains(&coin.outpoint));
             let order = Order { required, marker, earlier, ..Order::new(coins, outputs, fee_rate) };
             match order.draft(&self.keys) {
                 Err(error) if self.open_payments().next().is_some() => {
@@ -120,8 +111,9 @@ impl Session {
 
     /// Signs this command's payment, saves it, and sends it.
     pub(super) async fn send_first(&mut self, draft: Draft) -> anyhow::Result<Txid> {
-        // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
+        // This look comes after the coins were chosen, so a twin is either seen or excluded.
         ensure!(self.found_under_id().await?.is_none(), IS_OVERTAKEN);
+        self.note_keelchain_height().await?;
         let signed = draft.sign(self.keys.keypair()?)?.finish()?;
         let (payment, began_ms) = (self.payment.clone().context("it is begun")?, now_ms());
         let made = Some(Made::OnKeelchain(Versions::new(signed.clone())));
@@ -146,16 +138,16 @@ impl Session {
         let versions = self.own_versions()?;
         let burial_blocks = self.bridge.settings().params.burial_blocks;
         match self.standing(&versions).await? {
-            Standing::Spent { txid, pays: true, depth: Depth::Mined | Depth::Buried } => {
+            Standing::Spent { txid, effect: Effect::Pays, depth: Depth::Mined | Depth::Buried } => {
                 return Ok(txid);
             }
-            Standing::Spent { txid, pays: false, depth: Depth::Buried } => {
+            Standing::Spent { txid, depth: Depth::Buried, .. } => {
                 self.take_record();
                 self.save()?;
                 bail!("nothing was paid: {txid} has spent the same coins")
             }
             // Until then a reorg could mine this payment in its place.
-            Standing::Spent { txid, pays: false, .. } => {
+            Standing::Spent { txid, effect: Effect::Cancels | Effect::Displaces, .. } => {
                 bail!(
                     "{txid} spends the same coins; run this again once that is {burial_blocks} deep"
                 )

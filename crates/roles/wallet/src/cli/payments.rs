@@ -178,7 +178,6 @@ impl Session {
         }
     }
 
-    /// Ties this command's `--id` to its `order`, for good once anything is signed for it.
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
         let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
         self.key = Some(PaymentKey::named(self.signer.id(), id));
@@ -187,9 +186,18 @@ impl Session {
             "nothing was sent: this wallet has used that --id on another network, such as one that \
              this one replaces. If the payment doesn't count here, give it another --id"
         );
+        self.order = Some(order);
+        self.tie_id()
+    }
+
+    /// Ties this command's `--id` to its order, for good once anything is signed for it. Until then
+    /// another command may tie it to another, so call this each time that the file is taken again.
+    pub(super) fn tie_id(&mut self) -> anyhow::Result<()> {
+        let Some((hash, order)) = self.asked.id.zip(self.order.clone()) else { return Ok(()) };
         let memory = self.memory();
-        let mut begun =
-            memory.unreported.iter().map(|it| it.asked).chain(memory.asked.iter().map(|it| it.1));
+        // A rejected request ties nothing. Should it land after all, Quay has its key.
+        let pending = memory.pending.as_ref().map(|it| memory.asked_for(it));
+        let mut begun = memory.unreported.iter().map(|it| it.asked).chain(pending);
         let is_begun = begun.any(|it| it.id == Some(hash));
         let all = &mut memory.named;
         match all.get(hash)?.filter(|it| is_begun || it.result.is_some()) {

@@ -6,11 +6,13 @@ use quay_state::keys;
 use serde_json::json;
 use tx_graph::Draft;
 
-use super::{Replace, Report, Session, arguments::Target, coins, record::Made};
+use super::{
+    Replace, Report, Session, arguments::Target, coins, record::Made, unburied::NODE_BEHIND,
+};
 use crate::{
     Error,
     paying::{self, Order, Outputs},
-    versions::{Depth, Standing, Versions, payments_of},
+    versions::{Depth, Effect, Standing, Versions, payments_of},
 };
 
 /// What the next version of a payment is to do.
@@ -49,6 +51,7 @@ impl Session {
         let aim = if is_cancelled { Aim::Cancel } else { aim };
         let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
         match (self.standing(&versions).await?, aim) {
+            (Standing::Undone, _) if self.is_node_behind().await? => bail!(NODE_BEHIND),
             (Standing::Undone, Aim::Cancel) => return self.forget_undone(&versions).await,
             (Standing::Dropped, Aim::Pay | Aim::PayLess) => {
                 self.confirm(&format!("Send {} again.", self.name_of(&versions)))?;
@@ -103,28 +106,29 @@ impl Session {
                 standing = self.standing(versions).await?;
             }
         }
-        let (txid, pays, depth) = match standing {
+        let (txid, effect, depth) = match standing {
             Standing::Dropped => return Ok(Resent::Wanting(None)),
-            Standing::Undone => bail!("a reorg has undone its coins; see `ferry wallet status`"),
-            Standing::Spent { txid, pays, depth } => (txid, pays, depth),
+            Standing::Undone => bail!("Keelchain lacks its coins; see `ferry wallet status`"),
+            Standing::Spent { txid, effect, depth } => (txid, effect, depth),
         };
-        if let Some(marker) = versions.marker().filter(|_| !wants_paid && !pays) {
-            ensure!(
-                keelchain
-                    .transaction(txid)
-                    .await?
-                    .is_some_and(|it| it.transaction.output.contains(marker)),
-                "nothing was cancelled: {txid} has taken its coins, and its --id stays open. To pay anew, use that same --id"
-            );
+        let wanted = if wants_paid { Effect::Pays } else { Effect::Cancels };
+        match (effect, depth) {
+            (_, Depth::Mined | Depth::Buried) if effect == wanted => Ok(Resent::Done(txid)),
+            (_, Depth::Waiting) if effect == wanted => {
+                let rate = paying::rate_or_going(keelchain, fee_rate).await?;
+                let is_under = paying::is_under(keelchain, txid, rate).await?;
+                Ok(if is_under { Resent::Wanting(Some(txid)) } else { Resent::Done(txid) })
+            }
+            (Effect::Displaces, _) if !wants_paid && versions.marker().is_some() => bail!(
+                "nothing was cancelled: {txid} has taken its coins, and its --id stays open unless that has used it. To pay anew, use that same --id"
+            ),
+            (Effect::Displaces, _) if !wants_paid => bail!(
+                "nothing was cancelled: {txid} is another payment, and has taken its coins; see `ferry wallet status`"
+            ),
+            (_, Depth::Waiting) => Ok(Resent::Wanting(Some(txid))),
+            (Effect::Pays, _) => bail!("it is too late: the payment is mined, as {txid}"),
+            _ => bail!("{txid} is mined, and spends the same coins"),
         }
-        if depth == Depth::Waiting {
-            let rate = paying::rate_or_going(keelchain, fee_rate).await?;
-            let is_done = pays == wants_paid && !paying::is_under(keelchain, txid, rate).await?;
-            return Ok(if is_done { Resent::Done(txid) } else { Resent::Wanting(Some(txid)) });
-        }
-        ensure!(wants_paid || !pays, "it is too late: the payment is mined, as {txid}");
-        ensure!(pays || !wants_paid, "{txid} is mined, and spends the same coins");
-        Ok(Resent::Done(txid))
     }
 
     /// A version that conflicts with all the others, has a txid of its own, and outbids `rival`.
@@ -159,7 +163,14 @@ impl Session {
                 .collect(),
         };
         let rival = match rival {
-            Some(txid) => keelchain.mempool_entry(txid).await?,
+            Some(txid) => {
+                let found = keelchain.transaction(txid).await?.ok_or(Error::KeyChanging)?;
+                ensure!(
+                    versions.conflicts_with(&found.transaction),
+                    "another copy of the wallet has paid its --id from other coins, so name {txid}"
+                );
+                keelchain.mempool_entry(txid).await?
+            }
             None => None,
         };
         let draft = match order.outbidding(&self.keys, rival) {
@@ -233,7 +244,7 @@ impl Session {
             bail!("it spends the change of {}, and ends with that; see `status`", parent.id());
         }
         self.confirm(&format!(
-            "Forget {}. A reorg has undone its coins, or this node is behind, so nothing can cancel it: if their payer's \
+            "Forget {}. A reorg has undone its coins, so nothing can cancel it: if their payer's \
              transaction is mined again, it can be too, beside any payment that you make instead.",
             self.name_of(versions)
         ))?;

@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub(super) asked: Asked,
     /// What Quay knows its `--id` by.
     pub(super) key: Option<PaymentKey>,
+    /// The command, less whatever may differ between its runs, if it has an `--id`.
+    pub(super) order: Option<String>,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
     /// What the user has been warned of.
@@ -66,6 +68,7 @@ impl Session {
             began_ms: None,
             asked: Asked::default(),
             key: None,
+            order: None,
             is_resumed: false,
             warnings: Vec::new(),
             waits,
@@ -91,6 +94,14 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Leaves the wallet's file to other commands for a second.
+    pub(super) async fn pause(&mut self) -> anyhow::Result<()> {
+        self.lock = None;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        self.take_file()?;
+        self.tie_id()
     }
 
     /// What every command that signs a request does first.
@@ -153,7 +164,10 @@ impl Session {
         loop {
             match self.bridge.open_address(&self.signer, self.keys.terms()).await {
                 Err(Error::Unposted) if self.waits => {}
-                opened => return self.take_file().and(Ok(opened?)),
+                opened => {
+                    self.take_file()?;
+                    return self.tie_id().and(Ok(opened?));
+                }
             }
             if !std::mem::replace(&mut has_said_why, true) {
                 eprintln!("The operators have changed. Waiting until Keelchain shows that.");
@@ -227,7 +241,7 @@ impl Session {
         self.file.networks.values()
     }
 
-    fn remembered(&self) -> Option<&Memory> {
+    pub(super) fn remembered(&self) -> Option<&Memory> {
         self.file.networks.get(&self.bridge.quay.network().id)
     }
 

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     paying,
-    versions::{Depth, Standing, Versions, coins_of},
+    versions::{Depth, Effect, Standing, Versions, coins_of},
 };
 
 /// What a user must know of a payment that is not simply on its way.
@@ -28,12 +28,32 @@ enum News {
     /// A lender has paid for this dropped deposit.
     Advanced,
     Undone,
+    /// The node lacks its coins, and has yet to reach the height at which it was signed.
+    NodeBehind,
     /// This cancellation, or another spend of its coins, is not buried yet.
     Contested(Txid),
     /// That is buried.
     NeverMade(Txid),
+    /// A spend of its coins is buried that leaves its `--id` open.
+    Displaced(Txid),
     /// This version got ahead of its cancellation.
     MadeAnyway(Txid),
+}
+
+pub(super) const NODE_BEHIND: &str = "this Keelchain node is behind, and can't say what became of it. \
+    Wait for it, or name another with --keelchain.";
+
+/// Whether a payment with a marker has lost its coins for good, to something with none. Any other copy
+/// of the wallet would go by the marker alone, so this one must not ask for another id.
+fn leaves_id_open(versions: &Versions, standing: Standing) -> bool {
+    matches!(standing, Standing::Spent { effect: Effect::Displaces, depth: Depth::Buried, .. })
+        && versions.marker().is_some()
+}
+
+/// The transaction by which another copy of the wallet has paid its `--id`.
+fn other_try(versions: &Versions, standing: Standing) -> Option<Txid> {
+    let Standing::Spent { txid, effect: Effect::Pays, .. } = standing else { return None };
+    (versions.marker().is_some() && versions.get(txid).is_none()).then_some(txid)
 }
 
 impl Session {
@@ -54,15 +74,21 @@ impl Session {
 
     pub(super) async fn standing(&self, versions: &Versions) -> anyhow::Result<Standing> {
         let burial_blocks = self.bridge.settings().params.burial_blocks.into();
-        let mut standing =
-            versions.standing(&self.bridge.keelchain, &self.keys.script(), burial_blocks).await?;
-        // An earlier payment of this wallet's is no version of this one, however equal.
-        if let Standing::Spent { txid, pays, .. } = &mut standing
-            && versions.get(*txid).is_none()
-        {
-            *pays &= self.memories().all(|it| !it.buried.contains(txid));
-        }
-        Ok(standing)
+        let earlier = Vec::from_iter(self.memories().flat_map(|it| &it.buried).copied());
+        let wallet = (&*self.keys.script(), &earlier[..]);
+        Ok(versions.standing(&self.bridge.keelchain, wallet, burial_blocks).await?)
+    }
+
+    /// Keeps the height that a node must have reached to know the coins of a payment that is signed now.
+    pub(super) async fn note_keelchain_height(&mut self) -> anyhow::Result<()> {
+        let (height, memory) = (self.bridge.keelchain.tip().await?.height, self.memory());
+        memory.keelchain_floor = memory.keelchain_floor.max(height);
+        Ok(())
+    }
+
+    pub(super) async fn is_node_behind(&self) -> anyhow::Result<bool> {
+        let floor = self.remembered().map_or(0, |it| it.keelchain_floor);
+        Ok(self.bridge.keelchain.tip().await?.height < floor)
     }
 
     /// The standing of each open payment. One that spends the change of a version which has lost for
@@ -74,7 +100,8 @@ impl Session {
             if standing == Standing::Undone
                 && let Some(&txid) = versions.coins().find_map(|coin| winners.get(&coin.txid))
             {
-                standing = Standing::Spent { txid, pays: false, depth: Depth::Buried };
+                standing =
+                    Standing::Spent { txid, effect: Effect::Displaces, depth: Depth::Buried };
             }
             if let Standing::Spent { txid, depth: Depth::Buried, .. } = standing {
                 winners.extend(versions.txids().filter(|it| *it != txid).map(|it| (it, txid)));
@@ -93,9 +120,15 @@ impl Session {
                 News::Advanced
             }
             Standing::Dropped => News::Dropped,
+            Standing::Undone if self.is_node_behind().await? => News::NodeBehind,
             Standing::Undone => News::Undone,
-            Standing::Spent { txid, pays: false, depth: Depth::Buried } => News::NeverMade(txid),
-            Standing::Spent { txid, pays: false, .. } => News::Contested(txid),
+            Standing::Spent { txid, .. } if leaves_id_open(versions, standing) => {
+                News::Displaced(txid)
+            }
+            Standing::Spent { txid, effect, depth } if effect != Effect::Pays => match depth {
+                Depth::Buried => News::NeverMade(txid),
+                Depth::Waiting | Depth::Mined => News::Contested(txid),
+            },
             Standing::Spent { txid, .. } if is_cancelled => News::MadeAnyway(txid),
             Standing::Spent { txid, depth: Depth::Waiting, .. }
                 if paying::is_stuck(&self.bridge.keelchain, txid).await? =>
@@ -122,8 +155,10 @@ impl Session {
                 versions.payments(&own).iter().any(|it| payees.contains(&it.script_pubkey));
             let holds_up = match news {
                 News::Dropped => true,
-                News::Undone | News::Contested(_) | News::MadeAnyway(_) => has_payee,
-                News::FeeTooLow | News::Advanced | News::NeverMade(_) => false,
+                News::Undone | News::NodeBehind | News::Contested(_) | News::MadeAnyway(_) => {
+                    has_payee
+                }
+                News::FeeTooLow | News::Advanced | News::NeverMade(_) | News::Displaced(_) => false,
             };
             let line = self.line_of(versions, news).text;
             if holds_up {
@@ -133,7 +168,8 @@ impl Session {
         }
         // `status` forgets the others, once it has said how they ended.
         let is_made = |it: &mut Versions| {
-            let made = Standing::Spent { txid: it.id(), pays: true, depth: Depth::Buried };
+            let made =
+                Standing::Spent { txid: it.id(), effect: Effect::Pays, depth: Depth::Buried };
             standings[&it.id()] == made && it.txids().count() == 1
         };
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., is_made)) {
@@ -172,9 +208,14 @@ impl Session {
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
             self.memory().note_buried(&versions);
             let standing = standings[&versions.id()];
-            if self.leaves_id_open(&versions, standing) {
+            if leaves_id_open(&versions, standing) || other_try(&versions, standing).is_some() {
                 self.memory().named.reopen(versions.id());
-            } else if let Standing::Spent { txid, pays: false, .. } = standing {
+            } else if let Standing::Spent {
+                txid,
+                effect: Effect::Cancels | Effect::Displaces,
+                ..
+            } = standing
+            {
                 let line = self.line_of(&versions, News::NeverMade(txid));
                 self.memory().named.note_failure(
                     versions.id(),
@@ -186,30 +227,22 @@ impl Session {
         Ok(lines)
     }
 
-    /// Whether a payment with a marker has lost its coins for good, and was not cancelled here. Any
-    /// other copy of the wallet would go by the marker alone, so this one must not ask for another id.
-    fn leaves_id_open(&self, versions: &Versions, standing: Standing) -> bool {
-        matches!(standing, Standing::Spent { pays: false, depth: Depth::Buried, .. })
-            && versions.marker().is_some()
-            && !versions.is_cancelled(&self.keys.script())
-    }
-
-    /// Whether that is so of the open payment `id`.
+    /// Whether the open payment `id` [leaves its `--id` open](leaves_id_open).
     pub(super) async fn has_left_id_open(&self, id: Txid) -> anyhow::Result<bool> {
         let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
             return Ok(false);
         };
-        Ok(self.leaves_id_open(versions, self.standings().await?[&id]))
+        Ok(leaves_id_open(versions, self.standings().await?[&id]))
     }
 
-    /// What `status` says of the open payment `id`, if no block or mempool has a version that pays.
+    /// What `status` says of the open payment `id`, unless a block or the mempool has it.
     pub(super) async fn why_unmade(&self, id: Txid) -> anyhow::Result<Option<String>> {
         let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
             return Ok(None);
         };
         let standing = self.standings().await?[&id];
-        if matches!(standing, Standing::Spent { pays: true, .. }) {
-            return Ok(None);
+        if matches!(standing, Standing::Spent { effect: Effect::Pays, .. }) {
+            return Ok(other_try(versions, standing).map(|txid| format!("{txid} took its place.")));
         }
         Ok(self.news(versions, standing).await?.map(|news| self.line_of(versions, news).text))
     }
@@ -300,9 +333,10 @@ impl Session {
                 "undone",
                 None,
                 format!(
-                    "a reorg has undone the coins that it spends, or this node is behind. It can be mined if they return. To go on without it, run {cancel}."
+                    "a reorg has undone the coins that it spends. It can be mined if they return. To go on without it, run {cancel}."
                 ),
             ),
+            News::NodeBehind => ("unknown", None, NODE_BEHIND.into()),
             News::Contested(txid) => (
                 "contested",
                 Some(txid),
@@ -314,6 +348,13 @@ impl Session {
                 "never_made",
                 Some(txid),
                 format!("it will never be made, since {txid} is buried."),
+            ),
+            News::Displaced(txid) => (
+                "never_made",
+                Some(txid),
+                format!(
+                    "it will never be made, since {txid} is buried. That cancels no --id, so to pay anew, use the same one."
+                ),
             ),
             News::MadeAnyway(txid) => (
                 "made_anyway",

@@ -1,0 +1,10 @@
+# TN10: An id that another copy paid with another amount is called paid in full
+
+Status: fixed
+Tests: `an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it`, `a key that another copy has paid with another amount doesn't make this payment`
+
+An independent test on real processes found it. The payee had 0.1 of 1.
+
+**Cause.** The fix for [TJ5](TJ5-a-lowered-payment-is-called-never-made.md) ignored the amount.
+
+**Fix.** See [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.

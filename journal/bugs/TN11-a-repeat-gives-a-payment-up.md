@@ -1,0 +1,10 @@
+# TN11: Repeating a keyed payment that another copy has sped up ends at `given_up`
+
+Status: fixed
+Tests: `a payment that another copy has sped up is listed and given up in that version`
+
+An independent test on real processes found it. Nobody had given it up, and it was paid.
+
+**Cause.** The repeat marked the kept version as not made, and the list knew no other.
+
+**Fix.** The list goes by [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.

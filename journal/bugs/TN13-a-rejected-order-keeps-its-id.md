@@ -1,0 +1,10 @@
+# TN13: A `send` that was rejected keeps its id
+
+Status: fixed
+Tests: `an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it`
+
+An independent test on real processes found it. After a mistyped amount, the right one failed until some other payment was made.
+
+**Cause.** A rejected request counted as begun.
+
+**Fix.** Only a request with no answer does. Quay pays a key once, so a rejected one that lands after all is found there. The test was written with the fix.

@@ -1,0 +1,10 @@
+# TN14: `giveUp` by the first txid does nothing after `speedUp`
+
+Status: fixed
+Tests: `a payment is given up by its first txid after it was sped up`
+
+An independent test on real processes found it. It threw nothing, and the payee was paid.
+
+**Cause.** The dearer version counted as a rival that had cancelled it already.
+
+**Fix.** [TN1](TN1-a-version-from-another-copy.md)'s: any of its txids names the version that Keelchain has. The test was written with the fix.

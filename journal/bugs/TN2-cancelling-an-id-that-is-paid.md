@@ -1,0 +1,10 @@
+# TN2: An id that another copy has paid is cancelled, and called never made
+
+Status: fixed
+Tests: `a key that another copy has paid is never called given up`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+
+An independent test on real processes found it. Whoever then paid anew under another id paid twice.
+
+**Cause.** Only paying looked for the marker.
+
+**Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) a keyed payment is made by any try of its key with its terms. Since [U27](U27-a-payee-paid-twice.md) such a try excludes the others, so nothing is left to cancel. The TypeScript test was seen to fail without it.

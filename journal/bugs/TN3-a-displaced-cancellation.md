@@ -1,0 +1,10 @@
+# TN3: An id whose cancellation was dropped and displaced is called closed
+
+Status: fixed
+Tests: `an_id_whose_cancellation_was_displaced_is_not_called_closed`, `a key is not called given up until its marker is buried`
+
+An independent test on real processes found it. The wallet advised another id, and the old one paid too.
+
+**Cause.** The wallet went by the cancellation that it had signed, and not by what was buried.
+
+**Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) only a marker closes a key. The command line says to use the same id. TypeScript stays at `giving_up`, and lists the cancellation as dropped. The TypeScript test was seen to fail without it.
