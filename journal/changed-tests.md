@@ -830,3 +830,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 **U27.** A keyed payment on Keelchain now waits for a buried coin and for the last payment's block. So the tests of ids in `wallet::markers`, `dropped`, `paying_once`, `restores` and TypeScript's `markers.test.ts` bury the first coins, and mine between two payments. Their assertions stay.
 Three staged two tries that don't conflict, which no wallet makes now. `two_copies_that_cross…` and `a key whose coin was undone…` get there by a reorg, and ask that the payee is paid once. `a key's payment counts before any cancellation…` builds its cancellation by hand.
 `no_parameter_that_swells_a_reply_reaches_keelchain` lets through one script's activity in up to 16 blocks, which it refused, and refuses two scripts or 17 blocks. That is weaker, on purpose.
+
+## Eased tests, made strict
+
+| test | change | review |
+| --- | --- | --- |
+| Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | |
+| The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | |

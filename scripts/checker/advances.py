@@ -3,8 +3,7 @@
 from collections import Counter, defaultdict
 from typing import Iterator
 
-from .record import Run, variant
-from .terms import swap
+from .record import Run, swap, variant
 
 MILLIONTHS_A_BLOCK = 20
 # The most that all lenders advance on one block, by its confirmations.
@@ -19,16 +18,14 @@ def advanced(run):
 
 
 def asked_for(run):
-    """An advance changes only by rising at its mint, and is on an address that its owner asked to be fast."""
+    """An advance never changes, and is on an address that its owner asked to be fast."""
     openings = (it["sent"]["request"] for it in run.lines["submission"] if it["id"] in run.landed)
     fast = {(it["account"], str(fields["refund_key"])) for it in openings
             if (fields := it["action"].get("bridge", {}).get("open_address")) and fields["fast"]}
     for outpoint, versions in run.seen["deposit"].items():
         shown, terms = [it["advance"] for _, it in versions], versions[-1][1]["terms"]
         if advance := next(filter(None, shown), None):
-            raised = {**advance, "paid": max(advance["paid"], (shown[-1] or advance)["paid"])}
-            stays = all(row["advance"] == advance or row["advance"] == raised and variant(row["status"])[0] == "minted"
-                        for _, row in versions[shown.index(advance):])
+            stays = all(it == advance for it in shown[shown.index(advance):])
             holds = stays and (bytes(terms["account"]).hex(), str(terms["refund_key"])) in fast
             run.expect("advances", holds, f"{outpoint} has an advance that changed, or wasn't asked for")
 
@@ -47,6 +44,16 @@ def fees(run: Run, outpoint: str, row: dict) -> Iterator[int]:
                 yield row["value"] * MILLIONTHS_A_BLOCK * blocks_saved // 1_000_000
 
 
+def returned(run: Run, outpoint: str, row: dict) -> tuple[int, int]:
+    """The least and the most that a mint gives the depositor, after the advance and the lender's fee."""
+    kind, mint = variant(row["status"])
+    if kind != "minted":
+        return 0, 0
+    rests = [mint["amount"] - row["advance"]["paid"] - it for it in fees(run, outpoint, row)]
+    # A fee that leaves nothing over is the one that applied, with the Sweep that it was priced by.
+    return (0, 0) if not rests or 0 in rests else (max(0, min(rests)), max(0, max(rests)))
+
+
 def settled(run):
     """The advances that were priced by the Sweep that minted them: it was mined, and no reorg came near."""
     for outpoint, row, advance, homes in advanced(run):
@@ -61,11 +68,6 @@ def priced(run):
     for outpoint, row, advance, _ in advanced(run):
         holds = any(0 < advance["paid"] < row["value"] - it for it in fees(run, outpoint, row))
         run.expect("advances", holds, f"{outpoint} was advanced too early, too late or for too much")
-        kind, mint = variant(row["status"])
-        first = next(it["advance"] for _, it in run.seen["deposit"][outpoint] if it["advance"])
-        if kind == "minted" and advance != first:
-            holds = any(advance["paid"] == mint["amount"] - it for it in fees(run, outpoint, row))
-            run.expect("advances", holds, f"the advance on {outpoint} rose, but not to its mint less its fee")
     for outpoint, row, mint in settled(run):
         extra = mint["amount"] - row["advance"]["paid"] - min(fees(run, outpoint, row), default=0)
         run.expect("advance's price", extra == 0, f"the advance on {outpoint} cost {extra} too much")
@@ -106,14 +108,19 @@ def repaid(run):
     fees = {id: least_fee * max(1, count) for block in run.quay
             for id, count in zip(block["requests"], block["offered"])}
     offers_fees = sum(fees.get(it["id"], 0) for it in run.lines["outcome"])
-    for _, row, advance, _ in advanced(run):
+    doubts = Counter()
+    for outpoint, row, advance, _ in advanced(run):
         kind, mint = variant(row["status"])
-        gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
+        least, most = returned(run, outpoint, row)
+        gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"] - least
+        doubts[advance["lender"]] += most - least
     for lender, gain in gains.items():
         before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
         spent = before + gain - after
-        offers_fees -= spent
-        holds = spent > 0 and spent % least_fee == 0 and offers_fees >= 0
+        # Near a reorg the record can't tell which fee applied, so more may have been returned.
+        doubt = min(doubts[lender], spent)
+        offers_fees -= spent - doubt
+        holds = spent > 0 and spent % least_fee <= doubt and offers_fees >= 0
         run.expect("repaid", holds, f"lender {lender} is off by {spent}")
 
 
@@ -144,7 +151,8 @@ def lent_after_a_loss(run):
 def repaid_a_unit_short(run):
     for _, _, advance, _ in advanced(run):
         account = run.closing["account"][advance["lender"]]
-        return swap(account, "balance", account["balance"] - 1)
+        is_exact = all(len(set(returned(run, *it[:2]))) == 1 for it in advanced(run))
+        return is_exact and swap(account, "balance", account["balance"] - 1)
 
 
 SPOILERS = (

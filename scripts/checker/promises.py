@@ -3,6 +3,7 @@
 import bisect
 from collections import Counter, defaultdict
 
+from .advances import returned
 from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 
 PAYOUT_BLOCKS = 12
@@ -100,7 +101,7 @@ def minted_once(run):
 
 def balances(run):
     """Each user's closing balance is its opening one plus what it was told, give or take what it wasn't."""
-    change = Counter()
+    change, doubts = Counter(), Counter()
     for sent in run.confirmed.values():
         change[sent["request"]["account"]] -= sent["request"]["fee"]
     for sent, kind, fields in run.accepted():
@@ -116,14 +117,17 @@ def balances(run):
         row = run.seen["deposit"][outpoint][-1][1]
         kind, mint = variant(row["status"])
         minted = mint["amount"] if kind == "minted" else 0
-        change[bytes(row["terms"]["account"]).hex()] += row["advance"]["paid"] if row["advance"] else minted
+        account = bytes(row["terms"]["account"]).hex()
+        least, most = returned(run, outpoint, row) if row["advance"] else (0, 0)
+        change[account] += row["advance"]["paid"] + least if row["advance"] else minted
+        doubts[account] += most - least
 
     debits, credits = untold(run)
     for account in change.keys() | debits.keys() | credits.keys():
         before, after = (it.get(account, {"balance": 0})["balance"]
                          for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - change[account]
-        holds = -debits[account] <= extra <= credits[account]
+        holds = -debits[account] <= extra <= credits[account] + doubts[account]
         run.expect(2, holds, f"account {account} is off by {extra}")
 
 

@@ -25,6 +25,12 @@ def is_commitment(output):
     return output["value"] == 0 and script.startswith(f"{OP_RETURN}20") and len(script) == 68
 
 
+def swap(holder, key, value):
+    """Makes one change, and returns what undoes it. A spoiler with nothing to spoil returns None."""
+    old, holder[key] = holder[key], value
+    return lambda: holder.__setitem__(key, old)
+
+
 def tables(rows):
     found = defaultdict(dict)
     for table, key, value in filter(None, rows):

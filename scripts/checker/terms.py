@@ -6,7 +6,7 @@ from functools import lru_cache
 from itertools import accumulate
 
 from .promises import PAYOUT_BLOCKS, WAIT_MS_MAX, accounted, has_quorum_for
-from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
+from .record import ANCHOR, ENDINGS, is_commitment, swap, tables, variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
@@ -342,12 +342,6 @@ def seats_kept(run):
 
 CHECKS = (turned_away, had_no_room, answered_once, bounded, as_asked, final_states, no_skimming,
           seats_kept, all_answered, fresh_timeouts, shed_fairly, stays_then_goes, told, sweeps_commit)
-
-
-def swap(holder, key, value):
-    """Makes one change, and returns what undoes it. A spoiler with nothing to spoil returns None."""
-    old, holder[key] = holder[key], value
-    return lambda: holder.__setitem__(key, old)
 
 
 def tell_of_no_room(run, sent, **times):

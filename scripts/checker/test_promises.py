@@ -131,17 +131,17 @@ class Excuses(unittest.TestCase):
             terms.sweeps_commit(run)
             self.assertEqual(bool(run.broken), is_broken)
 
-    def test_an_advance_rises_only_to_its_mint_less_the_lenders_fee(self) -> None:
-        minted, fee = 999_000, 120
+    def test_a_mint_returns_to_the_depositor_just_what_is_over_the_advance_and_the_lenders_fee(self) -> None:
+        minted, paid, fee = 999_000, 998_000, 120
         for off_by in (-1, 0, 1):
             run = blank()
             run.params, run.mined = {"burial_blocks": 6}, {"deposit": 3, "sweep": 5}
             run.homes, run.spent_at, run.orphaned = {"deposit": [block(3)]}, {"deposit:0": {5}}, set()
-            first = {"value": 1_000_000, "advance": {"at": 3, "paid": 998_000}, "status": "signing"}
-            last = {**first, "advance": {"at": 3, "paid": minted - fee + off_by},
-                    "status": {"minted": {"amount": minted, "sweep": "sweep"}}}
-            run.seen["deposit"]["deposit:0"] = [(0, first), (1, last)]
-            advances.priced(run)
+            row = {"value": 1_000_000, "advance": {"at": 3, "paid": paid}, "terms": {"account": [7]},
+                   "status": {"minted": {"amount": minted, "sweep": "sweep"}}}
+            run.seen["deposit"]["deposit:0"], run.deposits, run.landed = [(0, row)], {"deposit:0": {}}, {}
+            run.closing["account"] = {"07": {"balance": minted - fee + off_by}}
+            promises.balances(run)
             self.assertEqual(bool(run.broken), off_by != 0)
 
     def test_an_advance_is_priced_by_the_blocks_left_until_its_mint(self) -> None:
@@ -165,8 +165,9 @@ class Excuses(unittest.TestCase):
         for fees, is_broken in [(2, False), (3, True)]:
             run = blank()
             run.founding, run.homes = {"least_fee": 10}, defaultdict(list)
+            run.params = {"burial_blocks": 6}
             run.quay, run.lines["outcome"] = [{"requests": [0], "fees": [10 * fees], "offered": [2]}], [{"id": 0}]
-            row = {"advance": {"lender": "lender", "paid": 90}, "status": {"minted": {"amount": 90}}}
+            row = {"advance": {"lender": "lender", "paid": 90, "at": 3}, "status": {"minted": {"amount": 90}}}
             run.seen["deposit"]["deposit:0"] = [(0, row)]
             run.opening["account"] = {"lender": {"balance": 100}}
             run.closing["account"] = {"lender": {"balance": 100 - 10 * fees}}

@@ -6,6 +6,7 @@ mod bench;
 mod business;
 mod ceremony;
 mod cheats;
+mod closed_output;
 mod committee;
 mod hosts;
 mod keelchain;

@@ -3,6 +3,7 @@
 //! `ferryd` has only these, so it holds no cheat, harness or simulated chain. `ferry` has them too.
 
 mod allocator;
+mod closed_output;
 mod keys;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -115,6 +116,7 @@ impl Command {
 /// A binary's `main`: sets the allocator up, parses the command line, and prints any error of `run`.
 pub fn main<Cli: Parser>(run: fn(Cli) -> anyhow::Result<ExitCode>) -> ExitCode {
     allocator::share_pages_between_threads();
+    closed_output::is_an_error();
     run(Cli::parse()).unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
         ExitCode::FAILURE

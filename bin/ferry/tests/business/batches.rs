@@ -187,6 +187,33 @@ async fn a_run_ends_once_its_key_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_an_interrupted_file_is_shown_and_asked_about() {
+    let (firm, (tried, mut tries)) = (Firm::start().await, unbounded_channel());
+    let honest = &firm.town.bridge.public.quay_urls;
+    let hold_up = move |path: &str| path == Submit::PATH && (tried.send(()), true).1;
+    let rows = format!("id,address,coins\na,{},0.01", payee(0));
+    firm.user.run(&format!("pay-batch {}", firm.write("first.csv", &rows))).await;
+    firm.edit_network_file(|it| {
+        it.quay_urls = honest.iter().map(|url| gate(url.clone(), hold_up.clone())).collect()
+    });
+    let rows = format!("{rows}\nb,{},0.02\nc,{ADDRESS},0.03", payee(0));
+    let command = format!("pay-batch {}", firm.write("rows.csv", rows));
+    let mut run = firm.user.start(&command);
+    tries.recv().await;
+    run.kill().await.unwrap();
+    firm.edit_network_file(|it| it.quay_urls.clone_from(honest));
+
+    let plan = firm.user.run(&format!("{command} --dry-run")).await;
+    assert_eq!(plan["transfers"], json!({ "rows": 1, "amount": 2_000_000 }));
+    assert_eq!(plan["withdrawals"], json!({ "rows": 1, "amount": 3_000_000 }));
+    assert_eq!((&plan["seen_before"], &plan["repeats"]), (&json!(1), &json!([])));
+    firm.user.run_unagreed(&command).await;
+    assert_eq!(paid(&firm).await, [1_000_000]);
+    firm.user.run(&command).await;
+    assert_eq!(paid(&firm).await, [1_000_000, 2_000_000, 3_000_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_row_that_failed_is_paid_once_when_the_file_is_run_again() {
     let firm = Firm::start().await;
     let hot = firm.town.key_for("hot", &firm.user).await;

@@ -1,5 +1,6 @@
 //! `ferry wallet serve`, `pay-batch`, `statement`, `reserves` and `verify`, against real processes.
 
+mod addresses;
 mod batches;
 mod documents;
 mod faults;

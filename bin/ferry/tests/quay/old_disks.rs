@@ -274,6 +274,13 @@ async fn six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing() 
     consent(&quay.cluster, &lost[..1]);
     quay.cluster.wait_ready(lost, PATIENCE).await.unwrap();
     quay.works().await;
+    let shedding_ends = async {
+        let mut shed = None;
+        while shed.replace(traffic.shed()) != Some(traffic.shed()) {
+            quay.works().await;
+        }
+    };
+    timeout(PATIENCE, shedding_ends).await.expect("Quay sheds for good");
     quay.passes_audit(traffic).await;
 }
 

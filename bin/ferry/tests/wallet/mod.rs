@@ -103,6 +103,9 @@ async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is
     // A warning is about the bridge when the command began, and a starved Quay does fall behind.
     let warnings = minted.as_object_mut().unwrap().remove("warnings");
     assert!(warnings.is_none_or(|it| it == serde_json::json!(["quay_behind"])));
+    alice
+        .until("withdraw 0.25 --quote", |it| it["warnings"].as_array().is_none_or(Vec::is_empty))
+        .await;
     for _ in 0..3 {
         cluster.kill(&[RELAY_NODE]);
         alice.run("withdraw 0.25").await;

@@ -75,6 +75,12 @@ impl Town {
         self.make(name, &format!("new --no-passphrase --account {}", of.account()), "").await
     }
 
+    /// A user whose Keelchain key is in an outside wallet, which has `device`'s.
+    pub async fn user_with_signer(&self, name: &str, device: &User) -> User {
+        let descriptor = device.keys().descriptor;
+        self.make(name, &format!("new --no-passphrase --signer {descriptor}"), "").await
+    }
+
     /// A user with 10 coins on Keelchain.
     pub async fn funded_user(&self, name: &str) -> User {
         let user = self.user(name).await;

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use quay_state::{bridge::AddressId, keys};
 use sqlx::{query, query_as, query_scalar};
 use tx_graph::{DepositTerms, RosterId};
-use wallet::{Bridge, Customers, DepositAddress, Descriptor};
+use wallet::{Bridge, Customers, DepositAddress, Descriptor, Keys, cli::WalletFile};
 
 use crate::{
     account::Account,
@@ -47,13 +47,16 @@ impl AddressBook {
     pub async fn open(
         account: &Account,
         chosen: Option<Descriptor>,
-        own: Option<Descriptor>,
+        own: Option<(WalletFile, Keys)>,
     ) -> anyhow::Result<Self> {
         let Account { bridge, database, .. } = account.clone();
         let customers_of = |descriptor| Customers::new(account.address.id(), descriptor);
         let mut write = database.write().await?;
         let store = "UPDATE account SET descriptor = COALESCE(descriptor, ?) RETURNING descriptor";
-        let first = chosen.as_ref().or(own.as_ref()).map(Descriptor::to_string);
+        let first = chosen
+            .as_ref()
+            .or(own.as_ref().map(|(_, keys)| &keys.descriptor))
+            .map(Descriptor::to_string);
         let stored: Option<String> = query_scalar(store).bind(first).fetch_one(&mut *write).await?;
         let stored =
             stored.context("the first start with --watch-only needs --refund-descriptor")?;
@@ -61,6 +64,9 @@ impl AddressBook {
             chosen.is_none_or(|it| it.to_string() == stored),
             "customers' addresses are made from another --refund-descriptor: {stored}"
         );
+        if let Some((file, keys)) = own.filter(|(_, keys)| keys.descriptor.to_string() == stored) {
+            file.check_refunds(&keys, bridge.quay.network().id)?;
+        }
         let book = Self {
             bridge,
             database,

@@ -4,7 +4,10 @@ use audit::Findings;
 use audit::record::{Answer, Entry};
 use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
 use quay_state::{Action, Body, Nonce, Outcome, codec};
-use testkit::world::{By, World, coins};
+use testkit::{
+    Cast,
+    world::{By, Size, World, coins},
+};
 use tx_graph::{Coin, OperatorId};
 
 use crate::plays::{SMALL_LOT, begin, both_ways, recorded};
@@ -167,4 +170,30 @@ fn nor_is_the_take_that_repays_it_thought_a_theft() {
         world.mine(6);
     });
     assert_numbers(&findings, &[("violations", 0.0), ("claims_reimbursed", 1.0)]);
+}
+
+/// Quay always has room for 46 batches here, and none of them is empty.
+#[test]
+#[should_panic(expected = "no room is believed behind 16 batches")] // Known issue K77.
+fn no_room_behind_a_third_of_the_least_backlog_is_caught() {
+    let size = Size { lots: vec![coins(500); 2], lanes: 32, stake_outputs: 16 };
+    let cast = Cast::new(4, 4, 0).unwrap();
+    let mut world = World::sized(cast, |it| it.batch_max = coins(5), &size);
+    world.played = Some(Vec::new());
+    world.open().unwrap();
+    for _ in 0..16 {
+        world.withdraw(coins(5));
+    }
+    assert_eq!(world.state.batches.len(), 16);
+    let is_last = |entry: &&mut Entry| matches!(entry, Entry::Submission(_));
+    world.withdraw(coins(1));
+    let findings = Story::of(&world).audit_doctored(|entries| {
+        if let Some(Entry::Submission(sent)) = entries.iter_mut().rfind(is_last)
+            && let Answer::Confirmed { outcome, .. } = &mut sent.answer
+        {
+            *outcome = no_room();
+        }
+    });
+    let is_caught = format!("{:?}", findings.unwrap()).contains("with the lanes idle");
+    assert!(is_caught, "no room is believed behind 16 batches");
 }

@@ -48,6 +48,7 @@ struct Senders {
     wallets: Arc<Wallets>,
     started: Instant,
     retries: Mutex<usize>,
+    shed: Mutex<usize>,
     record: Mutex<Record>,
 }
 
@@ -80,6 +81,7 @@ impl Traffic {
             wallets,
             started: Instant::now(),
             retries: Mutex::new(0),
+            shed: Mutex::new(0),
             record: Mutex::default(),
         });
         let stop = Shutdown::new();
@@ -91,6 +93,11 @@ impl Traffic {
     /// fails the audit, as it should unless a halt has left a backlog that Quay is meant to shed.
     pub fn allow_shedding(&self) {
         *self.senders.retries.lock() = RETRIES_MAX;
+    }
+
+    /// How many calls have been shed and made again so far.
+    pub fn shed(&self) -> usize {
+        *self.senders.shed.lock()
     }
 
     /// How many sendings have been answered so far.
@@ -165,7 +172,8 @@ impl Senders {
         F: Future<Output = Result<T, Error>>,
     {
         let retrying = call.retry(ConstantBuilder::new().with_max_times(*self.retries.lock()));
-        retrying.adjust(|error, left| left.and(pause_after_shedding(error))).await
+        let retrying = retrying.adjust(|error, left| left.and(pause_after_shedding(error)));
+        retrying.notify(|_, _| *self.shed.lock() += 1).await
     }
 }
 

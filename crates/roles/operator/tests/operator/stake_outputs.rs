@@ -1,6 +1,6 @@
 //! Holding the stake outputs that Quay asks for, and keeping back the coins to do so.
 
-use bitcoin::OutPoint;
+use bitcoin::{Amount, OutPoint};
 use crew::Crew;
 use keelchain::Reorg;
 use quay_state::bridge::BridgeAction;
@@ -49,6 +49,47 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
     crew.world.sweep(second);
     crew.run(10);
     assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
+}
+
+/// The same with the veto off. A burst then takes all of an ample stock at once, but first waits for
+/// Quay's own stake outputs, which this operator must donate out of the coins that it has `left`.
+fn restocks_after_a_burst_with(left: Amount) {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(100));
+    crew.keep_only(|id| id == 0);
+    crew.world.open().unwrap();
+    let [first] = crew.world.deposit([coins(500 * 4)]);
+    crew.world.sweep(first);
+    crew.batch(coins(50));
+    crew.run(4);
+    crew.batch(crew.balance(0) - left);
+    crew.run(4);
+    let stock = crew.world.state.stake_outputs_left(HONEST);
+    let [second] = crew.world.deposit([coins(500 * stock)]);
+    for _ in 0..100 {
+        if crew.world.row(second).plans.is_empty() {
+            crew.run(1);
+        }
+    }
+    let quays = crew.world.state.stake_outputs_left(Claimant::Quay);
+    let is_planned = !crew.world.row(second).plans.is_empty();
+    assert!(is_planned, "a burst of {stock} lots waits, and Quay has {quays} stake outputs");
+    crew.world.sweep(second);
+    let lots = &crew.world.state.lots;
+    assert_eq!(lots.len() as u64, 6 + stock);
+    assert!(lots.iter().all(|(_, lot)| lot.stake_outputs.contains_key(&HONEST)));
+    crew.run(10);
+    assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
+}
+
+#[test]
+fn with_the_veto_off_it_restocks_after_a_burst_that_takes_all_of_its_stock() {
+    restocks_after_a_burst_with(coins(5));
+}
+
+#[test]
+#[should_panic(expected = "a burst of 60 lots waits, and Quay has 24 stake outputs")] // Known issue N2600.
+fn and_with_half_a_coin_left() {
+    restocks_after_a_burst_with(coins(1) / 2);
 }
 
 #[test]

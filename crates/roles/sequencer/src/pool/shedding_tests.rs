@@ -173,12 +173,13 @@ fn transfers_make_way_for_crossings_and_are_let_in_again_soon_after_the_burst() 
     assert_eq!(play(100, 100, 100), []);
 }
 
+/// Transfers keep a share, so some withdrawals must be shed.
 #[test]
 fn nine_withdrawals_in_ten_get_in_though_they_alone_nearly_fill_the_blocks() {
     let (mut door, load) = (Door::new(300), [(Transfers, 250), (Withdrawals, 250)]);
     door.play(40, &load);
     door.play(100, &load);
-    assert!(door.taken[&Withdrawals] > 100 * 225, "{:?}", door.taken);
+    assert!(door.taken[&Withdrawals] > 100 * 235, "{:?}", door.taken);
 }
 
 #[test]
@@ -237,7 +238,7 @@ fn while_crossings_keep_blocks_slow_only_a_few_transfers_get_in() {
         door.offer(Withdrawals, 100);
         door.confirm(WAIT * 3 / 2);
     }
-    assert!(door.taken[&Withdrawals] > 45 * 90, "{:?}", door.taken);
+    assert!(door.taken[&Withdrawals] > 45 * 95, "{:?}", door.taken);
     let load = [(Transfers, 50), (Withdrawals, 100)];
     door.play(40, &load);
     door.play(20, &load);

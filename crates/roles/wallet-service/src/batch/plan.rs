@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::sheet::{Row, refuse_lines};
 use crate::{
     account::Account,
-    payouts::{KeyRows, Outlook},
+    payouts::{Fees, KeyRows, Order, Outlook, Standing},
 };
 
 /// How many earlier payouts a new row is compared with.
@@ -21,7 +21,8 @@ const REPEATS_SHOWN: usize = 20;
 
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Plan {
-    /// Rows whose ids are paid, or on their way.
+    /// Rows that this run won't pay, since their ids are used. The rest of an interrupted run is
+    /// in the totals.
     seen_before: usize,
     transfers: Total,
     withdrawals: Total,
@@ -63,11 +64,15 @@ impl Plan {
         let mut plan = Self { balance: outlook.balance(), ..Self::default() };
         let (mut faults, mut first_lines) = (Vec::new(), HashMap::new());
         for Row { line, key, order, .. } in rows {
-            if let Some((payout, is_repeated)) = standing.get(key) {
+            if let Some(Standing { payout, is_repeated, is_owed }) = standing.get(key) {
                 let (amount, to) = (coins(Amount::from_sat(payout.order.amount)), &payout.order.to);
                 let fault = || format!("its id belongs to another payout, of {amount} to {to}");
                 faults.extend((!is_repeated).then(|| (*line, fault())));
-                plan.seen_before += 1;
+                if *is_owed && used.get(key).is_none() {
+                    plan.count(&payout.order, &outlook.fees_of(&payout.order, &account.bridge)?);
+                } else {
+                    plan.seen_before += 1;
+                }
                 continue;
             }
             if used.get(key).is_some() {
@@ -80,13 +85,8 @@ impl Plan {
             if fees.operator > fees.operator_max {
                 faults.push((*line, format!("it costs {}; raise --max-fee", coins(fees.operator))));
             }
-            let is_withdrawal = fees.operator > Amount::ZERO;
-            order.fee_max = is_withdrawal.then_some(fees.operator_max.to_sat());
-            let total = if is_withdrawal { &mut plan.withdrawals } else { &mut plan.transfers };
-            total.rows += 1;
-            add(&mut total.amount, Amount::from_sat(order.amount));
-            add(&mut plan.fees, fees.quay + fees.operator);
-            add(&mut plan.fees_max, fees.quay + fees.operator_max);
+            order.fee_max = (fees.operator > Amount::ZERO).then_some(fees.operator_max.to_sat());
+            plan.count(order, &fees);
             let first = *first_lines.entry((order.to.clone(), order.amount)).or_insert(*line);
             if let Some(payout) = earlier.get(&(&order.to, order.amount)) {
                 let of = format!("the payout {} of {}", payout.key, date_of(payout.created_ms));
@@ -98,6 +98,15 @@ impl Plan {
             }
         }
         refuse_lines(&faults).map(|()| plan)
+    }
+
+    fn count(&mut self, order: &Order, fees: &Fees) {
+        let is_withdrawal = fees.operator > Amount::ZERO;
+        let total = if is_withdrawal { &mut self.withdrawals } else { &mut self.transfers };
+        total.rows += 1;
+        add(&mut total.amount, Amount::from_sat(order.amount));
+        add(&mut self.fees, fees.quay + fees.operator);
+        add(&mut self.fees_max, fees.quay + fees.operator_max);
     }
 
     pub fn pays_anything(&self) -> bool {

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use node_runtime::{Certificate, Monitor, logs};
 use quay_state::AccountAddress;
 use serde_json::json;
-use wallet::Descriptor;
+use wallet::{Descriptor, cli::WalletFile};
 
 use super::context::{Context, Paying};
 use crate::{
@@ -57,18 +57,17 @@ impl Serve {
         );
         let certificate = Certificate::load(tls.as_ref(), &Monitor::new("wallet"))?;
         let public = context.network.load()?;
-        let (id, keys) = match self.watch_only {
+        let (id, wallet) = match self.watch_only {
             Some(account) => (account.on(&public.network)?, None),
-            None => context.keys().map(|keys| (keys.account.id(), Some(keys)))?,
+            None => WalletFile::load(&context.wallet).map(|it| (it.1.account.id(), Some(it)))?,
         };
         let (account, database) = self.paying.place.open(context, public, id).await?;
         account.bridge.check_network_file().await?;
-        let sender = match &keys {
-            Some(keys) => Some(self.paying.sender(&account, keys).await?.0),
+        let sender = match &wallet {
+            Some((_, keys)) => Some(self.paying.sender(&account, keys).await?.0),
             None => None,
         };
-        let own = keys.map(|it| it.descriptor);
-        let addresses = AddressBook::open(&account, self.refund_descriptor, own).await?;
+        let addresses = AddressBook::open(&account, self.refund_descriptor, wallet).await?;
         let paying = self.token_file.unwrap_or(database.with_extension("token"));
         let watching = self.watch_token_file.unwrap_or(database.with_extension("watch-token"));
         let tokens = Tokens::load(&paying, &watching)?;

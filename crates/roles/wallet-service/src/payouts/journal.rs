@@ -45,6 +45,15 @@ pub(crate) struct Journal {
     changes: mpsc::Sender<Change>,
 }
 
+/// The payout that already has the key of a file's row.
+pub(crate) struct Standing {
+    pub payout: Payout,
+    /// Whether the row asks for the same.
+    pub is_repeated: bool,
+    /// Whether it is still to be sent, unless Quay has its key.
+    pub is_owed: bool,
+}
+
 impl Journal {
     pub fn start(database: Database) -> Self {
         let (changes, mut queue) = mpsc::channel::<Change>(CHANGES_A_COMMIT_MAX);
@@ -149,12 +158,14 @@ impl Journal {
     pub async fn standing_for(
         &self,
         rows: &HashMap<String, Order>,
-    ) -> anyhow::Result<HashMap<String, (Payout, bool)>> {
+    ) -> anyhow::Result<HashMap<String, Standing>> {
         let records = self.records(&Vec::from_iter(rows.keys().cloned())).await?;
         let standing = records.into_iter().filter_map(|it| {
             let key = canonical_key(&it.payout.key);
-            let is_repeated = it.is_repeated_by(&rows[&key], Origin::File);
-            (!it.gives_way_to(&rows[&key], Origin::File)).then_some((key, (it.payout, is_repeated)))
+            let (is_repeated, is_owed) =
+                (it.is_repeated_by(&rows[&key], Origin::File), it.is_owed());
+            let stands = !it.gives_way_to(&rows[&key], Origin::File);
+            stands.then_some((key, Standing { payout: it.payout, is_repeated, is_owed }))
         });
         Ok(standing.collect())
     }

@@ -14,10 +14,10 @@ mod sender;
 mod tracking;
 mod unkeyed;
 
-pub(crate) use journal::{Conflict, Journal};
+pub(crate) use journal::{Conflict, Journal, Standing};
 pub(crate) use key_rows::KeyRows;
 pub(crate) use order::{Order, canonical_key, check_name};
-pub(crate) use outlook::Outlook;
+pub(crate) use outlook::{Fees, Outlook};
 pub(crate) use payout::{Payout, PayoutState};
 pub(crate) use record::Origin;
 pub(crate) use sender::Sender;

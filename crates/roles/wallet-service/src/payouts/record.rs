@@ -83,6 +83,11 @@ impl Record {
         UNKEYED_NONCES.contains(&self.nonce.0)
     }
 
+    /// Whether a sender would pay it, unless Quay has its key.
+    pub fn is_owed(&self) -> bool {
+        self.payout.state == PayoutState::Pending && !self.is_given_up && !self.is_unkeyed()
+    }
+
     /// Whether `order` begins afresh under this one's key.
     pub fn gives_way_to(&self, order: &Order, origin: Origin) -> bool {
         match self.payout.state {

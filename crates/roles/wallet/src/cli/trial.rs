@@ -5,18 +5,32 @@
 
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid, hashes::Hash};
+use quay_state::NetworkId;
 use tx_graph::{Coin, Draft, Refund, RosterId};
 
-use super::{Report, Session};
+use super::{Report, Session, WalletFile};
+use crate::Keys;
 
 const UNTRIED: &str = "no deposit address is shown until the outside wallet has signed a trial refund, \
                        since it may be unable to sign a real one; have it sign the PSBT of \
                        `ferry wallet refund --trial`, and give that to `ferry wallet broadcast`";
 
+impl WalletFile {
+    /// Fails unless this wallet, whose `keys` these are, is known to sign Refunds on `network`.
+    pub fn check_refunds(&self, keys: &Keys, network: NetworkId) -> anyhow::Result<()> {
+        check_refunds(keys, self.networks.get(&network).is_some_and(|it| it.signs_refunds))
+    }
+}
+
+fn check_refunds(keys: &Keys, is_tried: bool) -> anyhow::Result<()> {
+    ensure!(keys.keypair().is_ok() || is_tried, UNTRIED);
+    Ok(())
+}
+
 impl Session {
     pub(super) fn check_signer_refunds(&mut self) -> anyhow::Result<()> {
-        ensure!(self.keys.keypair().is_ok() || self.memory().signs_refunds, UNTRIED);
-        Ok(())
+        let is_tried = self.memory().signs_refunds;
+        check_refunds(&self.keys, is_tried)
     }
 
     pub(super) fn export_trial(&self) -> anyhow::Result<Report> {

@@ -50,4 +50,6 @@ fn a_caller_waits_no_longer_for_a_flood_from_its_own_address() {
         (turns_waited(address(1)), turns_waited(at_the_floods_address("watcher:secret")));
     assert_eq!(apart, 1);
     assert!(beside <= apart, "it waits {beside} turns");
+    // With no login its call differs in nothing from the flood's, so it can only take its turn.
+    assert_eq!(turns_waited(at_the_floods_address("watcher:")), 1_248);
 }

@@ -1,0 +1,10 @@
+# N2600: A burst of deposits waits while the only operator at work has fronted all of its coins
+
+Status: open
+Tests: `and_with_half_a_coin_left` (expected to fail); its control is `with_the_veto_off_it_restocks_after_a_burst_that_takes_all_of_its_stock`
+
+Bringing back [an eased test](U42-shedding-tests-were-eased.md) under the default settings showed it. A lone operator has half a coin left and 100 coins of credit. A deposit that needs 60 lots finds Quay with 24 stake outputs, and is never planned. Its owner can refund it.
+
+**Cause.** An urgent donation takes at most an eighth of the wallet, and the smallest tree costs more. The operator's credit is under a lot, so it isn't repaid either: [K29](K29-small-credit-waits.md).
+
+**What was weighed.** Letting the smallest tree take the whole wallet was dropped on paper. Nothing repays a donation, and an operator with no coins can't pay for the Claim that would repay it. No fix has been tried.
