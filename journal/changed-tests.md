@@ -835,5 +835,5 @@ Three staged two tries that don't conflict, which no wallet makes now. `two_copi
 
 | test | change | review |
 | --- | --- | --- |
-| Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | |
-| The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | |
+| Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | Stricter |
+| The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser, and it now allows only the fees that could apply. That form was not read again |

@@ -7,4 +7,6 @@ In `attesters-vanish-with-books-open` it said that 42 accounts were off by about
 
 **Cause.** It took a depositor's credit from the row's advance, which [no longer rises at the mint](PC2-a-final-advance-changes.md). CI plays none of its scenarios, so that change didn't show.
 
-**Fix.** It works the returned part out from the mint, the advance and the lender's fee, and demands that an advance never changes. Where a Sweep was replaced and a reorg came near too, the record can't tell which fee applied, so it allows what lies between them. That is looser than before, in that case alone.
+**Fix.** It works the returned part out from the mint, the advance and the lender's fee, and demands that an advance never changes. Where a Sweep was replaced and a reorg came near too, the record can't tell which fee applied, so it allows each that could have. It then says that it can't spoil a lender's balance.
+
+**What failed.** The first form allowed any amount between those fees, and pooled that doubt. An independent review found that this could void the test of a lender's whole balance.

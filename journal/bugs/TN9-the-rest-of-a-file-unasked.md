@@ -7,6 +7,6 @@ An independent test stopped a file of 9,999 rows part way. `--dry-run` then said
 
 **Cause.** The plan took any row that the database had for one that was paid or on its way. That was true while the service finished interrupted files, and our own change of that made it false.
 
-**Fix.** A pending row whose key Quay doesn't have is in the totals, with the cap that it was given. So it is asked about, and checked against the balance. The test was seen to fail first.
+**Fix.** A pending row whose key Quay doesn't have is in the totals, with the cap that it was given. So it is asked about, and checked against the balance. The test was seen to fail first, and the first case passes.
 
 **Cost.** A script that resumes a file needs `--yes`, as its first run did. A row that b1c5baa3 left pending has no key on Quay, may be paid already, and still counts as seen before.

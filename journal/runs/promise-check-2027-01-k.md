@@ -95,7 +95,7 @@ Each record was then spoilt in up to 24 ways. All were caught but two of seed 17
 
 ## The checkers' own mistakes
 
-Nobody else has read the changes to the outside checker.
+[A later review](../bugs/U43-an-outside-check-was-eased.md) read these changes. It counts P12, P20, P48 and P59 as broken.
 
 | row | mistake | then |
 | --- | --- | --- |

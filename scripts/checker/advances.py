@@ -44,14 +44,16 @@ def fees(run: Run, outpoint: str, row: dict) -> Iterator[int]:
                 yield row["value"] * MILLIONTHS_A_BLOCK * blocks_saved // 1_000_000
 
 
-def returned(run: Run, outpoint: str, row: dict) -> tuple[int, int]:
-    """The least and the most that a mint gives the depositor, after the advance and the lender's fee."""
+def returned(run: Run, outpoint: str, row: dict) -> set[int]:
+    """What a mint may give the depositor, after the advance and the lender's fee. Away from reorgs it is one amount."""
     kind, mint = variant(row["status"])
-    if kind != "minted":
-        return 0, 0
-    rests = [mint["amount"] - row["advance"]["paid"] - it for it in fees(run, outpoint, row)]
+    rests = {mint["amount"] - row["advance"]["paid"] - it for it in fees(run, outpoint, row)} if kind == "minted" else {0}
     # A fee that leaves nothing over is the one that applied, with the Sweep that it was priced by.
-    return (0, 0) if not rests or 0 in rests else (max(0, min(rests)), max(0, max(rests)))
+    return {0} if not rests or 0 in rests else {max(0, it) for it in rests}
+
+
+def plus(sums: set[int], amounts: set[int]) -> set[int]:
+    return {one + other for one in sums for other in amounts}
 
 
 def settled(run):
@@ -108,20 +110,18 @@ def repaid(run):
     fees = {id: least_fee * max(1, count) for block in run.quay
             for id, count in zip(block["requests"], block["offered"])}
     offers_fees = sum(fees.get(it["id"], 0) for it in run.lines["outcome"])
-    doubts = Counter()
+    returns = defaultdict(lambda: {0})
     for outpoint, row, advance, _ in advanced(run):
         kind, mint = variant(row["status"])
-        least, most = returned(run, outpoint, row)
-        gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"] - least
-        doubts[advance["lender"]] += most - least
+        gains[advance["lender"]] += (mint["amount"] if kind == "minted" else 0) - advance["paid"]
+        returns[advance["lender"]] = plus(returns[advance["lender"]], returned(run, outpoint, row))
     for lender, gain in gains.items():
         before, after = (it[lender]["balance"] for it in (run.opening["account"], run.closing["account"]))
-        spent = before + gain - after
-        # Near a reorg the record can't tell which fee applied, so more may have been returned.
-        doubt = min(doubts[lender], spent)
-        offers_fees -= spent - doubt
-        holds = spent > 0 and spent % least_fee <= doubt and offers_fees >= 0
-        run.expect("repaid", holds, f"lender {lender} is off by {spent}")
+        left = before + gain - after
+        spent = min((left - it for it in returns[lender] if it < left and (left - it) % least_fee == 0), default=0)
+        offers_fees -= spent
+        holds = spent > 0 and offers_fees >= 0
+        run.expect("repaid", holds, f"lender {lender} is off by {left}")
 
 
 CHECKS = (asked_for, priced, within_limits, stops_at_a_loss, repaid)
@@ -151,8 +151,9 @@ def lent_after_a_loss(run):
 def repaid_a_unit_short(run):
     for _, _, advance, _ in advanced(run):
         account = run.closing["account"][advance["lender"]]
-        is_exact = all(len(set(returned(run, *it[:2]))) == 1 for it in advanced(run))
-        return is_exact and swap(account, "balance", account["balance"] - 1)
+        if any(len(returned(run, *it[:2])) > 1 for it in advanced(run)):
+            return print("no lender's balance is spoilt, since a reorg left a returned fee in doubt")
+        return swap(account, "balance", account["balance"] - 1)
 
 
 SPOILERS = (

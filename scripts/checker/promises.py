@@ -3,7 +3,7 @@
 import bisect
 from collections import Counter, defaultdict
 
-from .advances import returned
+from .advances import plus, returned
 from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 
 PAYOUT_BLOCKS = 12
@@ -101,7 +101,7 @@ def minted_once(run):
 
 def balances(run):
     """Each user's closing balance is its opening one plus what it was told, give or take what it wasn't."""
-    change, doubts = Counter(), Counter()
+    change, returns = Counter(), defaultdict(lambda: {0})
     for sent in run.confirmed.values():
         change[sent["request"]["account"]] -= sent["request"]["fee"]
     for sent, kind, fields in run.accepted():
@@ -118,16 +118,16 @@ def balances(run):
         kind, mint = variant(row["status"])
         minted = mint["amount"] if kind == "minted" else 0
         account = bytes(row["terms"]["account"]).hex()
-        least, most = returned(run, outpoint, row) if row["advance"] else (0, 0)
-        change[account] += row["advance"]["paid"] + least if row["advance"] else minted
-        doubts[account] += most - least
+        change[account] += row["advance"]["paid"] if row["advance"] else minted
+        if row["advance"]:
+            returns[account] = plus(returns[account], returned(run, outpoint, row))
 
     debits, credits = untold(run)
     for account in change.keys() | debits.keys() | credits.keys():
         before, after = (it.get(account, {"balance": 0})["balance"]
                          for it in (run.opening["account"], run.closing["account"]))
         extra = after - before - change[account]
-        holds = -debits[account] <= extra <= credits[account] + doubts[account]
+        holds = any(-debits[account] <= extra - it <= credits[account] for it in returns[account])
         run.expect(2, holds, f"account {account} is off by {extra}")
 
 

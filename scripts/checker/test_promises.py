@@ -144,6 +144,14 @@ class Excuses(unittest.TestCase):
             promises.balances(run)
             self.assertEqual(bool(run.broken), off_by != 0)
 
+            run.broken.clear()
+            row["advance"]["lender"], run.founding = "lender", {"least_fee": 10}
+            run.quay, run.lines["outcome"] = [{"requests": [0], "offered": [1]}], [{"id": 0}]
+            run.opening["account"]["lender"] = {"balance": paid + 10}
+            run.closing["account"]["lender"] = {"balance": paid + fee + off_by}
+            advances.repaid(run)
+            self.assertEqual(bool(run.broken), off_by != 0)
+
     def test_an_advance_is_priced_by_the_blocks_left_until_its_mint(self) -> None:
         for at, swept, fees in [(3, 4, [120]), (5, 4, [80]), (5, 9, [120]), (9, 10, []), (11, 10, [80]), (19, 18, [])]:
             run = blank()
