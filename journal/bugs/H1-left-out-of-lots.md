@@ -32,7 +32,7 @@ A lot then has no Redeem path, since nobody could veto a Redeem. Quay made a lot
 It now makes no lot until as many operators have stake outputs for it as a veto takes. Closing a lot to every honest operator then takes k cheats, who could [veto every claim](K56-one-cheat-vetoes-all.md) anyway. So at k = 1 nothing changes.
 Fewer than k operators are ever left out of a lot's signers, so one of the k claimants signs. That made the older rule needless, and with it the early end of a claimant's suspension.
 
-The first two tests were seen to fail without it, and `scripts/bugs/one-claimant-is-enough.patch` plants it. All of this was played in memory.
+The first two tests were seen to fail without it, and `scripts/bugs/one-claimant-is-enough.patch` plants it. Those are in memory. With the rule, `scenarios/check/veto-two.toml` passed once, and so did 135 simulated seeds that have a veto of 2.
 
 It costs a deposit that fewer than k operators can afford stake outputs for: that waits, and is refunded. Lots that were made before keep their claimants until they migrate.
 

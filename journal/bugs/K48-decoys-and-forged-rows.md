@@ -23,7 +23,8 @@ In a storm, a lot that it didn't sign waits behind those that it did, even if it
 
 ## What remains
 
-It still bumps a decoy's Veto when it has bumps to spare, and pays for it. It can't tell a decoy from a lot that was made before it joined or rotated its key. Looking the lot up on Keelchain would; that is untried.
+It still bumps a decoy's Veto when it has bumps to spare, and pays for it. It can't tell a decoy from a lot that was made before it joined or rotated its key. Looking the lot up on Keelchain is untried, and by reasoning would not be enough: captors can fund one real output under their own keys, keep it, and claim it again and again.
+Never bumping for a lot that it didn't sign would leave a newcomer's real Vetoes to their stakes alone.
 Memory is as it was: the vetoer would have to be a process of its own.
 
 ## Review

@@ -22,7 +22,7 @@ A wait that is counted in blocks never ends while no block comes. It now also en
 - **By the clock.** Once the vetoer has run for an hour with no new block, Quay has had the time that 6 blocks stand for. A pause of the process doesn't count. This covers a running operator, however long its node's bursts are.
 - **By a wider margin.** A claim that it saw before it left gets no wait if its Take is within 6 blocks plus the length of that absence. This covers an operator that is itself away between bursts, as long as they don't grow.
 
-Both tests were seen to fail first. The first is the tester's case, played in memory. It was not run again on real processes.
+Both tests were seen to fail first. The tester's case was also run on a real operator, paused between depths 9 and 22: it sent its Veto, and the programs from before the fix did not. That was once each. The hour was played only in memory.
 
 | option | why not |
 | --- | --- |
