@@ -14,5 +14,5 @@ An independent review listed what the documents of b1c5baa3 promise, and found 2
 | "Don't stop an operator" | The runbook names the exception |
 | A failed row of `pay-batch` | It was mended earlier: such a row is `stopped` |
 | The examples' ports | The sequencer's example uses the operator's ports for operators |
-| What overload sheds, and what twelve words restore | **Not mended.** Overload also sheds users' other requests, and some wallets need their signer's descriptor or `--account`. A first edit narrowed both promises to match, and was undone |
-| An upgrade "loses nothing" | **Not mended.** The promise stays. An earlier release's deed is still refused, and a transfer from before rules 3 has a proof only while its block is kept |
+| What overload sheds, and what twelve words restore | The promises stay, and the differences are the bugs [N2102](bugs/N2102-policies-are-shed.md) and [N2103](bugs/N2103-words-alone-restore-too-little.md). A first edit narrowed both promises to match, and was undone |
+| An upgrade "loses nothing" | The promise stays. The last release's deed is [accepted now](bugs/N2100-an-earlier-deed-is-refused.md), unless it is a refounding's. A transfer from before rules 3 has a proof only while its block is kept, since that release stored none |

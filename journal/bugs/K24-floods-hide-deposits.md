@@ -1,6 +1,6 @@
 # K24: A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
 
-Status: open
+Status: no fix possible
 Tests: `a_flood_of_free_openings_hides_no_deposit` (expected to fail), `a_flood_of_larger_outputs_hides_no_deposit`, `free_openings_close_no_address_that_has_had_a_deposit_though_dust_keeps_none_open`
 
 It is fixed for floods of outputs, and for addresses that have had a deposit.
@@ -52,3 +52,5 @@ We weighed a rule that an opening which names a mined outpoint is never evicted,
 Openings now expire, so a third party can no longer replay one. What is left is a payment that comes while no wallet of the account runs. An indexer has every opening and sees Keelchain,
 so it could open such an address again, once an opening needs no spending key.
 We didn't build that: an indexer would have to derive and watch every address that was ever opened, so the same free flood would grow it without bound.
+
+A second reader of the argument tried a list on indexers' disks, an index of scripts made when the address is shown, and a payment that names its account. The first two are the same unbounded list in another place. The last is no plain payment, and other wallets can't make it.

@@ -27,3 +27,7 @@ An independent review, which read the code and ran nothing, refuted the claim th
 
 Neither wallet now replaces, cancels or makes again a deposit that a lender has advanced (`a_deposit_that_a_lender_has_advanced_is_never_made_again`, and its like in TypeScript).
 An advance that lands just after the wallet has looked is not caught. Theft stays the lender's risk.
+
+## Why none was built
+
+The first way takes back an advance, which promise 29 calls final, and the second ends the one-block deposits of promise 36. Both leave a thief's case with the lender, who is paid for it and stops at its first loss. The third would help, and was not reached.

@@ -1,6 +1,6 @@
 # TD6: A free opening from under rules 3 can still land twice
 
-Status: open
+Status: no fix possible
 Tests: `a_free_opening_from_under_rules_3_cannot_undo_a_later_choice`
 
 ## How it showed
@@ -17,3 +17,6 @@ Its test is expected to fail, and no cure was built. Our wallets' openings expir
 
 - The conversion could give every address a row that expires 30 days after the halt. But a halted state can't be told from one of rules 4, so converting it must change nothing.
 - Turning `fast` off could write such a row. That misses an address that was turned off before the upgrade, which looks just like one that was never fast.
+- Quay's state now has the height of its first block under rules 4, so it could charge for every `fast` opening that might date from before then. But in its last two minutes such an opening is just what a released wallet sends for an emptied account, which must stay free. Whoever replays it can wait until then.
+
+A second reader asked whether the upgrade could void the openings that expire within two minutes of the halt. Those are harmless already. The ones that matter were signed by hand, and expire at any time in the 30 days after it.

@@ -1,6 +1,6 @@
 # TE2: A file's row that failed under version 1 is never tried again
 
-Status: open
+Status: no fix possible
 Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`, `a_files_failed_row_is_tried_again_though_its_database_took_calls`
 
 ## How it showed
@@ -22,4 +22,6 @@ Its test was not seen to fail. The case that first showed it passes.
 
 A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. The second test is expected to fail.
 
-No fix seems possible. A call that was told of a row's failure changed nothing in a database of version 1, so the two histories leave the same file. In one the row is still owed, and in the other its payee has been paid under a new key. Nobody has yet tried to refute this.
+No fix seems possible. A call that was told of a row's failure changed nothing in a database of version 1, so the two histories leave the same file. In one the row is still owed, and in the other its payee has been paid under a new key.
+
+A second reader tried to tell them apart by Quay, by the database's later payouts, and by asking. A row that failed under version 1 left nothing on Quay. Its payee may have been paid by another program, or another amount. And to ask its payer is what a new id already does.

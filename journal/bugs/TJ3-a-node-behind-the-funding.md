@@ -10,3 +10,5 @@ An independent test of [keys on Keelchain](../keelchain-keys.md) found it. The w
 **Fix.** The file keeps the height at which it last signed a payment. Through a node below that, a payment with no coins is `unknown`, and is neither forgotten nor replaced. A reorg never lowers the tip, so one that really undid the coins is still told. The test was written with the fix.
 
 TypeScript forgets nothing in that case, and calls nothing final.
+
+The case that first showed it passes, with its funding buried and its search for the old message brought up to date.

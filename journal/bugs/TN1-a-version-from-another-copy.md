@@ -8,3 +8,5 @@ An independent test on real processes found it. `sent()` ended at `given_up` whi
 **Cause.** Any rival counted as a cancellation, and nobody asked what it paid once the payment was given up.
 
 **Fix.** Listing, speeding up and giving up all go by [the one verdict](../keelchain-keys.md#one-verdict), and so act on the version that Keelchain has. The TypeScript test was seen to fail without it.
+
+The case that first showed it passes.

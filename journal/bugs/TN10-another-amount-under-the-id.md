@@ -8,3 +8,5 @@ An independent test on real processes found it. The payee had 0.1 of 1.
 **Cause.** The fix for [TJ5](TJ5-a-lowered-payment-is-called-never-made.md) ignored the amount.
 
 **Fix.** See [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.
+
+The case that first showed it passes.

@@ -8,3 +8,5 @@ An independent test on real processes found it. Nobody had given it up, and it w
 **Cause.** The repeat marked the kept version as not made, and the list knew no other.
 
 **Fix.** The list goes by [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.
+
+The case that first showed it passes.

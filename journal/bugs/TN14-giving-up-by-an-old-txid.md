@@ -8,3 +8,5 @@ An independent test on real processes found it. It threw nothing, and the payee 
 **Cause.** The dearer version counted as a rival that had cancelled it already.
 
 **Fix.** [TN1](TN1-a-version-from-another-copy.md)'s: any of its txids names the version that Keelchain has. The test was written with the fix.
+
+The case that first showed it passes.

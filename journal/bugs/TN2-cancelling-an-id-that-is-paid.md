@@ -8,3 +8,5 @@ An independent test on real processes found it. Whoever then paid anew under ano
 **Cause.** Only paying looked for the marker.
 
 **Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) a keyed payment is made by any try of its key with its terms. Since [U27](U27-a-payee-paid-twice.md) such a try excludes the others, so nothing is left to cancel. The TypeScript test was seen to fail without it.
+
+The case that first showed it now waits between its two payments. A copy that mines the first and undoes it by a reorg passes.

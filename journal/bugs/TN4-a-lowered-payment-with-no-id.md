@@ -8,3 +8,5 @@ An independent test on real processes found it. The payee had the coins.
 **Cause.** With no marker, only the very same amount made a version.
 
 **Fix.** See [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.
+
+The case that first showed it passes.

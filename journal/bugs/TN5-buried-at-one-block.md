@@ -8,3 +8,5 @@ An independent test on real processes found it. Another reorg then lost it, and 
 **Cause.** Depth was counted from the first look that saw it mined.
 
 **Fix.** That height only says when to ask. The node's count of confirmations decides, for one more call. The TypeScript test was seen to fail without it.
+
+The case that first showed it passes.

@@ -8,3 +8,5 @@ An independent test on real processes found it. `deposit 2 --id x` was then call
 **Cause.** Since [TJ7](TJ7-a-refused-order-keeps-its-id.md) an id is free until something is signed, and a command lets go of the file while it waits.
 
 **Fix.** A command ties its id again each time that it takes the file back. The test was written with the fix.
+
+The case that first showed it passes.

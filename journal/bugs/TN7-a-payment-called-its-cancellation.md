@@ -8,3 +8,5 @@ An independent test on real processes found it. It exited with 0, and the payee 
 **Cause.** Whatever didn't count as the payment counted as its cancellation.
 
 **Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) a transaction pays, cancels or displaces, and it cancels only if all of it goes back to the wallet. The test was written with the fix.
+
+The case that first showed it passes.

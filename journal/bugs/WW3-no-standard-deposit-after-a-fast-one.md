@@ -14,3 +14,5 @@ Turning `fast` off costs Quay's fee, so that no replay can do it, and the accoun
 ## What was weighed
 
 Its test is expected to fail, and no cure was built. Making that opening free would be wrong: released wallets send a free one with `fast: false` merely to keep an address open, and would turn it off unasked. It needs a request of its own.
+
+That request was designed, and dropped. Once `fast` is off, Quay must remember the expiry of the opening that turned it on, even after the address is evicted, or a replay turns it on again ([QC10](QC10-free-opening-lands-twice.md)). The fee pays for that row. With no fee, anyone could add such rows without bound.

@@ -99,3 +99,12 @@ async fn encrypting_after_interrupted_commands_leaves_no_words_in_the_clear() {
     wallet(&file, "encrypt").await;
     assert_eq!(files_with(&words, folder.path()), [""; 0].map(Path::new));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the words restore another account")] // Known issue N2103.
+async fn the_words_of_a_key_that_acts_for_an_account_restore_that_account() {
+    let town = Town::with_no_blocks().await;
+    let firm = town.user("firm").await;
+    let restored = town.restore("restored", &town.key_for("hot", &firm).await).await;
+    assert!(restored.account() == firm.account(), "the words restore another account");
+}

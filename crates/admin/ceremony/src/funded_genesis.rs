@@ -6,7 +6,7 @@ use params::KeelHeight;
 use quay_state::{Genesis, Rules};
 use quay_state::{
     GenesisBuilder,
-    bridge::{Founding, KeelBlockId},
+    bridge::{Founding, KeelBlockId, RULES_VERSION},
 };
 use serde::{Deserialize, Serialize};
 use tx_graph::Coin;
@@ -40,6 +40,11 @@ impl FundedGenesis {
     /// Checks everything that needs no Keelchain node.
     pub fn verify(&self) -> anyhow::Result<tx_graph::Context> {
         let context = self.genesis_spec.context()?;
+        ensure!(
+            self.predecessor.is_none() || self.genesis_spec.terms.rules_version == RULES_VERSION,
+            "an earlier release wrote this refounding's deed, and kept other books: go on with that \
+             release, or copy another member's genesis"
+        );
         let is_paid = self.funding.output.starts_with(&self.genesis_spec.endowment(&context)?);
         ensure!(is_paid, "the funding doesn't pay these founders' batons and stake outputs");
         Ok(context)
@@ -85,6 +90,9 @@ impl FundedGenesis {
             lots: Vec::new(),
         });
         founded.context("no bridge can be founded on these terms")?;
+        if terms.rules_version != RULES_VERSION {
+            builder.name_last_rules();
+        }
         let sequencers = self.genesis_spec.sequencers().map(|(party, _)| party.account).collect();
         let mut rules =
             Rules { sequencers, turn_ms: terms.turn_ms, fee: terms.quay_fee, devnet: false };

@@ -11,7 +11,7 @@ use tx_graph::GraphSignatures;
 use crate::{
     AccountId, Blob, Block, Body, Digest, EntryError, Header, NetworkId, QuayHeight,
     SequencerIndex, State,
-    bridge::{BridgeRefusal, Founding, LotId},
+    bridge::{BridgeRefusal, Founding, LotId, Upgrades},
     codec, earlier_rules,
     rules::Rules,
 };
@@ -220,6 +220,11 @@ impl GenesisBuilder {
         }
         self.0.policies = earlier.policies.clone();
         self.0.hot_spending = earlier.hot_spending.clone();
+    }
+
+    /// Has the bridge start under the last release's rules, whose founding rows were as today's.
+    pub fn name_last_rules(&mut self) {
+        self.0.upgrades.insert((), Upgrades::at(earlier_rules::LAST_RULES));
     }
 
     /// Sets how much of the vault is owed to nobody.

@@ -228,7 +228,7 @@ impl Mender {
         let options = replica::Options { flush: Flush::Lazily, history_bytes: 0, ..<_>::default() };
         let scratch = Replica::open(folder, genesis, options)?;
         copy::restore(&scratch, &self.index, first).await?;
-        let start = scratch.head().height();
+        let (start, copied) = (scratch.head().height(), scratch.head().header().digest());
         if self.reached.insert(first.0, start) != Some(start) {
             nodes =
                 with_block_after(start, urls, &mut self.pruned, &network).await.context(GONE)?;
@@ -244,6 +244,9 @@ impl Mender {
                 let mut digest = Digest([0; 32]);
                 digests.read_exact(&mut digest.0).context("the old blocks run past this node's")?;
                 ensure!(block.digest() == digest, OTHER_CHAIN);
+                if block.header.height == start.next() && block.header.parent != copied {
+                    return Err(self.index.disown(start.0).into());
+                }
             }
             let feeder = Feeder::new(self.index.clone(), &runs);
             confirm(&scratch, Some(feeder), runs, Vec::new()).await?;
@@ -255,6 +258,13 @@ impl Mender {
     /// Copies all that the trusted indexers have of `gap`. They may have gaps of their own.
     async fn copy(&self, gap: Gap) -> anyhow::Result<()> {
         let others = self.sources.history.as_ref().context("`trusted_indexers` is empty")?;
+        // If either index lacks the landmark or has it damaged, nothing is known.
+        if let Ok(Some(landmark)) = self.index.landmark_below(gap.first_height).await
+            && let Ok(portion) = others.history_after(landmark.before().to_string()).await
+            && landmark.is_denied_by(&codec::decode(&portion)?)
+        {
+            return Err(self.index.disown(landmark.height).into());
+        }
         let Err(why) = self.copy_start_of(others, gap).await else { return Ok(()) };
         for ends in others.gap_ends().await {
             for first_height in ends.heights {

@@ -1,11 +1,14 @@
 //! An indexer gives a whole answer, or says that it can't.
 
+use std::time::Duration;
+
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Request, Version};
 use indexer::history::{Gap, Position};
 use testkit::world::{By, World, coins};
 use tower::ServiceExt;
 
+use crate::archive::serve;
 use crate::databases::{Engine, on_both};
 use crate::history::{SHOP, Story};
 use crate::pages::address;
@@ -89,6 +92,49 @@ async fn nor_does_one_whose_replica_skipped_past_it() {
     kept.world.land(Vec::new());
     _ = kept.try_catching_up().await;
     assert_ne!(lost.call("/v1/history/items").await.status(), 200, "it lists what Quay dropped");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_side_is_found_out_by_whichever_source_could_fill_the_gap_after_it() {
+    for has_blocks in [true, false] {
+        let (mut kept, mut lost) = (Served::new().indexed(Engine::Sqlite).await, Served::new());
+        lost.world.withdraw(coins(7));
+        lost.catch_up().await;
+        for amount in 1..4 {
+            kept.world.withdraw(coins(amount));
+        }
+        kept.catch_up().await;
+        let (folder, monitor) = (tempfile::tempdir().unwrap(), node_runtime::Monitor::new("test"));
+        let (network, genesis) = (kept.replica.network().clone(), kept.world.genesis.clone());
+        let [kept_url, lost_url] = [&kept, &lost].map(|it| vec![serve(it.router.clone())]);
+        let client = |urls| quay_client::Client::new(network.clone(), urls).unwrap();
+        let index = indexer::Index::open(&folder.path().join("index"), network.id).await.unwrap();
+        let own = replica::Replica::open(&folder.path().join("own"), &genesis, <_>::default());
+        let (own, tip) = (own.unwrap(), lost.replica.head().height());
+        let mut heads = own.watch();
+        tokio::select! {
+            stopped = follower::follow_into(own, Some(index.clone()), client(&lost_url), &monitor) => panic!("{stopped}"),
+            _ = heads.wait_for(|it| it.height() == tip) => {}
+        }
+
+        index.skip_to(kept.replica.head().height()).await.unwrap();
+        let sources = follower::Sources {
+            blocks: has_blocks.then(|| (kept_url.clone(), genesis, folder.path().join("replay"))),
+            history: (!has_blocks).then(|| client(&kept_url)),
+            ..<_>::default()
+        };
+        let verdict = async {
+            while index.coverage().await.is_ok_and(|it| !it.gaps.is_empty()) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            index.coverage().await
+        };
+        let verdict = tokio::select! {
+            () = follower::keep_whole(index.clone(), kept.replica.clone(), sources, monitor) => unreachable!(),
+            verdict = tokio::time::timeout(Duration::from_secs(120), verdict) => verdict.unwrap(),
+        };
+        assert!(matches!(verdict, Err(indexer::Error::OtherChain(_))), "{verdict:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! Noticing that an index holds blocks which Quay has dropped, as after a fork or a lost history.
 
-use quay_state::Header;
+use quay_state::{Digest, Header};
 use sqlx::{AnyConnection, query_as};
 
+use super::{Kind, Order, Paging, Portion, Position, Record, Term};
 use crate::checksum::unseal;
 use crate::{Error, Index};
 
@@ -27,6 +28,43 @@ impl Index {
         if rival.map_or(first.parent, Header::digest) == held.digest() {
             return Ok(());
         }
-        Err(Error::OtherChain(*self.rival_height.get_or_init(|| held.height.0)))
+        Err(self.disown(held.height.0))
+    }
+
+    /// Ends all use of the index, whose block at `height` has been shown not to be Quay's.
+    pub fn disown(&self, height: u64) -> Error {
+        Error::OtherChain(*self.rival_height.get_or_init(|| height))
+    }
+
+    /// The newest block below `height` of which it has an entry.
+    pub async fn landmark_below(&self, height: u64) -> Result<Option<Landmark>, Error> {
+        let paging =
+            Paging { cursor: Some(Position::new(height, 0)), limit: 1, order: Order::Newest };
+        let item = self.page(&[Term::Kind(Kind::Block)], paging).await?.items.pop();
+        Ok(item.and_then(|it| match it.record {
+            Record::Block(block) => Some(Landmark { height: it.height, digest: block.digest }),
+            _ => None,
+        }))
+    }
+}
+
+/// A block by which two indexes can tell whether they are of one chain.
+pub struct Landmark {
+    /// Its height.
+    pub height: u64,
+    digest: Digest,
+}
+
+impl Landmark {
+    /// The place just before its entry.
+    pub fn before(&self) -> Position {
+        *Position::of_blocks(0..=self.height.saturating_sub(1)).end()
+    }
+
+    /// Whether another index, whose `portion` begins [there](Self::before), has some other block.
+    pub fn is_denied_by(&self, portion: &Portion) -> bool {
+        let first = portion.entries.first().map(|it| &it.record);
+        portion.reached.height() >= self.height
+            && !matches!(first, Some(Record::Block(it)) if it.digest == self.digest)
     }
 }

@@ -30,6 +30,7 @@ mod terms;
 
 pub use cells::as_cell;
 pub use changes::{Batch, Executed};
+pub use continuity::Landmark;
 pub use cursor::Cursor;
 pub use damage::Origin;
 pub use entry::{Coverage, Entry, Gap, Position, date_of};

@@ -439,3 +439,14 @@ fn a_load_that_was_carried_is_stopped_too_if_the_stall_lasts_or_the_load_grows()
         assert!(door.waiting() <= offered * views, "{} of {offered} a view", door.waiting());
     }
 }
+
+#[test]
+#[should_panic(expected = "it is shed with withdrawals")] // Known issue N2102.
+fn a_change_of_policy_is_never_shed() {
+    let (door, user) = (Door::new(1), By::User.key());
+    let policy = quay_state::Policy::of_one_key(user.id());
+    let fee = quay_state::policy_fee(door.state.rules().fee, &policy);
+    let request = user.sign(NetworkId([0; 32]), Nonce(0), fee, Action::SetPolicy(policy.into()));
+    let share = door.pool.share_for(&request, false, &door.state);
+    assert_ne!(share, Some(Withdrawals), "it is shed with withdrawals");
+}

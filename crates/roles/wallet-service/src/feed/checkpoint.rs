@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use quay_proof::ProvenRead;
-use quay_state::{Account, AccountId, Nonces, codec, keys};
+use quay_state::{Account, AccountId, Expiry, Nonces, codec, keys};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -53,6 +53,12 @@ impl Checkpoint {
         has_forgotten(earlier.nonces().as_ref(), self.nonces().as_ref())
     }
 
+    /// Whether the account could have been made after this, and then used, emptied and deleted, which
+    /// leaves no nonce to count. Every deleted account's requests had expired by `deleted_until`.
+    pub(super) fn may_hide_a_life(&self, deleted_until: Option<Expiry>) -> bool {
+        self.nonces().is_none() && deleted_until.is_some_and(|it| it.time_ms() > self.time_ms)
+    }
+
     fn nonces(&self) -> Option<Nonces> {
         let row = self.proof.as_ref()?.values.first()?.value.as_ref()?;
         Some(codec::decode::<Account>(row).ok()?.nonces)
@@ -76,9 +82,16 @@ fn has_forgotten(earlier: Option<&Nonces>, later: Option<&Nonces>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use quay_state::{Expiry, Nonce};
+    use quay_state::Nonce;
 
     use super::*;
+
+    #[test]
+    fn no_row_vouches_for_a_gap_only_if_no_account_that_was_used_since_is_deleted() {
+        let absent = Checkpoint { time_ms: Expiry(5 * DAY_S).time_ms(), ..<_>::default() };
+        let deletions = [None, Some(Expiry(5 * DAY_S)), Some(Expiry(6 * DAY_S))];
+        assert_eq!(deletions.map(|it| absent.may_hide_a_life(it)), [false, false, true]);
+    }
 
     #[test]
     fn nonces_vouch_for_no_gap_once_old_ones_are_forgotten() {

@@ -9,6 +9,7 @@ use indexer::history::Cause;
 use quay_state::{
     AccountAddress, AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
     bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
+    keys,
 };
 use sqlx::query_scalar;
 use wallet::Bridge;
@@ -104,8 +105,11 @@ impl Span<'_> {
         // Blocks that it lacks don't matter if its list explains the balance and the spent nonces.
         let lacks = || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
         let mut listing = listed.with_context(lacks)?;
+        let deleted_until = self.bridge.quay.read(&keys::deleted_accounts(&())).await?.value;
         ensure!(
-            listing.doubt.unlisted_requests == 0 && !self.to.has_forgotten_since(self.from),
+            listing.doubt.unlisted_requests == 0
+                && !self.to.has_forgotten_since(self.from)
+                && !self.from.may_hide_a_life(deleted_until),
             lacks()
         );
         listing.doubt.has_gap = true;
