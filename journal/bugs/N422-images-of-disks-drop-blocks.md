@@ -1,7 +1,7 @@
 # N422: Sequencers on old images of their disks drop confirmed blocks
 
 Status: open
-Tests: `members_on_images_from_before_a_payout_wait_for_consent`, `sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks`, `a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm`, and `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment`, which is expected to fail
+Tests: `members_on_images_from_before_a_payout_wait_for_consent`, `members_on_images_from_before_a_deposit_wait_for_consent`, `traces::`, `sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_blocks`, `a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_alarm`, and `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment`, which is expected to fail
 
 ## How it showed
 
@@ -18,7 +18,13 @@ A start asked each member once, and took silence for an answer.
 Sequencers that restart together [wait for an operator that was following](../old-images.md), or for consent. That entry has the options and the cost. With the images of the first case they now hold back.
 They also hold back if Keelchain shows a sealed spend that their state lacks. That test was seen to fail first. The independent test's images were tried again, and the sequencers held back.
 
+That check first looked only at batons. Writing the proof below showed that Keelchain had more to tell, and a test confirmed it: on images from before a deposit, Quay resumed, and so would have taken the Sweep for a Refund.
+Sweeps, Releases and spends of lots now count too. The test was seen to fail first. The independent test's images were tried once more, and the sequencers held back.
+
+An independent test refounded a bridge after such a hold-back, and an operator lost the 2 coins of a withdrawal that only the lost blocks held. Nothing that is left says whose account asked for it.
+`ceremony show` now names such a Payout, and a gift covers it. A deposit of the lost blocks is minted: see [U38](U38-what-a-refounding-can-miss.md).
+
 ## What is left
 
-An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, and no withdrawal was paid since, their blocks are dropped as before.
-So they are if all sequencers come back on images, and those are from before any operator ran, or every operator is back without the blocks. The entry shows that these can't be told from a power cut. A holder that returns raises `quay_forked`.
+An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, and Keelchain shows nothing that took a later block, their blocks are dropped as before.
+So they are if all sequencers come back on images, and those are from before any operator ran, or every operator is back without the blocks. [These can't be told from a power cut](../old-images.md#what-is-left-cant-be-told-from-a-power-cut). A holder that returns raises `quay_forked`.

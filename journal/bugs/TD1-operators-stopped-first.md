@@ -19,3 +19,6 @@ Resuming in the first run drops the payment in the second. Confirmed data comes 
 Resuming on all sequencers and any operator would pass this case, and bring back [N146](N146-stale-operator-ends-the-wait.md) for images. Leaving out operators that Quay had suspended would spare only a long-dead one, and was not built.
 
 A second reader [tried to refute this](../old-images.md#attempts-to-refute-the-argument), and could not.
+A third, who tested other fixes, found no refutation either.
+
+The scenario `bank-run` is a case of it. Every operator is gone for good when all sequencers restart, so the vault pays its users only once the owners have consented.

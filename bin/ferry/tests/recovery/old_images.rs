@@ -10,14 +10,32 @@ use crate::quay::old_disks::{consent, hold_back, put_back_images};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn members_on_images_from_before_a_payout_wait_for_consent() {
+    wait_for_consent_on_images_from_before(async |users| {
+        users.withdraw(0, Amount::ONE_BTC).await;
+        users.until_paid(Amount::ONE_BTC).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_on_images_from_before_a_deposit_wait_for_consent() {
+    wait_for_consent_on_images_from_before(async |users| {
+        users.deposit(&[0]).await;
+        users.mine(1).await;
+    })
+    .await;
+}
+
+async fn wait_for_consent_on_images_from_before(crossing: impl AsyncFnOnce(&Users)) {
     let site = site(4).await;
     let (cluster, users) = (&site.bridge.cluster, Users::of(&site.bridge));
     site.bridge.start_nodes().await.unwrap();
+    users.address(0).await;
     let [sequencers, operators] = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role));
-    let all = [&sequencers[..], &operators[..]].concat();
+    // The operators go first, so that none has a block which the sequencers lack.
+    let all = [&operators[..], &sequencers[..]].concat();
     all.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
-    users.withdraw(0, Amount::ONE_BTC).await;
-    users.until_paid(Amount::ONE_BTC).await;
+    crossing(&users).await;
     cluster.kill(&all);
 
     put_back_images(cluster, &sequencers, Disk::Old);

@@ -73,7 +73,7 @@ impl Users {
         until(step, |is_done| *is_done).await;
     }
 
-    async fn address(&self, rank: usize) -> DepositAddress {
+    pub async fn address(&self, rank: usize) -> DepositAddress {
         let (signer, refund_key) = (&self.signers[rank], Wallets::refund_key(rank));
         let terms =
             DepositTerms { account: signer.id().0, refund_key: refund_key.x_only_public_key().0 };

@@ -19,12 +19,13 @@ use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
 use quay_proof::CertifiedHeader;
-use quay_state::bridge::{OperatorStatus, Subject};
+use quay_state::bridge::OperatorStatus;
 use quay_state::{QuayHeight, State};
 use replica::Replica;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use crate::comparison::{Comparison, Verdict};
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::original::Consent;
 use crate::{blocks, bridge};
@@ -72,12 +73,6 @@ fn has_an_operator_run(state: &State) -> bool {
     !state.deleted_accounts.is_empty() || accounts.any(|it| it.nonces.highest().is_some())
 }
 
-/// Whether `state` has neither approved nor seen this spend of a baton that it watches.
-fn is_unknown_spend(state: &State, baton: &bitcoin::OutPoint, txid: bitcoin::Txid) -> bool {
-    state.watches.get(baton).is_some_and(|it| it.spender.is_none_or(|by| by.txid != txid))
-        && state.attempts.iter().all(|((_, approved), _)| *approved != txid)
-}
-
 /// The epoch and view that a head has reached.
 fn round(head: &Option<CertifiedHeader>) -> (u64, u64) {
     match head {
@@ -100,6 +95,7 @@ struct Members {
     consent: Consent,
     config: Option<bridge::Config>,
     keelchain: Option<keel_client::Client>,
+    comparison: Arc<tokio::sync::Mutex<Option<Comparison>>>,
     replica: Replica,
     epochs: Epochs,
     peers_needed: usize,
@@ -117,7 +113,9 @@ pub(crate) fn members(
     let keelchain = config
         .as_ref()
         .map(|it| keel_client::Client::new(&it.keelchain_url).with_timeout(PATIENCE));
-    let members = Members { shown, consent, config, keelchain, replica, epochs, peers_needed };
+    let comparison = Arc::default();
+    let members =
+        Members { shown, consent, config, keelchain, comparison, replica, epochs, peers_needed };
     let calls = calls.clone();
     Arc::new(move |proven| {
         let asking = calls.spawn(members.clone().ask(proven));
@@ -173,24 +171,17 @@ impl Members {
         }
     }
 
-    /// Looks for a spend of a baton, mined or not, that this node's state never approved. Only a seal
-    /// spends one, so no stranger can hold Quay up this way.
+    /// Looks on Keelchain for a transaction that took a block which this node lacks.
     async fn compare_with_keelchain(&self, proven: (u64, u64)) -> Option<Lack> {
-        let (keelchain, asked) = (self.keelchain.as_ref()?, self.replica.head());
-        let watches =
-            asked.state().watches.iter().filter(|(_, it)| matches!(it.subject, Subject::Baton(_)));
-        let batons = Vec::from_iter(watches.map(|(outpoint, _)| *outpoint));
-        let Ok(spenders) = keelchain.spenders(&batons).await else {
-            // A node with no index of spenders can never tell.
-            let missing = keelchain.missing_indexes().await.unwrap_or_default();
-            return (!missing.contains(&"txospenderindex")).then_some(Lack::Comparison);
-        };
-        let own = self.replica.head();
-        let mut spends =
-            batons.iter().zip(spenders).filter_map(|(baton, by)| Some((baton, by?.txid)));
-        spends.find(|&(baton, txid)| is_unknown_spend(own.state(), baton, txid))?;
-        // The approval may be in a block that it has yet to execute.
-        Some(if round(&own.certified()) < proven { Lack::Comparison } else { Lack::Approval })
+        let (keelchain, mut begun) = (self.keelchain.as_ref()?, self.comparison.lock().await);
+        let own = Some(self.replica.head()).filter(|it| it.state().has_bridge())?;
+        begun.take_if(|it| it.of != own.header().digest());
+        match begun.get_or_insert_with(|| Comparison::new(&own)).run(keelchain).await {
+            Ok(Verdict::Agrees) => None,
+            Ok(Verdict::ShowsMore) if round(&own.certified()) >= proven => Some(Lack::Approval),
+            // The approval may be in a block that it has yet to execute.
+            Ok(Verdict::ShowsMore | Verdict::Unfinished) | Err(_) => Some(Lack::Comparison),
+        }
     }
 
     /// Whether those who have answered would know of a later block. Only one operator is sure to be

@@ -39,6 +39,7 @@ mod stocks;
 mod stuck_sweeps;
 mod swamped;
 mod takes;
+mod traces;
 mod traffic;
 mod turnover;
 mod unaffordable;

@@ -31,6 +31,7 @@ mod recalling;
 mod rows;
 mod stall;
 mod stride;
+mod traces;
 mod view;
 
 pub use facts::{Arrival, Facts, FalseClaim, Spend};
@@ -39,4 +40,5 @@ pub use reburial::Aftermath;
 pub use rows::{
     KeelBlockId, Keelchain, Mined, Reburial, Recollection, Settled, Stride, Subject, Watch,
 };
+pub use traces::Traces;
 pub use view::View;
