@@ -166,6 +166,39 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     assert_eq!(timeout(PATIENCE, block_1(&bridge)).await.unwrap(), first);
 }
 
+/// The same steps, when the last copy of Quay is a checkpoint whose log is lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_go_on_from_a_checkpoint_alone() {
+    let (_folder, bridge) = small_bridge().await;
+    let cluster = &bridge.cluster;
+    let (sequencers, operator) = (cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)[0]);
+    let file = cluster.folder_of(operator).join(CONFIG_FILE);
+    let mut config: toml::Table = std::fs::read_to_string(&file).unwrap().parse().unwrap();
+    let often = toml::toml! { checkpoint_bytes = 0
+    background_checkpoints = false };
+    config.insert("replica".into(), often.into());
+    std::fs::write(file, config.to_string()).unwrap();
+    cluster.start(&[operator], Disk::Kept).unwrap();
+    cluster.wait_ready(&[operator], PATIENCE).await.unwrap();
+    let height = async |id| cluster.health(id).await.unwrap().details["height"].as_u64().unwrap();
+    let saved = height(operator).await;
+    while height(operator).await < saved + 10 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.kill(&[sequencers.clone(), cluster.nodes_of(OPERATOR)].concat());
+
+    let data = |id| cluster.folder_of(id).join(DATA_FOLDER);
+    sequencers.iter().for_each(|&id| std::fs::remove_dir_all(data(id)).unwrap());
+    let (replica, file) = (data(sequencers[0]).join("replica"), "checkpoint.v2.redb");
+    std::fs::create_dir_all(&replica).unwrap();
+    std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    hold_back(cluster, &sequencers, "").await;
+    consent(cluster, &sequencers);
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    assert!(height(sequencers[1]).await > saved);
+}
+
 /// The operators stay up. That the sequencers have wrong addresses for them stands for their having moved.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack() {

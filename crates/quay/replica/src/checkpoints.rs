@@ -103,12 +103,13 @@ impl Checkpoints {
         let certified = head.certified().expect("every head after the genesis has a certificate");
         let (store, state) = (self.store.clone(), head.state().clone());
         let (copy, inspect) = (self.copy.clone(), self.inspect.clone());
+        let applied = head.executed.applied.clone();
         let mut written = std::mem::take(&mut self.written);
         let task = move || {
             inspect(&state);
+            let saved = (&certified, applied.as_ref().map(|it| &it.block), &state);
             for (store, last) in [store].into_iter().chain(copy).zip(&mut written) {
-                *last =
-                    saved_state::write(&store, last, (&certified, &state), &succession, refreshes)?;
+                *last = saved_state::write(&store, last, saved, &succession, refreshes)?;
             }
             Ok((certified.header.height, written))
         };

@@ -104,10 +104,19 @@ impl Log {
         Ok(self.0.get(RULES, &[])?.map_or(Ok(1), |row| codec::decode(&row))?)
     }
 
+    /// Whether it has ever held a block, as far as it can tell.
+    pub(crate) fn has_been_written(&self) -> Result<bool, StoreError> {
+        Ok(self.0.get(RULES, &[])?.is_some() || self.0.rows(BLOCKS, &[]).next().is_some())
+    }
+
+    pub(crate) fn handovers(&self) -> Result<Vec<CertifiedHeader>, StoreError> {
+        self.0.rows(HANDOVERS, &[]).map(|row| Ok(codec::decode(&row?.1)?)).collect()
+    }
+
     pub(crate) fn succession(&self, network: Network) -> Result<Succession, StoreError> {
         let mut succession = Succession::new(network);
-        for row in self.0.rows(HANDOVERS, &[]) {
-            succession.learn(&codec::decode(&row?.1)?).map_err(StoreError::damaged)?;
+        for handover in self.handovers()? {
+            succession.learn(&handover).map_err(StoreError::damaged)?;
         }
         Ok(succession)
     }

@@ -57,13 +57,13 @@ pub(crate) struct OldBlocks {
 }
 
 impl OldBlocks {
-    /// Finds the bundles in a replica's folder. Those beyond its `head` go: the replica has been
-    /// emptied or put back, perhaps to leave a fork.
-    pub(crate) fn open(folder: Option<&Path>, head: QuayHeight, kept_after: QuayHeight) -> Self {
+    /// Finds the bundles in a replica's folder. They go if it `is_new`: its owner has taken its log and
+    /// checkpoint away, perhaps to leave a fork. They outlast damage that has put it back.
+    pub(crate) fn open(folder: Option<&Path>, is_new: bool, kept_after: QuayHeight) -> Self {
         let folder = folder.map(|it| it.join(format!("old-blocks.v{}", formats::REPLICA.version)));
         let mut bundles = Bundles::default();
         for entry in folder.iter().flat_map(fs::read_dir).flatten().flatten() {
-            match parse(&entry).filter(|bundle| bundle.last <= head.0) {
+            match parse(&entry).filter(|_| !is_new) {
                 Some(bundle) => bundles.add(bundle),
                 None => remove(&entry.path()),
             }

@@ -208,10 +208,11 @@ impl Replica {
         {
             return Err(StoreError::damaged("a handover is missing from the log"));
         }
+        let is_new = rows == 0 && !log.has_been_written()?;
         Ok(Self(Arc::new(Shared {
             network,
             succession: Mutex::new(Arc::new(succession)),
-            old_blocks: OldBlocks::open(folder, head.height(), options.old_blocks_after),
+            old_blocks: OldBlocks::open(folder, is_new, options.old_blocks_after),
             options,
             log,
             checkpoint,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{Entry, Header, LayerLoader, LayerName, State, codec};
+use quay_state::{Block, Entry, Header, LayerLoader, LayerName, State, codec};
 use store::{Batch, Fault, Store, Table};
 
 use crate::{FinalState, StoreError, hash_pool};
@@ -16,6 +16,10 @@ const PARTS: Table = Table(1);
 /// One row: the handovers that its certificate is checked by. The log has them too, but a failing
 /// disk may save one file and not the other.
 const HANDOVERS: Table = Table(2);
+/// One row: the header's block. The consensus engine starts only from a whole block, so without this
+/// a checkpoint that outlived every log couldn't resume Quay.
+const BLOCK: Table = Table(3);
+const TABLES: [Table; 3] = [PARTS, HANDOVERS, BLOCK];
 
 const HEADER: [u8; 8] = [0; 8];
 /// The name of the rows that are not wallets'. No account table has this prefix.
@@ -42,8 +46,7 @@ fn key_of([table, shard, level]: LayerName, part: u32) -> Vec<u8> {
 
 pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
     Ok(store.write(|batch| {
-        batch.clear(PARTS)?;
-        batch.clear(HANDOVERS)?;
+        TABLES.into_iter().try_for_each(|table| batch.clear(table))?;
         batch.mark_whole()
     })?)
 }
@@ -58,14 +61,14 @@ pub(crate) fn whole_header(store: &Store) -> Result<Option<Header>, StoreError> 
 /// Makes `to` hold what `from` does, unless `from` turns out to be damaged.
 pub(crate) fn copy_rows(from: &Store, to: &Store) -> Result<(), StoreError> {
     // They are read twice, since a large state has no room in memory beside itself.
-    for table in [PARTS, HANDOVERS] {
+    for table in TABLES {
         from.rows(table, &[]).try_for_each(|row| row.map(drop))?;
     }
     if !from.is_whole()? {
         return Ok(());
     }
     Ok(to.write(|batch| {
-        for table in [PARTS, HANDOVERS] {
+        for table in TABLES {
             batch.clear(table)?;
             for row in from.rows(table, &[]) {
                 let Ok((key, value)) = row else { return batch.mark_lost() };
@@ -81,11 +84,17 @@ pub(crate) fn handovers(store: &Store) -> Result<Vec<CertifiedHeader>, StoreErro
     Ok(store.get(HANDOVERS, &[])?.map_or(Ok(Vec::new()), |row| codec::decode(&row))?)
 }
 
+/// The block of the saved state. One that came as a snapshot has none.
+pub(crate) fn block(store: &Store) -> Option<Block> {
+    let block: Block = codec::decode(&store.get(BLOCK, &[]).ok()??).ok()?;
+    (whole_header(store).ok()?? == block.header).then_some(block)
+}
+
 /// Makes `store` hold `state`, in one transaction. It relies on `last` only if the file still has that.
 pub(crate) fn write(
     store: &Store,
     last: &Written,
-    (head, state): (&CertifiedHeader, &State),
+    (head, block, state): (&CertifiedHeader, Option<&Block>, &State),
     succession: &Succession,
     refreshes: bool,
 ) -> Result<Written, StoreError> {
@@ -118,6 +127,9 @@ pub(crate) fn write(
         }
         layers.insert(OTHER_ROWS, (None, write_other_rows(batch, state)?));
         batch.insert(HANDOVERS, &[], &codec::encode(&succession.since(0)))?;
+        if let Some(block) = block {
+            batch.insert(BLOCK, &[], &codec::encode(block))?;
+        }
         batch.insert(PARTS, &HEADER, &header)?;
         batch.mark_whole()?;
         Ok(Written { header: header.clone(), layers, turn })

@@ -151,9 +151,8 @@ impl<E: Runtime> CatchUp<E> {
         if self.chain.stored_height().await < height && self.chain.finality(height).await.is_none()
         {
             let replica = self.replica.clone();
-            let read = move || replica.runs_after(QuayHeight(height - 1), 1).ok()?.pop();
-            let run = offload(&self.context, read).await;
-            let held = run.and_then(|run| run.blocks.first().map(blocks::encode));
+            let read = move || replica.block_at(QuayHeight(height));
+            let held = offload(&self.context, read).await.as_ref().map(blocks::encode);
             let finality = blocks::finality(head.header.digest(), &head.certificate);
             self.chain.skip_to(&finality, held).await;
         }

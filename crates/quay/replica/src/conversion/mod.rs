@@ -14,7 +14,8 @@ use std::{
 };
 
 pub use old_files::Release;
-use quay_state::{Genesis, QuayHeight, bridge::RULES_VERSION, earlier_rules::LAST_RULES};
+use quay_proof::CertifiedHeader;
+use quay_state::{Genesis, Network, QuayHeight, bridge::RULES_VERSION, earlier_rules::LAST_RULES};
 use redb::{StorageBackend, backends::FileBackend};
 use store::Store;
 
@@ -99,6 +100,29 @@ fn is_under_last_rules(folder: &Path) -> Result<bool, ConversionError> {
 
 fn checkpointed(folder: &Path) -> Result<Option<FinalState>, ConversionError> {
     Ok(peek(&folder.join(NEW.checkpoint()))?.and_then(|it| saved_state::as_stored(&it).ok()?))
+}
+
+/// Whether the stopped replica in `folder` holds a certificate that `network`'s sequencers didn't sign.
+pub fn is_of_another_network(folder: &Path, network: &Network) -> Result<bool, ConversionError> {
+    let (mut handovers, mut head) = (Vec::new(), None);
+    if let Some(log) = peek(&folder.join(NEW.log()))?.map(|it| Log(Arc::new(it))) {
+        handovers = log.handovers()?;
+        log.scan(|record| {
+            let header = record.header().clone();
+            head = record
+                .certificate
+                .map(|certificate| CertifiedHeader { header, certificate })
+                .or(head.take());
+            Ok(())
+        })?;
+    }
+    if head.is_none()
+        && let Some(saved) = checkpointed(folder)?
+    {
+        (handovers, head) = (saved.handovers, Some(saved.head));
+    }
+    let first = handovers.first().or(head.as_ref());
+    Ok(first.is_some_and(|it| it.certificate.epoch == 0 && it.verify(network).is_err()))
 }
 
 /// The state after the last block of the stopped replica in `folder`. An earlier release's blocks

@@ -158,3 +158,17 @@ fn a_jump_to_a_snapshot_costs_only_the_blocks_that_were_missed() {
     assert_eq!(keeper.runs_after(QuayHeight(1), usize::MAX).unwrap(), runs[1..]);
     assert!(is_pruned_after(&keeper, 10));
 }
+
+#[test]
+fn old_blocks_outlast_a_lost_checkpoint() {
+    let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
+    let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
+    let oldest = keeper(&chain, folder.path(), forgetful(), &runs).oldest().0 as usize;
+    std::fs::remove_file(folder.path().join("checkpoint.v2.redb")).unwrap();
+    assert_eq!(keeper(&chain, folder.path(), forgetful(), &[]).head().height().0, 0);
+    // The first start has emptied the log.
+    let keeper = keeper(&chain, folder.path(), forgetful(), &[]);
+    keeper.install(chain.download(|_| ()).unwrap()).unwrap();
+    let served = keeper.runs_after(QuayHeight(1), usize::MAX).expect("they were deleted");
+    assert!(served.starts_with(&runs[1..oldest - 1]));
+}
