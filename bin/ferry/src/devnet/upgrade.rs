@@ -46,8 +46,13 @@ pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
     // The first sequencer goes last, since converting it removes the file.
     nodes.sort_by_key(|it| *it == sequencers[0]);
     for id in nodes {
-        upgrade::run(Arguments { config: config(id), from: Some(from.clone()), undo: false })
-            .await?;
+        upgrade::run(Arguments {
+            config: config(id),
+            from: Some(from.clone()),
+            undo: false,
+            has_stopped_all: true,
+        })
+        .await?;
     }
     println!("Go on with `ferry devnet --keep`.");
     Ok(())

@@ -285,3 +285,12 @@ async fn an_interrupted_withdrawal_of_profit_is_reported_though_fees_have_change
     let (is_sent, text) = run(&mut command(&site, operator, "withdraw 1")).await;
     assert!(is_sent && text.contains("Withdrawal 0 pays"), "{text}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_operator_is_told_why_it_cant_leave() {
+    let site = Site::found(Blueprint::new(4, 1, 0, 500)).await;
+    site.bridge.start_nodes().await.unwrap();
+    let output = command(&site, first(OPERATOR), "leave").output().await.unwrap();
+    let refusal = String::from_utf8_lossy(&output.stderr);
+    assert!(refusal.contains("another must join first"), "{refusal}");
+}

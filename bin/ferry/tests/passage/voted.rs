@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use futures::future::join_all;
-use quay_state::bridge::RULES_VERSION;
+use quay_state::bridge::{RULES_VERSION, Upgrades};
 
 use super::refusals::files_in;
 use super::town::Town;
@@ -71,6 +71,20 @@ async fn a_conversion_is_undone_to_the_byte_and_a_backup_poured_over_it_is_refus
     assert_eq!(town.upgrade("o0", "").await.unwrap(), report);
     before.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     assert!(town.upgrade("o0", "").await.unwrap_err().contains("into an empty folder"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_at_which_the_vote_has_not_halted_quay_converts_nothing() {
+    let town = Town::stored_by("b1c5baa3");
+    town.upgrade("s0", "").await.unwrap();
+    let file = town.party("s0").folder.join("data/replica/final-state");
+    let mut stalled = replica::FinalState::read(&file).unwrap().unwrap();
+    let key = quay_state::keys::upgrades(&());
+    let row = stalled.entries.iter_mut().find(|it| it.key == *key.bytes()).unwrap();
+    row.value = quay_state::codec::encode(&Upgrades::at(RULES_VERSION - 1)).into();
+    fs::write(file, stalled.to_file()).unwrap();
+    let refusal = town.upgrade("s3", FROM_S0).await.unwrap_err();
+    assert!(refusal.contains("the vote has not halted Quay"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -27,11 +27,14 @@ pub fn from_folder(config: PathBuf, network: Network) -> anyhow::Result<FinalSta
     let genesis = follower::read_genesis(&node.genesis_file.context("a watcher keeps no state")?)?;
     let read = || {
         let last = conversion::last_state(&folder, &genesis)?;
+        if node.role == Role::Sequencer
+            && (last.is_some() || conversion::written_by(&folder)?.is_none())
+        {
+            let saved = last.as_ref().map_or(QuayHeight::GENESIS, |it| it.head.header.height);
+            check_is_level_with_the_engine(&node.data_dir, saved)?;
+        }
         let last = last.context("it has no block that this release can execute")?;
         last.check(&mut Succession::new(network))?;
-        if node.role == Role::Sequencer {
-            check_is_level_with_the_engine(&node.data_dir, last.head.header.height)?;
-        }
         anyhow::Ok(last)
     };
     read().with_context(|| format!("can't read the state in {}", folder.display()))

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use futures::future::join_all;
 use quay_client::Client;
-use quay_state::{QuayHeight, bridge::RULES_VERSION, keys};
+use quay_state::{QuayHeight, bridge::RULES_VERSION, earlier_rules::LAST_RULES, keys};
 use replica::conversion::{self, Converted, OLD_FILES_FOLDER, Release};
 use replica::{FINAL_STATE_FILE, FinalState};
 use tokio::time::timeout;
@@ -30,10 +30,14 @@ pub struct Arguments {
     /// Give the folder back to the earlier release, unless Quay has gone on under the new rules.
     #[arg(long, conflicts_with = "from")]
     pub undo: bool,
+    /// The caller runs every node itself, and has stopped them all. So it needs no vote.
+    #[arg(skip)]
+    pub has_stopped_all: bool,
 }
 
 /// Converts one node's folder, or undoes that, and says what it did.
-pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { config, from, undo: is_undoing, has_stopped_all } = arguments;
     let node = Subject::of_file(config.clone())?;
     let folder = node.replica_folder();
     let (shown, old_files) = (folder.display(), folder.join(OLD_FILES_FOLDER));
@@ -61,6 +65,12 @@ pub async fn run(Arguments { config, from, undo: is_undoing }: Arguments) -> any
             format!("{shown} holds no state at which the vote halted Quay, so its peers were asked")
         })?
     };
+    anyhow::ensure!(
+        has_stopped_all || last.next_rules() != LAST_RULES,
+        "the vote has not halted Quay at block {}, so it can go on from there under the old rules: \
+         start the earlier release again, and wait until it raises `unknown_rules`",
+        last.head.header.height
+    );
     let Converted { head, held } =
         conversion::convert(&folder, &genesis, &last).with_context(failure)?;
     let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));

@@ -76,10 +76,25 @@ pub(super) fn disk(subject: &Subject) -> Finding {
             format!("{shown} holds an earlier release's copy of Quay"),
             "Run `ferryd upgrade`, as docs/operating/upgrading.md says.",
         )
+    } else if is_another_bridges(subject) {
+        Finding::failure(
+            format!("{shown} holds another bridge's data"),
+            "Give each bridge a `data_dir` of its own.",
+        )
     } else if free_mib < FREE_MIB_WANTED && subject.role != Role::Watcher {
         Finding::warning(found, MAKE_ROOM)
     } else {
         Finding::fine(found)
+    }
+}
+
+/// A running node's files can't be read, and it has checked them itself.
+fn is_another_bridges(subject: &Subject) -> bool {
+    let (folder, network) = (subject.replica_folder(), &subject.network);
+    match subject.role {
+        _ if !folder.exists() => false,
+        Role::Watcher => watcher::Mirror::is_of_another_network(&folder, network.id),
+        _ => replica::conversion::is_of_another_network(&folder, network).unwrap_or(false),
     }
 }
 

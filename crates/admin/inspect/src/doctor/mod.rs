@@ -226,6 +226,27 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn it_reports_another_bridges_copy_of_quay() {
+        for (seed, is_own) in [([0; 32], true), ([1; 32], false)] {
+            let (folder, mut findings) = (tempfile::tempdir().unwrap(), Findings::default());
+            let subject = load(RELAY, folder.path()).unwrap();
+            let sequencers = vec![AccountKey::from_seed(seed).id()];
+            let rules = Rules { sequencers, turn_ms: 100, fee: Amount::ONE_SAT, devnet: true };
+            let genesis = Genesis::funded(rules, []);
+            let replica =
+                replica::Replica::open(&subject.data_dir, genesis, <_>::default()).unwrap();
+            let (parent, proposer) = (replica.head().executed, quay_state::SequencerIndex(0));
+            let block = replica.build(&parent, 1, proposer, None, []).unwrap().block;
+            let certificate =
+                quay_proof::Certificate::sign(replica.network(), &block.digest(), 1, &[seed]);
+            replica.confirm(vec![quay_proof::Run { certificate, blocks: vec![block] }]).unwrap();
+            drop(replica);
+            examine(&subject, &mut findings).await.unwrap();
+            assert_eq!(!findings.to_string().contains("another bridge"), is_own, "{findings}");
+        }
+    }
+
     /// Compose gives `upstream` in the environment. Whatever else is lacking here, the role is plain.
     #[test]
     fn it_knows_the_role_of_composes_relay() {

@@ -67,7 +67,9 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
         let is_wanted = arguments.vault || bridge_summary.header.state_bytes <= STATE_BYTES_MAX;
         if report.keelchain.is_some() && is_wanted {
             let counted = count_vault(&quay, &public.keelchain_url).await;
-            report.vault = report.note("can't count the vault", counted);
+            if let Some((vault, sealed)) = report.note("can't count the vault", counted) {
+                (report.vault, report.under_the_seal) = (Some(vault), sealed);
+            }
         }
     } else {
         let node = keel_client::Client::new(&public.keelchain_url).with_timeout(crate::PATIENCE);
@@ -84,9 +86,15 @@ async fn gather(public: &Public, arguments: &Arguments) -> anyhow::Result<Report
 }
 
 /// No row holds the totals, and one that did would be only Quay's word. So this takes the whole
-/// state, checks it against a certificate, and asks Keelchain about each lot.
-async fn count_vault(quay: &quay_client::Client, keelchain_url: &str) -> anyhow::Result<Sample> {
+/// state, checks it against a certificate, and asks Keelchain about each lot. It also gives the
+/// values of the escape outputs.
+async fn count_vault(
+    quay: &quay_client::Client,
+    keelchain_url: &str,
+) -> anyhow::Result<(Sample, Vec<bitcoin::Amount>)> {
     let snapshot = follower::download(quay).await?;
     let patience = std::time::Duration::from_secs(5);
-    Sample::take_within(patience, snapshot.state(), &keel_client::Client::new(keelchain_url)).await
+    let (state, keelchain) = (snapshot.state(), keel_client::Client::new(keelchain_url));
+    let sealed = state.escape_outputs.iter().map(|(_, it)| it.value).collect();
+    Ok((Sample::take_within(patience, state, &keelchain).await?, sealed))
 }

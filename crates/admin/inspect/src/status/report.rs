@@ -24,6 +24,8 @@ pub(super) struct Report {
     /// Keelchain's height, where Quay can't be read to compare with it.
     pub keelchain_alone: Option<u32>,
     pub vault: Option<Sample>,
+    /// The values of the vault's escape outputs, which a quorum of sequencers can spend alone.
+    pub under_the_seal: Vec<Amount>,
     pub claims: Option<Claims>,
     pub operators: Vec<Seat>,
     #[serde(rename = "benched_sequencers")]

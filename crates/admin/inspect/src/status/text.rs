@@ -51,6 +51,13 @@ impl Report {
         writeln!(out, "Rules      {}", self.rules.as_ref().map_or_else(unknown, rules))?;
         writeln!(out, "Keelchain  {}", keelchain.unwrap_or_else(unknown))?;
         writeln!(out, "Vault      {}", vault.unwrap_or("not counted; see --vault".to_owned()))?;
+        if let count @ 1.. = self.under_the_seal.len() {
+            let value = coins(self.under_the_seal.iter().copied().sum());
+            writeln!(
+                out,
+                "           {value} in {count} outputs that the sequencers alone can spend"
+            )?;
+        }
         writeln!(out, "Claims     {}", claims.unwrap_or_else(unknown))
     }
 }

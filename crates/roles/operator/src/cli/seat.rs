@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, XOnlyPublicKey};
 use quay_state::{
     AccountId,
-    bridge::{BridgeAction, Newcomer, Nominee, SeatAction, Statement},
+    bridge::{BridgeAction, BridgeRefusal, Change, Newcomer, Nominee, SeatAction, Statement},
     keys,
 };
 use tx_graph::OperatorId;
@@ -70,8 +70,15 @@ impl OperatorClient {
     }
 
     pub(super) async fn leave(&self) -> anyhow::Result<()> {
-        if self.seat().await?.1.is_sitting() {
-            self.ask_free(SeatAction::Leave(self.sign(Statement::Leave))).await?;
+        let (operator, row) = self.seat().await?;
+        if row.is_sitting() {
+            let signature = self.sign(Statement::Leave);
+            let left = self.roster_version().await?.amend(Change::Left { operator, signature });
+            ensure!(
+                !matches!(left, Err(BridgeRefusal::Unbuildable)),
+                "too few operators would be left to run the bridge: another must join first"
+            );
+            self.ask_free(SeatAction::Leave(signature)).await?;
         }
         let (id, operator) = self.seat().await?;
         println!("Operator {id} is {}.", standing(&operator));
