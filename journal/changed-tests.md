@@ -801,6 +801,9 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The simulated disks' witness | It says `lack: None` for `is_enough: true`. | As strict |
 | `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Stricter |
 | `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | As strict. But its fork now takes honest owners' consent, which six cheats can't give |
+| `members_on_images_from_before_a_payout_wait_for_consent` | It copies the operators' disks first, so that none can hold a block which the sequencers' copies lack, and opens an address before. Its assertions are unchanged. | |
+| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, `a_fee_rate_that_is_raised_after_the_funding_costs_no_bond` | They are no longer expected to fail. The second pays by top-ups, and also moves a lot at each rate. | |
+| `recovery::refounding` | It also tops the deed up, signs the settled one, and reads `status`. Its moves pay 60 units a vbyte, not 50. | |
 
 ## Deposits and cheats
 

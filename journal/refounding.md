@@ -32,6 +32,8 @@ All gains are entered first: every open withdrawal goes back to its account, and
 - **A Take is known by its connector.** Its outputs are its claimant's choice, so they could name another operator's wallet, or an old roster's lot script, to pass for a migration.
   A Redeem is known by its receipt, since its operator chooses its fee ([N810](bugs/N810-a-dear-redeem-after-the-halt.md)).
 - **Unmined Payouts must die.** Quay stores their operators' signatures, so anyone with the seal could send one after the cut-off. Without the seal no baton can be spent, so each operator spends a funding coin.
+- **A Sweep that no state has is read from Keelchain** (`strays.rs`). A state watches each lot that it has minted for until that lot's spend is buried, so a standing lot that it doesn't watch was never minted for. The Sweep's inputs name their addresses, and each deposit pays an equal part of what didn't reach the vault.
+  Only scripts that guard lots today count, or cheats could pay an old roster's, be minted, and take the coins back. The deed lists such lots, since a scan of unspent outputs can't be repeated at the cut-off.
 - **The deed carries what a reorg undid.** Each transaction proves itself by its id in `settled`. An undone migration's old lots are in no state, and are found only so.
 
 ## What is left
@@ -39,6 +41,6 @@ All gains are entered first: every open withdrawal goes back to its account, and
 - **The veto on.** Its lots have only a key path, which takes MuSig2 among all signers. The same rounds would serve bb0feab3's lots without the seal, and spare most recoveries their four weeks.
 - **Lost operators and a lost seal together.** See [N601](bugs/N601-fork-and-27-operators.md).
 - **Crossings that have left the state**: [N750](bugs/N750-refounding-forgets-the-archive.md).
-- **An old Sweep that is mined after the cut-off** takes its deposits into lots that no bridge counts, so `move` waits for a Refund of each, unless told to abandon it. The first design only warned, and one cheating coordinator could have frozen 500 deposits. A rival Sweep that Quay had discarded can still do that, if a deep reorg lets it in.
+- **An old Sweep that is mined after the cut-off** takes its deposits into lots that no bridge counts, so `move` waits for a Refund of each, unless those deposits fit in `--abandon`. The first design only warned, and one cheating coordinator could have frozen 500 deposits.
 - **A side whose state nobody gives** keeps the lots that it migrated to rosters of its own. They are in the shortfall.
 - **Size.** It has run only with a few lots. `move` follows every lot at every block, with about five calls each, and 4,000 escape outputs need 500 Sweeps.

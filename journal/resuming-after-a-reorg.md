@@ -69,4 +69,4 @@ Rules 2 kept no `settled` ([OT14](bugs/OT14-deep-reorg-across-the-upgrade.md)). 
 
 - A Refund that was given up is still shown as its deposit's end.
 - A donation can't be given up while an Escape waits for its tree.
-- Extending the record takes a quorum whose Keelchain nodes saw the lost branch. It misses a Take that paid an address outside its operator's wallet, and a Sweep whose rows and lots have all gone.
+- Extending the record takes a quorum whose Keelchain nodes saw the lost branch. It misses a Sweep whose rows and lots have all gone. It also misses a Take that paid an address outside its operator's wallet, which no release makes, and whose loss would cost only that operator.

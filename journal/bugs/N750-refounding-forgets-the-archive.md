@@ -1,7 +1,7 @@
 # N750: A refounding can't correct a crossing that ended over two hours before the halt
 
 Status: open
-Tests: `a_deposit_that_another_side_minted_long_before_its_halt_is_kept` (expected to fail)
+Tests: `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, and `a_withdrawal_that_another_side_paid_long_before_its_halt_is_charged_for`, which is expected to fail
 
 ## How it shows
 
@@ -13,6 +13,9 @@ Likewise such a side's older Payouts aren't charged back, so their operators are
 [A refounding](../refounding.md) reads only states. A crossing's row leaves for the archive `finished_blocks` after it ends, and Keelchain doesn't show whose it was.
 
 A side now keeps its rows from its first rogue seal on. Where both sides pay withdrawals that comes within about 7 blocks, so what is left is a quiet fork, or a very deep reorg.
+
+We were wrong that Keelchain never shows whose a crossing was. A deposit's script does, while any side has its address open. So such a deposit is [now minted](../refounding.md#the-books), unless all of its Sweep's lots were spent before the kept state's buried block. Its test failed before.
+An archived Payout is named by `ceremony show`, but is still charged to nobody.
 
 ## What to try
 

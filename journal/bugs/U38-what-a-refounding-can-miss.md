@@ -1,10 +1,20 @@
 # U38: What a refounding can miss
 
 Status: open
-Tests: `a_false_claim_costs_its_bond_though_another_side_had_halted_before_it`, which is expected to fail, for the last part only
+Tests: `the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_have`, and `a_false_claim_costs_its_bond_though_another_side_had_halted_before_it`, which is expected to fail
 
-A review found three things admitted in the journal. No fix was built.
+A review found three things admitted in the journal.
 
-- A stopped sequencer's later blocks are missed if nobody reads its folder.
-- A rival Sweep that Quay had discarded strands its deposits, if a deep reorg lets it in. No state has its plan.
-- A cheat gets its bond back if another side of a fork halted before its false Claim. [N818](N818-a-claim-on-the-other-side.md) chose that over taking an honest operator's.
+## A Sweep that no state has
+
+A rival that Quay had discarded stranded its deposits, if a deep reorg let it in. So did a Sweep of blocks that were lost. Such a Sweep is now [read from Keelchain](../refounding.md#the-books). A first form of its test was seen to fail, with 160 coins for 167.
+It costs one scan of unspent outputs as the deed is made. A lot with no graph moves only by the seal, and one whose set of signers no state has can't be recognised.
+
+## A stopped sequencer's later blocks
+
+They are missed if nobody reads its folder. The files that members do have are just those of a run in which Quay halted earlier, so no command can do better. Where the blocks left a trace on Keelchain, a Sweep is minted and a Payout is named.
+
+## A cheat's bond
+
+It comes back if another side of a fork halted before the false Claim. Take a second run, in which that side went on, approved an honest operator's Claim, and halted, a miner took the Claim without its Release, and nobody saved that side's last state.
+The states and Keelchain are the same in both, so any rule that takes the cheat's bond takes the honest one's. [N818](N818-a-claim-on-the-other-side.md) chose to take neither.

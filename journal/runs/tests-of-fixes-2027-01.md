@@ -14,14 +14,14 @@ A second reader found no refutation of TD1's argument. One reading of [the repai
 
 ## Leads
 
-None of these has a test or a file of its own yet.
+Those without a link have no test or file of their own yet.
 
-- After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once.
-- By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint.
-- Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay.
-- By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration.
-- OT14's fix misses a Take that paid an address outside its operator's wallet. A Refund that was given up is still shown as its deposit's end.
-- A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence.
+- After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once. See [N422](../bugs/N422-images-of-disks-drop-blocks.md).
+- By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint: [N2200](../bugs/N2200-a-lost-checkpoint-deletes-old-blocks.md).
+- Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay: [N2201](../bugs/N2201-a-checkpoint-alone-resumes-nothing.md).
+- By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration: [N2202](../bugs/N2202-a-refounding-gives-a-lender-the-saved-fee.md), [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
+- OT14's fix misses a Take that paid an address outside its operator's wallet, but [no release makes one](../resuming-after-a-reorg.md#what-is-left). A Refund that was given up is still shown as its deposit's end.
+- A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence: [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
 - With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted.
 - U17's reserve may not pay for a rotation to a larger policy.
-- The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words.
+- The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).

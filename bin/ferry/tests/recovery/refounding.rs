@@ -107,6 +107,13 @@ impl<'a> Members<'a> {
         for terms in [&others[0], &others[1], "--rescuer 1 --rescuer 0"] {
             assert!(desk.fail(&found(terms)).await.contains("other founders or terms"), "{terms}");
         }
+        // That refusal's advice.
+        let top_up = |rate| format!("ceremony top-up deed.json {old} --move-fee-rate {rate}");
+        assert!(desk.fail(&top_up(0)).await.contains("no node would relay"));
+        assert!(desk.run(&top_up(60)).await.contains("The moves pay 60 units a vbyte"));
+        assert!(
+            desk.run(&top_up(60)).await.contains(&format!("Paid {}.", wallet::coins(Amount::ZERO)))
+        );
         let forecast = json(desk.run(&format!("ceremony show deed.json {old} --json")).await);
         let fingerprint = forecast["fingerprint"].as_str().unwrap();
         let shown = desk.run(&format!("ceremony show deed.json {old}")).await;
@@ -134,6 +141,12 @@ impl<'a> Members<'a> {
 
         let report = json(desk.run(&format!("ceremony show settled-deed.json {old} --json")).await);
         assert_eq!(report["shortfall"], forecast["shortfall"]);
+        let late = sign(signers[0], fingerprint).replace("deed.json", "settled-deed.json");
+        let late = desk.run(&format!("{late}.late")).await;
+        assert!(
+            late.contains("Wrote 0 signatures"),
+            "a sequencer signed after the cut-off: {late}"
+        );
         let host = bridge.cluster.new_address().unwrap().ip();
         let nodes = join_all(members.iter().map(async |node| {
             let own = format!("--key {node}.key --dir {node} --bind {host} --first-start");
@@ -160,6 +173,9 @@ impl<'a> Members<'a> {
         desk.run(&format!("{pay} old.json")).await;
         let again = desk.fail(&format!("{pay} {}/network.json", members[0])).await;
         assert!(again.contains("on another network"), "{again}");
+
+        let status = format!("status --vault --network {}/network.json", members[0]);
+        until(async || desk.output(&status, &[]).await, |it| it.contains("alone can spend")).await;
 
         // A deposit's Sweep takes the moved coins into lots.
         let users = users.follow(bridge, public);

@@ -47,7 +47,8 @@ pub struct Arguments {
     first_start: bool,
     #[command(flatten)]
     old: OldFiles,
-    /// Accept a refounding that left up to this much in the old vault, or an old Payout or Sweep that can still be mined.
+    /// Accept a refounding that left up to this much in the old vault, or in deposits that an old Sweep could
+    /// still take. With it, an old Payout that can still be mined is accepted too.
     #[arg(long, value_name = "UNITS", requires = "old_network")]
     abandon: Option<u64>,
 }
@@ -91,7 +92,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             settled.pending().count() + settled.stranded.len() + settled.unrefunded.len() == 0
                 && settled.unsweeps.is_empty();
         match abandon {
-            Some(most) => settled.check_left(bitcoin::Amount::from_sat(most), |_| true)?,
+            Some(most) => settled.check_left(bitcoin::Amount::from_sat(most))?,
             None => ensure!(
                 is_whole,
                 "not all had moved by the cut-off: give --abandon if you agree to that"

@@ -18,6 +18,15 @@ pub(super) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<
     write(path, &serde_json::to_vec_pretty(value)?)
 }
 
+/// Puts `value` in the place of what the file holds, all or nothing.
+pub(super) fn replace_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let draft = path.with_added_extension("new");
+    let _there_is_seldom_one = std::fs::remove_file(&draft);
+    write_json(&draft, value)?;
+    std::fs::rename(draft, path).with_context(|| format!("can't write {}", path.display()))?;
+    Ok(std::fs::File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()?)
+}
+
 pub(super) fn write(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     write_as(path, contents, PUBLIC)
 }

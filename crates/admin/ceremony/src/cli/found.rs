@@ -12,8 +12,9 @@ use super::burial::bury;
 use super::files;
 use super::old_states::OldFiles;
 use super::review::Review;
+use super::top_up::gifts;
 use crate::member_keys::{MemberKeys, Seat};
-use crate::refounding::{NodeAt, Settlement};
+use crate::refounding::{NodeAt, Settlement, coins_of};
 use crate::{FundedGenesis, GenesisSpec, Override, Predecessor, Terms};
 
 const QUAY_FEE: Amount = Amount::from_sat(100);
@@ -88,9 +89,9 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         deed.predecessor.iter().zip(&predecessor).all(|(old, new)| chosen(old) == chosen(new));
     ensure!(
         deed.genesis_spec == genesis_spec && has_same_moves,
-        "{shown} has other founders or terms. To change only a refounding's `fee_rate` or `rescuers`, \
-         edit them there. Otherwise move it away first: but if its funding was sent, those coins are \
-         lost, and a new deed pays again"
+        "{shown} has other founders or terms. To change a refounding's fee rate or gift, run \
+         `ceremony top-up`, and to change its `rescuers`, edit them there. Otherwise move it away \
+         first: but if its funding was sent, those coins are lost, and a new deed pays again"
     );
     let burial = bury(&deed, &keelchain).await?;
     if deed.predecessor.is_some() || arguments.old.is_given() {
@@ -121,10 +122,17 @@ impl Arguments {
         let mut lost =
             node.lost_transactions(old.kept().settled_block().hash, settled.clone()).await?;
         lost.retain(|it| settled.contains(&it.compute_txid()));
+        let listed =
+            old.sides.iter().flat_map(|it| it.lots.iter().map(|(_, lot)| lot.output.outpoint));
+        let listed: HashSet<_> = listed.collect();
+        let lots = coins_of(node, &Vec::from_iter(old.lot_scripts()?)).await?;
+        let stray_lots = lots.iter().map(|(_, it)| it.outpoint).filter(|it| !listed.contains(it));
         let predecessor = Predecessor {
             network,
             blocks,
             lost,
+            stray_lots: stray_lots.collect(),
+            top_ups: Vec::new(),
             rescuers: self.rescuers.iter().copied().map(tx_graph::OperatorId).collect(),
             fee_rate: FeeRate::from_sat_per_vb_u32(self.move_fee_rate),
             gift: Amount::from_sat(self.gift_units),
@@ -134,13 +142,7 @@ impl Arguments {
         let output = context.escape_output();
         let forecast =
             Settlement::of(&old, &predecessor, (output.script_pubkey(), None), &chain).await?;
-        let mut gift = forecast.fees() + predecessor.gift;
-        // A Sweep takes several escape outputs, and has a graph signed for each full lot in them.
-        while gift > Amount::ZERO {
-            let part = gift.min(context.params().lot_max);
-            endowment.push(output.holding(part.max(params::DUST_VALUE)));
-            gift -= part;
-        }
+        endowment.extend(gifts(&context, forecast.unfunded));
         Ok(Some(predecessor))
     }
 

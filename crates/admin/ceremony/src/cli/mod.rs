@@ -1,4 +1,4 @@
-//! `ferry ceremony`: the three steps of founding a bridge, and the four more of refounding one.
+//! `ferry ceremony`: the three steps of founding a bridge, and the five more of refounding one.
 
 mod accept;
 mod burial;
@@ -8,6 +8,7 @@ mod found;
 mod moving;
 mod old_states;
 mod review;
+mod top_up;
 
 /// The steps, in order.
 #[derive(clap::Subcommand)]
@@ -27,6 +28,8 @@ pub enum Command {
     Sign(moving::SignArguments),
     /// Refounding, the organiser: send those transactions, and close the books once they are buried.
     Move(moving::MoveArguments),
+    /// Refounding, the organiser: change a funded deed's fee rate or gift, and pay the difference.
+    TopUp(top_up::Arguments),
 }
 
 /// Runs one step.
@@ -39,5 +42,6 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Show(arguments) => review::run(arguments).await,
         Command::Sign(arguments) => moving::sign(arguments).await,
         Command::Move(arguments) => moving::run(arguments).await,
+        Command::TopUp(arguments) => top_up::run(arguments).await,
     }
 }

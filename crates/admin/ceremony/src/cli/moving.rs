@@ -38,8 +38,8 @@ pub struct MoveArguments {
     sources: Sources,
     /// The old members' files from `ceremony sign`.
     signatures: Vec<PathBuf>,
-    /// Don't wait for depositors' Refunds or operators' signatures, and leave up to this much in the
-    /// old vault, where it is lost to the new bridge.
+    /// Don't wait for depositors' Refunds or operators' signatures, if that leaves at most this much
+    /// in the old vault, where it is lost. Deposits that an old Sweep could still take count too.
     #[arg(long, value_name = "UNITS")]
     abandon: Option<u64>,
     /// Where to write the deed with its cut-off.
@@ -51,10 +51,17 @@ pub(super) async fn sign(arguments: SignArguments) -> anyhow::Result<()> {
     let SignArguments { sources, key, agree, out } = arguments;
     let review = sources.review()?;
     ensure!(agree == review.fingerprint().to_string(), "the deed has another fingerprint");
-    ensure!(review.predecessor.cut_off.is_none(), "the books have closed, so no more may move");
     let keypair = cosigner::keypair(&Secret::unlock(&key, review.old.kept().rules().devnet)?);
     let settled = review.settlement().await?;
-    let signed = Signatures::make(&keypair, settled.to_sign())?;
+    if review.predecessor.cut_off.is_none() {
+        settled.check_funded()?;
+    }
+    // Once the books have closed, only operators' own coins may move.
+    let moves = match review.predecessor.cut_off {
+        None => Vec::from_iter(settled.to_sign()),
+        Some(_) => Vec::from_iter(&settled.stakes),
+    };
+    let signed = Signatures::make(&keypair, moves.into_iter().chain(&review.fee_refunds().await?))?;
     review.print(&settled)?;
     files::write_json(&out, &signed)?;
     println!(
@@ -71,7 +78,7 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
     let signed =
         signatures.iter().map(|it| files::read(it)).collect::<Result<Vec<Signatures>, _>>()?;
     if review.predecessor.cut_off.is_some() {
-        eprintln!("The books have closed, so only operators' stakes may still move.");
+        eprintln!("The books have closed, so only operators' own coins may still move.");
         return return_stakes(&review, &signed).await;
     }
     ensure!(
@@ -81,11 +88,13 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
     );
     let (node, mut said) = (&review.node, BTreeSet::new());
     let depth = u32::from(review.deed.genesis_spec.terms.settings.params.burial_blocks) - 1;
+    let fee_refunds = review.fee_refunds().await?;
     let cut_off = loop {
         let tip = node.tip().await?;
         let now = review.settlement_at(tip.height).await?;
         let awaited = signed_moves(&now, &signed, abandon)?;
         let are_deposits_back = now.unrefunded.is_empty() && now.unsweeps.is_empty();
+        let may_abandon = abandon.is_some_and(|it| now.check_left(Amount::from_sat(it)).is_ok());
         let mut news =
             vec![format!("{} coins have yet to move. Waiting for Keelchain...", awaited.len())];
         for unsweep in &now.unsweeps {
@@ -93,7 +102,7 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
                 news.push(format!("Keelchain won't take {} yet: {error}", unsweep.compute_txid()));
             }
         }
-        if awaited.is_empty() && (abandon.is_some() || are_deposits_back) {
+        if awaited.is_empty() && (may_abandon || are_deposits_back) {
             let buried = review.settlement_at(tip.height.saturating_sub(depth)).await?;
             let coins = |it: &Settlement| Vec::from_iter(it.pending().map(|it| it.coin));
             if (&buried.moved, &buried.unrefunded, &buried.unsweeps, coins(&buried))
@@ -108,7 +117,7 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
         news.extend(now.unrefunded.iter().map(|it| {
             format!("Waiting for a Refund of {it}, or of another deposit in its Sweep...")
         }));
-        for one in awaited {
+        for one in awaited.into_iter().chain(&fee_refunds) {
             news.extend(send(node, one, &signed).await?);
         }
         news.into_iter().filter(|it| said.insert(it.clone())).for_each(|it| eprintln!("{it}"));
@@ -120,28 +129,45 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
     return_stakes(&review, &signed).await
 }
 
-/// Sends each signed stake back to its operator as it matures, until none is left.
+/// Sends each stake, and each unswept fee for a migration, back to its operator as it matures. It ends
+/// once no signed one is left.
 async fn return_stakes(review: &Review, signed: &[Signatures]) -> anyhow::Result<()> {
-    let (node, mut stakes, mut said) =
+    let (node, mut all, mut said) =
         (&review.node, review.settlement().await?.stakes, BTreeSet::new());
-    stakes.retain(|of| of.drafts.iter().all(|it| complete(of, it, signed).is_some()));
-    let outpoints = Vec::from_iter(stakes.iter().map(|it| it.coin.outpoint));
-    loop {
-        let tip = node.tip().await?;
-        let count = node.coins(&outpoints, false).await?.iter().flatten().count();
-        if count == 0 {
-            return Ok(());
+    all.extend(review.fee_refunds().await?);
+    let outpoints = Vec::from_iter(all.iter().map(|it| it.coin.outpoint));
+    while !all.is_empty() {
+        let (tip, coins) = (node.tip().await?, node.coins(&outpoints, false).await?);
+        let left = all.iter().zip(coins).filter_map(|(of, coin)| coin.map(|_| of));
+        let (ready, unsigned): (Vec<_>, Vec<_>) = left.partition(|it| is_signed(it, signed));
+        let mut news = Vec::from_iter(unsigned.iter().map(|it| {
+            format!(
+                "{} stays where it is until its operator signs the settled deed, and `ceremony move` \
+                 is run with that",
+                it.coin.outpoint
+            )
+        }));
+        if !ready.is_empty() {
+            news.push(format!(
+                "The new bridge can start now. Waiting to return {} of operators' stakes and fees, \
+                 which `ceremony move` also does with the settled deed...",
+                ready.len()
+            ));
         }
-        let mut news = vec![format!(
-            "The new bridge can start now. Waiting to return {count} stakes of open claims, \
-             which `ceremony move` also does with the settled deed..."
-        )];
-        for stake in &stakes {
-            news.extend(send(node, stake, signed).await?);
+        for one in &ready {
+            news.extend(send(node, one, signed).await?);
         }
         news.into_iter().filter(|it| said.insert(it.clone())).for_each(|it| eprintln!("{it}"));
+        if ready.is_empty() {
+            break;
+        }
         node.wait_for_tip(tip.hash, RESEND_INTERVAL).await?;
     }
+    Ok(())
+}
+
+fn is_signed(of: &Move, signed: &[Signatures]) -> bool {
+    of.drafts.iter().all(|it| complete(of, it, signed).is_some())
 }
 
 async fn close(review: &Review, out: &std::path::Path) -> anyhow::Result<()> {
@@ -161,10 +187,11 @@ fn signed_moves<'a>(
     signed: &[Signatures],
     abandon: Option<u64>,
 ) -> anyhow::Result<Vec<&'a Move>> {
-    let is_signed = |of: &&Move| of.drafts.iter().all(|it| complete(of, it, signed).is_some());
-    let (ready, unsigned): (Vec<_>, Vec<_>) = settled.pending().partition(is_signed);
+    let (ready, unsigned): (Vec<_>, Vec<_>) =
+        settled.pending().partition(|it| is_signed(it, signed));
     if let Some(most) = abandon {
-        settled.check_left(Amount::from_sat(most), |it| !is_signed(&it))?;
+        let left = settled.left(|it| !is_signed(it, signed)).to_sat();
+        ensure!(left <= most, "{left} units can't move, which is more than --abandon allows");
         return Ok(ready);
     }
     if let Some(first) = unsigned.first() {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, ScriptBuf};
+use bitcoin::{Amount, FeeRate, ScriptBuf};
 use quay_state::{AccountAddress, Digest, Genesis};
 use serde_json::json;
 use wallet::coins;
@@ -11,7 +11,7 @@ use wallet::coins;
 use super::burial::bury_cut_off;
 use super::files;
 use super::old_states::OldFiles;
-use crate::refounding::{Chain, NodeAt, OldBridge, Settlement};
+use crate::refounding::{Chain, Move, NodeAt, OldBridge, Settlement, coins_of};
 use crate::{FundedGenesis, Predecessor};
 
 /// The most that moves may pay, in percent of the normal rate. Fees beyond the organiser's gift come out
@@ -21,7 +21,7 @@ const FEE_PERCENT_MAX: u64 = 10_000;
 #[derive(clap::Args)]
 pub(super) struct Sources {
     /// The organiser's deed.
-    deed: PathBuf,
+    pub deed: PathBuf,
     #[command(flatten)]
     old: OldFiles,
     /// Your own Keelchain node's URL.
@@ -52,7 +52,11 @@ pub(super) struct Review {
 
 impl Sources {
     pub fn review(&self) -> anyhow::Result<Review> {
-        Review::new(files::read(&self.deed)?, &self.old, &self.keelchain)
+        self.review_of(files::read(&self.deed)?)
+    }
+
+    pub fn review_of(&self, deed: FundedGenesis) -> anyhow::Result<Review> {
+        Review::new(deed, &self.old, &self.keelchain)
     }
 }
 
@@ -86,6 +90,11 @@ impl Review {
             predecessor.fee_rate <= most,
             "the deed's fee rate is over 100 times the normal one"
         );
+        ensure!(
+            predecessor.fee_rate >= FeeRate::BROADCAST_MIN,
+            "the deed's fee rate is under 1 unit a vbyte, so no node would relay the moves: \
+             set it with `ceremony top-up --move-fee-rate`"
+        );
         let (script, node) =
             (context.escape_output().script_pubkey().into(), keel_client::Client::new(keelchain));
         Ok(Self { deed, predecessor, old, node, script })
@@ -115,6 +124,12 @@ impl Review {
         let (new, chain) =
             ((&*self.script, Some(&self.deed.funding)), NodeAt { node: &self.node, height });
         Settlement::of(&self.old, &self.predecessor, new, &chain).await
+    }
+
+    /// The Refunds of operators' unswept fees for migrations.
+    pub async fn fee_refunds(&self) -> anyhow::Result<Vec<Move>> {
+        let scan = async |scripts: &[ScriptBuf]| coins_of(&self.node, scripts).await;
+        Move::refunding_fees(&self.old, &self.predecessor, scan).await
     }
 
     /// The new Quay's genesis. `settled` is the settlement at the cut-off.
@@ -157,6 +172,10 @@ impl Review {
             "Any {} of those {seats} sequencers can spend all that moves.",
             params::quorum(seats)
         );
+        println!(
+            "The moves pay {} units a vbyte.",
+            self.predecessor.fee_rate.to_sat_per_vb_floor()
+        );
         let line = |label: &str, values: Vec<Amount>| {
             println!(
                 "{label:<24} {} in {} outputs",
@@ -170,8 +189,18 @@ impl Review {
         line(unmoved, settled.moves.iter().map(|it| it.coin.value).collect());
         line("Funding open offers", settled.cancellations.iter().map(|it| it.coin.value).collect());
         settled.unrefunded.iter().for_each(|it| println!("An old Sweep could still spend {it}"));
+        if settled.deposits_at_risk > Amount::ZERO {
+            println!("{:<24} {}", "Deposits at risk", coins(settled.deposits_at_risk));
+        }
         for (coin, reason) in &settled.stranded {
             println!("Can't move {} at {}: {reason}", coins(coin.value), coin.outpoint);
+        }
+        for (txid, credit) in &settled.unattributed {
+            println!(
+                "No state has the withdrawals that {txid} paid, so its operator's {} are unbacked. \
+                 Look for a later state, first in that operator's folder.",
+                coins(*credit)
+            );
         }
         let (owed, short) = (settled.shares.owed, settled.shares.shortfall);
         for (rank, owed, short) in [
@@ -208,6 +237,8 @@ pub(super) async fn run(Arguments { sources, account, json }: Arguments) -> anyh
             "stranded": settled.stranded,
             "open_offers": settled.cancellations.len(),
             "unrefunded": settled.unrefunded,
+            "deposits_at_risk": settled.deposits_at_risk,
+            "unattributed": settled.unattributed,
             "owed": settled.shares.owed,
             "shortfall": settled.shares.shortfall,
             "surplus": settled.shares.surplus,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, Txid};
 use quay_state::AccountId;
 
 /// Units by account. The sums are wide, so that no certified row can overflow them.
@@ -18,6 +18,8 @@ pub(super) struct Books {
     pub unbacked_credit: Column,
     /// The crossings that these books end otherwise than the kept state shows.
     pub crossings: Vec<Crossing>,
+    /// Payouts of withdrawals that no state has, with the credit for those. Nobody can be charged.
+    pub unattributed: Vec<(Txid, Amount)>,
 }
 
 /// A change of a balance that neither bridge's history has.
@@ -25,7 +27,7 @@ pub(super) struct Books {
 pub(crate) struct Crossing {
     #[serde(skip)]
     pub account: AccountId,
-    /// `deposit_minted`, `mint_undone` or `withdrawal_returned`.
+    /// `deposit_minted`, `fee_returned`, `mint_undone` or `withdrawal_returned`.
     pub ending: &'static str,
     /// A deposit's outpoint, or a withdrawal's number on the old bridge.
     pub id: String,

@@ -1,7 +1,8 @@
-//! The two questions that a refounding asks of Keelchain.
+//! The questions that a refounding asks of Keelchain.
 
 use anyhow::Context;
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut, Txid};
+use tx_graph::Coin;
 
 /// Keelchain's best chain, up to some block.
 pub(crate) trait Chain {
@@ -39,4 +40,15 @@ impl Chain for NodeAt<'_> {
             None => Ok(None),
         }
     }
+}
+
+/// The unspent coins of `scripts`, at the node's tip.
+pub(crate) async fn coins_of(
+    node: &keel_client::Client,
+    scripts: &[ScriptBuf],
+) -> anyhow::Result<Vec<(ScriptBuf, Coin)>> {
+    let coin = |it: keel_client::Unspent| {
+        (it.output.script_pubkey, Coin { outpoint: it.outpoint, value: it.output.value })
+    };
+    Ok(node.scan(scripts).await?.unspents.into_iter().map(coin).collect())
 }

@@ -9,6 +9,8 @@ use quay_state::{AccountId, State};
 use super::books::Crossing;
 use super::chain::Chain;
 use super::old_bridge::OldBridge;
+use super::predecessor::Predecessor;
+use super::strays;
 
 #[derive(Default)]
 pub(super) struct Mints {
@@ -21,28 +23,52 @@ pub(super) struct Mints {
 }
 
 impl Mints {
-    pub async fn find(old: &OldBridge, chain: &impl Chain) -> anyhow::Result<Self> {
+    pub async fn find(
+        old: &OldBridge,
+        (deed, undone): (&Predecessor, &[&Transaction]),
+        chain: &impl Chain,
+    ) -> anyhow::Result<Self> {
         let (kept, mut sweeps, mut found) = (old.kept(), BTreeMap::new(), Self::default());
-        for ((outpoint, sweep), (owner, amount)) in mints(old) {
+        let (mut mints, strays) = (mints(old), strays::find(old, (deed, undone), chain).await?);
+        for (&sweep, shares) in &strays {
+            for &(outpoint, owner, amount) in shares {
+                mints.entry((outpoint, sweep)).or_insert((owner, amount));
+            }
+        }
+        for ((outpoint, sweep), (owner, amount)) in mints {
             let mined = match sweeps.entry(sweep) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => new.insert(chain.mined(sweep).await?),
             };
             let row = kept.deposits.get(&outpoint);
-            let payee = row.and_then(|it| it.advance).map_or(owner, |it| it.lender);
+            let advance = row.and_then(|it| it.advance);
+            let payee = advance.map_or(owner, |it| it.lender);
             // With no row, the kept state either never saw the deposit, or has archived its mint.
             let is_minted = row.map_or(
-                mined.as_ref().is_some_and(|(height, _)| may_be_archived(kept, *height)),
+                !strays.contains_key(&sweep)
+                    && mined.as_ref().is_some_and(|(height, _)| may_be_archived(kept, *height)),
                 |it| matches!(it.status, DepositStatus::Minted { sweep: by, .. } if by == sweep),
             );
-            let crossing =
-                |ending| Crossing { account: payee, ending, id: outpoint.to_string(), amount };
+            let crossing = |account, ending, amount| Crossing {
+                account,
+                ending,
+                id: outpoint.to_string(),
+                amount,
+            };
             match (is_minted, mined) {
                 (false, Some((_, transaction))) => {
-                    found.missed.push(crossing("deposit_minted"));
+                    // As on Quay, the depositor gets what a cheaper Sweep saved after its advance.
+                    let due = advance
+                        .zip(kept.advance_fees.get(&outpoint))
+                        .map(|(it, fee)| it.paid + *fee);
+                    let minted = due.unwrap_or(amount).min(amount);
+                    found.missed.push(crossing(payee, "deposit_minted", minted));
+                    if minted < amount {
+                        found.missed.push(crossing(owner, "fee_returned", amount - minted));
+                    }
                     found.missed_sweeps.entry(sweep).or_insert_with(|| transaction.clone());
                 }
-                (true, None) => found.undone.push(crossing("mint_undone")),
+                (true, None) => found.undone.push(crossing(payee, "mint_undone", amount)),
                 _ => {}
             }
         }

@@ -15,11 +15,12 @@ mod payouts;
 mod predecessor;
 mod settlement;
 mod shares;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod vault;
 
-pub(crate) use chain::{Chain, NodeAt};
+pub(crate) use chain::{Chain, NodeAt, coins_of};
 pub(crate) use moves::{Move, Signatures, complete};
 pub(crate) use old_bridge::OldBridge;
 pub use predecessor::Predecessor;

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context as _;
-use bitcoin::{Script, TapSighash, Transaction, XOnlyPublicKey};
+use bitcoin::{Script, ScriptBuf, TapSighash, Transaction, XOnlyPublicKey};
 use quay_state::State;
-use quay_state::bridge::{Lot, LotId, Payer};
+use quay_state::bridge::{Lot, LotId, Member, Payer};
 use serde::{Deserialize, Serialize};
 use signing::{Keypair, Message, Signature};
-use tx_graph::{Coin, Draft, EscapeKind, InputSeal};
+use tx_graph::{Coin, Draft, EscapeKind, InputSeal, Refund, output::DepositOutput};
 
 use super::chain::Chain;
 use super::old_bridge::{Guard, OldBridge};
@@ -148,6 +148,47 @@ impl Move {
             moves.extend(open.chain(stranded).filter_map(returning));
         }
         moves.into_values().collect()
+    }
+
+    /// For each fee that an operator paid for a migration and that no Sweep took, its Refund. Its new
+    /// node knows no old address. `scan` finds the coins of some scripts, since Quay may never have seen one.
+    pub(crate) async fn refunding_fees(
+        old: &OldBridge,
+        deed: &Predecessor,
+        scan: impl AsyncFnOnce(&[ScriptBuf]) -> anyhow::Result<Vec<(ScriptBuf, Coin)>>,
+    ) -> anyhow::Result<Vec<Self>> {
+        let mut addresses = BTreeMap::<ScriptBuf, _>::new();
+        for state in &old.sides {
+            let owners = BTreeMap::from_iter(state.operators.iter().filter_map(|(&id, it)| {
+                Some(((it.account.0, state.key_of(Member::Operator(id))?), id))
+            }));
+            let open = state.addresses.iter().map(|(_, it)| (it.roster, it.terms));
+            for (roster, terms) in
+                open.chain(state.deposits.iter().map(|(_, it)| (it.roster, it.terms)))
+            {
+                let Some(&id) = owners.get(&(terms.account, terms.refund_key)) else { continue };
+                let wallet = state.latest_context().wallet(state.rotated_to(id))?.script_pubkey();
+                let context = state.context(roster)?;
+                let script = DepositOutput::new(context, &terms).script_pubkey().into();
+                addresses.insert(script, (context, terms, wallet));
+            }
+        }
+        if addresses.is_empty() {
+            return Ok(Vec::new());
+        }
+        let coins = scan(&Vec::from_iter(addresses.keys().cloned())).await?;
+        let refunding = |(script, coin): (ScriptBuf, Coin)| {
+            let &(context, terms, wallet) = addresses.get(&script)?;
+            let refund = Refund {
+                deposit: coin,
+                terms,
+                destination: wallet.into(),
+                fee_rate: deed.fee_rate,
+            };
+            Some(Self { coin, drafts: vec![refund.draft(context).ok()?], sequencers: Vec::new() })
+        };
+        let least = old.kept().settings().deposit_min;
+        Ok(coins.into_iter().filter(|(_, it)| it.value >= least).filter_map(refunding).collect())
     }
 }
 

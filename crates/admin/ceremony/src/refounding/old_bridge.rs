@@ -1,6 +1,6 @@
 //! The old Quay's last states, and what they say that each script on Keelchain is.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, ensure};
 use bitcoin::{ScriptBuf, Transaction, Txid};
@@ -91,6 +91,18 @@ impl OldBridge {
     /// The state whose balances are kept.
     pub fn kept(&self) -> &State {
         &self.sides[0]
+    }
+
+    /// The scripts that lots are under today. Older ones may be all cheats' by now.
+    pub fn lot_scripts(&self) -> anyhow::Result<BTreeSet<ScriptBuf>> {
+        let mut scripts = BTreeSet::new();
+        for state in &self.sides {
+            scripts.insert(state.latest_context().covenant().lot().script_pubkey().into());
+            for signers in HashSet::<_>::from_iter(state.lots.iter().map(|(_, it)| &it.signers)) {
+                scripts.insert(state.covenant(signers)?.lot().script_pubkey().into());
+            }
+        }
+        Ok(scripts)
     }
 
     /// The transactions that the kept state settled, and that `chain` lacks.

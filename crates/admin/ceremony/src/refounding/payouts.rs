@@ -139,6 +139,7 @@ impl<'a> Payouts<'a> {
                 due.collect(books);
                 arrears.push(due);
             }
+            books.unattributed.extend(credit.filter(|it| *it > Amount::ZERO).map(|it| (*txid, it)));
         }
         // An operator may have earned its lots only after a withdrawal of its own.
         arrears.iter_mut().for_each(|due| due.collect(books));

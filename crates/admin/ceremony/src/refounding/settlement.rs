@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, OutPoint, Script, Transaction};
+use bitcoin::{Amount, OutPoint, Script, Transaction, Txid};
 use tx_graph::Coin;
 
 use super::books::Crossing;
@@ -31,11 +31,17 @@ pub(crate) struct Settlement {
     /// A deposit of each old Sweep that could still be mined. After the cut-off that would take its
     /// deposits into lots which no bridge counts. One Refund ends it.
     pub unrefunded: BTreeSet<OutPoint>,
+    /// All of those Sweeps' deposits, and those of `unsweeps`.
+    pub deposits_at_risk: Amount,
     /// What returns the deposits of each Sweep that was mined too late to be minted for.
     pub unsweeps: Vec<Transaction>,
     /// With no cut-off yet, this counts on every one of `moves`.
     pub shares: Shares,
     pub crossings: Vec<Crossing>,
+    /// Payouts that no state can charge to an account, with their operators' credit for them.
+    pub unattributed: Vec<(Txid, Amount)>,
+    /// How far the organiser's payments fall short of all moves' fees and the deed's gift.
+    pub unfunded: Amount,
 }
 
 impl Settlement {
@@ -57,16 +63,23 @@ impl Settlement {
                 )
             })?);
         }
-        let mints = Mints::find(old, chain).await?;
+        let mints = Mints::find(old, (deed, &undone), chain).await?;
         let vault = Vault::trace(old, (&undone, &mints), script, chain).await?;
         let books = debts::close(old, &undone, (&vault, &mints), chain).await?;
         let (mut moved, mut moves, mut stranded) = (vault.moved, Vec::new(), Vec::new());
-        if let Some(funding) = funding {
-            let gifts = (0..).zip(&funding.output).filter(|(_, it)| it.script_pubkey == *script);
-            let outpoint = |vout| OutPoint::new(funding.compute_txid(), vout);
-            moved
-                .extend(gifts.map(|(vout, it)| Coin { outpoint: outpoint(vout), value: it.value }));
+        let mut payments = Vec::from_iter(funding);
+        for top_up in &deed.top_ups {
+            payments.extend(chain.mined(top_up.compute_txid()).await?.map(|_| top_up));
         }
+        let gifts = BTreeSet::from_iter(payments.into_iter().flat_map(|payment| {
+            let gifts = (0..).zip(&payment.output).filter(|(_, it)| it.script_pubkey == *script);
+            let txid = payment.compute_txid();
+            gifts.map(move |(vout, it)| Coin {
+                outpoint: OutPoint::new(txid, vout),
+                value: it.value,
+            })
+        }));
+        moved.extend(&gifts);
         moved.sort_unstable();
         moved.dedup();
         for found in &vault.unmoved {
@@ -99,33 +112,54 @@ impl Settlement {
         let arriving = awaited.filter_map(|it| it.drafts.last()?.coin(0));
         let assets = moved.iter().copied().chain(arriving).map(|it| it.value).sum();
         let cancellations = Move::cancelling_offers(old, (deed, &undone), chain).await?;
-        let unrefunded = unrefunded(old, &undone, chain).await?;
+        let (unrefunded, unswept) = unrefunded(old, &undone, chain).await?;
+        let unsweeps = Vec::from_iter(unsweeps.into_values().flatten());
+        let overdue: Amount = unsweeps.iter().flat_map(|it| &it.output).map(|it| it.value).sum();
+        let fees_paid = vault.spent.iter().filter_map(|(found, _, spender)| {
+            let ([_], [output]) = (&spender.input[..], &spender.output[..]) else { return None };
+            (output.script_pubkey == *script).then(|| found.coin.value - output.value)
+        });
+        let needed = fees_paid.sum::<Amount>() + fees_of(&moves) + deed.gift.min(Amount::MAX_MONEY);
         Ok(Self {
+            unfunded: needed.checked_sub(gifts.iter().map(|it| it.value).sum()).unwrap_or_default(),
+            unattributed: books.unattributed.clone(),
             moved,
             moves,
             stranded,
             cancellations,
             stakes: Move::returning_stakes(old, deed),
             unrefunded,
-            unsweeps: unsweeps.into_values().flatten().collect(),
+            deposits_at_risk: unswept + overdue,
+            unsweeps,
             shares: Shares::of(&books, assets)?,
             crossings: books.crossings,
         })
     }
 
-    /// What `moves` will pay miners out of the vault.
-    pub fn fees(&self) -> Amount {
-        self.moves.iter().filter_map(|it| it.drafts.last()).map(|it| it.fee()).sum()
+    /// Fails if users' balances or operators' bonds would pay what the organiser should.
+    pub fn check_funded(&self) -> anyhow::Result<()> {
+        let short = self.shares.shortfall.balances + self.shares.shortfall.bonds;
+        ensure!(
+            self.unfunded.min(short) == Amount::ZERO,
+            "the deed's fees and gift are {} units more than has been paid for them: \
+             have the organiser run `ferry ceremony top-up`",
+            self.unfunded.to_sat()
+        );
+        Ok(())
     }
 
-    /// Fails if the stranded coins and those of the moves that `stays` picks are worth over `most`.
-    pub fn check_left(&self, most: Amount, stays: impl Fn(&Move) -> bool) -> anyhow::Result<()> {
+    /// The value of the stranded coins, and of the moves that `stays` picks.
+    pub fn left(&self, stays: impl Fn(&Move) -> bool) -> Amount {
         let unmoved = self.moves.iter().filter(|it| stays(it)).map(|it| it.coin);
-        let left: Amount =
-            unmoved.chain(self.stranded.iter().map(|it| it.0)).map(|it| it.value).sum();
+        unmoved.chain(self.stranded.iter().map(|it| it.0)).map(|it| it.value).sum()
+    }
+
+    /// Fails if closing the books now could leave over `most` in the old vault.
+    pub fn check_left(&self, most: Amount) -> anyhow::Result<()> {
+        let left = self.left(|_| true) + self.deposits_at_risk;
         ensure!(
             left <= most,
-            "{} units would stay in the old vault, which is more than --abandon allows",
+            "{} units could stay in the old vault, which is more than --abandon allows",
             left.to_sat()
         );
         Ok(())
@@ -142,11 +176,16 @@ impl Settlement {
     }
 }
 
+fn fees_of(moves: &[Move]) -> Amount {
+    moves.iter().filter_map(|it| it.drafts.last()).map(|it| it.fee()).sum()
+}
+
+/// A deposit of each Sweep that could still be mined, and the value of all their deposits.
 async fn unrefunded(
     old: &OldBridge,
     undone: &[&Transaction],
     chain: &impl Chain,
-) -> anyhow::Result<BTreeSet<OutPoint>> {
+) -> anyhow::Result<(BTreeSet<OutPoint>, Amount)> {
     let planned = old.sides.iter().flat_map(|state| {
         let signable = state.plans.iter().filter(|(_, it)| state.is_stored(it));
         signable.map(|(_, it)| {
@@ -162,14 +201,20 @@ async fn unrefunded(
         matches!(guard, Guard::Lot(_))
             .then(|| it.input.iter().map(|it| it.previous_output).collect())
     });
-    let mut deposits = BTreeSet::new();
+    let (mut firsts, mut deposits) = (BTreeSet::new(), BTreeMap::new());
     'sweeps: for inputs in planned.chain(overdue).chain(lost) {
+        let mut own = Vec::new();
         for &input in &inputs {
-            if chain.output(input).await?.is_none() || chain.spender(input).await?.is_some() {
+            let Some(output) = chain.output(input).await? else { continue 'sweeps };
+            if chain.spender(input).await?.is_some() {
                 continue 'sweeps;
             }
+            if !old.vault_scripts.contains_key(&output.script_pubkey) {
+                own.push((input, output.value));
+            }
         }
-        deposits.extend(inputs.first());
+        firsts.extend(inputs.first());
+        deposits.extend(own);
     }
-    Ok(deposits)
+    Ok((firsts, deposits.into_values().sum()))
 }

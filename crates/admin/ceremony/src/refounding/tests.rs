@@ -8,7 +8,7 @@ use testkit::world::{BOND, By, OPENING_BALANCE, RATE, World, coins};
 use tx_graph::{OperatorId, Redeem};
 
 use super::chain::Chain;
-use super::moves::{Signatures, complete};
+use super::moves::{Move, Signatures, complete};
 use super::old_bridge::OldBridge;
 use super::predecessor::Predecessor;
 use super::settlement::Settlement;
@@ -53,6 +53,8 @@ fn deed(lost: &[Transaction], has_seal: bool) -> Predecessor {
         network: NetworkId([0; 32]),
         blocks: Vec::new(),
         lost: lost.to_vec(),
+        stray_lots: Vec::new(),
+        top_ups: Vec::new(),
         rescuers: Vec::from_iter(has_seal.then_some(OperatorId(0))),
         fee_rate: RATE,
         gift: Amount::ZERO,
@@ -219,7 +221,6 @@ async fn an_operator_that_fronts_its_own_double_spend_takes_nothing_from_the_oth
 }
 
 #[tokio::test]
-#[should_panic(expected = "160 BTC, and not 163 BTC")] // Known issue N750.
 async fn a_deposit_that_another_side_minted_long_before_its_halt_is_kept() {
     let mut world = World::with(|settings| settings.finished_blocks = 12);
     world.open().unwrap();
@@ -229,6 +230,20 @@ async fn a_deposit_that_another_side_minted_long_before_its_halt_is_kept() {
         world.mine(20);
     });
     assert_has(&refound(&mut world, &[other], Vec::new()).await, By::User, coins(163));
+}
+
+#[tokio::test]
+#[should_panic(expected = "160 BTC, and not 130 BTC")] // Known issue N750.
+async fn a_withdrawal_that_another_side_paid_long_before_its_halt_is_charged_for() {
+    let mut world = World::with(|settings| settings.finished_blocks = 12);
+    let other = on_another_side(&mut world, |world| {
+        world.earn(1, coins(30));
+        world.mine(20);
+    });
+    let settled = refound(&mut world, &[other], Vec::new()).await;
+    let [(_, unbacked)] = settled.unattributed[..] else { panic!("the Payout is not named") };
+    assert_eq!(unbacked, settled.shares.owed.unbacked_credit);
+    assert_has(&settled, By::User, coins(130));
 }
 
 #[tokio::test]
@@ -524,23 +539,111 @@ async fn a_false_claim_costs_its_bond_though_another_side_had_halted_before_it()
     assert_has(&settle(&world, &[other], &[], true).await, By::Operator(2), Amount::ZERO);
 }
 
+/// Where things stand by `deed`, with no other side.
+async fn settle_by(world: &World, deed: &Predecessor) -> Settlement {
+    let old = OldBridge::new(vec![world.state.clone()]).unwrap();
+    Settlement::of(&old, deed, (&new_script(), None), world).await.unwrap()
+}
+
+fn new_script() -> bitcoin::ScriptBuf {
+    testkit::Cast::new(2, 1, 0).unwrap().context.escape_output().script_pubkey().into()
+}
+
+fn maker_of(world: &World, coin: tx_graph::Coin) -> Transaction {
+    world.keelchain.chain().transaction(&coin.outpoint.txid).unwrap().transaction.body.clone()
+}
+
 #[tokio::test]
-#[should_panic(expected = "bonds are short at 10 times the rate")] // Known issue TI6.
 async fn a_fee_rate_that_is_raised_after_the_funding_costs_no_bond() {
-    let (world, new) = (world(), testkit::Cast::new(2, 1, 0).unwrap());
-    let (old, to) =
-        (OldBridge::new(vec![world.state.clone()]).unwrap(), new.context.escape_output());
-    let funding = Transaction {
-        version: bitcoin::transaction::Version::TWO,
-        lock_time: bitcoin::absolute::LockTime::ZERO,
-        input: Vec::new(),
-        output: vec![to.holding(settle(&world, &[], &[], true).await.fees())],
-    };
+    let (mut world, mut deed) = (world(), deed(&[], true));
     for times in [1, 10] {
-        let deed = Predecessor { fee_rate: RATE.checked_mul(times).unwrap(), ..deed(&[], true) };
-        let settled =
-            Settlement::of(&old, &deed, (to.script_pubkey(), Some(&funding)), &world).await;
-        let short = settled.unwrap().shares.shortfall.bonds;
-        assert_eq!(short, Amount::ZERO, "bonds are short at {times} times the rate");
+        deed.fee_rate = RATE.checked_mul(times).unwrap();
+        let unpaid = settle_by(&world, &deed).await;
+        assert!(unpaid.check_funded().is_err(), "bonds would pay at {times} times the rate");
+        let gift = world.fund(new_script(), unpaid.unfunded);
+        deed.top_ups.push(maker_of(&world, gift));
+        let paid = settle_by(&world, &deed).await;
+        paid.check_funded().unwrap();
+        assert_eq!([paid.shares.shortfall.bonds, paid.unfunded], [Amount::ZERO; 2]);
+        // One lot moves at each rate.
+        let keys = world.cast.operators.iter().chain(&world.cast.sequencers);
+        let signed = Vec::from_iter(keys.map(|it| Signatures::make(it, paid.pending()).unwrap()));
+        world.send(&complete(&paid.moves[0], &paid.moves[0].drafts[0], &signed).unwrap());
+        world.keelchain.mine(world.time_ms);
     }
+}
+
+#[tokio::test]
+async fn a_lender_gets_none_of_the_fee_that_a_cheaper_sweep_saved_its_depositor() {
+    let mut world = world();
+    world.open_fast(coins(20));
+    let [deposit] = world.deposit([coins(3)]);
+    let cheap = world.sign_plan(world.plan_of(deposit));
+    for seat in Vec::from_iter(world.state.sequencers()) {
+        let report = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(100));
+        world.ask(world.holder(seat), report).unwrap();
+    }
+    world.time_ms += 60_000;
+    world.mine(1);
+    world.sign_plan(world.plan_of(deposit));
+    world.advance(&[deposit]).unwrap();
+    world.send(&cheap);
+    world.keelchain.mine(world.time_ms);
+    let opening = settle(&world, &[], &[], true).await.shares.opening_balances;
+    let advanced = world.balance(By::User);
+    world.mine(6);
+    assert!(world.balance(By::User) > advanced, "the two Sweeps cost the same");
+    for who in [By::User, By::Stranger] {
+        assert_eq!(opening[&who.key().id()], world.balance(who));
+    }
+}
+
+#[tokio::test]
+async fn the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_have() {
+    let mut world = world();
+    let image = world.state.clone();
+    let [deposit, _] = world.deposit([coins(3), coins(4)]);
+    world.sweep(deposit);
+    world.mine(30);
+    let lot = world.state.lots.iter().next_back().unwrap().1.output.outpoint;
+    let (due, deed) =
+        (world.balance(By::User), Predecessor { stray_lots: vec![lot], ..deed(&[], true) });
+    let user = By::User.key().id();
+    assert_eq!(settle_by(&world, &deed).await.shares.opening_balances[&user], due, "minted twice");
+    world.state = image;
+    let settled = settle_by(&world, &deed).await;
+    assert_eq!(settled.shares.opening_balances[&user], due);
+    assert!(settled.moves.iter().any(|it| it.coin.outpoint == lot));
+}
+
+#[tokio::test]
+async fn abandoning_nothing_leaves_no_deposit_to_an_old_sweep() {
+    let mut world = world();
+    let [first, _] = world.deposit([coins(3), coins(4)]);
+    world.sign_plan(world.plan_of(first));
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert!(settled.check_left(coins(7) - Amount::ONE_SAT).is_err());
+    settled.check_left(coins(7)).unwrap();
+}
+
+#[tokio::test]
+async fn an_unswept_fee_for_a_migration_goes_back_to_its_operator() {
+    let mut world = world();
+    let (fee, [users]) = (world.migration_fee(1), world.deposit([coins(3)]));
+    let old = OldBridge::new(vec![world.state.clone()]).unwrap();
+    let scan = async |scripts: &[bitcoin::ScriptBuf]| {
+        let script = |it: tx_graph::Coin| {
+            maker_of(&world, it).output[it.outpoint.vout as usize].script_pubkey.clone()
+        };
+        let coins = [fee, users].map(|it| (script(it), it));
+        Ok(coins.into_iter().filter(|it| scripts.contains(&it.0)).collect())
+    };
+    let refunds = Move::refunding_fees(&old, &deed(&[], true), scan).await.unwrap();
+    let [refund] = &refunds[..] else { panic!("{} Refunds", refunds.len()) };
+    let signed = [Signatures::make(&world.cast.operators[1], refunds.iter()).unwrap()];
+    (0..world.state.params().refund_blocks).for_each(|_| _ = world.keelchain.mine(world.time_ms));
+    let back = complete(refund, &refund.drafts[0], &signed).unwrap();
+    world.send(&back);
+    let wallet = world.cast.context.wallet(OperatorId(1)).unwrap();
+    assert_eq!((refund.coin, &*back.output[0].script_pubkey), (fee, wallet.script_pubkey()));
 }

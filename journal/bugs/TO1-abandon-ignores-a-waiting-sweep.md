@@ -1,0 +1,12 @@
+# TO1: `--abandon 0` left a whole deposit in the old vault
+
+Status: fixed
+Tests: `abandoning_nothing_leaves_no_deposit_to_an_old_sweep`
+
+An independent test halted Quay with a signed Sweep in the mempool, and tripled fees. `move` and `accept` passed with `--abandon 0`. The Sweep was mined after the cut-off, and its 7 coins were lost.
+
+**Cause.** Any `--abandon` ended the wait for old Sweeps, and the limit counted only lots.
+
+**Fix.** It also counts every deposit of a Sweep that could still be mined, and of an Unsweep that has yet to be. `move` waits while those would pass the limit, `accept` refuses, and `show` prints them. The test came with the fix.
+
+**Cost.** A depositor who never takes its Refund keeps the books open until members name its amount.
