@@ -95,3 +95,4 @@ If no operator was following at the end, one absent member is enough for that: s
 The first version asked the replica at once whether an operator had run. But a sequencer flushes its replica lazily, and executes its last blocks again after a start. On images of a young bridge some sequencers so took it for new.
 It also let the answers of all operators suffice, however little they held: see [TD3](bugs/TD3-empty-operators-pass-for-witnesses.md).
 An independent test found the argument above sound, but refuted our claim that the first trust row always has an operator that was following.
+The wider comparison with Keelchain made the same mistake: it let a state that lacked its last blocks agree. Its test then failed once under load, and it now waits for those blocks too.

@@ -175,12 +175,15 @@ impl Members {
     async fn compare_with_keelchain(&self, proven: (u64, u64)) -> Option<Lack> {
         let (keelchain, mut begun) = (self.keelchain.as_ref()?, self.comparison.lock().await);
         let own = Some(self.replica.head()).filter(|it| it.state().has_bridge())?;
+        // Its last blocks may approve what Keelchain shows, or open the address that was swept.
+        if round(&own.certified()) < proven {
+            return Some(Lack::Comparison);
+        }
         begun.take_if(|it| it.of != own.header().digest());
         match begun.get_or_insert_with(|| Comparison::new(&own)).run(keelchain).await {
             Ok(Verdict::Agrees) => None,
-            Ok(Verdict::ShowsMore) if round(&own.certified()) >= proven => Some(Lack::Approval),
-            // The approval may be in a block that it has yet to execute.
-            Ok(Verdict::ShowsMore | Verdict::Unfinished) | Err(_) => Some(Lack::Comparison),
+            Ok(Verdict::ShowsMore) => Some(Lack::Approval),
+            Ok(Verdict::Unfinished) | Err(_) => Some(Lack::Comparison),
         }
     }
 
