@@ -812,7 +812,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | `anyone_can_give_quay_seeds_and_a_lot_escapes_by_one` | The payment that must not count is a unit under the least price, since one over it now counts (U28). | As strict |
 | The tests of junk Unsweeps | Their junk must be admitted to a block, and no longer to a pool, which now refuses it (U15). It is still put in the pool, so the load is the same. | As strict. The padded copies now come in four shapes |
 | `trust::attestations`, and the test of inherited landmarks | Their stand-ins answer on the members' channel, with the operator's key (U34). The answer that never ends is an HTTP/2 body. | `trust::attestations` is as strict. The other was not read |
-| R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | As strict for an absent signer. Nothing now tests that older deposits go first when coordinators accuse different signers |
+| R13's expected failure | It asked that a newer plan end with an older one, which would help nobody. Two tests count the plans that one absent signer costs instead. | **Looser**, with no test of two deposits' order. One was then added, which allows the older to be one plan behind |
 
 ## Payouts
 

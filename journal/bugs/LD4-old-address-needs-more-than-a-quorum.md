@@ -1,6 +1,6 @@
 # LD4: After a sequencer is replaced, older deposit addresses need more than a quorum
 
-Status: open
+Status: no fix possible
 Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`, `a_repair_that_a_helper_spoils_begins_again_with_others`
 
 The case that showed it is fixed.
@@ -34,3 +34,8 @@ An address fixes its seal for good. With an operator away its Sweep needs a quor
 - Five other seats have been repaired already. A sixth could give a quorum to three cheating makers and six cheating heirs, and coins come before availability.
 
 Nor can a newcomer among the operators rescue an address from before it joined. In each case the deposit is swept once all of its operators or enough sequencers are back, or else refunded.
+
+## Review
+
+An independent reader tried three cures. A key that outlives seats is the same shares. A leaf for the sitting committee would have to name future keys. And operators can't sweep alone, since an absent one is the case.
+None refutes the first two cases. The third is a choice: repairing a sixth seat is possible, and would trade coins for availability.

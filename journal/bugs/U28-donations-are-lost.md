@@ -14,7 +14,7 @@ In an independent test, 100 stake donations came in one block, and Quay got 64. 
 Facts held 64 donations, and their blocks were never searched again. Full facts now leave those blocks for the next. The test was seen to fail with 768 stake outputs of 1,800, and the first case passes on real processes.
 
 A payment of any value now buys the largest tree that it covers, from 12 stake outputs. What is over, which is about one stake output's price at most, adds to the first Branch's fee.
-We had thought that every derivation would need the root's value. But a txid doesn't commit to its inputs' values, so only those who seal that Branch need it, and watchers' rows are unchanged. The tests were seen to fail.
+We had thought that every derivation would need the root's value. But a txid doesn't commit to its inputs' values, so only those who seal that Branch need it, and watchers' rows are unchanged. The tests were seen to fail, and that first case passes on real processes too.
 
 Branches pay the same script, and were told from donations by their values alone. They always take a script path, so a transaction that takes one still counts only at a listed price.
 

@@ -29,7 +29,7 @@ It left none of 301 deposits to its Refund. Its checker can't read keyed payment
 ## The symptom, traced
 
 `bad-week` on 4 cores of a crowded machine left 761 deposits to their Refunds, before R13's second fix. We replayed its record, plan by plan. Deposits did not wait for a plan: they had one after another, and 112 of 131 were dropped.
-Nearly all of those lost a signer to one of the scenario's faults, which come about every 2.4 s, while a plan took 3 to 6 s to sign. A few held a deposit that was refunded meanwhile. Once the faults ended, no plan was dropped.
+Accusations ended 104. The scenario has a fault about every 2.4 s, and a plan took 3 to 6 s to sign. The other 8 lapsed or lost a deposit. Once the faults ended, no plan was dropped.
 With that fix, on a machine that was busier still, it left 1,741.
 
 So a deposit is refunded if, for its whole timeout, signers fail more often than a plan can be signed. There the timeout is 96 s. In production it is two days, and a plan takes seconds.
@@ -37,4 +37,4 @@ So a deposit is refunded if, for its whole timeout, signers fail more often than
 Two things would help, and neither is built:
 
 - A plan whose graphs are stored could outlive an operator that its rescue doesn't need, as the test asks. The coordinator's last round would have to stop waiting for such operators. By an earlier trace, that saves about a tenth of the dropped plans.
-- Many plans were lost to one of their nine substitutes. Only a covenant that any 9 of the 12 can sign would cure that, which changes every lot's keys.
+- Half of the dropped plans lost a sequencer, as a rule one of their nine substitutes. Only a covenant that any 9 of the 12 can sign would cure that, which changes every lot's keys.

@@ -128,10 +128,9 @@ fn while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits() {
     assert_eq!(deposits.map(|it| world.row(it).plans.len()), [1, 1, 1, 0, 0, 0, 0, 0]);
 }
 
-/// Twelve sequencers, so that it takes four to suspend a member. Each coordinator accuses `absent`
-/// if its plan needs that, and then the next sequencer leads. Returns how many plans a deposit that
-/// has missed a block loses, and whether a new deposit's plan still asks `absent`.
-fn plans_lost_to(absent: Member) -> (u8, bool) {
+/// Twelve sequencers, so that it takes four to suspend a member. Operator 0 is suspended, so plans have
+/// substitutes, and the last three sequencers have failed before.
+fn with_twelve() -> World {
     let mut world = World::of(Cast::new(4, 12, 0).unwrap().with_frost().unwrap(), |_| {});
     let twelve = (0..12).map(|seat| By::Sequencer(seat).key().id()).collect();
     world.state.rules.update(&(), |rules| rules.sequencers = twelve);
@@ -141,6 +140,51 @@ fn plans_lost_to(absent: Member) -> (u8, bool) {
     }
     world.open().unwrap();
     (0..4).for_each(|seat| accuse(&mut world, SequencerIndex(seat), 0));
+    world
+}
+
+/// Three signers are absent. In each round, a plan that needs none of them is signed, and the
+/// coordinator of any other accuses one. The lead moves on with each accusation. Some sequencers
+/// have accused one already, so a newer deposit may begin with a better coordinator.
+#[test]
+fn an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_different_signers() {
+    let operator = |id| Member::Operator(OperatorId(id));
+    let absent = [operator(2), operator(3), Member::Sequencer(SequencerIndex(8))];
+    for (first_leader, stride) in (1..8).flat_map(|first| [(first, 1), (first, 3)]) {
+        let mut world = with_twelve();
+        let [older] = world.deposit([coins(2)]);
+        for (member, accusers) in absent.into_iter().zip([[1, 2], [1, 3], [2, 3]]) {
+            for seat in accusers {
+                let members = vec![member];
+                world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+            }
+        }
+        world.proposer = SequencerIndex(first_leader);
+        let [newer] = world.deposit([coins(2)]);
+        let mut signed_in = [None; 2];
+        for round in 0..12 {
+            let plans = [older, newer].map(|it| world.state.plans.get(&world.plan_of(it)).cloned());
+            for (plan, signed_in) in plans.into_iter().flatten().zip(&mut signed_in) {
+                match plan.awaits().find(|it| absent.contains(it)) {
+                    Some(member) if signed_in.is_none() => {
+                        world.proposer = SequencerIndex((world.proposer.0 + stride) % 8);
+                        let accusation = BridgeAction::Accuse { members: vec![member] };
+                        world.ask(By::Sequencer(plan.coordinator.0), accusation).unwrap();
+                    }
+                    _ => _ = signed_in.get_or_insert(round),
+                }
+            }
+        }
+        let [older, newer] = signed_in.map(Option::unwrap);
+        assert!(older <= newer + 1, "the older is signed in round {older}, the newer in {newer}");
+    }
+}
+
+/// Each coordinator accuses `absent` if its plan needs that, and then the next sequencer leads. Returns
+/// how many plans a deposit that has missed a block loses, and whether a new deposit's plan still asks
+/// `absent`.
+fn plans_lost_to(absent: Member) -> (u8, bool) {
+    let mut world = with_twelve();
     let [older] = world.deposit([coins(2)]);
     world.mine(1);
     let needs_it = |world: &World, deposit| {
