@@ -1,7 +1,7 @@
 # U34: Operators' calls to each other can be read on the way
 
 Status: fixed
-Tests: `a_link_cant_read_what_one_operator_asks_another`, `nobody_on_a_link_can_stand_in_for_an_attester`
+Tests: `a_link_cant_read_what_one_operator_asks_another`, `nobody_on_a_link_can_stand_in_for_an_attester`, `shares_are_read_from_the_holder_of_the_peers_key_and_from_no_other`
 
 ## How it showed
 
@@ -11,7 +11,7 @@ At an `http://` address, the calls for shares of Vetoes, attestations, vouches a
 ## Fix
 
 They use the members' channel, with a client for each operator that takes only that operator's key. Taking any key would have been shorter, but then whoever is on the link could end the TLS there, and still choose what to pass.
-The routes still answer plain calls. The first test was seen to fail; the second was written with the fix.
+The routes still answer plain calls. The first test was seen to fail; the others were written with the fix.
 
 ## Cost
 

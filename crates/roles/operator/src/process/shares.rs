@@ -106,6 +106,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn shares_are_read_from_the_holder_of_the_peers_key_and_from_no_other() {
+        let signature = signing::Signature::from_slice(&[1; 64]).unwrap();
+        let share = VetoShare { claim: bitcoin::hashes::Hash::all_zeros(), signature };
+        let (theirs, own) = (Exchange::default(), Exchange::default());
+        theirs.publish(&[share], false);
+        let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let holder = node_runtime::Credentials::of_member(None, keypair(2), |_| None);
+        let shutdown = node_runtime::Shutdown::new();
+        node_runtime::spawn(node_runtime::serve_with(listener, holder, theirs.routes(), shutdown));
+
+        let key = |byte| Expected::Holder(Some(keypair(byte).x_only_public_key().0));
+        let peers = [2, 3].map(|byte| (OperatorId(byte.into()), (url.clone(), key(byte))));
+        let _readers = own.read(keypair(1), &peers.into()).unwrap();
+        own.publish(&[], true);
+        let mut reads = 0;
+        while reads < 3 {
+            tokio::time::sleep(PAUSE).await;
+            for heard in own.take_heard() {
+                assert_eq!(heard, (OperatorId(2), vec![share]));
+                reads += 1;
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn a_link_cant_read_what_one_operator_asks_another() {
         let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, exchange) =
