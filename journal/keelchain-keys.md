@@ -44,3 +44,5 @@ A keyed payment burns 330 units, has 43 more vbytes, and leaves an output in eve
 A wallet makes one in each block, and a new wallet waits an hour for its first. One with over 1,700 coins must gather them first. A relay now passes on `getdescriptoractivity` for up to 16 blocks and one script, which is how a wallet finds a recent payment that left no change.
 
 The ledgers' keys are separate, and a Keelchain key belongs to one wallet's coins, so a rotated hot key has its own.
+
+**A wrong guess.** The first reading of the coins started again whenever a block came during it, so fast blocks on a slow link could have starved it. Only a reorg matters: the blocks that it reads now end at the scan's own tip.

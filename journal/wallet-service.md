@@ -83,3 +83,8 @@ With commits shared, a whole run of 10,000 addresses, 10,000 deposits and 5,000 
 - `pay-batch` read which ids were known, and then the earlier payouts. Four runs at once showed that a row recorded in between was taken for a repeat of itself, and refused.
 - "Carried out however long it takes" needed a way out: the new key would have paid whatever a thief had left pending. Hence `cancel`.
 - The database's name first had the network in it. A refounded bridge would then have started an empty one without a word.
+
+## The guide, through a restore
+
+The guide to running an exchange now also restores a backup that knows of no payout, between the crash and the change of key. It passed three times of three.
+Its back end had matched debits to orders by each entry's `payout`. A restored service can list a debit before it is sent that order again, and an entry never changes, so the back end now goes by each payout's `request`.

@@ -29,4 +29,4 @@ The first test replaces one that was expected to fail, and asked only that a cur
 
 A reader's first call after a refounding fails, and it must start again with no cursor. The network file of a refounded bridge has one more field.
 
-The first case was run again on real processes, with a reader that starts anew when its cursor is refused, and got every payment both ways.
+The first case was run again on real processes, with a reader that starts anew when its cursor is refused, and got every payment both ways. So did a new feed and TypeScript's `history.payments` on that bridge.

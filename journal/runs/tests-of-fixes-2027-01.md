@@ -20,8 +20,8 @@ Those without a link have no test or file of their own yet.
 - By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint: [N2200](../bugs/N2200-a-lost-checkpoint-deletes-old-blocks.md).
 - Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay: [N2201](../bugs/N2201-a-checkpoint-alone-resumes-nothing.md).
 - By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration: [N2202](../bugs/N2202-a-refounding-gives-a-lender-the-saved-fee.md), [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
-- OT14's fix misses a Take that paid an address outside its operator's wallet, but [no release makes one](../resuming-after-a-reorg.md#what-is-left). A Refund that was given up is still shown as its deposit's end.
+- OT14's fix misses a Take that paid an address outside its operator's wallet, but [no release makes one](../resuming-after-a-reorg.md#what-is-left). A Refund that was given up is still shown as its deposit's end. By reading that is so, and stays: it takes a reorg of 6, and the archive is certified and only grows. `refund` goes by Keelchain, so it finds the deposit again.
 - A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence: [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
-- With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted.
-- U17's reserve may not pay for a rotation to a larger policy.
+- With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted: [N2101](../bugs/N2101-a-deleted-account-in-a-gap.md).
+- U17's reserve may not pay for a rotation to a larger policy. That is so, and harmless: [U17](../bugs/U17-a-replaced-key-takes-refunds.md) says why.
 - The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).

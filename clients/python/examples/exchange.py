@@ -46,14 +46,18 @@ def credit(count: str) -> None:
     print(f"{count} customers are credited with {coins(owed)} coins")
 
 
+def saved_orders() -> dict[str, Order]:
+    saved = books.execute("SELECT * FROM orders")
+    return {key: Order(payee, amount, reference=customer) for key, customer, payee, amount in saved}
+
+
 def pay(file: str) -> None:
     """Each order is saved before it is sent, and its id is its idempotency key."""
     with books, open(file, newline="", encoding="utf-8-sig") as rows:
         for row in csv.DictReader(rows):
             order = (row["id"], row["reference"], row["address"], units(row["coins"]))
             books.execute("INSERT OR IGNORE INTO orders VALUES (?, ?, ?, ?)", order)
-    saved = books.execute("SELECT * FROM orders")
-    orders = {key: Order(payee, amount, reference=customer) for key, customer, payee, amount in saved}
+    orders = saved_orders()
     while orders:
         orders = {it.key: it.order for it in wallet.pay_all(orders) if it.state == "pending"}
 
@@ -63,8 +67,10 @@ def close(file: str) -> None:
     post_entries()
     Path(file).write_text(json.dumps(statement.document))
     ordered = sorted(books.execute("SELECT id, amount FROM orders"))
-    debits = [it for it in statement.entries if it.payout and it.change < 0]
-    if sorted((it.payout, -it.change - it.fee) for it in debits) != ordered:
+    # A restored service may list a debit before it has the order again, so debits go by their requests.
+    keys = {it.request: it.key for it in wallet.pay_all(saved_orders())}
+    debits = [it for it in statement.entries if it.cause in ("transfer", "withdrawal") and it.change < 0]
+    if sorted((keys.get(it.request, ""), -it.change - it.fee) for it in debits) != ordered:
         sys.exit("the debits are not the orders")
     booked = number(f"SELECT SUM(change) FROM postings WHERE entry <= {statement.entries[-1].number}")
     if booked != statement.closing_balance:

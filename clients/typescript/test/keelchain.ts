@@ -109,7 +109,8 @@ export class Chain {
           const height = this.#heightOf(tx);
           return { txid, vout, amount: units / 1e8, scriptPubKey: script, height };
         });
-      return { success: true, height: this.blocks.length, unspents };
+      const height = this.blocks.length;
+      return { success: true, height, bestblock: this.methods.getblockhash!(height), unspents };
     },
     getdescriptoractivity: (hashes: string[], descriptors, withMempool) => {
       const mined = hashes.flatMap((it) => this.blocks[parseInt(it, 16) - 1] ?? []);

@@ -97,6 +97,20 @@ async fn a_hot_key_pays_within_its_limit_and_two_owners_sign_the_rest_in_files()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hot_key_sends_all_but_what_its_replacement_costs() {
+    let town = Town::start().await;
+    let (firm, bob) = (town.funded_user("firm").await, town.user("bob").await);
+    firm.run("deposit 1").await;
+    let (hot, next) = (town.key_for("hot", &firm).await, town.key_for("next", &firm).await);
+    let (owner, old, new) = (key_of(&firm).await, key_of(&hot).await, key_of(&next).await);
+    firm.run(&format!("policy set --threshold 1 --owner {owner} --hot-key {old} --daily-limit 5"))
+        .await;
+    hot.run(&format!("send all {}", bob.account())).await;
+    firm.run(&format!("rotate {new} --old {old}")).await;
+    assert_eq!(on_quay(&firm).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_that_was_written_earlier_cannot_bring_a_replaced_key_back() {
     let town = Town::start().await;
     let firm = town.funded_user("firm").await;

@@ -15,15 +15,15 @@ export async function anchorsOf(
   script: Uint8Array,
   burialBlocks: number,
 ): Promise<Unspent[] | null> {
-  const tip = await keelchain.height();
+  const { height, tip, unspents } = await keelchain.scan([script], ANCHOR_UNITS_MIN);
   const blocks: Hex[] = [];
-  for (let height = Math.max(0, tip - burialBlocks + 2); height <= tip; height++)
-    blocks.push(await keelchain.blockHash(height));
-  const { height, unspents } = await keelchain.scan([script], ANCHOR_UNITS_MIN);
+  for (let at = Math.max(0, height - burialBlocks + 2); at <= height; at++)
+    blocks.push(await keelchain.blockHash(at));
   const recent = (await keelchain.activity(blocks, script)).filter(
     (it) => it.value >= ANCHOR_UNITS_MIN,
   );
-  if (height !== tip || unspents.some((it) => it.spender)) return null;
+  // A reorg may have come since the scan.
+  if ((await keelchain.blockHash(height)) !== tip || unspents.some((it) => it.spender)) return null;
   const unburied = new Set(recent.filter((it) => !it.spender).map((it) => it.maker));
   const spent = recent.filter((it) => it.spender);
   if (unspents.length === 0)

@@ -163,7 +163,7 @@ export class Keelchain {
   async scan(
     scripts: Uint8Array[],
     valueMin = 0,
-  ): Promise<{ height: number; unspents: Unspent[] }> {
+  ): Promise<{ height: number; tip?: Hex; unspents: Unspent[] }> {
     const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part));
     const found = scans.flatMap((scan) => scan.unspents).filter((it) => it.amount >= valueMin);
     const spenders = await this.spenders(found.map(outpointOf));
@@ -171,7 +171,7 @@ export class Keelchain {
       const spender = spenders[position]?.txid ?? null;
       return { txid, vout, value: amount, script: scriptPubKey, height, spender };
     });
-    return { height: scans[0]?.height ?? (await this.height()), unspents };
+    return { height: scans[0]?.height ?? (await this.height()), tip: scans[0]?.tip, unspents };
   }
 
   /** What spends each outpoint, in a block or in the mempool. */
@@ -197,7 +197,7 @@ export class Keelchain {
   /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */
   async #scanPages(part: string[]) {
     let page = await this.#scanPage(["start", part]);
-    const { height, unspents } = page;
+    const { height, bestblock, unspents } = page;
     for (let pages = 1; page.next_after; pages++) {
       if (pages === SCAN_PAGES_MAX) throw new KeelchainError("A scan has too many pages");
       page = await this.#scanPage(["start", part, page.next_after]);
@@ -208,7 +208,7 @@ export class Keelchain {
       outpoints.size === unspents.length &&
       unspents.every((it) => asked.has(`raw(${it.scriptPubKey})`))
     )
-      return { height, unspents };
+      return { height, tip: bestblock, unspents };
     throw new KeelchainError("Keelchain's scan repeats an output, or has one of another script");
   }
 

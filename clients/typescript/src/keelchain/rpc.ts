@@ -27,6 +27,7 @@ export const ANSWERS = {
     /** False if the scan was aborted, and so has only some of the outputs. */
     success: v.boolean(),
     height: whole,
+    bestblock: v.optional(hash),
     unspents: v.array(v.object({ ...outpoint, amount: units, height: whole, scriptPubKey: bytes })),
     /** What to ask a relay for next. A node never gives it. */
     next_after: v.optional(v.object(outpoint)),

@@ -21,7 +21,7 @@ function waiting(chain: Chain): Promise<void> {
   let looks = 0;
   return new Promise((resolve) => {
     chain.meddle = (method) => {
-      if (method === "getblockcount" && ++looks === 2) resolve();
+      if (method === "getblockhash" && ++looks > params.burial_blocks) resolve();
       return undefined;
     };
   });

@@ -39,6 +39,13 @@ impl HotKey {
     }
 }
 
+impl Policy {
+    /// What its owners pay to replace a key, where the least fee is `fee`. A hot key must leave that.
+    pub fn rotation_fee(&self, fee: Amount) -> Amount {
+        policy_fee(fee, self) + signatures_fee(fee, self.threshold.into())
+    }
+}
+
 impl State {
     /// The right that the request's keys have, if any. Their signatures are checked apart.
     pub(crate) fn authority(&self, request: &Request) -> Option<Authority> {
@@ -54,8 +61,7 @@ impl State {
         });
         let limit = hot?.daily_limit;
         let spending = self.hot_spending.get(&request.account);
-        let fee = self.rules().fee;
-        let kept = policy_fee(fee, policy) + signatures_fee(fee, policy.threshold.into());
+        let kept = policy.rotation_fee(self.rules().fee);
         Some(Authority::HotKey {
             spare: self.balance(&request.account).checked_sub(kept).unwrap_or_default(),
             left: spending.map_or(limit, |it| it.left_of(limit, self.time_ms)),

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Amount, ScriptBuf};
-use keel_client::{Activity, Client};
+use keel_client::{Activity, Client, Scan};
 use tx_graph::Coin;
 
 use crate::{Error, paying};
@@ -33,17 +33,18 @@ pub(crate) async fn of(
     own: ScriptBuf,
     burial_blocks: u32,
 ) -> Result<Result<Vec<Coin>, Wait>, Error> {
-    let (tip, own, mut blocks) = (keelchain.tip().await?, [own], Vec::new());
+    let (own, mut blocks) = ([own], Vec::new());
+    let Scan { tip, unspents } = keelchain.scan(&own).await?;
     for height in (tip.height + 2).saturating_sub(burial_blocks)..=tip.height {
         blocks.push(keelchain.block_at(height).await?.ok_or(Error::KeyChanging)?.hash);
     }
-    let found = keelchain.scan(&own).await?.unspents.into_iter();
+    let found = unspents.into_iter();
     let coins = found.map(|it| Coin { outpoint: it.outpoint, value: it.output.value });
     let coins = Vec::from_iter(coins.filter(|it| it.value >= VALUE_MIN));
     let outpoints = Vec::from_iter(coins.iter().map(|it| it.outpoint));
     let is_being_spent = paying::spenders(keelchain, &outpoints).await?.iter().any(Option::is_some);
     let recent = keelchain.activity(&blocks, &own, false).await;
-    if keelchain.tip().await? != tip {
+    if keelchain.block_at(tip.height).await? != Some(tip) {
         return Err(Error::KeyChanging);
     }
     match coins.len() {

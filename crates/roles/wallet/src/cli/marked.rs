@@ -21,8 +21,8 @@ use crate::{
     versions::Versions,
 };
 
-/// How often a look at the wallet's coins starts again, because a block came meanwhile.
-const READINGS_MAX: usize = 20;
+/// How often a look at the wallet's coins starts again, because a reorg came meanwhile.
+const READINGS_MAX: usize = 5;
 
 impl Session {
     pub(super) fn marker(&self) -> Option<TxOut> {

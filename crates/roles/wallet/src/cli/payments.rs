@@ -91,10 +91,17 @@ impl Session {
         })
     }
 
-    /// The account's balance, less a request's `fee`.
+    /// The account's balance, less a request's `fee` and what a hot key must leave.
     pub(super) async fn spendable_on_quay(&self, fee: Amount) -> anyhow::Result<Amount> {
         let balance = self.bridge.quay.account(&self.signer.id()).await?.value.balance;
-        let left = balance.checked_sub(fee).filter(|it| *it > Amount::ZERO);
+        let policy = self.bridge.policy(self.signer.id()).await?;
+        let kept = match policy.hot_key.as_ref().map(|it| it.key)
+            == Some(self.keys.account.public_key())
+        {
+            true => policy.rotation_fee(self.bridge.quay.network().fee),
+            false => Amount::ZERO,
+        };
+        let left = balance.checked_sub(fee + kept).filter(|it| *it > Amount::ZERO);
         left.with_context(|| {
             format!("the wallet has {} on Quay, too little for the fee", coins(balance))
         })
