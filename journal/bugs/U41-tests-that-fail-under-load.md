@@ -10,5 +10,5 @@ A review of the project's own documents and journal found it admitted there. It 
 Under rules 4, beside other builds and scenarios, `bad_week` failed its one run with a p99 of 13, `bad_week_on_slow_disks` failed all three, and `with_the_setting_off_every_take_waits` paid late. Both weeks then passed with only the test suite running.
 `a_long_list_says_…` raced the archive, and now keeps its rows.
 
-In a later whole run `bad_week` had a p99 of 21. Its record shows plans that accusations ended again and again while Quay was starved: [R13](R13-older-deposits-fall-behind.md#what-is-left-open).
+In a later whole run `bad_week` had a p99 of 21. Its record shows plans that accusations ended again and again while Quay was starved: [R13](R13-older-deposits-fall-behind.md).
 The same code then had a p99 of 10, in one run on 8 cores that nothing else used.
