@@ -9,3 +9,5 @@ A Branch's anchor pays the operator's wallet, so its child spends nothing else, 
 A Merge's or a Cash's child of version 2 can't be told from a payment by itself, and is made only once 24 approvals are used up.
 
 Our first guess was that every such child is of version 3. The simulation showed that an operator's Branches are not. The test was seen to fail without the fix, which costs nothing.
+
+We forgot that the audit keeps books of its own, and `check/attesters-vanish-with-books-open` then failed. The audit now sorts those children the same way, and that run's record passes.

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use anyhow::Context as _;
-use bitcoin::{Amount, BlockHash, OutPoint, SignedAmount, consensus};
+use bitcoin::{Amount, BlockHash, OutPoint, SignedAmount, consensus, transaction::Version};
+use params::DUST_VALUE;
 use quay_state::{AccountAddress, AccountId, QuayHeight};
 use serde::Deserialize;
 use tx_graph::{Claimant, OperatorId, RosterAnnouncement};
@@ -115,7 +116,7 @@ impl<'a> Flows<'a> {
                 let Some(index) = chain.find(&transaction.compute_txid()) else { continue };
                 let inputs = transaction.input.iter().map(|it| it.previous_output);
                 let inputs = inputs.filter_map(|it| Some((it, chain.output(&it)?)));
-                flows.enter(entry.height, index, &Vec::from_iter(inputs));
+                flows.enter(entry.height, (index, transaction.version), &Vec::from_iter(inputs));
             }
         }
         Ok(flows)
@@ -136,7 +137,12 @@ impl<'a> Flows<'a> {
         }
     }
 
-    fn enter(&mut self, height: u32, index: TransactionIndex, inputs: &[(OutPoint, Output)]) {
+    fn enter(
+        &mut self,
+        height: u32,
+        (index, version): (TransactionIndex, Version),
+        inputs: &[(OutPoint, Output)],
+    ) {
         let transaction = &self.books.chain[index];
         let outpoints = (0..).map(|vout| OutPoint::new(transaction.txid, vout));
         let outputs = Vec::from_iter(outpoints.zip(transaction.outputs.iter().copied()));
@@ -151,7 +157,7 @@ impl<'a> Flows<'a> {
             let net = changes.iter().map(|it| it.1).sum();
             let refunded = sum(inputs, |it| self.migration_fees.get(&it.0) == Some(&id));
             if inputs.iter().any(|it| self.owner(it).is_some_and(|it| it.0 == id)) {
-                changes.extend(self.explain((id, net), index, inputs, &outputs));
+                changes.extend(self.explain((id, net), (index, version), inputs, &outputs));
                 changes.push(("upkeep", refunded));
                 for (at, _) in &outputs {
                     if self.is_own_deposit(id, at) && !matches!(transaction.kind, Kind::Payout(_)) {
@@ -175,7 +181,7 @@ impl<'a> Flows<'a> {
     fn explain(
         &self,
         (id, net): (OperatorId, SignedAmount),
-        index: TransactionIndex,
+        (index, version): (TransactionIndex, Version),
         inputs: &[(OutPoint, Output)],
         outputs: &[(OutPoint, Output)],
     ) -> Vec<(&'static str, SignedAmount)> {
@@ -212,11 +218,15 @@ impl<'a> Flows<'a> {
             Kind::Take { value, .. } | Kind::Redeem { value, .. } => *value,
             _ => Amount::ZERO,
         };
+        // A Branch's anchor is dust that pays its operator's wallet, and a Release's child is v3.
+        let is_child = matches!(outputs, [change] if is_own(change))
+            && (version == Version(3) || inputs[0].1.value == DUST_VALUE);
         let fee = match () {
             () if spends("staked") && sum(outputs, |it| !is_fitting(it)).to_sat() == 0 => {
                 "stakes_lost"
             }
             () if spends("staked") || spends("receipts") || spends("stake_outputs") => "claim_fees",
+            () if inputs.iter().all(is_own) && is_child => "claim_fees",
             () if inputs.iter().all(is_own) => "wallet_fees",
             () => "bump_fees",
         };
