@@ -515,3 +515,26 @@ fn a_block_looks_into_one_endorsement_from_each_sequencer() {
     let accepted = outcomes.iter().map(|(_, outcome)| outcome.is_accepted());
     assert_eq!(Vec::from_iter(accepted), [true, false, true]);
 }
+
+/// The other Voids lack the earlier seal, as when one of its sequencers is down.
+#[test]
+fn a_withdrawal_with_no_deadline_is_batched_though_few_lanes_have_left_the_earlier_seal() {
+    let size = Size { lots: vec![coins(100)], lanes: 32, stake_outputs: 16 };
+    let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.replace(0).unwrap();
+    for approval in world.state.own_approvals().into_iter().take(5) {
+        world.send(&world.sealed(approval).remove(0).finish().unwrap());
+    }
+    world.mine(2);
+    let ids = [(); 4].map(|()| world.withdraw_without_deadline(coins(1)));
+    world.mine(1);
+    assert!(ids.iter().all(|id| matches!(world.status(*id), WithdrawalStatus::Batched(_))));
+    for _ in 0..4 {
+        world.withdraw_without_deadline(coins(1));
+        world.mine(1);
+    }
+    let promised = world.withdraw(coins(1));
+    world.mine(1);
+    let batch = world.state.batches.get(&world.batch_of(promised)).unwrap();
+    assert_eq!(batch.baton_roster, RosterId(1), "some of those lanes are kept for the rest");
+}

@@ -272,3 +272,13 @@ fn nor_can_one_that_splits_a_smaller_withdrawal_off_in_each_block() {
     let is_paid = crew.world.state.payout_of(ids[0], crew.world.status(ids[0])).is_some();
     assert!(is_paid, "a cheat's splits kept it unpaid");
 }
+
+#[test]
+fn a_small_withdrawal_with_no_deadline_gets_past_a_large_one_that_nobody_can_afford() {
+    let mut crew = thin();
+    crew.world.withdraw_without_deadline(coins(250 * ROUND as u64));
+    crew.run(6);
+    crew.world.withdraw_without_deadline(SMALL);
+    crew.run(12);
+    assert_eq!(crew.paid(), SMALL);
+}

@@ -60,7 +60,7 @@ impl State {
 
     /// The withdrawals that `operator` would get by splitting a batch: those that fit in `most`.
     /// They come from the batch, from other unoffered ones, since a coin funds only one Payout in a
-    /// block, and from the queue, since unaffordable batches may be blocking every lane.
+    /// block, and from both queues, since unaffordable batches may be blocking every lane.
     ///
     /// The operator is short of coins, so they go where they meet the most deadlines: to
     /// withdrawals that are still in time, smallest first, and then to the late ones, oldest first.
@@ -75,7 +75,8 @@ impl State {
         if !self.is_unoffered(id, batch) || batch.amount <= most {
             return Err(BridgeRefusal::NotYours);
         }
-        let queued = self.queued.iter().map(|(id, _)| *id).take(QUEUED_MAX);
+        let queued =
+            self.queued.iter().chain(self.standby.iter()).map(|(id, _)| *id).take(QUEUED_MAX);
         let others = self.unoffered_beside(id).take(OTHERS_MAX).chain(queued);
         let row = |id| Some((id, self.withdrawals.get(&id)?.amount));
         let mut waiting =
