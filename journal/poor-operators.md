@@ -39,3 +39,26 @@ The waits and the holding of coins apply only to a wallet of under two full batc
 
 - **That it was a regression, caused by [spare lanes](spare-lanes.md).** The release fails too. The passes that the journal records are from before [K73](bugs/K73-audit-excuses-late-withdrawals.md), when the audit excused lateness unless one operator could pay the largest batch.
 - **That late batches took the coins.** They can, in a test. But in the first 39 blocks of the run that we traced, late withdrawals got 0.7 coin.
+
+## Blocks that a coin spent on something else
+
+The scenario still failed, and runs on real processes are slow and noisy. So we played it in memory, with gifts in place of Takes, and printed what each coin did in each block.
+A coin that had just come back often refilled the fee reserve, which was then fronted again. Or it was cut for two small batches that others paid, or raced for one with every other operator's coin.
+
+These are withdrawals that were late with no excuse, by the audit's rule, of 9,000 in ten seeds. That copy was not kept. The first row already cuts a lone coin evenly once two batches wait for it.
+
+| operators that are short of coins | late | paid in time |
+| --- | ---: | ---: |
+| as before | 1,271 | 4,063 |
+| put off the refill while withdrawals outrun the wallet | 620 | 4,164 |
+| and cut no coin while swamped | 539 | 4,145 |
+| and drop a payment that lost a coin ([N2402](bugs/N2402-a-payment-that-lost-a-coin.md)) | 535 | 4,146 |
+| and split first, and wait 0.6 s before any race, while swamped | 342 | 4,209 |
+| **the same, with the stricter meaning of swamped** | 436 | 4,269 |
+
+At first "swamped" meant that unoffered withdrawals add up to more than the wallet. A cheat could keep that true with young batches that it pays itself, and so stop every cut. It now means that one split can use half of the wallet at once.
+Splitting first gained nothing by itself, and nor did the wait. We guess that the refill then took the coin.
+
+The cost is that such an operator has one coin for fees, so it starts one claim at a time.
+
+We had guessed that coins stood idle because they were locked to batches whose batons a reorg took. The listing that we read showed none.

@@ -146,6 +146,11 @@ impl CoinMaintenance {
         // Drop a payment whose coin has a funding lock after all. An offer from before a restart
         // may reach Quay late, though not once its coins are set aside.
         self.under_way.retain(|it| !it.payment.funding.iter().any(|it| turn.funds.is_bound(it)));
+        // So is one that has lost some of its coins to a reorg, or it would hold up the rest.
+        self.under_way.retain(|it| {
+            let has = |coin: &Coin| turn.funds.has(&[*coin]);
+            it.payment.funding.iter().all(has) || !it.payment.funding.iter().any(has)
+        });
         let mut payment = None;
         self.unfunded.clear();
         if !self.is_busy(turn) {

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::Amount;
+use params::Params;
 use quay_state::bridge::Batch;
 use tx_graph::{Coin, Payment};
 
@@ -16,6 +17,7 @@ use super::{
     funds::{emergency_reserve_value, fee_reserve_value, is_fee_reserve, is_float},
     offers::overhead,
     stake_outputs::kept_back,
+    triage::wanted_in_time,
     turn::DecisionTurn,
 };
 
@@ -40,10 +42,16 @@ pub(super) fn join(turn: &DecisionTurn) -> Option<Payment> {
 }
 
 /// Whether to leave the reserves as they are, with `count` coins for fees, since a late batch needs
-/// the `price` of refilling them.
+/// the `price` of refilling them. So it is while withdrawals outrun a poor wallet: a refill would hold
+/// a coin for one block, and fronting it again for another.
 pub(super) fn puts_off_refill(turn: &DecisionTurn, count: usize, price: Amount) -> bool {
     let is_tight = |need: Amount| (need..need + price).contains(&float(turn));
-    count >= COINS_KEPT && late_needs(turn).into_iter().any(is_tight)
+    let is_outrun = || {
+        may_be_fronted(turn.context().params())
+            && turn.is_short_of_coins()
+            && wanted_in_time(turn, Amount::MAX_MONEY) > turn.wallet.balance()
+    };
+    count >= COINS_KEPT && (is_outrun() || late_needs(turn).into_iter().any(is_tight))
 }
 
 /// What it would take to pay each late batch, and its smallest withdrawal that is in time, of those
@@ -51,8 +59,7 @@ pub(super) fn puts_off_refill(turn: &DecisionTurn, count: usize, price: Amount) 
 fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
     let (state, params) = (turn.observation.state, turn.context().params());
     let late = state.batches.iter().map(|(_, batch)| batch).filter(|batch| {
-        params.sealed_takes
-            && !params.veto_is_on()
+        may_be_fronted(params)
             && batch.mined.is_none()
             && turn.observation.tip().since(batch.made) >= LATE_BLOCKS
             && turn.observation.may_pay(turn.keys.id, batch)
@@ -69,6 +76,10 @@ fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
         Vec::from_iter(needs.filter(|_| kept_back(turn, batch) == Amount::ZERO))
     };
     late.filter(|it| float < it.amount + near).flat_map(of_batch).collect()
+}
+
+fn may_be_fronted(params: &Params) -> bool {
+    params.sealed_takes && !params.veto_is_on()
 }
 
 fn float(turn: &DecisionTurn) -> Amount {

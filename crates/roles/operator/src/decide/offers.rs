@@ -16,6 +16,7 @@ use super::{
     bidding::LATE_BLOCKS,
     fees::minus,
     funds::COIN_VBYTES,
+    open_batches,
     selection::Need,
     stake_outputs, triage,
     turn::{DecisionTurn, Outcome, Unfunded},
@@ -184,22 +185,44 @@ pub(super) fn split(turn: &mut DecisionTurn, open: Vec<OpenBatch>) {
 }
 
 /// The same ahead of its Payouts, if a poor operator would otherwise give its coins to younger
-/// withdrawals. Returns whether it asked.
+/// withdrawals, or [is swamped](is_swamped). Returns whether it asked.
 pub(super) fn split_first(turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
     let state = turn.observation.state;
     let best = turn.is_short_of_coins().then(|| best_split(turn, open.to_vec()));
     let Some((action, taken)) = best.flatten() else { return false };
     let oldest_in_time = |ids: &[WithdrawalId]| ids.iter().copied().find(|id| state.is_in_time(id));
-    let is_first = oldest_in_time(&taken).is_some_and(|oldest| {
-        let older = open
-            .iter()
-            .filter(|it| oldest_in_time(&it.batch.withdrawals).is_some_and(|id| id <= oldest));
-        older.copied().all(|it| it.batch.amount > affordable(turn, it))
-    });
+    let is_first = is_swamped(turn)
+        || oldest_in_time(&taken).is_some_and(|oldest| {
+            let older = open
+                .iter()
+                .filter(|it| oldest_in_time(&it.batch.withdrawals).is_some_and(|id| id <= oldest));
+            older.copied().all(|it| it.batch.amount > affordable(turn, it))
+        });
     if is_first {
         turn.request(action);
     }
     is_first
+}
+
+/// Whether a poor operator can give half of its wallet or more to withdrawals that are in time, by one
+/// split. That is then the best use of this block: a cut, or a race for a small batch, would leave
+/// those coins idle.
+pub(super) fn is_swamped(turn: &DecisionTurn) -> bool {
+    *turn.is_swamped.get_or_init(|| {
+        let (state, me) = (turn.observation.state, Some(turn.keys.id));
+        let is_much = |ids: &[WithdrawalId]| {
+            let in_time = ids.iter().filter(|id| state.is_in_time(id));
+            let amounts = in_time.filter_map(|id| Some(state.withdrawals.get(id)?.amount));
+            amounts.sum::<Amount>() >= turn.wallet.balance() / 2
+        };
+        turn.is_short_of_coins() && {
+            let open = open_batches(state, turn.observation.view);
+            let mut own = open.iter().filter(|it| triage::splitter(state, it.batch) == me);
+            triage::is_splitting(turn)
+                || own.any(|it| is_much(&it.batch.withdrawals))
+                || best_split(turn, open).is_some_and(|(_, taken)| is_much(&taken))
+        }
+    })
 }
 
 /// A request to split, and the withdrawals that it would get. It picks the batch whose part has the

@@ -12,7 +12,7 @@ use super::{
     OpenBatch,
     fees::LEISURELY,
     funds::{fee_reserve_value, is_float},
-    offers::overhead,
+    offers::{is_swamped, overhead},
     turn::DecisionTurn,
     unseen,
 };
@@ -70,7 +70,7 @@ pub(super) fn cut(
             && !unseen::is_spent(turn.observation, &it.baton.outpoint)
             && turn.observation.may_pay(turn.keys.id, it.batch)
     }));
-    if neglected.len() < NEGLECTED_MIN {
+    if neglected.len() < NEGLECTED_MIN || is_swamped(turn) {
         return Ok(None);
     }
     neglected.sort_by_key(|it| it.id);

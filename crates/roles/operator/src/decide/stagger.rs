@@ -8,9 +8,12 @@ use quay_state::{
 };
 use tx_graph::OperatorId;
 
-use super::{Observation, OpenBatch, triage::should_split_first, turn::DecisionTurn};
+use super::{
+    Observation, OpenBatch, offers::is_swamped, triage::should_split_first, turn::DecisionTurn,
+};
 
-/// Once a batch has waited this many blocks, every operator bids at once.
+/// Once a batch has waited this many blocks, every operator bids at once, but for one whose coins
+/// have a better use.
 const STAGGER_BLOCKS: u32 = 4;
 /// A split and its offer take about as long as this many places in line.
 const SPLITTING_GAPS: u64 = 3;
@@ -56,8 +59,11 @@ pub(super) fn delay_ms(
     let (state, me) = (turn.observation.state, turn.keys.id);
     let is_mine = open.batch.assigned == Some(me)
         || state.attempts_at(open.id).any(|(_, it)| it.payer.offer_by(me).is_some());
-    if is_mine || waited_blocks >= STAGGER_BLOCKS {
+    let grace_ms = turn.policy.stagger_ms.saturating_mul(SPLITTING_GAPS).saturating_add(lag_ms);
+    if is_mine {
         return 0;
+    } else if waited_blocks >= STAGGER_BLOCKS {
+        return if is_swamped(turn) { grace_ms } else { 0 };
     }
     let substitutes = substitutes(state);
     let delay_ms = if substitutes.contains(&me) {
@@ -70,7 +76,6 @@ pub(super) fn delay_ms(
         let rank = rank(turn.observation, me, open, state.sitting_operators());
         rank.saturating_mul(turn.policy.stagger_ms).saturating_add(lag_ms.saturating_mul(rank + 1))
     };
-    let grace_ms = turn.policy.stagger_ms.saturating_mul(SPLITTING_GAPS).saturating_add(lag_ms);
     let least_ms = if should_split_first(turn, open.batch) { grace_ms } else { 0 };
     least_ms.max(delay_ms / u64::from(waited_blocks.max(1).pow(2)))
 }

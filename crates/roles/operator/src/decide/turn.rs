@@ -44,6 +44,8 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) unoffered_in_time: OnceCell<Vec<Amount>>,
     /// Whether [`super::triage`] finds the wallet too small for all that waits.
     pub(super) are_coins_scarce: OnceCell<bool>,
+    /// Whether [`super::offers`] finds that one split can use most of the wallet.
+    pub(super) is_swamped: OnceCell<bool>,
     /// The batches that it would have offered for in this step, if it had found the coins.
     pub(super) unfunded: Vec<Unfunded<'a>>,
     pub(super) duties: Vec<Duty>,
@@ -71,6 +73,7 @@ impl<'a> DecisionTurn<'a> {
             funds,
             unoffered_in_time: OnceCell::new(),
             are_coins_scarce: OnceCell::new(),
+            is_swamped: OnceCell::new(),
             unfunded: Vec::new(),
             duties: Vec::new(),
             unbuilt: Vec::new(),

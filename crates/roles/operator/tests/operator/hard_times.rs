@@ -211,3 +211,52 @@ fn one_coin_pays_a_small_withdrawal_in_each_block_through_repeated_reorgs() {
     assert!(waits.iter().all(|it| *it <= 12), "{waits:?}");
     crew.assert_in_good_standing();
 }
+
+#[test]
+fn a_payment_that_loses_one_coin_to_a_reorg_holds_up_no_other() {
+    let mut crew = with_wallet(coins(10));
+    top_up(&mut crew, &[coins(10); 6]);
+    crew.run(6);
+    let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap().holding(coins(1));
+    let gift = crew.world.keelchain.faucet(&[wallet]).unwrap()[0];
+    crew.run(2);
+    assert!(crew.mined_spender(gift).is_some(), "its eight coins are joined");
+    crew.world.reorg(keelchain::Reorg { depth: 2, drop: vec![gift.txid], ..Default::default() });
+    let id = crew.world.withdraw(coins(20));
+    crew.run(18);
+    assert!(crew.wait_blocks(id) <= 4, "it waited {} blocks", crew.wait_blocks(id));
+}
+
+/// Late batches of small and large withdrawals ask for more than its 30 coins, and two late ones of
+/// next to nothing have an offer that nobody sends.
+#[test]
+fn a_swamped_operator_gives_its_coin_to_a_split_and_not_to_a_cut_or_a_small_batch() {
+    let mut crew = with_wallet(coins(30));
+    let small = [(); 2].map(|()| {
+        let id = crew.world.withdraw(coins(1) / 10);
+        crew.world.mine(1);
+        id
+    });
+    crew.world.withdraw_together(&[vec![coins(200)], vec![coins(1); 40]].concat());
+    crew.world.mine(5);
+    for (vout, id) in (0..).zip(small) {
+        let outpoint = bitcoin::OutPoint { vout, ..bitcoin::OutPoint::null() };
+        let imaginary = tx_graph::Coin { outpoint, value: coins(300) };
+        crew.world.payout(1, crew.world.batch_of(id), imaginary).unwrap();
+    }
+    crew.run(1);
+    assert_eq!(crew.paid(), coins(29));
+}
+
+#[test]
+fn coins_that_come_back_to_a_drained_operator_go_to_users_before_its_fee_reserve() {
+    let mut crew = with_wallet(coins(20));
+    crew.world.withdraw(coins(19));
+    crew.run(2);
+    crew.world.withdraw_together(&[vec![coins(200), coins(9) / 10], vec![coins(1); 8]].concat());
+    crew.run(7);
+    assert_eq!(crew.paid(), coins(199) / 10, "it has fronted its reserve");
+    top_up(&mut crew, &[coins(11) / 2]);
+    crew.run(1);
+    assert_eq!(crew.paid(), coins(249) / 10);
+}
