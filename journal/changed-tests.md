@@ -818,8 +818,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | Not yet reviewed |
-| `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | Not yet reviewed |
+| The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | As strict about coins. Looser in form, since it excuses any empty output |
+| `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | As strict |
+| The audit's check of statements | A claim's child counts under `claim_fees`, as in the books since N2401. Every line must still be equal | Not yet reviewed |
+| K44's expected failure | Replaced by a test that cancelling costs more than withholding a Release | Its reader asked for that test, and has not seen it |
 
 ## The veto
 

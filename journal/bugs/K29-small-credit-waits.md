@@ -34,3 +34,7 @@ Until it has a lot's credit nobody is paid, whereas kept credit is only idle, an
 ## Review
 
 An independent tester only read this. The trial shows that cashing whatever the wallet holds is harmful, but not that 750 coins is the least safe bar. The two tests have about 699 and 450 coins left when they would cash, so a bar between those should pass both (reasoned). That would narrow the bug, and not cure it for a wallet of under one lot.
+
+## Another idea, dropped on paper
+
+A Release could be topped up from the balance that its operator had cashed, which would make cashing harmless. But [credit lives in receipts](../credit.md) so that no fork of Quay can repay it twice, and a balance exists on both sides of one.

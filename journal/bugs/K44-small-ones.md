@@ -1,7 +1,7 @@
 # K44: A Claim that its operator has cancelled costs its stake, but not its bond
 
-Status: open
-Tests: `a_claim_that_its_operator_cancelled_by_spending_the_receipt_costs_the_bond` (expected to fail), `a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_buried`, `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
+Status: not a bug
+Tests: `cancelling_a_claim_by_spending_its_receipts_costs_more_than_withholding_its_release`, `a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_buried`, `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
 
 This began as eight small faults. Three were fixed as [N208](N208-offers-that-can-only-lose.md) and [N209](N209-names-on-shared-threads.md), and three more below. Neither of the two that are left loses a coin or gives a wrong answer.
 
@@ -32,9 +32,10 @@ The first try counted a block as agreeing if it was up to 30 s old. A node that 
 
 A signed signal that had not landed stayed valid for ever, so a leader could keep one until its node had changed release. It now [expires](../replay-protection.md) like any other request.
 
-## What is open
+## A cancelled Claim: not a bug
 
 An operator can reserve a lot, cancel that by spending its own receipts, and claim the lot later. The Challenge kills the Claim and burns the stake, but Quay takes no bond, since it once approved a Release.
-Taking the bond for every cancelled Claim would let a stranger take an honest one. Quay could take it where the operator's own spend did the cancelling. It would have to keep that for each lot, and with the veto on prove it for the ejection.
+That is the documented rule: only a Claim with no approved Release is false. It must be, since an honest Release can be late.
+So a cheat can hold a lot for just as long by withholding its Release, for the stake alone. Cancelling costs it the stake and the receipts' credit, as the test shows, and a bond on that would deter nothing. A second reader agreed, provided that a test showed it.
 
-A starved sequencer's restart can also stall Quay for seconds (reasoned).
+The eighth was that a starved sequencer's restart can stall Quay for seconds (reasoned). That costs only time, and was not tested.

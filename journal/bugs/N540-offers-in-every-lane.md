@@ -22,3 +22,9 @@ These were argued through, and not built.
 
 - **Add the queue's small withdrawals to an offered batch**, so that its old offers become partial ones. A cheat fills each batch to the limit of coins or bytes.
 - **Keep a lane for splits.** A cheat splits a large withdrawal into it, and offers for that.
+- **Void a late batch when the queue waits.** Only one whose own 2 hours are nearly over can be voided without harm, and a cheat queues another large withdrawal to take the freed lane.
+
+## What to try
+
+Keep one lane for each operator's own splits, and let a split name an offered batch if it takes only from the queue. A cheat can then block only its own lane, and whatever is in an honest operator's is affordable.
+That takes 40 of the 190 lanes from admission's count, which the audit's books mirror. It was not built.

@@ -1,6 +1,6 @@
 # N876: Where Takes need no seal, lost mempools make a Challenge dear though nobody bids against it
 
-Status: open
+Status: no fix possible
 Tests: `seed_3003082_a_challenge_that_nobody_outbids_stays_cheap` (expected to fail)
 
 ## How it shows
@@ -12,6 +12,7 @@ The scenario failed in 3 of 8 runs of luck, and in none with sealed Takes, which
 
 Where a lot hangs on a Challenge, its bid [climbs with every block](../new-seeds.md#bids-that-nobody-had-beaten), whatever kept it out.
 
-## What to try
+## Why nothing can fix it
 
-Excuse a block whose mempool was lost, as Releases do. But a cheat that cycles the child out might pass for that, and then a lot would be at stake to save a tenth of a coin.
+The only cure is to excuse a block whose mempool was lost, as Releases do. But after that block the operator sees only that its child is gone, which is also what it sees if a cheat cycled the child out just before.
+Not climbing then loses a lot, and climbing costs a tenth of a coin, within the documented ceiling. A second reader found no refutation.

@@ -16,3 +16,5 @@ Here that went at about 28,000 requests a second. At that pace, missing two real
 ## What to try
 
 Pay from a snapshot, [in quarantine](../unchecked-states.md), while the missed blocks are replayed beside it.
+
+That was not built. At 71af2dfb the scenario still failed, with 42 withdrawals one block late.

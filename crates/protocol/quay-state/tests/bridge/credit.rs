@@ -348,18 +348,25 @@ fn after_a_rogue_seal_a_batch_that_the_harbour_was_to_pay_is_voided() {
     );
 }
 
-/// The Challenge kills such a Claim and burns its stake, so it takes nothing.
+/// An approved claim must not cost the bond, since an honest Release can be late. So a cheat can always
+/// withhold its Release, and a bond on cancelling would deter nothing.
 #[test]
-#[should_panic(expected = "it keeps its seat and bond")] // Known issue K44.
-fn a_claim_that_its_operator_cancelled_by_spending_the_receipt_costs_the_bond() {
-    let mut world = World::new();
-    let receipt = world.earn(0, coins(12));
-    let (_, claim) = world.claim(0, LOT);
-    world.release(0, LOT, &[receipt]).unwrap();
-    let unapproved = merge(&[receipt], RATE).draft(&world.cast.context).unwrap();
-    world.send(&world.signed(unapproved, 0).finish().unwrap());
-    world.mine(6);
-    world.mine_alone(&claim);
-    world.mine(12);
-    assert_eq!(world.seat(0).bond, Amount::ZERO, "it keeps its seat and bond");
+fn cancelling_a_claim_by_spending_its_receipts_costs_more_than_withholding_its_release() {
+    let ends = [false, true].map(|cancels| {
+        let Unreleased { mut world, graph, receipts, credit, .. } = Unreleased::new(World::new());
+        if cancels {
+            let unapproved = merge(&receipts, RATE).draft(&world.cast.context).unwrap();
+            world.send(&world.signed(unapproved, 0).finish().unwrap());
+        }
+        world.mine(world.state.params().release_blocks);
+        let signatures = &world.state.graphs.get(&LOT).unwrap().claims[&OPERATOR];
+        let challenge = graph.challenge(signatures).unwrap();
+        world.send(&challenge);
+        world.mine(6);
+        assert_eq!(world.state.lots.get(&LOT).unwrap().status, LotStatus::Free);
+        assert_eq!(world.seat(0).bond, testkit::world::BOND);
+        (world.credit(0), credit)
+    });
+    let [(kept, earned), (left, _)] = ends;
+    assert_eq!((kept, left), (earned, Amount::ZERO));
 }
