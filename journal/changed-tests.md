@@ -832,9 +832,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 **TI5 and N1600.** Both tests that were expected to fail are replaced, as their bugs' files explain. The story of `bridge_api::history` expects its third withdrawal's id to be 2 above its generation's first, which is still 2 wherever it ran before.
 
-**U27.** A keyed payment on Keelchain now waits for a buried coin and for the last payment's block. So the tests of ids in `wallet::markers`, `dropped`, `paying_once`, `restores` and TypeScript's `markers.test.ts` bury the first coins, and mine between two payments. Their assertions stay.
-Three staged two tries that don't conflict, which no wallet makes now. `two_copies_that_cross…` and `a key whose coin was undone…` get there by a reorg, and ask that the payee is paid once. `a key's payment counts before any cancellation…` builds its cancellation by hand.
-`no_parameter_that_swells_a_reply_reaches_keelchain` lets through one script's activity in up to 16 blocks, which it refused, and refuses two scripts or 17 blocks. That is weaker, on purpose.
+**U27.** Its cure changed the tests of keys on Keelchain, and one of the relay's. It was undone, and they are as they were. `two_copies_that_cross…` and `a_payment_that_another_copy_has_lowered_is_made` only gain assertions.
 
 ## Eased tests, made strict
 

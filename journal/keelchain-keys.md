@@ -19,30 +19,28 @@ A second try needs two things. It must find a first that Keelchain has, and it m
 
 | Option | Result |
 | --- | --- |
-| Every try spends the wallet's oldest free coin | Built first. A reorg, or another unburied payment, changes which coin that is: [U27](bugs/U27-a-payee-paid-twice.md). |
+| **Every try spends the wallet's oldest free coin** | Chosen. Coins that arrive later can't change which that is, but a reorg or another unburied payment can. |
 | The same, but that coin must be buried, as must whatever spent an older one | Safe, at one keyed payment an hour. |
 | A ticket output for each key, buried before the payment spends it | Safe, at an hour's wait and a second transaction for every payment. |
 | Chain payments in the mempool, each spending the last one's change | Raising the fee of one would evict all later ones, whose payers were told that they were made. No payment of ours spent unmined change, so `bump` and `cancel` had never met that. |
 | The oldest coin, and any unburied change | A reorg can put that change behind a stranger's coin. Once both are buried, a second try takes only the stranger's. |
-| **Every try spends all of the wallet's coins, and one of them is buried or is change from one that is** | Chosen. |
+| Every try spends all of the wallet's coins, and one of them is buried or is change from one that is | Safe. It was built, and [undone for five faults that it caused](bugs/U27-a-payee-paid-twice.md#a-whole-cure-built-and-undone). |
 
-**Why that is enough.** Take the buried coin that the first try descends from. No reorg hides it, so a second try finds it unspent or spent. If it is unspent, the second try spends it too. If it is spent, then the spender is buried, or the second try spends its change, or the second try waits.
+**Why the last is safe.** Take the buried coin that the first try descends from. No reorg hides it, so a second try finds it unspent or spent. If it is unspent, the second try spends it too. If it is spent, then the spender is buried, or the second try spends its change, or the second try waits.
 A spender that is no ancestor of the first try then excludes it. One that is leads to the next coin down the same line, and in the end to the first try itself, whose marker is seen.
 
-**Why the waits can't go.** A copy with no record sees the same Keelchain whether or not a dropped try exists, so every first try must be safe beforehand. One from unburied coins alone can't be: a reorg may swap them all for others, and bring them back later.
+**Why every whole cure waits.** A copy with no record sees the same Keelchain whether or not a dropped try exists, so every first try must be safe beforehand. One from unburied coins alone can't be: a reorg may swap them all for others, and bring them back later.
 
-The marker is looked for again after the coins are chosen. A twin that sent in between is then seen, or is excluded.
+The marker is looked for again after the coins are chosen. A twin that sent in between is then seen, or has chosen the same coin.
 
 ## One verdict
 
 An independent test found [nine faults](bugs/TN1-a-version-from-another-copy.md) in what the wallets said of a payment, each in a special case. All had one cause: a wallet judged by what it had signed, and several functions each judged for themselves.
 Each language now has one function that asks Keelchain what became of a payment: `Versions::standing`, and `Standing.madeBy`. A transaction makes the payment if it has the same key or none, and pays the payee as much. It may pay less only from the same coins and with no change, since the fee then came out of the amount.
 
-## What it costs
+## What it costs, and what it can't do
 
-A keyed payment burns 330 units, has 43 more vbytes, and leaves an output in every node's UTXO set for good. It pays now for gathering coins that later payments would have spent.
-A wallet makes one in each block, and a new wallet waits an hour for its first. One with over 1,700 coins must gather them first. A relay now passes on `getdescriptoractivity` for up to 16 blocks and one script, which is how a wallet finds a recent payment that left no change.
+A keyed payment burns 330 units, has 43 more vbytes, often has one more input, and leaves an output in every node's UTXO set for good. It makes three or four more scans.
 
+A try is exposed only if no record of it is left, Keelchain has dropped it, and the oldest free coin has changed too: a reorg undid that coin, or another unburied payment of the wallet took or freed one. That is [U27](bugs/U27-a-payee-paid-twice.md).
 The ledgers' keys are separate, and a Keelchain key belongs to one wallet's coins, so a rotated hot key has its own.
-
-**A wrong guess.** The first reading of the coins started again whenever a block came during it, so fast blocks on a slow link could have starved it. Only a reorg matters: the blocks that it reads now end at the scan's own tip.

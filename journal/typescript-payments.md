@@ -30,7 +30,7 @@ Cancelling costs 111 vbytes: 1,110 units at the normal rate.
 
 ## What it can't do
 
-- If a payment's only coin was a stranger's, and a reorg undid it, nothing can conflict with it until that coin returns. The wallet refuses that address once and says why. A payment with [a key](keelchain-keys.md) waits for a buried coin, and so never comes to that.
+- If a payment's only coin was a stranger's, and a reorg undid it, nothing can conflict with it until that coin returns. The wallet refuses that address once and says why. Spending only buried coins would close this, at six blocks' wait on every coin received.
 - A payee's second address is a different payee to the wallet. So since [U27](bugs/U27-a-payee-paid-twice.md) every payment after `giveUp` descends from the cancellation, which is the option that was dropped above.
 - Records are in storage. Programs that share a key must share that, and `folderStorage` lets one at a time hold it. Its lock was first a lease, which [a pause defeated](bugs/PR2-paused-payer-loses-its-lock.md). Tabs use Web Locks, which browsers offer only with TLS or on loopback.
 

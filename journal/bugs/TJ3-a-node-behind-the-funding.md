@@ -11,4 +11,4 @@ An independent test of [keys on Keelchain](../keelchain-keys.md) found it. The w
 
 TypeScript forgets nothing in that case, and calls nothing final.
 
-The case that first showed it passes, with its funding buried and its search for the old message brought up to date.
+The case that first showed it passes, with its search for the old message brought up to date.

@@ -7,6 +7,6 @@ An independent test on real processes found it. Whoever then paid anew under ano
 
 **Cause.** Only paying looked for the marker.
 
-**Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) a keyed payment is made by any try of its key with its terms. Since [U27](U27-a-payee-paid-twice.md) such a try excludes the others, so nothing is left to cancel. The TypeScript test was seen to fail without it.
+**Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) a keyed payment is made by any try of its key with its terms. The stale try stays dropped until it is cancelled, since it could be mined too, and every answer after that names the one that paid. An earlier form of the TypeScript test was seen to fail without it.
 
-The case that first showed it now waits between its two payments. A copy that mines the first and undoes it by a reorg passes.
+The case that first showed it passes.

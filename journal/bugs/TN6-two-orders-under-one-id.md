@@ -1,12 +1,12 @@
 # TN6: Two commands under one id leave the wrong order in the file
 
 Status: fixed
-Tests: `two_orders_under_one_id_wait_for_a_buried_coin_and_the_file_keeps_the_one_that_pays`
+Tests: `of_two_deposits_under_one_id_the_file_keeps_the_one_that_pays`
 
 An independent test on real processes found it. `deposit 2 --id x` was then called paid, though one coin was.
 
 **Cause.** Since [TJ7](TJ7-a-refused-order-keeps-its-id.md) an id is free until something is signed, and a command lets go of the file while it waits.
 
-**Fix.** A command ties its id again each time that it takes the file back. The test was written with the fix.
+**Fix.** A command ties its id again each time that it takes the file back. The test was written with the fix, and without it fails only if the two commands overlap.
 
 The case that first showed it passes.

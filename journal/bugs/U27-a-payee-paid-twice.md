@@ -1,30 +1,51 @@
 # U27: A payee is paid twice by a mended amount, at a second address, or when a coin returns
 
-Status: fixed
-Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `a key's two tries exclude each other, in whatever order a reorg leaves the coins`, `a key waits for each payment and coin that a reorg could take from under it`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`, `a_try_waits_unless_it_descends_from_a_buried_coin_and_from_each_unburied_payment`
+Status: open
+Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `a key whose coin was undone is not paid beside its successor`, `expected to fail: with no storage, a payment from an undone coin is not mined beside its successor`
 
 ## How it showed
 
-[N66](N66-one-payee-two-payments.md) and [the design of payments](../typescript-payments.md) admitted these, and a review of known issues listed them. The last case to stay open was a keyed Keelchain payment that was dropped, and tried again by a copy with no record, after a reorg or another payment had changed the wallet's oldest coin.
+[N66](N66-one-payee-two-payments.md) and [the design of payments](../typescript-payments.md) admitted these, and a review of known issues listed them.
 
 ## Cause
 
 The wallet guesses from the payee which earlier payment a new one replaces, and needs a coin to make them conflict.
 
-## Fix
+## What was tried
 
-A payment that could stand for several rejected ones is itself rejected until they expire. After `giveUp`, a payment to any address must conflict with the old one, and is refused once if that has landed.
+Two cases are fixed, and their tests were seen to fail. A payment that could stand for several rejected ones is itself rejected until they expire. After `giveUp`, a payment to any address must conflict with the old one, and is refused once if that has landed.
 
-A payment with a key spends all of the wallet's coins, and waits until one of them is buried or is change from one that is. [The design](../keelchain-keys.md#conflicting-with-a-try-that-nobody-shows) has the argument, and the options that failed.
-The TypeScript tests were seen to fail without it. The Rust ones were written with it.
+The same rule for a Keelchain payment that merely had no answer was dropped on paper: each lost answer would make the next payee's payment fail with `MayHaveLandedError`. So that one is guarded only at its own address.
+If a payment's only coin was a stranger's and a reorg undid it, nothing can conflict with it. The wallet refuses once and says so. Spending only buried coins would close that, at an hour's wait on every coin received, and was not built.
 
-We first meant to leave this open, since the waits fall on every user and the fault needs three mishaps. But no cure keeps both, and coins come before availability.
+A payment with [a key](../keelchain-keys.md) now also spends the wallet's oldest coin, so a reorg of a newer one leaves it exposed no longer. If all of its coins are undone, no dismissal lets that key be signed again. Its test failed before that.
 
-## What a key alone can do
+## A whole cure, built and undone
 
-With no key, nothing says that a second payment is meant as the first. If a reorg has undone all of a payment's coins, the wallet refuses that payee once, and says that the first can still be mined. Whoever goes on has ordered two payments.
-The same rule for a Keelchain payment that merely had no answer, at any address, was dropped on paper: each lost answer would make the next payee's payment fail.
+A copy with no record sees the same Keelchain whether or not a dropped try exists, so every first try must be safe beforehand. We built that in both wallets, and the tests that showed two tries being mined then passed.
+A keyed payment spent all of the wallet's coins. It waited until one of them was buried or was change from one that is, until the wallet's last payment was mined, and until one that left no change was buried. [The design](../keelchain-keys.md#conflicting-with-a-try-that-nobody-shows) has the argument.
+
+Within half an hour an independent test on real processes had five new faults from it, most in plain use:
+
+| | |
+| --- | --- |
+| [TP3](TP3-a-strangers-coin-voids-a-deposit.md) | A stranger's gift could void a deposit, and freeze the wallet. |
+| [TP4](TP4-an-address-from-before-the-wait.md) | A deposit paid an address from before its wait. |
+| [TP5](TP5-a-key-whose-parent-is-replaced.md) | A reorg of 1 and a faster parent left a key that could never be paid. |
+| [TP6](TP6-a-displaced-try-holds-every-id.md) | One displaced try stopped every other. |
+| [TP7](TP7-small-coins-stop-keyed-payments.md) | Dust stopped all keyed payments. |
+
+TP3 and TP4 were mended, by leaving others' unburied coins alone and asking for the address again. TP5 comes of spending unburied change, and TP7 of having to see recent payments that left none. The proof needs both, so the cure was undone.
+
+**The wrong guess** was that chaining payments costs nothing, since a wallet with one coin chains them already. That wallet does so seldom and by itself. The cure made every wallet do it at every payment, between copies that don't know each other's.
+
+## What is left open
+
+A keyed payment can be mined beside its second try if three things hold: every record of it is lost, Keelchain has dropped it, and the wallet's oldest free coin is another by then. The command line shares this.
+A copy that has the record, and whose try has lost all of its coins for good, never signs that key again.
+
+What is left to try is a ticket for each key, buried before the payment spends it. That touches no other coin, at an hour's wait and a second transaction for every payment.
 
 ## Cost
 
-Up to two minutes' wait after several rejections. Payments to others descend from a cancellation, so they are dropped, and reported, if the old payment wins. A wallet makes one keyed payment in each Keelchain block, and its first waits an hour.
+Up to two minutes' wait after several rejections. Payments to others descend from a cancellation, so they are dropped, and reported, if the old payment wins.

@@ -219,8 +219,7 @@ export class Wallet {
   /**
    * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. It conflicts
    * with any payment to that address that failed or was given up, so only one of them can be mined.
-   * If its `key` is paid already, it returns that payment. With a key it spends all of the wallet's
-   * coins, so it first waits until earlier payments are mined, and the wallet's first coins are buried.
+   * If its `key` is paid already, it returns that payment.
    */
   pay(address: string, amount: number, paying: Paying & Keyed = {}): Promise<string> {
     return this.#pay(address, amount, paying);
@@ -707,11 +706,20 @@ export class Wallet {
     return refunds;
   }
 
-  async #isAdvanced({ txid, payee }: SentPayment): Promise<boolean> {
+  /** An advance counts no longer if its deposit still lacks a coin when it would have timed out. */
+  async #isAdvanced({ txid, payee, coins }: SentPayment): Promise<boolean> {
     const { outputs } = (await this.#onKeelchain()).deposits;
     if (!outputs.some((it) => hex.encode(it.script) === payee)) return false;
     await this.bridge.quay.refresh();
-    return !!(await this.bridge.quay.get(rows.deposit(`${txid}:0`)))?.advance;
+    const { keelchain, params, quay } = this.bridge;
+    const advance = (await quay.get(rows.deposit(`${txid}:0`)))?.advance;
+    if (!advance) return false;
+    if ((await keelchain.height()) > advance.at + params.refund_blocks) {
+      const spenders = await keelchain.spenders(coins);
+      for (const coin of coins.filter((_, at) => !spenders[at]))
+        if (!(await keelchain.unspent(coin))) return false;
+    }
+    return true;
   }
 
   #outputOf(announcement: RosterAnnouncement): DepositOutput {

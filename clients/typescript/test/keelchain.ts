@@ -98,7 +98,6 @@ export class Chain {
 
   readonly methods: Record<string, (...given: any[]) => unknown> = {
     getblockcount: () => this.blocks.length,
-    getblockhash: (height) => height.toString(16).padStart(64, "0"),
     estimatesmartfee: () => this.estimate,
     getmempoolinfo: () => ({ mempoolminfee: 0.00001 }),
     scantxoutset: (_, descriptors) => {
@@ -109,23 +108,13 @@ export class Chain {
           const height = this.#heightOf(tx);
           return { txid, vout, amount: units / 1e8, scriptPubKey: script, height };
         });
-      const height = this.blocks.length;
-      return { success: true, height, bestblock: this.methods.getblockhash!(height), unspents };
+      return { success: true, height: this.blocks.length, unspents };
     },
-    getdescriptoractivity: (hashes: string[], descriptors, withMempool) => {
-      const mined = hashes.flatMap((it) => this.blocks[parseInt(it, 16) - 1] ?? []);
-      const txs = [...mined, ...(withMempool ? this.mempool : [])];
-      const made = this.#paying(txs, descriptors).map(({ txid, vout, units, script }) => {
+    getdescriptoractivity: (_, descriptors) => ({
+      activity: this.#paying(this.mempool, descriptors).map(({ txid, vout, units, script }) => {
         return { type: "receive", txid, vout, amount: units / 1e8, output_spk: { hex: script } };
-      });
-      const spent = this.#paying(this.#all(), descriptors).flatMap(({ txid, vout, units }) => {
-        const spend_txid = txs.find((it) => it.coins.includes(`${txid}:${vout}`))?.txid;
-        return spend_txid
-          ? { type: "spend", amount: units / 1e8, prevout_txid: txid, spend_txid }
-          : [];
-      });
-      return { activity: [...made, ...spent] };
-    },
+      }),
+    }),
     gettxspendingprevout: (asked: { txid: string; vout: number }[]) =>
       asked.map((it) => {
         const spender = this.#spender(`${it.txid}:${it.vout}`);

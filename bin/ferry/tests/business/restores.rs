@@ -70,7 +70,6 @@ async fn a_restored_wallet_pays_no_id_on_keelchain_again() {
     let town = crate::wallet::user::Town::with_no_blocks().await;
     let (alice, command) =
         (town.funded_user("alice").await, format!("pay 1 {ADDRESS} --no-wait --id a"));
-    town.bridge.controls.mine(5).await.unwrap();
     let first = alice.run(&command).await;
     town.bridge.controls.mine(1).await.unwrap();
     let again = town.restore("restored", &alice).await.run(&command).await;

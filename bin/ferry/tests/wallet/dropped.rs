@@ -39,13 +39,6 @@ pub async fn give(town: &Town, user: &User, coins: u64) {
     town.bridge.controls.fund(&[gift]).await.unwrap();
 }
 
-/// A user whose 10 coins are buried, which a payment with an `--id` waits for.
-pub async fn settled_user(town: &Town, name: &str) -> User {
-    let user = town.funded_user(name).await;
-    town.bridge.controls.mine(5).await.unwrap();
-    user
-}
-
 /// What `status` says of each payment on Keelchain.
 async fn news(user: &User) -> Vec<String> {
     let payments = user.run("status").await["payments"].take();
@@ -124,7 +117,7 @@ async fn a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let controls = &town.bridge.controls;
     let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
     let txid = txid_of(&alice.run(&pay("first")).await);

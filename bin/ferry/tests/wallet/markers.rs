@@ -3,14 +3,14 @@
 use bitcoin::TxOut;
 
 use crate::wallet::{
-    dropped::{coins_of, give, lose_the_mempool, sent, settled_user, txid_of},
+    dropped::{coins_of, give, lose_the_mempool, sent, txid_of},
     user::Town,
 };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_wallet_finds_each_id_in_the_mempool_and_in_blocks() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let to = bob.keelchain_address();
     for (id, order, field) in [
         ("a", format!("pay 1 {to}"), "txid"),
@@ -35,7 +35,7 @@ async fn a_restored_wallet_finds_each_id_in_the_mempool_and_in_blocks() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_wallets_payment_conflicts_with_a_dropped_one_that_it_never_saw() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let command = format!("pay 1 {} --id a", bob.keelchain_address());
     let first = sent(&town, txid_of(&alice.run(&command).await)).await;
     lose_the_mempool(&town).await;
@@ -58,7 +58,7 @@ async fn a_restored_wallets_payment_conflicts_with_a_dropped_one_that_it_never_s
 #[tokio::test(flavor = "multi_thread")]
 async fn every_copy_of_a_wallet_gives_an_id_the_same_ending() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let (restored, controls) = (town.restore("restored", &alice).await, &town.bridge.controls);
     let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
     alice.run(&pay("cancelled")).await;
@@ -81,7 +81,7 @@ async fn every_copy_of_a_wallet_gives_an_id_the_same_ending() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_wallet_raises_the_fee_of_a_payment_that_waits() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let command = format!("pay 1 {} --id a", bob.keelchain_address());
     let first = txid_of(&alice.run(&command).await);
     let raised = txid_of(&town.restore("second", &alice).await.run("bump --fee-rate 50").await);
@@ -94,7 +94,7 @@ async fn a_restored_wallet_raises_the_fee_of_a_payment_that_waits() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_for_that() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let (pay, controls) = (format!("pay 1 {}", bob.keelchain_address()), &town.bridge.controls);
     for ids in [["", ""], [" --id january", " --id february"]] {
         let first = sent(&town, txid_of(&alice.run(&(pay.clone() + ids[0])).await)).await;
@@ -118,37 +118,32 @@ async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_fo
 #[tokio::test(flavor = "multi_thread")]
 async fn two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let pay = |coins, id| format!("pay {coins} {} --id {id}", bob.keelchain_address());
     give(&town, &alice, 5).await;
-    let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
     let power = txid_of(&alice.run(&pay(2, "power")).await);
-    controls.mine(1).await.unwrap();
     let rent = txid_of(&alice.run(&pay(1, "rent")).await);
-    let kept = [sent(&town, power).await, sent(&town, rent).await];
-    controls.reorg(&keel_client::Reorg { depth: 1, ..<_>::default() }).await.unwrap();
     lose_the_mempool(&town).await;
     let made = txid_of(&town.restore("second", &alice).await.run(&pay(1, "rent")).await);
-    controls.mine(1).await.unwrap();
-    for first_try in &kept {
-        let _is_refused = keelchain.send(first_try).await;
-    }
-    controls.mine(6).await.unwrap();
-    assert_eq!(coins_of(&bob).await, 1.0);
-    assert!(alice.fail(&format!("cancel {rent}")).await.contains(&format!("mined, as {made}")));
+    let kept = sent(&town, made).await;
+    lose_the_mempool(&town).await;
+    alice.run(&format!("cancel {rent}")).await;
+    town.bridge.controls.mine(1).await.unwrap();
+    town.bridge.keelchain.send(&kept).await.unwrap();
     assert!(alice.fail(&format!("cancel {power}")).await.contains("stays open"));
     let third = town.restore("third", &alice).await;
     assert!(third.fail(&pay(3, "rent")).await.contains("another payment"));
     assert_eq!(txid_of(&third.run(&pay(1, "rent")).await), made);
-    let unmade = alice.run("status").await["payments"].take();
-    assert_eq!((txid_of(&unmade[0]), unmade[1].is_null()), (power, true));
-    assert_eq!(txid_of(&alice.run(&pay(1, "rent")).await), made);
+    town.bridge.controls.mine(6).await.unwrap();
+    let told = alice.run("status").await["payments"].take();
+    let line = told.as_array().unwrap().iter().find(|it| txid_of(it) == rent).unwrap();
+    assert_eq!((&line["state"], &line["by"]), (&"made_anyway".into(), &made.to_string().into()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_that_another_copy_has_lowered_is_made() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let (second, controls) = (town.restore("second", &alice).await, &town.bridge.controls);
     for id in [" --id a", ""] {
         alice.run(&format!("pay all {}{id}", bob.keelchain_address())).await;
@@ -169,7 +164,7 @@ async fn a_payment_that_another_copy_has_lowered_is_made() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_whose_cancellation_was_displaced_is_not_called_closed() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
     alice.run(&pay("rent")).await;
     alice.run("cancel").await;
@@ -182,21 +177,12 @@ async fn an_id_whose_cancellation_was_displaced_is_not_called_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_orders_under_one_id_wait_for_a_buried_coin_and_the_file_keeps_the_one_that_pays() {
+async fn of_two_deposits_under_one_id_the_file_keeps_the_one_that_pays() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
-    let funded = town.bridge.keelchain.tip().await.unwrap().height;
-    let orders = [1, 2].map(|coins| format!("pay {coins} {} --id a", bob.keelchain_address()));
-    let mining = async {
-        for _ in 0..5 {
-            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-            town.bridge.controls.mine(1).await.unwrap();
-        }
-    };
-    let (one, two, ()) =
-        tokio::join!(alice.attempt(&orders[0], ""), alice.attempt(&orders[1], ""), mining);
+    let alice = town.funded_user("alice").await;
+    let orders = [1, 2].map(|coins| format!("deposit {coins} --no-wait --id a"));
+    let (one, two) = tokio::join!(alice.attempt(&orders[0], ""), alice.attempt(&orders[1], ""));
     assert_ne!(one.is_ok(), two.is_ok());
-    alice.edit_memory(|memory| assert_eq!(memory["keelchain_floor"], funded + 5));
     let (paid, refused) = (usize::from(two.is_ok()), usize::from(one.is_ok()));
     assert_eq!(alice.run(&orders[paid]).await["resumed"], true);
     assert!(alice.fail(&orders[refused]).await.contains("another payment"));
@@ -205,14 +191,18 @@ async fn two_orders_under_one_id_wait_for_a_buried_coin_and_the_file_keeps_the_o
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_behind_the_wallets_coins_gets_no_payment_forgotten() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let pay = format!("pay 1 {} --id a", bob.keelchain_address());
     let txid = txid_of(&alice.run(&pay).await);
     town.bridge.controls.mine(8).await.unwrap();
     let behind = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
-    for command in [pay.clone(), format!("cancel {txid}")] {
-        let error = alice.fail(&format!("{command} --keelchain {}", behind.rpc_url())).await;
-        assert!(error.contains("node is behind, and can't say"), "{error}");
+    let restored = town.restore("restored", &alice).await;
+    restored.run(&pay).await;
+    for wallet in [&alice, &restored] {
+        for command in [pay.clone(), format!("cancel {txid}")] {
+            let error = wallet.fail(&format!("{command} --keelchain {}", behind.rpc_url())).await;
+            assert!(error.contains("node is behind, and can't say"), "{error}");
+        }
     }
     assert_eq!(txid_of(&alice.run(&pay).await), txid);
 }
@@ -237,7 +227,7 @@ async fn a_fee_that_is_raised_through_a_lagging_node_makes_no_earlier_payment_ag
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it() {
     let town = Town::with_no_blocks().await;
-    let (alice, bob) = (settled_user(&town, "alice").await, town.user("bob").await);
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let pay = |coins| format!("pay {coins} {} --id a", bob.keelchain_address());
     alice.run(&pay(2)).await;
     lose_the_mempool(&town).await;
@@ -253,4 +243,23 @@ async fn an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it() {
     let send = |coins| format!("send {coins} {} --id b", bob.account());
     alice.fail(&send(10.0)).await;
     alice.run(&send(0.1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_with_an_id_is_not_signed_again_from_fewer_coins() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let pay = |coins, id| format!("pay {coins} {} --id {id}", bob.keelchain_address());
+    give(&town, &alice, 5).await;
+    let power = txid_of(&alice.run(&pay(1, "power")).await);
+    town.bridge.controls.mine(1).await.unwrap();
+    let rent = txid_of(&alice.run(&pay(10, "rent")).await);
+    town.bridge.controls.reorg(&keel_client::Reorg { depth: 1, ..<_>::default() }).await.unwrap();
+    lose_the_mempool(&town).await;
+    assert!(alice.fail(&format!("bump {rent}")).await.contains("could be paid twice"));
+    for txid in [power, rent] {
+        alice.run(&format!("bump {txid}")).await;
+    }
+    town.bridge.controls.mine(1).await.unwrap();
+    assert_eq!(coins_of(&bob).await, 11.0);
 }

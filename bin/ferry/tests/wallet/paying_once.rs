@@ -4,7 +4,7 @@ use bitcoin::{Amount, TxOut};
 use harness::bridge::SEQUENCER;
 use serde_json::{Value, json};
 
-use crate::wallet::{dropped::settled_user, states, units, user::Town};
+use crate::wallet::{states, units, user::Town};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_with_again_that_is_run_again_as_its_error_says_pays_once() {
@@ -188,12 +188,11 @@ async fn an_id_pays_once_however_many_programs_repeat_its_command() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later() {
     let town = Town::with_no_blocks().await;
-    let alice = settled_user(&town, "alice").await;
+    let alice = town.funded_user("alice").await;
     let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
     town.bridge.controls.fund(&[gift]).await.unwrap();
     alice.interrupt("deposit 2 --id first", "unreported").await;
     alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
-    town.bridge.controls.mine(1).await.unwrap();
     let second = alice.run("deposit 2 --no-wait --id second").await;
     let first = alice.run("deposit 2 --no-wait --id first").await;
     assert_eq!([&first["resumed"], &second["resumed"]], [&json!(true), &json!(null)]);
@@ -203,15 +202,13 @@ async fn an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later
 #[tokio::test(flavor = "multi_thread")]
 async fn again_makes_no_id_pay_twice() {
     let town = Town::with_no_blocks().await;
-    let alice = settled_user(&town, "alice").await;
+    let alice = town.funded_user("alice").await;
     let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
     town.bridge.controls.fund(&vec![gift; 4]).await.unwrap();
     alice.interrupt("deposit 2 --id first", "unreported").await;
     assert_eq!(alice.run("deposit 2 --no-wait --id first --again").await["resumed"], true);
 
-    town.bridge.controls.mine(1).await.unwrap();
     alice.interrupt("deposit 2 --id second", "unreported").await;
-    town.bridge.controls.mine(1).await.unwrap();
     alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
     assert!(alice.fail("deposit 2 --no-wait").await.contains("over a day ago"));
     assert!(alice.run("deposit 2 --no-wait --again").await["resumed"].is_null());
@@ -222,11 +219,10 @@ async fn again_makes_no_id_pay_twice() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_id_does_not_take_an_interrupted_payment_that_had_none() {
     let town = Town::with_no_blocks().await;
-    let alice = settled_user(&town, "alice").await;
+    let alice = town.funded_user("alice").await;
     let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
     town.bridge.controls.fund(&[gift]).await.unwrap();
     alice.interrupt("deposit 2", "unreported").await;
-    town.bridge.controls.mine(1).await.unwrap();
     assert!(alice.fail("deposit 2 --no-wait --id new").await.contains("with no --id"));
     assert!(alice.run("deposit 2 --no-wait --id new --again").await["resumed"].is_null());
     assert_eq!(alice.run("deposit 2 --no-wait").await["resumed"], true);

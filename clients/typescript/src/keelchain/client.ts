@@ -109,23 +109,6 @@ export class Keelchain {
     return this.#ask("getblockcount");
   }
 
-  blockHash(height: number): Promise<Hex> {
-    return this.#ask("getblockhash", [height]);
-  }
-
-  /** The outputs of `script` that these blocks of the best chain have made, or had a `spender` spend. */
-  async activity(
-    blocks: Hex[],
-    script: Uint8Array,
-  ): Promise<{ maker: Hex; value: number; spender?: Hex }[]> {
-    const asked = [blocks, descriptors([script]), false];
-    return (await this.#ask("getdescriptoractivity", asked)).activity.map((it) =>
-      it.type === "spend"
-        ? { maker: it.prevout_txid, value: it.amount, spender: it.spend_txid }
-        : { maker: it.txid, value: it.amount },
-    );
-  }
-
   /**
    * What gets into the next block, in units for 1,000 vbytes, up to a cap. If the node has no
    * estimate, it is the bridge's normal rate, or the least that the mempool takes if that is more.
@@ -163,7 +146,7 @@ export class Keelchain {
   async scan(
     scripts: Uint8Array[],
     valueMin = 0,
-  ): Promise<{ height: number; tip?: Hex; unspents: Unspent[] }> {
+  ): Promise<{ height: number; unspents: Unspent[] }> {
     const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part));
     const found = scans.flatMap((scan) => scan.unspents).filter((it) => it.amount >= valueMin);
     const spenders = await this.spenders(found.map(outpointOf));
@@ -171,7 +154,7 @@ export class Keelchain {
       const spender = spenders[position]?.txid ?? null;
       return { txid, vout, value: amount, script: scriptPubKey, height, spender };
     });
-    return { height: scans[0]?.height ?? (await this.height()), tip: scans[0]?.tip, unspents };
+    return { height: scans[0]?.height ?? (await this.height()), unspents };
   }
 
   /** What spends each outpoint, in a block or in the mempool. */
@@ -197,7 +180,7 @@ export class Keelchain {
   /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */
   async #scanPages(part: string[]) {
     let page = await this.#scanPage(["start", part]);
-    const { height, bestblock, unspents } = page;
+    const { height, unspents } = page;
     for (let pages = 1; page.next_after; pages++) {
       if (pages === SCAN_PAGES_MAX) throw new KeelchainError("A scan has too many pages");
       page = await this.#scanPage(["start", part, page.next_after]);
@@ -208,7 +191,7 @@ export class Keelchain {
       outpoints.size === unspents.length &&
       unspents.every((it) => asked.has(`raw(${it.scriptPubKey})`))
     )
-      return { height, tip: bestblock, unspents };
+      return { height, unspents };
     throw new KeelchainError("Keelchain's scan repeats an output, or has one of another script");
   }
 

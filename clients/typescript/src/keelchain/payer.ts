@@ -11,11 +11,9 @@ import {
   MayHaveLandedError,
 } from "../errors.ts";
 import type { Keys } from "../keys.ts";
-import { sleep } from "../sleep.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
-import { anchorsOf } from "./anchors.ts";
 import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
 import { byAge, findMarked, type Marked, markerOutputs } from "./markers.ts";
@@ -48,11 +46,6 @@ import {
 
 /** A payment is signed with its `feeMax` until the going fee is this many times that. */
 const FEE_RISE_MAX = 1.25;
-
-const BLOCK_POLL_MS = 1_000;
-
-/** Thrown within a turn, so that other calls can go on while this one waits. */
-class AwaitsBlock extends Error {}
 
 interface Context {
   keelchain: Keelchain;
@@ -94,21 +87,9 @@ export class Payer {
     this.#unburied = new Unburied(storage, keyOf, params.burial_blocks, keelchain, this.#script);
   }
 
-  /**
-   * A coin shows as free until its payment is sent, so all else here is called within a turn. Work
-   * that must wait for a block gives up its turn, and starts again.
-   */
-  async inTurn<T>(work: (payer: Payer) => Promise<T>): Promise<T> {
-    for (;;) {
-      try {
-        return await inTurn(this.owner.keys.address, () => work(this));
-      } catch (error) {
-        if (!(error instanceof AwaitsBlock)) throw error;
-        if (!this.owner.isHeard())
-          throw new FerryError("the wallet was abandoned, so nothing was signed");
-        await sleep(BLOCK_POLL_MS);
-      }
-    }
+  /** A coin shows as free until its payment is sent, so all else here is called within a turn. */
+  inTurn<T>(work: (payer: Payer) => Promise<T>): Promise<T> {
+    return inTurn(this.owner.keys.address, () => work(this));
   }
 
   async signAndSend(draft: Draft): Promise<Hex> {
@@ -159,7 +140,7 @@ export class Payer {
     const [draft] = await Promise.allSettled([
       this.draft(order.address, order.amount, order.feeMax, marker),
     ]);
-    // This look comes after the coins were chosen, so a twin is either seen or excluded.
+    // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
     const twin = await this.#madeUnder(marker, order);
     if (twin) return twin;
     if (draft.status === "rejected") throw draft.reason;
@@ -301,7 +282,7 @@ export class Payer {
     if (!coin && !closes) return null;
     const funds = coin
       ? await this.#funds(standing, [coin], reserved)
-      : (await this.#fundsFor(this.#script, sent.marker, false)).funds;
+      : (await this.#fundsFor(this.#script, sent.marker)).funds;
     const draft = make(funds);
     if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
@@ -410,18 +391,9 @@ export class Payer {
     return { standing, reserved, replaced };
   }
 
-  /** A cancellation pays nobody, so it `isAnchored` to no coins. */
-  async #fundsFor(script: Uint8Array, marker?: Hex, isAnchored = !!marker) {
-    const { keelchain, params } = this.bridge;
+  async #fundsFor(script: Uint8Array, marker?: Hex) {
     const { standing, reserved, replaced } = await this.#check(hex.encode(script), marker);
-    const anchors = isAnchored
-      ? await anchorsOf(keelchain, this.#script, params.burial_blocks)
-      : [];
-    if (!anchors) throw new AwaitsBlock();
-    const held = anchors.map(outpointOf).find((it) => reserved.has(it));
-    const holder = held && standing.lost.find((it) => standing.lineOf(it).includes(held));
-    if (held) throw holder ? new DroppedError(holder.txid) : new FerryError(ADVANCED);
-    const required: Coin[] = [...anchors];
+    const required: Coin[] = [];
     for (const sent of replaced) {
       const coins = standing.excluding(sent).filter((it) => !reserved.has(it));
       if (required.some((it) => coins.includes(outpointOf(it)))) continue;
@@ -431,7 +403,12 @@ export class Payer {
       else if (!sent.isExcused || (marker && sent.marker === marker))
         throw this.#noConflict(sent, standing);
     }
-    return { standing, funds: await this.#funds(standing, required, reserved) };
+    const funds = await this.#funds(standing, required, reserved);
+    // Every try of a key spends the oldest coin, so it conflicts with one that no storage has kept.
+    const oldest = marker && funds.others[0];
+    if (oldest)
+      funds.required = [oldest, ...required.filter((it) => outpointOf(it) !== outpointOf(oldest))];
+    return { standing, funds };
   }
 
   #noConflict(sent: SentPayment, standing: Standing): FerryError {

@@ -18,7 +18,6 @@ const outpoint = { txid: hash, vout: whole };
 
 export const ANSWERS = {
   getblockcount: whole,
-  getblockhash: hash,
   /** A node that has seen too few blocks gives `errors` in place of `feerate`. */
   estimatesmartfee: v.object({ feerate: v.optional(units) }),
   getmempoolinfo: v.object({ mempoolminfee: units }),
@@ -27,7 +26,6 @@ export const ANSWERS = {
     /** False if the scan was aborted, and so has only some of the outputs. */
     success: v.boolean(),
     height: whole,
-    bestblock: v.optional(hash),
     unspents: v.array(v.object({ ...outpoint, amount: units, height: whole, scriptPubKey: bytes })),
     /** What to ask a relay for next. A node never gives it. */
     next_after: v.optional(v.object(outpoint)),
@@ -44,7 +42,7 @@ export const ANSWERS = {
   getdescriptoractivity: v.object({
     activity: v.array(
       v.variant("type", [
-        v.object({ type: v.literal("spend"), amount: units, prevout_txid: hash, spend_txid: hash }),
+        v.object({ type: v.literal("spend") }),
         v.object({
           type: v.literal("receive"),
           ...outpoint,

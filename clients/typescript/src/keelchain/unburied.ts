@@ -121,7 +121,12 @@ export class Standing {
 
   /** Those that are neither present nor replaced. */
   get lost(): SentPayment[] {
-    return this.payments.filter((it) => !this.isPresent(it) && this.rivalsOf(it).length === 0);
+    return this.payments.filter((it) => this.isLost(it));
+  }
+
+  /** Whether it can still be mined, even if another copy has paid its key from other coins. */
+  isLost(sent: SentPayment): boolean {
+    return !this.isPresent(sent) && this.rivalsOf(sent).length === 0;
   }
 
   /**
@@ -156,7 +161,8 @@ export class Standing {
       const isDirect = sent.coins.some((it) => this.spenders.get(it));
       return isDirect || kept.some((it) => it.payee === this.payer);
     };
-    return this.payments.filter((it) => !it.isGivenUp && !this.madeBy(it) && !isNeedless(it));
+    const isOpen = (it: SentPayment) => this.isLost(it) || !(this.madeBy(it) || isNeedless(it));
+    return this.payments.filter((it) => !it.isGivenUp && isOpen(it));
   }
 
   /** Each payment to another address once, oldest first. */
@@ -176,14 +182,13 @@ export class Standing {
     return { txid, amount, address, cancellationFee, state };
   }
 
-  /** The transactions of which any, once it is buried, ends the payment for good. */
-  settlersOf(sent: SentPayment): Spender[] {
-    if (this.isPresent(sent)) return [this.spenders.get(sent.coins[0]!)!];
-    const found = this.elsewhere.get(sent.txid);
-    if (found?.amount !== undefined) return [found];
+  /** A payment has ended for good once some transaction in each of these lists is buried. */
+  settlersOf(sent: SentPayment): Spender[][] {
+    if (this.isPresent(sent)) return [[this.spenders.get(sent.coins[0]!)!]];
+    const [found, rivals] = [this.elsewhere.get(sent.txid), this.rivalsOf(sent)];
     // A rival with no marker leaves its key open.
-    if (sent.marker && sent.isCancelled) return found ? [found] : [];
-    return this.rivalsOf(sent);
+    const needsOther = found?.amount !== undefined || (sent.marker && sent.isCancelled);
+    return needsOther ? [rivals, found ? [found] : []] : [rivals];
   }
 
   /** The outpoints that it and its kept ancestors spend, its own first. */
@@ -288,7 +293,7 @@ export class Unburied {
   async named(asked: Hex, standing: Standing): Promise<SentPayment> {
     const { payments, unspents } = standing;
     const known = payments.find((it) => it.txid === asked);
-    const txid = (known && standing.madeBy(known)?.txid) ?? asked;
+    const txid = (known && !standing.isLost(known) && standing.madeBy(known)?.txid) || asked;
     const kept = payments.find((it) => it.txid === txid);
     if (kept) return kept;
     if (known && !unspents.some((it) => it.spender === txid))
@@ -339,10 +344,12 @@ export class Unburied {
     ];
     const judged = new Map<Hex, { spentBy?: number } | null>();
     for (const sent of asked) {
-      const mined = standing.settlersOf(sent).filter((it) => it.isMined);
-      const spentBy = mined.length > 0 ? (sent.spentBy ?? height) : undefined;
-      const isDue = height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
-      judged.set(sent.txid, isDue && (await this.isAnyBuried(mined)) ? null : { spentBy });
+      const mined = standing.settlersOf(sent).map((all) => all.filter((it) => it.isMined));
+      const spentBy = mined.every((all) => all.length > 0) ? (sent.spentBy ?? height) : undefined;
+      let hasEnded =
+        height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
+      for (const all of mined) hasEnded &&= await this.isAnyBuried(all);
+      judged.set(sent.txid, hasEnded ? null : { spentBy });
     }
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)

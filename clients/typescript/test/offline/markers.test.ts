@@ -2,85 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { hex } from "@scure/base";
-import { RawTx } from "@scure/btc-signer";
 import { Bridge, Keys, KeyUsedError, MayHaveLandedError, newMnemonic } from "../../src/index.ts";
 import { addressOf } from "../../src/keelchain/scripts.ts";
-import { type Chain, keys, node, params, shop } from "../keelchain.ts";
+import { keys, node, params, shop } from "../keelchain.ts";
 
 const [A, B] = [{ key: "a" }, { key: "b" }];
 
 async function town(context: TestContext, coins?: number[]) {
   const made = await node(context, coins);
-  made.chain.mine(params.burial_blocks);
   return { ...made, bare: (own = keys) => new Bridge(made.bridge().published).wallet(own) };
 }
-
-/** Resolves once a payer has twice looked at the blocks that aren't buried, and so is waiting. */
-function waiting(chain: Chain): Promise<void> {
-  let looks = 0;
-  return new Promise((resolve) => {
-    chain.meddle = (method) => {
-      if (method === "getblockhash" && ++looks > params.burial_blocks) resolve();
-      return undefined;
-    };
-  });
-}
-
-test("a key waits for each payment and coin that a reorg could take from under it", async (context) => {
-  const cases: [number, (made: Awaited<ReturnType<typeof town>>) => Promise<unknown>][] = [
-    [1, ({ bare }) => bare().pay(shop, 5e7)],
-    [
-      params.burial_blocks - 1,
-      async ({ bare, chain }) => {
-        await bare().pay(shop, await bare().paymentMax(shop));
-        chain.mine(params.burial_blocks);
-        chain.give([9e8]);
-      },
-    ],
-    [
-      params.burial_blocks - 1,
-      async ({ bare, chain }) => {
-        const most = await bare().paymentMax(shop);
-        await bare().pay(shop, most);
-        const all = chain.mempool.pop()!;
-        chain.give([9e8]);
-        chain.mine(params.burial_blocks);
-        chain.mineKept([all]);
-      },
-    ],
-  ];
-  for (const [blocks, prepare] of cases) {
-    const made = await town(context);
-    await prepare(made);
-    const { bare, chain } = made;
-    const [before, paying] = [chain.seen.length, bare().pay(shop, 1e8, A)];
-    for (const count of [blocks - 1, 1]) {
-      await Promise.race([waiting(chain), paying]);
-      assert.equal(chain.seen.length, before);
-      chain.mine(count);
-    }
-    assert.equal(await paying, `${chain.mempool[0]!.txid}:0`);
-  }
-});
-
-test("a key's two tries exclude each other, in whatever order a reorg leaves the coins", async (context) => {
-  for (const isOtherBack of [false, true]) {
-    const { bare, chain } = await town(context, isOtherBack ? [3e8] : [3e8, 2e8]);
-    await bare().pay(keys.address, 5e7, B);
-    chain.mine();
-    await bare().pay(shop, 1e8, A);
-    const [other, first] = chain.seen;
-    chain.reorg(1);
-    chain.give([9e8]);
-    chain.mineKept(isOtherBack ? [other!] : []);
-    chain.mine(params.burial_blocks);
-    await bare().pay(shop, 1e8, A);
-    chain.mine();
-    chain.mineKept([other!, first!]);
-    assert.deepEqual(chain.paidTo(shop), [1e8]);
-  }
-});
 
 test("a Keelchain payment that is tried again with no storage is made once", async (context) => {
   const { bare, chain } = await town(context);
@@ -107,15 +38,21 @@ test("a try with no storage conflicts with a dropped one, whatever has come sinc
 });
 
 test("a key whose coin was undone is not paid beside its successor", async (context) => {
-  const { wallet, chain } = await town(context, [3e8]);
-  const gift = chain.give([9e8]);
-  await wallet().pay(shop, 4e8, A);
-  chain.reorg(1);
-  chain.give([8e8]);
-  await wallet().pay(shop, 4e8, A);
-  chain.blocks.push([gift]);
-  chain.mineKept(chain.seen);
-  assert.deepEqual(chain.paidTo(shop), [4e8]);
+  for (const coins of [[3e8], []]) {
+    const { wallet, chain } = await town(context, coins);
+    const gift = chain.give([9e8]);
+    await wallet().pay(shop, 4e8, A);
+    chain.reorg(1);
+    chain.give([8e8]);
+    for (const _ of [1, 2, 3])
+      await wallet()
+        .pay(shop, 4e8, A)
+        .catch((error) => error.dismiss());
+    assert.equal(chain.mempool.length, coins.length);
+    chain.blocks.push([gift]);
+    chain.mineKept(chain.seen);
+    assert.deepEqual(chain.paidTo(shop), [4e8]);
+  }
 });
 
 test("equal payments under two keys are both made, by the same calls, through any loss", async (context) => {
@@ -123,16 +60,10 @@ test("equal payments under two keys are both made, by the same calls, through an
     const { wallet, chain } = await town(context);
     chain.meddle = (method, carryOut) =>
       method === "sendrawtransaction" && !isAnswered ? (carryOut(), null) : undefined;
-    for (const key of [A, B]) {
-      await wallet().pay(shop, 1e8, key).catch(String);
-      chain.mine();
-    }
-    chain.meddle = () => undefined;
-    chain.reorg(2);
-    for (const key of [B, A, B, A]) {
-      await wallet().pay(shop, 1e8, key);
-      chain.mine();
-    }
+    for (const key of [A, B]) await wallet().pay(shop, 1e8, key).catch(String);
+    [chain.meddle, chain.mempool] = [() => undefined, []];
+    for (const key of [B, A, B, A]) await wallet().pay(shop, 1e8, key);
+    chain.mine();
     chain.mineKept(chain.seen);
     assert.deepEqual([chain.paidTo(shop), await wallet().dropped()], [[1e8, 1e8], []]);
   }
@@ -173,17 +104,12 @@ test("the fee and the most that are shown for a key are what it pays", async (co
 
 test("a key's payment counts before any cancellation of another try", async (context) => {
   const { wallet, bare, chain } = await town(context);
+  await wallet().pay(shop, 5e7, B);
   await wallet().pay(shop, 1e8, A);
-  const [first] = chain.mempool.splice(0);
-  await wallet().giveUp(first!);
   chain.mempool = [];
   const made = await bare().pay(shop, 1e8, A);
-  // A cancellation from a coin that came later.
-  const [gift, paid] = [chain.give([9e8]), chain.mempool.pop()!];
-  const cancellation = RawTx.decode(hex.decode(chain.seen[1]!.raw));
-  cancellation.inputs[0]!.txid = hex.decode(gift.txid);
-  chain.methods.sendrawtransaction!(hex.encode(RawTx.encode(cancellation)));
-  chain.mempool.push(paid);
+  await wallet().giveUp((await wallet().dropped()).at(-1)!);
+  chain.mempool.reverse();
   assert.equal(await bare().pay(shop, 1e8, A), made);
 });
 
@@ -220,12 +146,20 @@ test("a key that another copy has paid is never called given up", async (context
   const made = await town(context);
   const { wallet, bare, chain } = made;
   await wallet().pay(keys.address, 5e7, B);
-  chain.mine();
   const txid = (await wallet().pay(shop, 1e8, A)).slice(0, 64);
-  chain.reorg(1);
+  chain.mempool = [];
   await bare().pay(shop, 1e8, A);
-  chain.mine();
-  await assert.rejects(wallet().giveUp({ txid }), /too late/);
+  assert.deepEqual(await endings(made), ["mined"], "its own try can still be mined");
+  await wallet().giveUp({ txid });
+  assert.deepEqual(await endings(made), ["mined"]);
+  chain.mineKept(chain.seen);
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
+  for (const other of await wallet().dropped()) await wallet().giveUp(other);
+  const error = await wallet()
+    .pay(shop, 1e8)
+    .catch((error) => error);
+  assert.ok(error instanceof MayHaveLandedError);
+  error.dismiss();
   assert.deepEqual(await endings(made), ["buried"]);
 });
 
@@ -248,6 +182,21 @@ test("a key is not called given up until its marker is buried", async (context) 
   await wallet().giveUp((await wallet().dropped())[0]!);
   assert.deepEqual([await endings(made), await wallet().dropped()], [["given_up"], []]);
   await assert.rejects(bare().pay(shop, 1e8, A), KeyUsedError);
+});
+
+test("a key is closed from the coin that another copy's try would spend", async (context) => {
+  const { wallet, bare, chain } = await town(context, [3e8]);
+  const txid = (await wallet().pay(shop, 1e8, A)).slice(0, 64);
+  chain.mempool = [];
+  await bare().pay(keys.address, await bare().paymentMax(keys.address));
+  chain.mine(params.burial_blocks + 1);
+  await bare().pay(shop, 1e8, A);
+  chain.mempool = [];
+  chain.give([9e8]);
+  await wallet().giveUp({ txid });
+  chain.mine();
+  chain.mineKept(chain.seen);
+  assert.deepEqual(chain.paidTo(shop), []);
 });
 
 /** Key A's payment is dropped, and another program's takes its coin. */

@@ -41,16 +41,6 @@ pub enum Error {
     #[error("Keelchain changed while it was being read; try again")]
     KeyChanging,
     #[error(
-        "a payment with an --id needs a mined coin of {} or more, and the wallet has none",
-        coins(*.0)
-    )]
-    NoAnchor(Amount),
-    #[error(
-        "a payment with an --id spends all of the wallet's coins, and its {0} don't fit in one; \
-         first run `ferry wallet pay all` to the wallet's own address"
-    )]
-    TooManyAnchors(usize),
-    #[error(
         "it would cost {}, and only {} is left of the {} that was agreed; run the command again to agree to more",
         coins(*fee), coins(*left), coins(*limit)
     )]

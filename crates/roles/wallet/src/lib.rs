@@ -4,7 +4,6 @@
 //! and believes only proven answers. [`Keys`] are one user's, all from one mnemonic, and [`cli`] is
 //! `ferry wallet`.
 
-mod anchors;
 mod archive;
 mod bridge;
 pub mod bumps;

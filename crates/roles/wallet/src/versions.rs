@@ -131,6 +131,16 @@ impl Versions {
         Ok(shared.into_iter().filter_map(coin).collect())
     }
 
+    /// Whether a reorg has undone any of its shared coins.
+    pub(crate) async fn lacks_a_coin(&self, keelchain: &Client) -> Result<bool, Error> {
+        for txid in BTreeSet::from_iter(self.shared().iter().map(|coin| coin.txid)) {
+            if keelchain.transaction(txid).await?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The verdict on it. All that is said of a payment, or done to it, follows from this.
     ///
     /// `earlier` are the wallet's buried payments, which are no versions of this one, however equal.
@@ -145,13 +155,10 @@ impl Versions {
             Some(spender) => Some((spender.txid, keelchain.transaction(spender.txid).await?)),
             None => None,
         };
-        let spent = |txid, effect, confirmations| {
-            let depth = match confirmations {
-                0 => Depth::Waiting,
-                blocks if blocks < burial_blocks => Depth::Mined,
-                _ => Depth::Buried,
-            };
-            Standing::Spent { txid, effect, depth }
+        let depth_of = |confirmations| match confirmations {
+            0 => Depth::Waiting,
+            blocks if blocks < burial_blocks => Depth::Mined,
+            _ => Depth::Buried,
         };
         let standing = match spender {
             Some((txid, found)) => {
@@ -163,23 +170,31 @@ impl Versions {
                     (None, Some(_)) => Effect::Displaces,
                     (None, None) => return Err(Error::KeyChanging),
                 };
-                spent(txid, effect, found.map_or(0, |it| it.confirmations))
+                Standing::Spent {
+                    txid,
+                    effect,
+                    depth: depth_of(found.map_or(0, |it| it.confirmations)),
+                }
             }
             None if self.funding(keelchain, own).await?.is_empty() => Standing::Undone,
             None => Standing::Dropped,
         };
-        // Another copy's try of its `--id` excludes it, even from other coins.
+        // Another copy may have paid its `--id` from other coins. Until something spends its own, it
+        // can still be mined beside that, and so stays dropped.
         if let Some(marker) = self.marker()
-            && !matches!(standing, Standing::Spent { effect: Effect::Pays, .. })
+            && let Standing::Spent { effect: Effect::Cancels | Effect::Displaces, depth, .. } =
+                standing
             && let Some(found) = markers::find(keelchain, own, marker).await?
             && self.effect_of(&found.transaction, own) == Effect::Pays
         {
-            return Ok(spent(found.transaction.compute_txid(), Effect::Pays, found.confirmations));
+            let (txid, depth) =
+                (found.transaction.compute_txid(), depth.min(depth_of(found.confirmations)));
+            return Ok(Standing::Spent { txid, effect: Effect::Pays, depth });
         }
         Ok(standing)
     }
 
-    /// What a transaction does that can't be mined beside it.
+    /// What a transaction does to it, given that it spends one of its coins or has its marker.
     fn effect_of(&self, other: &Transaction, own: &Script) -> Effect {
         let is_own = self.get(other.compute_txid()).is_some();
         let has_same_id = match self.marker() {

@@ -83,11 +83,7 @@ async fn no_parameter_that_swells_a_reply_reaches_keelchain() {
         call("gettxspendingprevout", json!({ "outputs": spent, "return_spending_tx": true })),
         json!(vec![call("getrawtransaction", json!([txid, true])); 2]),
         call("getrawtransaction", json!([txid, 2])),
-        call("getdescriptoractivity", json!([[txid], [script, "raw(52)"]])),
-        call(
-            "getdescriptoractivity",
-            json!([Vec::from_iter((0..17).map(|it| format!("{it:064}"))), [script]]),
-        ),
+        call("getdescriptoractivity", json!([[txid], [script]])),
         call("scantxoutset", json!(["abort"])),
         call("scantxoutset", json!(["start", [{ "desc": script, "range": 1_000_000 }]])),
         call("scantxoutset", json!(["start", ["combo(tpub/*)"]])),
@@ -99,9 +95,6 @@ async fn no_parameter_that_swells_a_reply_reaches_keelchain() {
         |scripts| call("getdescriptoractivity", json!([[], vec![script; scripts], true]));
     let passed = http().post(&url).json(&activity(1_000)).send().await.unwrap();
     assert_eq!(passed.json::<Value>().await.unwrap(), activity(1));
-    let recent = call("getdescriptoractivity", json!([[txid], [script], false]));
-    let passed = http().post(&url).json(&recent).send().await.unwrap();
-    assert_eq!(passed.json::<Value>().await.unwrap(), recent);
 }
 
 #[tokio::test]

@@ -3,26 +3,16 @@
 //! The payment carries the id's [marker](crate::markers), so it is made once whatever the wallet's file
 //! remembers.
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, ScriptBuf, Transaction, TxOut};
 use keel_client::Located;
-use tx_graph::Coin;
 
 use super::{
     Session, Size,
-    on_keelchain::IS_RESERVED,
     payments::now_ms,
     record::{Made, Payment, Record},
 };
-use crate::{
-    Error,
-    anchors::{self, Wait},
-    markers,
-    versions::Versions,
-};
-
-/// How often a look at the wallet's coins starts again, because a reorg came meanwhile.
-const READINGS_MAX: usize = 5;
+use crate::{markers, versions::Versions};
 
 impl Session {
     pub(super) fn marker(&self) -> Option<TxOut> {
@@ -41,46 +31,6 @@ impl Session {
         matches!(&marked.output[..], [rest, _] if rest.script_pubkey == self.keys.script())
     }
 
-    async fn anchors(&self) -> Result<Result<Vec<Coin>, Wait>, Error> {
-        let burial_blocks = self.bridge.settings().params.burial_blocks.into();
-        for _ in 1..READINGS_MAX {
-            match anchors::of(&self.bridge.keelchain, self.keys.script(), burial_blocks).await {
-                Err(Error::KeyChanging) => {}
-                read => return read,
-            }
-        }
-        Err(Error::KeyChanging)
-    }
-
-    /// The coins that this command's payment must spend, if it has an `--id`.
-    pub(super) async fn coins_of_id(&self) -> anyhow::Result<Vec<Coin>> {
-        if self.key.is_none() {
-            return Ok(Vec::new());
-        }
-        let coins = self.anchors().await?;
-        let coins =
-            coins.map_err(|wait| anyhow!("nothing was sent; run this again once {wait}"))?;
-        let reserved = self.reserved_coins();
-        ensure!(coins.iter().all(|it| !reserved.contains(&it.outpoint)), IS_RESERVED);
-        Ok(coins)
-    }
-
-    /// Returns once this command's `--id` is used, or nothing is to be gained by waiting to pay it.
-    async fn wait_for_anchors(&mut self) -> anyhow::Result<()> {
-        let (id, mut said) = (self.asked.id, None);
-        while id.is_some()
-            && self.unreported().iter().all(|it| it.asked.id != id)
-            && let Ok(Err(wait)) = self.anchors().await
-            && self.found_under_id().await?.is_none()
-        {
-            if said.replace(wait) != Some(wait) {
-                eprintln!("Waiting until {wait}, so that no reorg can have this --id paid twice.");
-            }
-            self.pause().await?;
-        }
-        Ok(())
-    }
-
     /// As [`Session::size_to_finish`], once a payment that only Keelchain knows under the `--id` has
     /// become this command's interrupted one. It fails unless that pays `size` to one of `payees`.
     pub(super) async fn size_under_id(
@@ -89,7 +39,6 @@ impl Session {
         payees: &[ScriptBuf],
         payment: impl Fn(Amount) -> Payment,
     ) -> anyhow::Result<Size> {
-        self.wait_for_anchors().await?;
         let (unfinished, asked) = (self.size_to_finish(size, &payment), self.asked);
         let Some(Located { transaction, confirmations, .. }) = self.found_under_id().await? else {
             return Ok(unfinished);
@@ -121,6 +70,7 @@ impl Session {
                 "nothing was sent: {txid} has that --id closed unpaid. To pay anew, use another --id"
             )
         };
+        self.note_keelchain_height().await?;
         let memory = self.memory();
         for record in Vec::from_iter(memory.unreported.extract_if(.., |it| it.asked.id == asked.id))
         {

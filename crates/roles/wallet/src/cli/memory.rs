@@ -18,7 +18,7 @@ const BURIED_KEPT: usize = 1_000;
 pub(super) struct Memory {
     /// The highest block seen, so that no later command is shown an older balance.
     pub(super) floor: QuayHeight,
-    /// Keelchain's height when a payment was last signed there.
+    /// The highest block of Keelchain that was seen while payments there were signed or looked at.
     #[serde(default)]
     pub(super) keelchain_floor: u32,
     /// A request that was sent with no answer yet. It is sent again, never signed again.

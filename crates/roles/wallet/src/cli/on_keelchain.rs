@@ -1,6 +1,6 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
-use std::{collections::BTreeSet, slice};
+use std::slice;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{FeeRate, Script, TxOut, Txid};
@@ -62,6 +62,17 @@ impl Session {
         Ok(coins)
     }
 
+    /// The coin that a payment with an `--id` spends, whichever copy of the wallet signs it. So it
+    /// conflicts with an earlier try that this node has dropped, or has yet to see.
+    async fn coin_of_id(&self) -> Result<Option<Coin>, Error> {
+        if self.key.is_none() {
+            return Ok(None);
+        }
+        let coins = paying::coins_by_age(&self.bridge.keelchain, &self.keys).await?;
+        let reserved = self.reserved_coins();
+        Ok(coins.into_iter().find(|coin| !reserved.contains(&coin.outpoint)))
+    }
+
     /// The output that pays `to`, and the unsigned payment. The payment's error is returned
     /// separately, since the coins may be missing only because an earlier run has made this
     /// payment.
@@ -76,12 +87,10 @@ impl Session {
             paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
         );
         let count = coins.len();
-        let (required, marker) = (self.coins_of_id().await, self.marker());
+        let (required, marker) = (Vec::from_iter(self.coin_of_id().await?), self.marker());
+        coins.retain(|coin| !required.contains(coin));
         let earlier = self.memories().flat_map(|it| &it.buried).copied().collect();
         let draft = |outputs: Outputs| {
-            let required = required?;
-            let taken = BTreeSet::from_iter(required.iter().map(|it| it.outpoint));
-            coins.retain(|coin| !taken.contains(&coin.outpoint));
             let order = Order { required, marker, earlier, ..Order::new(coins, outputs, fee_rate) };
             match order.draft(&self.keys) {
                 Err(error) if self.open_payments().next().is_some() => {
@@ -111,7 +120,7 @@ impl Session {
 
     /// Signs this command's payment, saves it, and sends it.
     pub(super) async fn send_first(&mut self, draft: Draft) -> anyhow::Result<Txid> {
-        // This look comes after the coins were chosen, so a twin is either seen or excluded.
+        // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
         ensure!(self.found_under_id().await?.is_none(), IS_OVERTAKEN);
         self.note_keelchain_height().await?;
         let signed = draft.sign(self.keys.keypair()?)?.finish()?;

@@ -74,7 +74,15 @@ impl Session {
         if paying::is_stuck(&self.bridge.keelchain, txid).await.is_ok_and(|is_stuck| is_stuck) {
             eprintln!("Its fee is still under the going rate; --fee-rate names a higher one.");
         }
+        let standing = self.standing(&versions).await;
         let text = match aim {
+            Aim::Cancel
+                if let Ok(Standing::Spent { txid: by, effect: Effect::Pays, .. }) = standing =>
+            {
+                format!(
+                    "{txid} cancels this try, but {by} has made the payment, so don't pay anew."
+                )
+            }
             Aim::Cancel => format!(
                 "{txid} cancels it. It can still be mined until that is {blocks} blocks deep, which \
                  `ferry wallet status` will say."
@@ -145,6 +153,11 @@ impl Session {
             (versions.payments(&own), versions.funding(keelchain, &own).await?);
         ensure!(!required.is_empty(), "a reorg has undone its coins; see `ferry wallet status`");
         let marker = versions.marker().cloned();
+        ensure!(
+            aim == Aim::Cancel || marker.is_none() || !versions.lacks_a_coin(keelchain).await?,
+            "a reorg has undone some of its coins, and without those its --id could be paid twice. Run \
+             this again once they are back, or `ferry wallet cancel` it"
+        );
         let has_change = versions.last().output.len() > 1 + marker.iter().len();
         let outputs = match (aim, &payments[..]) {
             (Aim::Cancel, _) => Outputs::Rest(&own),
@@ -267,7 +280,8 @@ impl Session {
         Ok(paid.iter().any(is_own))
     }
 
-    /// The version of a deposit that a lender has paid for. A reorg can undo it after that.
+    /// The version of a deposit that a lender has paid for. A reorg can undo it after that. It
+    /// counts no longer if it still lacks a coin when it would have timed out.
     pub(super) async fn advanced<'a>(
         &self,
         versions: &'a Versions,
@@ -280,8 +294,13 @@ impl Session {
         for (txid, version) in versions.txids().filter_map(|it| Some((it, versions.get(it)?))) {
             for vout in 0..version.output.len() as u32 {
                 let row = quay.read(&keys::deposits(&OutPoint::new(txid, vout))).await;
-                if row.context(unknown)?.value.is_some_and(|it| it.advance.is_some()) {
-                    return Ok(Some(version));
+                if let Some(advance) = row.context(unknown)?.value.and_then(|it| it.advance) {
+                    // The wallet's other coins don't wait for good for one that is gone.
+                    let keelchain = &self.bridge.keelchain;
+                    let blocks = u32::from(self.bridge.settings().params.refund_blocks);
+                    let is_void = keelchain.tip().await?.height > advance.at.0 + blocks
+                        && versions.lacks_a_coin(keelchain).await?;
+                    return Ok((!is_void).then_some(version));
                 }
             }
         }

@@ -96,14 +96,6 @@ impl Session {
         Ok(())
     }
 
-    /// Leaves the wallet's file to other commands for a second.
-    pub(super) async fn pause(&mut self) -> anyhow::Result<()> {
-        self.lock = None;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        self.take_file()?;
-        self.tie_id()
-    }
-
     /// What every command that signs a request does first.
     pub(super) async fn online(&mut self) -> anyhow::Result<&mut Self> {
         match self.bridge.quay.refresh_if_up().await {

@@ -79,7 +79,7 @@ impl Session {
         Ok(versions.standing(&self.bridge.keelchain, wallet, burial_blocks).await?)
     }
 
-    /// Keeps the height that a node must have reached to know the coins of a payment that is signed now.
+    /// Keeps the height that a node must have reached to know the coins of the payments that are kept now.
     pub(super) async fn note_keelchain_height(&mut self) -> anyhow::Result<()> {
         let (height, memory) = (self.bridge.keelchain.tip().await?.height, self.memory());
         memory.keelchain_floor = memory.keelchain_floor.max(height);
@@ -190,6 +190,9 @@ impl Session {
 
     /// A line for each payment of which there is news. It forgets those that are settled.
     pub(super) async fn payment_lines(&mut self) -> anyhow::Result<Vec<Report>> {
+        if self.open_payments().next().is_some() {
+            self.note_keelchain_height().await?;
+        }
         let (standings, mut lines) = (self.standings().await?, Vec::new());
         for (versions, record) in self.open_payments() {
             if !record.is_some_and(|it| Running::is_marked(&self.path, it.began_ms)) {
@@ -256,6 +259,7 @@ impl Session {
                 *own_inputs.entry(txid).or_default() += 1;
             }
         }
+        self.note_keelchain_height().await?;
         let reserved = self.reserved_coins();
         for (txid, inputs) in own_inputs {
             if let Some(found) = keelchain.transaction(txid).await?

@@ -16,8 +16,6 @@ use super::indexed::Scan;
 /// A wallet's largest payment has 100,000 vbytes, which take 364 KiB in hexadecimal.
 const BODY_BYTES_MAX: usize = 384 << 10;
 const BATCH_CALLS_MAX: usize = 256;
-/// Before it pays under a key, a wallet reads what the blocks that aren't buried did to its coins.
-const ACTIVITY_BLOCKS_MAX: usize = 16;
 const SCAN: &str = "scantxoutset";
 /// The calls whose replies can be far larger than they are. A batch may hold only one.
 const LARGE: [&str; 3] = [SCAN, "getdescriptoractivity", "getrawtransaction"];
@@ -136,16 +134,8 @@ impl Call {
         ensure!(given.len() <= parsers.len(), "{method} takes {} parameters here", parsers.len());
         let parsed = given.into_iter().zip(parsers).map(|(value, parse)| parse(value));
         let parsed = parsed.collect::<Result<_, _>>();
-        let parsed: Vec<_> =
-            parsed.with_context(|| format!("{method} takes no such parameter here"))?;
-        let count = |place: usize| parsed.get(place).and_then(Value::as_array).map_or(0, Vec::len);
-        ensure!(
-            method != "getdescriptoractivity"
-                || count(0) == 0
-                || count(0) <= ACTIVITY_BLOCKS_MAX && count(1) == 1,
-            "{method} reads blocks for one script here, and {ACTIVITY_BLOCKS_MAX} at most"
-        );
-        self.params = Some(parsed);
+        self.params =
+            Some(parsed.with_context(|| format!("{method} takes no such parameter here"))?);
         Ok(())
     }
 }
@@ -157,7 +147,7 @@ fn parameters_of(method: &str) -> anyhow::Result<&'static [Parse]> {
         "estimatesmartfee" | "getblockhash" => &[parse::<u32>],
         "getblockheader" => &[parse::<BlockHash>, parse::<bool>],
         "getdescriptoractivity" => {
-            &[parse::<BTreeSet<BlockHash>>, parse::<BTreeSet<Descriptor>>, parse::<bool>]
+            &[parse::<[BlockHash; 0]>, parse::<BTreeSet<Descriptor>>, parse::<bool>]
         }
         "getmempoolentry" => &[parse::<Txid>],
         "getrawtransaction" => &[parse::<Txid>, parse::<Verbose>, parse::<BlockHash>],

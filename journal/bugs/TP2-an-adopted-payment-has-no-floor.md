@@ -1,0 +1,10 @@
+# TP2: A lagging node makes a payment that a restored wallet found look undone
+
+Status: fixed
+Tests: `a_node_that_is_behind_the_wallets_coins_gets_no_payment_forgotten`
+
+An independent test of [TJ3](TJ3-a-node-behind-the-funding.md)'s fix found it.
+
+**Cause.** Only signing raised the file's floor.
+
+**Fix.** So does taking in another copy's payment, and `status`, which covers a file from b1c5baa3 from its first run. The test was written with the fix.

@@ -1,0 +1,10 @@
+# TP4: A keyed deposit pays the address that it took before its wait
+
+Status: fixed
+Tests: none of its own, since the code is gone
+
+An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.md) found it. An operator joined during the wait, and the address lacked its key.
+
+**Cause.** The cure's wait came between asking for the address and signing.
+
+**Fix.** That cure was undone. No release had it.
