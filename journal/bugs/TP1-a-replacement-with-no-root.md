@@ -8,3 +8,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Cause.** A replacement spent whichever of its coins still existed, and so could lack the one that every try shares.
 
 **Fix.** A keyed payment that lacks a coin gets no new version but a cancellation, as in TypeScript. The test was written with the fix. The first try itself is still as exposed as U27 says.
+
+The case that first showed it passes.

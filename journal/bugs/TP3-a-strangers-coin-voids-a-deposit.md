@@ -8,3 +8,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Cause.** A keyed payment spent every mined coin. And an advanced deposit kept its coins for as long as Quay kept its row.
 
 **Fix.** That cure was undone. No release had it. The second cause was older: an advanced deposit that still lacks a coin after `refund_blocks` can now be cancelled. Only TypeScript has a test of that, which was written with the fix.
+
+The case that first showed it passes.

@@ -8,3 +8,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Cause.** Every keyed payment spent the last one's unburied change, and a wallet follows only the parents that it keeps.
 
 **Fix.** That cure was undone. No release had it. A try whose oldest coin is undone for good is still stuck so, which is part of U27.
+
+The case that first showed it passes.

@@ -8,3 +8,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Cause.** The cure needed every coin, and the displaced try kept some set aside.
 
 **Fix.** That cure was undone. No release had it.
+
+The case that first showed it passes.

@@ -8,3 +8,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Cause.** The cure read five blocks' activity in one call, and spent every coin over a fixed floor.
 
 **Fix.** That cure was undone. No release had it.
+
+The case that first showed it passes.
