@@ -5,6 +5,7 @@
 //! `journal/cutting-coins-to-fit.md`.
 
 use bitcoin::Amount;
+use params::Params;
 use quay_state::bridge::{Batch, FUNDING_COINS_MAX};
 use tx_graph::{Coin, Payment};
 
@@ -76,7 +77,14 @@ pub(super) fn cut(
     neglected.sort_by_key(|it| it.id);
     let Some(coin) = turn.funds.to_cut().max_by_key(|coin| coin.value) else { return Ok(None) };
     let lacking = fit(turn, neglected.iter().map(|it| it.batch)).lacking;
-    let spare = || evenly(turn, coin, &lacking);
+    // An even cut is for what is to come, so it can wait for a withdrawal that can't.
+    let is_last_block = |id| {
+        let row = turn.observation.state.withdrawals.get(id);
+        row.is_some_and(|it| tip + 1u32 == it.requested + Params::PAYOUT_BLOCKS)
+    };
+    let can_wait =
+        || !neglected.iter().flat_map(|it| it.batch.withdrawals.iter()).any(is_last_block);
+    let spare = || evenly(turn, coin, &lacking).filter(|_| can_wait());
     let Some(values) = to_fit(turn, coin, lacking.clone()).or_else(spare) else { return Ok(None) };
     let own = turn.context().wallet(turn.keys.id)?;
     let outputs = values.into_iter().map(|value| own.holding(value)).collect();

@@ -260,3 +260,16 @@ fn coins_that_come_back_to_a_drained_operator_go_to_users_before_its_fee_reserve
     crew.run(1);
     assert_eq!(crew.paid(), coins(249) / 10);
 }
+
+#[test]
+fn one_coin_that_returns_in_a_withdrawals_last_block_pays_it_before_it_is_cut() {
+    let mut crew = with_wallet(coins(200));
+    let ids = [(); 2].map(|()| {
+        let id = crew.world.withdraw(coins(1));
+        crew.world.mine(2);
+        id
+    });
+    crew.world.mine(7);
+    crew.run(12);
+    assert_eq!(ids.map(|id| crew.wait_blocks(id)), [12, 11]);
+}
