@@ -5,7 +5,7 @@ Tests: `and_one_that_needs_its_last_coin_for_fees` (expected to fail), `and_one_
 
 ## How it shows
 
-`check/thin-operators` fails. At d5af2fae, 392 of 867 withdrawals were late or reclaimed though some operator always held more than each. No coin was lost.
+`check/thin-operators` fails. At d5af2fae, 392 of 867 withdrawals were late or reclaimed though some operator always held more than each. In one run each on a crowded machine, 87 were at 71af2dfb, and 7 with the cures below. No coin was lost.
 
 ## What is cured
 

@@ -7,4 +7,4 @@ An independent test attacked the even cut that [N878](N878-late-batches-take-the
 
 The cut looked at no deadline. We had thought of that case, and wrongly taken it for a fair trade. The even cut now waits while a waiting batch has a withdrawal in its last block. A cut to fit doesn't, since four or more batches wait for that.
 
-The test was seen to fail first. The fix costs nothing that we know of.
+The test was seen to fail first, and the first case now takes 12 blocks. The fix costs nothing that we know of.

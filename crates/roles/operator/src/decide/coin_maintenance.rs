@@ -75,7 +75,8 @@ impl CoinMaintenance {
     /// Starts the payments that must have their coins before Payouts take every one. Returns
     /// whether it started any.
     pub(super) fn go_first(&mut self, turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
-        self.fund(turn) | self.cut(turn, open) | self.join(turn)
+        // Far behind Quay none would be sent, and its coins would only be kept from Payouts.
+        turn.observation.is_current() && (self.fund(turn) | self.cut(turn, open) | self.join(turn))
     }
 
     /// Starts the payment that the last pass couldn't fund. Otherwise a stream of withdrawals could

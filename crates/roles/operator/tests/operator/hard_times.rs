@@ -273,3 +273,16 @@ fn one_coin_that_returns_in_a_withdrawals_last_block_pays_it_before_it_is_cut() 
     crew.run(12);
     assert_eq!(ids.map(|id| crew.wait_blocks(id)), [12, 11]);
 }
+
+/// So far behind it sends no payment to itself, so it must keep no coin for one.
+#[test]
+fn one_coin_three_blocks_behind_goes_on_paying_a_backlog() {
+    let mut crew = with_wallet(coins(200));
+    for _ in 0..5 {
+        crew.world.withdraw(coins(1));
+        crew.world.mine(1);
+    }
+    crew.lag_blocks = 3;
+    crew.run(7);
+    assert_eq!(crew.paid(), coins(5));
+}
