@@ -12,3 +12,5 @@ An independent test of [keys on Keelchain](../keelchain-keys.md) found it. The w
 TypeScript forgets nothing in that case, and calls nothing final.
 
 The case that first showed it passes, with its search for the old message brought up to date.
+
+**Cost.** One more call for each payment, and a field in the wallet's file.

@@ -10,3 +10,5 @@ An independent test on real processes found it. `sent()` ended at `given_up` whi
 **Fix.** Listing, speeding up and giving up all go by [the one verdict](../keelchain-keys.md#one-verdict), and so act on the version that Keelchain has. The TypeScript test was seen to fail without it.
 
 The case that first showed it passes.
+
+**Cost.** Each look at a keyed payment that Keelchain lacks also searches for its marker, which takes a scan and a few more calls.

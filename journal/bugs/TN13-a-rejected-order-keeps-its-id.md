@@ -10,3 +10,5 @@ An independent test on real processes found it. After a mistyped amount, the rig
 **Fix.** Only a request with no answer does. Quay pays a key once, so a rejected one that lands after all is found there. The test was written with the fix.
 
 The case that first showed it passes.
+
+**Cost.** None was found.

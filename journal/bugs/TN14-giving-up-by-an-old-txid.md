@@ -10,3 +10,5 @@ An independent test on real processes found it. It threw nothing, and the payee 
 **Fix.** [TN1](TN1-a-version-from-another-copy.md)'s: any of its txids names the version that Keelchain has. The test was written with the fix.
 
 The case that first showed it passes.
+
+**Cost.** The verdict's, which [TN1](TN1-a-version-from-another-copy.md) gives.

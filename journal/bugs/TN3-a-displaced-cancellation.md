@@ -10,3 +10,5 @@ An independent test on real processes found it. The wallet advised another id, a
 **Fix.** In [the one verdict](../keelchain-keys.md#one-verdict) only a marker closes a key. The command line says to use the same id. TypeScript stays at `giving_up`, and lists the cancellation as dropped. The TypeScript test was seen to fail without it.
 
 The case that first showed it takes another id whatever it is told. A copy that does so only if it is told that the first is closed passes.
+
+**Cost.** In TypeScript such a payment holds up the next until it is given up again, for a second cancellation's fee.

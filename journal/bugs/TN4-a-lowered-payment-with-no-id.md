@@ -10,3 +10,5 @@ An independent test on real processes found it. The payee had the coins.
 **Fix.** See [the one verdict](../keelchain-keys.md#one-verdict). The TypeScript test was seen to fail without it.
 
 The case that first showed it passes.
+
+**Cost.** The verdict's, which [TN1](TN1-a-version-from-another-copy.md) gives.

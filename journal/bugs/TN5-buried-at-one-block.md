@@ -10,3 +10,5 @@ An independent test on real processes found it. Another reorg then lost it, and 
 **Fix.** That height only says when to ask. The node's count of confirmations decides, for one more call. The TypeScript test was seen to fail without it.
 
 The case that first showed it passes.
+
+**Cost.** One more call as each payment ends.

@@ -10,3 +10,5 @@ An independent test on real processes found it. `deposit 2 --id x` was then call
 **Fix.** A command ties its id again each time that it takes the file back. The test was written with the fix, and without it fails only if the two commands overlap.
 
 The case that first showed it passes.
+
+**Cost.** One more save of the file.

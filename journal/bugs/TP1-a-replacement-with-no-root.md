@@ -10,3 +10,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Fix.** A keyed payment that lacks a coin gets no new version but a cancellation, as in TypeScript. The test was written with the fix. The first try itself is still as exposed as U27 says.
 
 The case that first showed it passes.
+
+**Cost.** If the missing coin never returns, the payment must be cancelled, and made under another id.

@@ -10,3 +10,5 @@ An independent test of [TJ3](TJ3-a-node-behind-the-funding.md)'s fix found it.
 **Fix.** So does taking in another copy's payment, and `status`, which covers a file from b1c5baa3 from its first run. The test was written with the fix.
 
 The case that first showed it passes.
+
+**Cost.** One more call in those commands.

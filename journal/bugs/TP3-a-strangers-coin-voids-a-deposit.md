@@ -10,3 +10,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Fix.** That cure was undone. No release had it. The second cause was older: an advanced deposit that still lacks a coin after `refund_blocks` can now be cancelled. Only TypeScript has a test of that, which was written with the fix.
 
 The case that first showed it passes.
+
+**Cost.** A lender is not repaid if the missing coin returns after its depositor has cancelled.

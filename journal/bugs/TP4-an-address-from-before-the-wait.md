@@ -10,3 +10,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Fix.** That cure was undone. No release had it.
 
 The case that first showed it still reports the old address. With no wait its deposits are made before the operator joins, when that address is the right one, so it no longer tests anything.
+
+**Cost.** U27 is open again.

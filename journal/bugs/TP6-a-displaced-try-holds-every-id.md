@@ -10,3 +10,5 @@ An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.
 **Fix.** That cure was undone. No release had it.
 
 The case that first showed it passes.
+
+**Cost.** U27 is open again.
