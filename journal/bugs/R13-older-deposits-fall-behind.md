@@ -58,3 +58,4 @@ A cheat's standing accusation puts late deposits on the rescue path, with substi
 
 A plan needs all of its signers, so one that fails ends it. An older deposit can so still be one plan behind a newer one, whose plan was ordered without that signer.
 `bad-week` has a fault in nearly every block, and on a machine so starved that signing takes longer than that, few plans finish, old or new.
+`bad_week_on_slow_disks` **failed** that way on a crowded machine, with this fix in. By its record, one block's deposits lost three plans to three different absences, and none of 12 dropped plans was lost to a signer that already stood accused.

@@ -12,6 +12,7 @@ At an `http://` address, the calls for shares of Vetoes, attestations, vouches a
 
 They use the members' channel, with a client for each operator that takes only that operator's key. Taking any key would have been shorter, but then whoever is on the link could end the TLS there, and still choose what to pass.
 The routes still answer plain calls. The first test was seen to fail; the others were written with the fix.
+`check/captured-in-a-storm.toml`, whose operators must trade shares of Vetoes, passed once on real processes: none of 300 false claims matured.
 
 ## Cost
 
