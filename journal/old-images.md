@@ -44,15 +44,18 @@ Going on would pay a balance out twice, strand a deposit, or eject an honest ope
 
 | transaction | counts | why |
 | --- | --- | --- |
-| A Payout, a Void or an escape payout | yes | Only a seal spends a baton |
+| A Payout, a Void, or a spend of an escape output | yes | Only a seal spends those |
 | A Sweep or a migration, of an address that is open in the state and needs every present member | yes | It needs an honest operator or the seal, and a Refund's timelock tells the two apart |
-| A Take, a Redeem or an Escape of a lot with no claim in the state | yes | It needs the seal, or all of the lot's signers |
-| A Release of a Claim that the state hasn't answered | yes | The connector's only leaf is the seal's |
+| A Take, a Redeem, an Escape or an Unsweep of a lot, unless the state has released that claim or begun that Escape | yes | It needs the seal, or all of the lot's signers |
+| A Release, even of a claim that the state has approved another for | yes | The connector's only leaf is the seal's |
+| Quay's own Claim, for an Escape that the state has not begun | yes | It needs the seal |
+| One of Quay's Branches alone | no | It may have been sealed for an Escape that the state has forgotten, and held back since |
+| A spend of any other coin that was made after the state | no | The transaction that made it decides |
 | A Claim alone, a Merge or a Cash | no | One cheating operator can make each with no block |
 | A Sweep of older addresses | no | Their keys may all be cheats' |
 | A Sweep of addresses that were opened later | no | The state can't tell those from a stranger's keys, and anyone can pay a lot's script |
 
-The first version looked only at batons, so it missed a deposit that was swept after the images. A Keelchain node that is as old as the images shows nothing.
+The first version looked only at batons, so it missed a deposit that was swept after the images. The second [missed more](bugs/TR1-traces-that-did-not-count.md). A Keelchain node that is as old as the images shows nothing.
 The cost is that such a comeback also waits for seven sequencers' Keelchain nodes, and for them to send every block of the outage.
 
 ## What is left can't be told from a power cut
@@ -61,10 +64,10 @@ Blocks are still dropped only if all of these hold.
 
 1. No node that answers shows a later block.
 2. Those that answer are a quorum on folders with true marks, and either an operator that is level with them, or every member.
-3. Their Keelchain nodes show no transaction of the table's first four rows that their state lacks.
+3. Their Keelchain nodes show no transaction that their state lacks, and that the table counts.
 
 Take any such run, and build another. The power fails at the moment of the images, and no later block is ever made. Each member that answered comes back on its own disk, having stopped where its answer says. Everyone else stays down.
-Whatever Keelchain shows of the table's last three rows is made by cheats and strangers, as it can be inside the first trust row. A lagging Keelchain node lags in both. Every sequencer now has the same disk, clock, answers and chain in both runs, so it does the same in both.
+Whatever Keelchain shows of the table's other rows is made or sent by cheats and strangers, as it can be inside the first trust row. A lagging Keelchain node lags in both. Every sequencer now has the same disk, clock, answers and chain in both runs, so it does the same in both.
 
 The second run has a quorum, and an operator that is live, or all members. Promises 9, 16 and 44 demand that it resumes unaided. So a rule that saves the blocks in the first breaks those in the second, and since an operator that answers falsely looks like one that stopped, it does so after every power cut.
 Asking for consent after every power cut is the only other rule. We didn't choose it: an owner who didn't notice a restore would consent as readily, and the ordinary outage would then need seven people.

@@ -28,3 +28,4 @@ An independent test refounded a bridge after such a hold-back, and an operator l
 
 An operator can come back with them in the state of that same moment: from an image of its own, because it stopped within 5 s of theirs, or because it lies. If every holder is down, and Keelchain shows nothing that took a later block, their blocks are dropped as before.
 So they are if all sequencers come back on images, and those are from before any operator ran, or every operator is back without the blocks. [These can't be told from a power cut](../old-images.md#what-is-left-cant-be-told-from-a-power-cut). A holder that returns raises `quay_forked`.
+The first form of that argument [was refuted](TR1-traces-that-did-not-count.md). Nobody has tried to refute the second, so this stays open.

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use tx_graph::{ClaimTag, Claimant, RosterId};
 
-use crate::bridge::{LotId, Subject};
+use crate::bridge::{LotId, LotStatus, Subject};
 use crate::{OutputKey, State};
 
 /// Compares a state with the transactions that follow its buried block.
@@ -18,6 +18,8 @@ pub struct Traces {
     known: HashSet<Txid>,
     /// Its deposits and later ones, where a Sweep needs every present member.
     deposits: HashSet<OutPoint>,
+    /// The lots that its plans would make. It has approved no spend of those.
+    planned: HashSet<OutPoint>,
     /// Those of the Claims that it has not answered.
     release_connectors: HashSet<OutPoint>,
 }
@@ -36,15 +38,16 @@ impl Traces {
             .map(|(outpoint, _)| *outpoint)
             .filter(|it| state.watches.contains(it))
             .collect();
-        Self { state: state.clone(), known, deposits, release_connectors: HashSet::new() }
+        let planned = state.lots.iter().filter(|(_, it)| it.plan().is_some());
+        let planned = planned.map(|(_, it)| it.output.outpoint).collect();
+        Self { state: state.clone(), known, deposits, planned, release_connectors: HashSet::new() }
     }
 
     /// The outputs whose spenders are worth a look.
     pub fn outputs(&self) -> Vec<OutPoint> {
-        let watched = self.state.watches.iter().filter(|(_, it)| {
-            matches!(it.subject, Subject::Baton(_) | Subject::Lot(_) | Subject::Receipt(_))
-        });
-        watched.map(|(outpoint, _)| outpoint).chain(&self.deposits).copied().collect()
+        let watched = self.state.watches.iter().filter(|(_, it)| it.subject != Subject::Deposit);
+        let watched = watched.map(|(outpoint, _)| outpoint);
+        watched.chain(&self.deposits).chain(&self.planned).copied().collect()
     }
 
     /// Whether the state has approved or seen this transaction.
@@ -64,31 +67,45 @@ impl Traces {
             }
         }
         self.note_claim(transaction);
-        !self.knows(txid) && transaction.input.iter().any(|it| self.needed_a_block(it, transaction))
+        let is_news = transaction.input.iter().any(|it| self.needed_a_block(it, transaction));
+        !self.knows(txid) && (is_news || self.begins_an_escape(transaction, txid))
     }
 
     fn needed_a_block(&self, input: &TxIn, of: &Transaction) -> bool {
-        let subject = |it: &TxIn| self.state.watches.get(&it.previous_output).map(|it| it.subject);
-        match subject(input) {
-            Some(Subject::Baton(_)) => true,
+        let (state, spent) = (&self.state, input.previous_output);
+        // A Challenge takes the key path, and a Release connector's only leaf is the seal's.
+        let is_by_leaf = input.witness.taproot_leaf_script().is_some();
+        match state.watches.get(&spent).map(|it| it.subject) {
+            Some(Subject::Baton(_) | Subject::EscapeOutput) => true,
+            Some(Subject::ReleaseConnector(_)) => is_by_leaf,
             // A Take's id is its claimant's choice, so an approved one is known by its connector.
-            Some(Subject::Lot(_)) => {
-                self.state.params().sealed_takes
-                    && !of
-                        .input
-                        .iter()
-                        .any(|it| matches!(subject(it), Some(Subject::TakeConnector(_))))
+            Some(Subject::Lot(id)) => {
+                let mut claims =
+                    state.lots.get(&id).into_iter().flat_map(|lot| state.claims_on(lot));
+                let is_approved = claims.any(|claim| {
+                    !matches!(claim, LotStatus::Reserved(_))
+                        && of
+                            .input
+                            .iter()
+                            .any(|it| Some(it.previous_output) == claim.take_connector())
+                });
+                state.params().sealed_takes && !is_approved
             }
             // A Refund needs a relative timelock.
-            _ if self.deposits.contains(&input.previous_output) => {
-                !input.sequence.is_relative_lock_time()
-            }
-            // A Challenge takes the key path, and the only leaf is the seal's.
-            _ => {
-                self.release_connectors.contains(&input.previous_output)
-                    && input.witness.taproot_leaf_script().is_some()
-            }
+            _ if self.deposits.contains(&spent) => !input.sequence.is_relative_lock_time(),
+            _ if self.planned.contains(&spent) => state.params().sealed_takes,
+            _ => is_by_leaf && self.release_connectors.contains(&spent),
         }
+    }
+
+    /// Whether it is Quay's own Claim, for an Escape that the state has not begun.
+    fn begins_an_escape(&self, transaction: &Transaction, txid: Txid) -> bool {
+        let tag = ClaimTag::read(transaction).filter(|it| it.claimant == Claimant::Quay);
+        tag.and_then(|it| self.state.lots.get(&LotId(it.lot))).is_some_and(|lot| {
+            let begun = lot.answered.iter().filter(|it| **it == Claimant::Quay).count();
+            let graphs = self.state.escape_graphs(lot).unwrap_or_default();
+            graphs.iter().skip(begun).any(|it| it.claim().txid() == txid)
+        })
     }
 
     /// Notes `transaction` if it is a Claim that the state has not answered.
