@@ -1,7 +1,7 @@
-# K60: Nine keys of a past committee can stop or deceive a new client, or have an operator that was away execute a made-up past
+# K60: Nine keys of a past committee can stop or deceive a new client
 
 Status: open
-Tests: `an_operators_follower_takes_no_block_on_the_word_of_retired_keys` (expected to fail), `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`
+Tests: `an_operators_follower_takes_no_block_on_the_word_of_retired_keys`, `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`, and `a_new_client_that_hears_only_retired_keys_believes_nothing`, which is expected to fail
 
 ## How it showed
 
@@ -16,15 +16,16 @@ Only an indexer refused blocks from a committee that it no longer believed. And 
 
 A relay, a lender and a candidate sequencer take a snapshot in place of such blocks, as an indexer does.
 
+An operator can't, since a snapshot would put it in quarantine ([H3](H3-operator-away.md)). It reads such blocks twice from one node: first to see that they lead to a block which it believes, and then to execute them. It keeps one digest for each 4 MiB, and executes a stretch only once it meets that digest again.
+A digest for each block, as an indexer keeps on disk, could have taken hundreds of MiB. Its test was expected to fail, and did. It has not run on real processes with a made-up past.
+
 ## Cost
 
-One that was away while 6 of 12 sequencers were replaced downloads the state, and lacks the blocks between.
+One that was away while 6 of 12 sequencers were replaced downloads the state, and lacks the blocks between. An operator downloads those blocks twice, and takes a snapshot if no one node has them all.
 
 ## What remains
 
-- **An operator still executes them.** A snapshot would put it in quarantine ([H3](H3-operator-away.md)), which would trade the 2 hours for this. It checks those blocks against Keelchain, as it does a captured Quay's.
-  A cure would read the blocks twice, first to see that they lead to one that it believes, as an indexer does to fill a gap. That is untried.
-- **A client that hears no honest node is still deceived.** Nine old keys can send it exactly what an honest Quay would in which they had never retired. Only Keelchain could tell it otherwise, as the review says.
+- **A client that hears no honest node is still deceived.** Nine old keys can send it exactly what an honest Quay would in which they had never retired. So is any node that hears of no later handover. Only Keelchain could tell it otherwise, as the review says.
 
 ## Review
 

@@ -65,6 +65,8 @@ pub(crate) enum Trouble {
     Fatal(Stopped),
     #[error("the nodes no longer keep that height")]
     Pruned,
+    #[error("retired keys could have signed those blocks")]
+    Forgeable,
     #[error("{0}")]
     Passing(String),
 }
@@ -117,7 +119,7 @@ pub fn follow_into(
 
 /// As [`follow`], and asks `checks` about each block before the replica has it. Before it takes a
 /// snapshot, it asks each of `client`'s nodes and of `others` for the blocks. It is for operators,
-/// and executes even blocks that retired keys could have signed.
+/// and executes even blocks that retired keys could have signed, once they lead to a believed one.
 pub fn follow_sharing(
     replica: Replica,
     checks: Option<Arc<dyn SignatureChecks>>,
@@ -180,27 +182,26 @@ struct Follower {
 
 impl Follower {
     async fn run(&self) -> Stopped {
-        let (mut needs_snapshot, mut freshness) = (false, Freshness::from_now());
+        let (mut spell, mut freshness) = (Ok(()), Freshness::from_now());
         let mut search_ends = None;
         loop {
-            let spell = match needs_snapshot {
-                true => {
+            spell = match spell {
+                Err(trouble @ (Trouble::Pruned | Trouble::Forgeable)) => {
                     let ends = search_ends.get_or_insert_with(|| Instant::now() + SEARCH_MAX);
-                    self.search_or_jump(*ends).await
+                    self.search_or_jump((*ends, matches!(trouble, Trouble::Forgeable))).await
                 }
-                false => self.follow_and_flush(&freshness).await,
+                _ => self.follow_and_flush(&freshness).await,
             };
-            needs_snapshot = matches!(spell, Err(Trouble::Pruned));
             match spell {
                 Ok(()) => {}
-                Err(Trouble::Pruned) => {
+                Err(Trouble::Pruned | Trouble::Forgeable) => {
                     let is_same_search = |ends: &Instant| ends.elapsed() < SEARCH_MAX;
                     search_ends =
                         search_ends.filter(|it| !self.caught_up.is_met() && is_same_search(it));
                     self.caught_up.set(false);
                     freshness = Freshness::from_now();
                 }
-                Err(Trouble::Passing(trouble)) => {
+                Err(Trouble::Passing(ref trouble)) => {
                     tracing::warn!(trouble, "can't follow Quay for now");
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
@@ -252,12 +253,11 @@ impl Follower {
         loop {
             self.report(freshness);
             let runs = Arc::new(arrived(&mut blocks).await?);
-            // Retired keys may have signed these, so a snapshot takes their place, and an index gets them
-            // when it mends that gap. Only an operator executes them: it checks blocks against Keelchain,
-            // which it can't do for a snapshot.
-            let believed_from = self.client.succession().believed_from();
-            if self.others.is_none() && self.replica.head().height().next() < believed_from {
-                return Err(Trouble::Pruned);
+            // A snapshot takes the place of such blocks, and an index gets them when it mends that gap.
+            // An operator first looks for a node that can prove them, since it checks blocks against
+            // Keelchain, which it can't do for a snapshot.
+            if self.replica.head().height().next() < self.client.succession().believed_from() {
+                return Err(Trouble::Forgeable);
             }
             let signed = match &self.checks {
                 Some(checks) => checks.signed_bodies(&runs).await,
@@ -268,9 +268,9 @@ impl Follower {
         }
     }
 
-    async fn search_or_jump(&self, deadline: Instant) -> Result<(), Trouble> {
+    async fn search_or_jump(&self, search: (Instant, bool)) -> Result<(), Trouble> {
         if let Some(others) = &self.others
-            && holders::fetch(&self.replica, (&self.client, others), deadline).await?
+            && holders::fetch(&self.replica, (&self.client, others), search).await?
         {
             return Ok(());
         }

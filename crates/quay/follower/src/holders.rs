@@ -9,8 +9,9 @@ use futures::{StreamExt, future::join_all};
 use quay_client::{Client, Holder};
 use quay_state::{QuayHeight, State};
 use replica::{ConfirmError, Replica};
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
+
+use crate::lineage::{self, confirm};
 
 /// How long one node may be waited on before the next has its turn.
 const TURN: Duration = Duration::from_secs(10);
@@ -21,17 +22,21 @@ pub(crate) const SEARCH_MAX: Duration = Duration::from_secs(600);
 pub type OtherNodes = Arc<dyn Fn(&State) -> Vec<String> + Send + Sync>;
 
 /// Gives a turn to each node that offers the replica's next block, until the replica has all that
-/// `sequencers` knows of or `deadline` has passed. Returns whether the replica gained any.
+/// `sequencers` knows of or `deadline` has passed. Returns whether the replica gained any. It
+/// `is_only_for_retired_keys` if the sequencers do have the blocks, but their certificates are too old.
 pub(crate) async fn fetch(
     replica: &Replica,
     (sequencers, others): (&Client, &OtherNodes),
-    deadline: Instant,
+    (deadline, is_only_for_retired_keys): (Instant, bool),
 ) -> Result<bool, ConfirmError> {
     let (before, goal) = (replica.head(), sequencers.floor());
     // An empty disk has checked nothing, so it would have to execute all of Quay's past. An operator
     // that lost its log before its first checkpoint is at the genesis too, but needs its blocks.
     let needed_after = replica.blocks_kept_after().unwrap_or(QuayHeight::GENESIS);
-    if before.height().max(needed_after) == QuayHeight::GENESIS || Instant::now() >= deadline {
+    let is_empty = before.height().max(needed_after) == QuayHeight::GENESIS;
+    let succession = sequencers.succession();
+    let is_forgeable = || replica.head().height().next() < succession.believed_from();
+    if (is_empty && !is_only_for_retired_keys) || Instant::now() >= deadline {
         return Ok(false);
     }
     let others = Client::new(replica.network().clone(), others(before.state())).ok();
@@ -41,7 +46,11 @@ pub(crate) async fn fetch(
     for holder in holders {
         let goal = goal.min(holder.height);
         if Instant::now() < deadline && replica.head().height() < goal {
-            match take_from(&holder, replica, goal).await {
+            let taken = match is_forgeable() {
+                true => lineage::cross(&holder, replica, &succession).await,
+                false => take_from(&holder, replica, goal).await,
+            };
+            match taken {
                 Err(error) if !error.is_fatal() => tracing::debug!(%error, "a node's turn failed"),
                 taken => taken?,
             }
@@ -61,12 +70,7 @@ async fn take_from(
         && let Some(left) = ends.checked_duration_since(Instant::now())
         && let Ok(Some(run)) = timeout(left, runs.next()).await
     {
-        let replica = replica.clone();
-        match spawn_blocking(move || replica.confirm(vec![run])).await {
-            Ok(confirmed) => confirmed?,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_cancelled) => break,
-        }
+        confirm(replica, vec![run]).await?;
     }
     Ok(())
 }

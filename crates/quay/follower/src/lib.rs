@@ -11,6 +11,7 @@ mod follow;
 mod forward;
 mod freshness;
 mod holders;
+mod lineage;
 mod mending;
 mod opening;
 mod showing;

@@ -380,10 +380,20 @@ async fn a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has executed a made-up past")] // Known issue K60.
 async fn an_operators_follower_takes_no_block_on_the_word_of_retired_keys() {
     assert_executes_no_made_up_past(|replica, client, monitor| {
         follower::follow_sharing(replica, None, alone(client), monitor)
     })
     .await;
+}
+
+/// Nine old keys can send it just what an honest Quay would in which they had never retired.
+#[tokio::test]
+#[should_panic(expected = "it believes a made-up balance")] // Known issue K60.
+async fn a_new_client_that_hears_only_retired_keys_believes_nothing() {
+    let (real, forged) = (Chain::started(), Chain::started());
+    real.turn_over();
+    forged.grow(vec![forged.pay(0, 99_000_000)]);
+    let read = real.client(&[forged.serve()]).account(&SHOP).await;
+    assert!(read.is_err(), "it believes a made-up balance");
 }
