@@ -163,6 +163,8 @@ pub struct Nodes {
     pub sealed_takes: bool,
     /// Whether operators add lanes to a bridge that was founded with few.
     pub adds_lanes: bool,
+    /// Whether a killed sequencer's owner consents as it comes back, as it must if no operator is left.
+    pub owners_consent: bool,
     /// A sequencer's turn, if not a twentieth of a block.
     pub turn_ms: Option<u64>,
     /// Each operator's own money.
@@ -235,6 +237,7 @@ impl Default for Nodes {
             veto_operators: 0,
             sealed_takes: true,
             adds_lanes: true,
+            owners_consent: false,
             turn_ms: None,
             operator_coins: 25_000.0,
             stake_outputs: None,

@@ -226,6 +226,9 @@ impl Faults {
             let Some(disk) = self.in_force.lock().revive(node, disk) else { continue };
             block_in_place(|| cluster.start(&[node], disk))?;
             self.restart_timer.time(self.stage.bridge.clone(), node, disk);
+            if self.stage.scenario.cluster.owners_consent && node.role == crate::bridge::SEQUENCER {
+                self.restart_timer.consent(self.stage.bridge.clone(), node);
+            }
             if self.in_force.lock().is_paused(node) {
                 cluster.pause(&[node])?;
             }

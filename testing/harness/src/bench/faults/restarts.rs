@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::bridge::{Bridge, OPERATOR, SEQUENCER};
-use crate::cluster::{Disk, NodeId};
+use crate::cluster::{DATA_FOLDER, Disk, NodeId};
 
 const TIMED_ROLES: [&str; 2] = [SEQUENCER, OPERATOR];
 /// A restart that takes longer counts as one that never ended.
@@ -64,6 +64,18 @@ impl RestartTimer {
             if bridge.cluster.wait_ready(&[node], PATIENCE).await.is_ok() {
                 restarts.lock().0[index].wait_ms = began.elapsed().as_millis() as f64;
             }
+        });
+    }
+
+    /// Consents for the sequencer `node` once it answers, since a start deletes an earlier consent.
+    pub fn consent(&self, bridge: Arc<Bridge>, node: NodeId) {
+        self.polls.lock().spawn(async move {
+            while bridge.cluster.health(node).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            let file = bridge.cluster.folder_of(node).join(DATA_FOLDER).join("accept-history");
+            // A run without it stays halted, and so fails.
+            let _written = std::fs::write(file, []);
         });
     }
 
