@@ -804,6 +804,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | `members_on_images_from_before_a_payout_wait_for_consent` | It copies the operators' disks first, so that none can hold a block which the sequencers' copies lack, and opens an address before. Its assertions are unchanged. | |
 | `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, `a_fee_rate_that_is_raised_after_the_funding_costs_no_bond` | They are no longer expected to fail. The second pays by top-ups, and also moves a lot at each rate. | |
 | `recovery::refounding` | It also tops the deed up, signs the settled one, and reads `status`. Its moves pay 60 units a vbyte, not 50. | |
+| `a_payout_a_release_and_a_take_each_show_their_approval_and_a_false_claim_shows_none` | A Take now shows a later block to a state that has only approved its Release. It had asserted the opposite, which was TR1. | |
+| `an_operators_follower_takes_no_block_on_the_word_of_retired_keys` | It is no longer expected to fail. | |
+| `bad_peers_clocks_and_chains_fail_their_own_checks` | With another genesis, the relay's index now fails its check too. | |
+| `scenarios/check/bank-run.toml` | Its sequencers' owners consent as they come back. It had halted for good since N422's fix, so it no longer shows an unaided comeback with no operator: that is TD1. | |
 
 ## Deposits and cheats
 

@@ -1,7 +1,7 @@
 # N2204: Two refusals named the wrong cause
 
 Status: fixed
-Tests: `the_last_operator_is_told_why_it_cant_leave`, `a_stopped_nodes_folder_gives_the_state_for_a_refounding`
+Tests: `the_last_operator_is_told_why_it_cant_leave`, `a_young_sequencer_that_has_saved_no_block_says_so`
 
 Independent tests met both.
 

@@ -14,7 +14,7 @@ Likewise such a side's older Payouts aren't charged back, so their operators are
 
 A side now keeps its rows from its first rogue seal on. Where both sides pay withdrawals that comes within about 7 blocks, so what is left is a quiet fork, or a very deep reorg.
 
-We were wrong that Keelchain never shows whose a crossing was. A deposit's script does, while any side has its address open. So such a deposit is [now minted](../refounding.md#the-books), unless all of its Sweep's lots were spent before the kept state's buried block. Its test failed before.
+We were wrong that Keelchain never shows whose a crossing was. A deposit's script does, while any side has its address open. So such a deposit is [now minted](../refounding.md#the-books), if one of its Sweep's lots is unspent, or is listed by a side and was not spent before the kept state's buried block. An independent test saw one missed whose lots the other side had migrated. Its test failed before.
 An archived Payout is named by `ceremony show`, but is still charged to nobody.
 
 ## What to try

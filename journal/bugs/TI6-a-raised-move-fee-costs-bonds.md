@@ -11,3 +11,5 @@ An independent test raised the deed's rate tenfold, as the guide said to. Bonds 
 Counting whatever anyone pays to the new script would have needed no command, but would let a stranger fill the genesis with dust. The test's earlier form was expected to fail, and did.
 
 **Cost.** A deed that is edited by hand must be topped up before anyone can sign it.
+
+The first case was rerun on real processes, by the new guide, and passed.

@@ -8,3 +8,5 @@ An independent test followed [TL1](TL1-advice-that-pays-twice.md)'s advice, and 
 **Cause.** The file counts by weight and the flag by vbytes. Neither the advice nor `show` said so, and only a high rate was refused.
 
 **Fix.** Nobody edits the rate now: `ceremony top-up` takes it in the flag's units. `show` prints it, and a rate that can't be relayed is refused.
+
+The first case was rerun on real processes, by the new guide, and passed.

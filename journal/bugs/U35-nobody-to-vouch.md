@@ -1,8 +1,15 @@
 # U35: Nobody to vouch
 
-Status: open
+Status: no fix possible
 Tests: `operators_that_all_missed_blocks_of_an_honest_quay_are_repaid`, which is expected to fail
 
 An operator on a lost or old disk, with nobody to vouch for it, is not repaid until its owner consents. A review found it admitted in the journal.
 
-No fix was built. Once the missed blocks are gone, an honest state and one with a forged balance look alike to it, and `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot` shows what claiming on the second costs. A cure needs every block kept, or proofs of execution.
+## Why it stays
+
+Take two runs in which every operator misses some blocks, and no node keeps those. In one, Quay is honest, and a user transfers its balance to account *A*. In the other, nine sequencers write the same transfer into the state with no request.
+Both end with the same state under the same certificates, and a transfer leaves no trace on Keelchain. So an operator that claims a lot for fronting *A*'s withdrawal in the first run does so in the second, where the user is robbed. `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot` shows that run.
+
+So it must be shown the request's signature, or a proof that one existed. Keeping every block for good would break the bound on disks, and a proof of execution is the system that [K46](K46-nine-and-an-operator.md) lacks. Short of those, coins come first. The operator still pays withdrawals, keeps its credit, and claims once its owner consents.
+
+A second reader tried two ways round it. An indexer's history has requests' signatures, but not every block's facts and order, and may be absent. A delay in which a robbed user objects needs users to be live. Neither is a whole fix.

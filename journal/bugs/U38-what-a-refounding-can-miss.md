@@ -8,6 +8,7 @@ A review found three things admitted in the journal.
 ## A Sweep that no state has
 
 A rival that Quay had discarded stranded its deposits, if a deep reorg let it in. So did a Sweep of blocks that were lost. Such a Sweep is now [read from Keelchain](../refounding.md#the-books). A first form of its test was seen to fail, with 160 coins for 167.
+On real processes, a deposit that only lost blocks held was minted, and a gift covered their Payout.
 It costs one scan of unspent outputs as the deed is made. A lot with no graph moves only by the seal, and one whose set of signers no state has can't be recognised.
 
 ## A stopped sequencer's later blocks

@@ -87,7 +87,10 @@ async fn bad_peers_clocks_and_chains_fail_their_own_checks() {
     let other = Genesis::new(Rules { turn_ms: 77, ..state.rules().clone() }, &state);
     let other_file = site.folder.path().join("other-genesis");
     std::fs::write(&other_file, other.to_file()).unwrap();
-    assert_eq!(spoiled(&site, RELAY, "genesis_file", other_file.display()).await, ["peers"]);
+    assert_eq!(
+        spoiled(&site, RELAY, "genesis_file", other_file.display()).await,
+        ["index", "peers"]
+    );
 
     // It says that it is of this network and that it is 2001, and proves nothing.
     let body = serde_json::json!({

@@ -2,7 +2,7 @@
 //! nothing, and the files in `deploy/`.
 
 mod alarms;
-mod books;
+pub mod books;
 mod changes;
 pub mod doctor;
 mod ejected;

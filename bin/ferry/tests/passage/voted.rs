@@ -85,6 +85,12 @@ async fn a_state_at_which_the_vote_has_not_halted_quay_converts_nothing() {
     fs::write(file, stalled.to_file()).unwrap();
     let refusal = town.upgrade("s3", FROM_S0).await.unwrap_err();
     assert!(refusal.contains("the vote has not halted Quay"), "{refusal}");
+
+    // One that was fetched is refused once, and then forgotten.
+    let fetched = town.party("s3").folder.join("data/replica/final-state.fetched");
+    fs::write(fetched, stalled.to_file()).unwrap();
+    assert!(town.upgrade("s3", "").await.unwrap_err().contains("the vote has not halted Quay"));
+    assert!(town.upgrade("s3", "").await.unwrap_err().contains("give --from"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! The ways back from a deep reorg, a fork and lost keys, as docs/operating/recovery.md gives them.
 
+mod last_state;
 mod old_images;
 mod refounding;
 mod resuming;

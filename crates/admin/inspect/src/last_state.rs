@@ -1,6 +1,7 @@
 //! Getting the last state of a Quay that has halted, from running nodes or from a stopped one's
 //! folder. Upgrading and refounding both start from it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -27,9 +28,7 @@ pub fn from_folder(config: PathBuf, network: Network) -> anyhow::Result<FinalSta
     let genesis = follower::read_genesis(&node.genesis_file.context("a watcher keeps no state")?)?;
     let read = || {
         let last = conversion::last_state(&folder, &genesis)?;
-        if node.role == Role::Sequencer
-            && (last.is_some() || conversion::written_by(&folder)?.is_none())
-        {
+        if node.role == Role::Sequencer && (last.is_some() || !genesis.is_converted()) {
             let saved = last.as_ref().map_or(QuayHeight::GENESIS, |it| it.head.header.height);
             check_is_level_with_the_engine(&node.data_dir, saved)?;
         }
@@ -66,6 +65,25 @@ pub async fn from_nodes(network: Network, urls: &[String]) -> anyhow::Result<Fin
     let client = Client::new(network, urls)?;
     let height = halted_at(&client, urls).await?.context("no node answers")?;
     fetch(&client, height, urls.len()).await
+}
+
+/// The same, from the founders at `urls` and from every member that has joined or moved since. Any of
+/// those may hold a later block.
+pub async fn from_members(network: Network, urls: &[String]) -> anyhow::Result<FinalState> {
+    let mut urls = urls.to_vec();
+    loop {
+        let last = from_nodes(network.clone(), &urls).await?;
+        let mut succession = Succession::new(network.clone());
+        let head = last.convert(&mut succession)?;
+        let operators = head.state().operators.iter().filter(|(_, it)| it.is_serving());
+        let named = operators.filter_map(|(_, it)| it.url.as_ref());
+        let mut new = BTreeSet::from_iter(succession.successors().map(|it| &it.url).chain(named));
+        new.retain(|url| !urls.contains(url) && Client::new(network.clone(), [url]).is_ok());
+        if new.is_empty() {
+            return Ok(last);
+        }
+        urls.extend(new.into_iter().cloned());
+    }
 }
 
 /// The height of the newest block that any of `urls` proves. It fails unless Quay has halted.

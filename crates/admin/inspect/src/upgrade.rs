@@ -65,12 +65,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format!("{shown} holds no state at which the vote halted Quay, so its peers were asked")
         })?
     };
-    anyhow::ensure!(
-        has_stopped_all || last.next_rules() != LAST_RULES,
-        "the vote has not halted Quay at block {}, so it can go on from there under the old rules: \
-         start the earlier release again, and wait until it raises `unknown_rules`",
-        last.head.header.height
-    );
+    if !has_stopped_all && last.next_rules() == LAST_RULES {
+        let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
+        anyhow::bail!(
+            "the vote has not halted Quay at block {}, so it can go on from there under the old \
+             rules: start the earlier release again, and wait until it raises `unknown_rules`",
+            last.head.header.height
+        );
+    }
     let Converted { head, held } =
         conversion::convert(&folder, &genesis, &last).with_context(failure)?;
     let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));

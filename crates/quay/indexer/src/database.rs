@@ -58,6 +58,7 @@ const SQLITE_LOG_BYTES_MAX: u64 = 256 << 20;
 const SQLITE_EMPTY_LOG: &str =
     "PRAGMA busy_timeout = 250; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000";
 /// SQLite reads nothing of a file until it is asked a question.
+const OWNER: &str = "SELECT network FROM archive";
 const SQLITE_PROBE: &str = "SELECT COUNT(*) FROM sqlite_schema";
 
 pub(crate) type Statement = Query<'static, Any, AnyArguments>;
@@ -113,7 +114,7 @@ impl Index {
             SELECT $1, 0, $2, $3 WHERE NOT EXISTS (SELECT 1 FROM archive)";
         let first = sqlx::query(first).bind(network.0.to_vec()).bind(Counter::Leaves.sealed(0));
         first.bind(Counter::Height.sealed(0)).execute(&writer).await?;
-        let owner = sqlx::query_scalar::<_, Vec<u8>>("SELECT network FROM archive");
+        let owner = sqlx::query_scalar::<_, Vec<u8>>(OWNER);
         if owner.fetch_one(&writer).await? != network.0 {
             return Err(Error::OtherNetwork);
         }
@@ -139,29 +140,32 @@ impl Index {
         Ok(index)
     }
 
-    /// Whether the database at `url` can be opened. It changes no table.
-    pub async fn probe(url: &str) -> Result<(), Error> {
+    /// Whether the database at `url` can be opened, and the id of its network if it has one. It changes
+    /// no table.
+    pub async fn probe(url: &str) -> Result<Option<Vec<u8>>, Error> {
         sqlx::any::install_default_drivers();
         let probe = async {
             let mut connection = AnyConnection::connect(url).await?;
             if connection.backend_name() == "SQLite" {
                 connection.execute(SQLITE_PROBE).await?;
             }
-            connection.close().await
+            let owner = sqlx::query_scalar(OWNER).fetch_one(&mut connection).await.ok();
+            connection.close().await.map(|()| owner)
         };
         Ok(timeout(PATIENCE, probe).await.map_err(|_| Error::Silent)??)
     }
 
-    /// Whether the SQLite database in `file` can be opened. It leaves no new file beside it, which
+    /// The same of the SQLite database in `file`. It leaves no new file beside it, which
     /// the indexer's user might be unable to write.
-    pub async fn probe_file(file: &Path) -> Result<(), Error> {
+    pub async fn probe_file(file: &Path) -> Result<Option<Vec<u8>>, Error> {
         let mut log = file.as_os_str().to_owned();
         log.push("-wal");
         // With no log the file is whole by itself, and any other way to read it would start one.
         let options = SqliteConnectOptions::new().filename(file).read_only(true);
         let mut connection = options.immutable(!Path::new(&log).exists()).connect().await?;
         connection.execute(SQLITE_PROBE).await?;
-        Ok(connection.close().await?)
+        let owner = sqlx::query_scalar(OWNER).fetch_one(&mut connection).await.ok();
+        Ok(connection.close().await.map(|()| owner)?)
     }
 
     /// Moves what is in SQLite's log into the database's own file, without waiting for readers.

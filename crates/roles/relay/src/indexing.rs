@@ -31,11 +31,14 @@ fn index_file(config: &Config) -> Option<PathBuf> {
 
 /// Fails if the index's database or a webhook's settings would keep a relay from starting.
 pub async fn check_index(config: &Config, network: &Network) -> anyhow::Result<()> {
-    if let Some(url) = &config.index_url {
-        Index::probe(url).await.context("can't open `index_url`")?;
+    let owner = if let Some(url) = &config.index_url {
+        Index::probe(url).await.context("can't open `index_url`")?
     } else if let Some(file) = index_file(config) {
-        Index::probe_file(&file).await.with_context(|| format!("can't open {}", file.display()))?;
-    }
+        Index::probe_file(&file).await.with_context(|| format!("can't open {}", file.display()))?
+    } else {
+        None
+    };
+    anyhow::ensure!(owner.is_none_or(|it| it == network.id.0), indexer::Error::OtherNetwork);
     for hook in &config.webhooks {
         hook.read(network).with_context(|| format!("can't use the webhook `{}`", hook.name))?;
     }

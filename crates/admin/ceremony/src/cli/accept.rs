@@ -47,8 +47,8 @@ pub struct Arguments {
     first_start: bool,
     #[command(flatten)]
     old: OldFiles,
-    /// Accept a refounding that left up to this much in the old vault, or in deposits that an old Sweep could
-    /// still take. With it, an old Payout that can still be mined is accepted too.
+    /// Accept a refounding that left up to this much in the old vault, counting what an old Sweep or
+    /// Payout could still move.
     #[arg(long, value_name = "UNITS", requires = "old_network")]
     abandon: Option<u64>,
 }

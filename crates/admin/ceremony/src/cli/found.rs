@@ -11,10 +11,10 @@ use wallet::{cli::WalletFile, coins};
 use super::burial::bury;
 use super::files;
 use super::old_states::OldFiles;
-use super::review::Review;
+use super::review::{Review, stray_lots};
 use super::top_up::gifts;
 use crate::member_keys::{MemberKeys, Seat};
-use crate::refounding::{NodeAt, Settlement, coins_of};
+use crate::refounding::{NodeAt, Settlement};
 use crate::{FundedGenesis, GenesisSpec, Override, Predecessor, Terms};
 
 const QUAY_FEE: Amount = Amount::from_sat(100);
@@ -119,19 +119,13 @@ impl Arguments {
         // One that is mined again now may be undone again by the cut-off.
         let settled: HashSet<_> =
             old.kept().settled.iter().flat_map(|(_, it)| &it.txids).copied().collect();
-        let mut lost =
-            node.lost_transactions(old.kept().settled_block().hash, settled.clone()).await?;
-        lost.retain(|it| settled.contains(&it.compute_txid()));
-        let listed =
-            old.sides.iter().flat_map(|it| it.lots.iter().map(|(_, lot)| lot.output.outpoint));
-        let listed: HashSet<_> = listed.collect();
-        let lots = coins_of(node, &Vec::from_iter(old.lot_scripts()?)).await?;
-        let stray_lots = lots.iter().map(|(_, it)| it.outpoint).filter(|it| !listed.contains(it));
+        // Their ancestors show whether a deposit was double-spent.
+        let lost = node.lost_transactions(old.kept().settled_block().hash, settled).await?;
         let predecessor = Predecessor {
             network,
             blocks,
             lost,
-            stray_lots: stray_lots.collect(),
+            stray_lots: stray_lots(&old, node).await?,
             top_ups: Vec::new(),
             rescuers: self.rescuers.iter().copied().map(tx_graph::OperatorId).collect(),
             fee_rate: FeeRate::from_sat_per_vb_u32(self.move_fee_rate),

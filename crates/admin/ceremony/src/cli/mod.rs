@@ -28,7 +28,8 @@ pub enum Command {
     Sign(moving::SignArguments),
     /// Refounding, the organiser: send those transactions, and close the books once they are buried.
     Move(moving::MoveArguments),
-    /// Refounding, the organiser: change a funded deed's fee rate or gift, and pay the difference.
+    /// Refounding, the organiser: change a funded deed's fee rate or gift, add lots that were mined since, and
+    /// pay the difference.
     TopUp(top_up::Arguments),
 }
 

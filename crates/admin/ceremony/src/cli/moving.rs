@@ -39,7 +39,7 @@ pub struct MoveArguments {
     /// The old members' files from `ceremony sign`.
     signatures: Vec<PathBuf>,
     /// Don't wait for depositors' Refunds or operators' signatures, if that leaves at most this much
-    /// in the old vault, where it is lost. Deposits that an old Sweep could still take count too.
+    /// in the old vault, where it is lost. What an old Sweep or Payout could still move counts too.
     #[arg(long, value_name = "UNITS")]
     abandon: Option<u64>,
     /// Where to write the deed with its cut-off.
@@ -108,6 +108,14 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
             if (&buried.moved, &buried.unrefunded, &buried.unsweeps, coins(&buried))
                 == (&now.moved, &now.unrefunded, &now.unsweeps, coins(&now))
             {
+                let strays = review.value_of_new_strays(&now, tip.height).await?;
+                let spare = Amount::from_sat(abandon.unwrap_or_default()).checked_sub(strays);
+                ensure!(
+                    strays == Amount::ZERO || spare.is_some_and(|it| now.check_left(it).is_ok()),
+                    "{} units are in lots that were mined after the deed was made: run \
+                     `ferry ceremony top-up`, and have the members check and sign again",
+                    strays.to_sat()
+                );
                 break node
                     .block_at(tip.height.saturating_sub(depth))
                     .await?
@@ -115,7 +123,10 @@ pub(super) async fn run(arguments: MoveArguments) -> anyhow::Result<()> {
             }
         }
         news.extend(now.unrefunded.iter().map(|it| {
-            format!("Waiting for a Refund of {it}, or of another deposit in its Sweep...")
+            format!(
+                "Waiting for a Refund of {it}, or of another deposit in its Sweep. If a reorg took it \
+                 and it has been double-spent, give --abandon with what `ceremony show` puts at risk..."
+            )
         }));
         for one in awaited.into_iter().chain(&fee_refunds) {
             news.extend(send(node, one, &signed).await?);
@@ -191,7 +202,10 @@ fn signed_moves<'a>(
         settled.pending().partition(|it| is_signed(it, signed));
     if let Some(most) = abandon {
         let left = settled.left(|it| !is_signed(it, signed)).to_sat();
-        ensure!(left <= most, "{left} units can't move, which is more than --abandon allows");
+        ensure!(
+            left <= most,
+            "{left} units can't move, or are in unsigned offers, which is more than --abandon allows"
+        );
         return Ok(ready);
     }
     if let Some(first) = unsigned.first() {

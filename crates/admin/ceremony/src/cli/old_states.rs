@@ -17,7 +17,7 @@ pub struct Arguments {
     /// Your own copy of the old bridge's network.json.
     #[arg(long, value_name = "FILE")]
     old_network: PathBuf,
-    /// Ask only this node, and not those in that file. After a fork, name the nodes of one side.
+    /// Ask only this node, and not those in that file or Quay's later members. After a fork, name the nodes of one side.
     #[arg(long = "quay", value_name = "URL")]
     quay_urls: Vec<String>,
     /// Ask nobody, and read the folder of the stopped node that has this TOML file.
@@ -32,10 +32,12 @@ pub(super) async fn run(
     Arguments { old_network, quay_urls, config, out }: Arguments,
 ) -> anyhow::Result<()> {
     let public = Public::load(&old_network)?;
-    let urls = if quay_urls.is_empty() { public.quay_urls } else { quay_urls };
     let last = match config {
         Some(config) => last_state::from_folder(config, public.network)?,
-        None => last_state::from_nodes(public.network, &urls).await?,
+        None if quay_urls.is_empty() => {
+            last_state::from_members(public.network, &public.quay_urls).await?
+        }
+        None => last_state::from_nodes(public.network, &quay_urls).await?,
     };
     files::write(&out, &last.to_file())?;
     println!("Last block: {} {}", last.head.header.height, last.head.header.digest());

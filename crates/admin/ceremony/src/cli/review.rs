@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, FeeRate, ScriptBuf};
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf};
 use quay_state::{AccountAddress, Digest, Genesis};
 use serde_json::json;
 use wallet::coins;
@@ -48,6 +48,17 @@ pub(super) struct Review {
     pub old: OldBridge,
     pub node: keel_client::Client,
     script: ScriptBuf,
+}
+
+/// The unspent lots that Keelchain has and no state lists.
+pub(super) async fn stray_lots(
+    old: &OldBridge,
+    node: &keel_client::Client,
+) -> anyhow::Result<Vec<OutPoint>> {
+    let listed = old.sides.iter().flat_map(|it| it.lots.iter().map(|(_, lot)| lot.output.outpoint));
+    let listed = std::collections::HashSet::<_>::from_iter(listed);
+    let lots = coins_of(node, &Vec::from_iter(old.lot_scripts()?)).await?;
+    Ok(lots.iter().map(|(_, it)| it.outpoint).filter(|it| !listed.contains(it)).collect())
 }
 
 impl Sources {
@@ -124,6 +135,26 @@ impl Review {
         let (new, chain) =
             ((&*self.script, Some(&self.deed.funding)), NodeAt { node: &self.node, height });
         Settlement::of(&self.old, &self.predecessor, new, &chain).await
+    }
+
+    /// Its `predecessor`, with the stray lots that have been mined since that was written.
+    pub async fn with_new_strays(&self) -> anyhow::Result<Predecessor> {
+        let mut found = stray_lots(&self.old, &self.node).await?;
+        found.retain(|it| !self.predecessor.stray_lots.contains(it));
+        let stray_lots = [&self.predecessor.stray_lots[..], &found].concat();
+        Ok(Predecessor { stray_lots, ..self.predecessor.clone() })
+    }
+
+    /// What those would add to the coins that have yet to move at `height`, where `settled` is from.
+    pub async fn value_of_new_strays(
+        &self,
+        settled: &Settlement,
+        height: u32,
+    ) -> anyhow::Result<Amount> {
+        let (new, chain) =
+            ((&*self.script, Some(&self.deed.funding)), NodeAt { node: &self.node, height });
+        let whole = Settlement::of(&self.old, &self.with_new_strays().await?, new, &chain).await?;
+        Ok(whole.left(|_| true).checked_sub(settled.left(|_| true)).unwrap_or_default())
     }
 
     /// The Refunds of operators' unswept fees for migrations.

@@ -53,6 +53,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("The books have closed, so the rate is only that of operators' own coins.");
         return Ok(());
     }
+    review.predecessor = review.with_new_strays().await?;
     for earlier in &review.predecessor.top_ups {
         get_mined(&review.node, earlier).await?;
     }

@@ -1,6 +1,6 @@
 //! The kept state's debts, corrected wherever Keelchain has gone further than that state, or back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Transaction};
 use quay_state::bridge::{LotStatus, Tallied};
@@ -90,16 +90,9 @@ async fn taken_lots(
     (vault, mints): (&Vault, &Mints),
     chain: &impl Chain,
 ) -> anyhow::Result<Column> {
-    let (kept, mut taken) = (old.kept(), Column::new());
-    for (lot, height, spender) in
-        vault.spent.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_)))
-    {
-        // A side that is behind still lists a lot whose Take the kept state has settled.
-        let is_settled = lot.row.is_some()
-            && lot.side != 0
-            && !mints.missed_sweeps.contains_key(&lot.coin.outpoint.txid)
-            && *height <= kept.keelchain().buried.height.0
-            && !kept.alarms.contains(&lot.coin.outpoint);
+    let (settled, mut taken) = (settled_spends(old, (vault, mints)), Column::new());
+    for (lot, _, spender) in vault.spent.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_))) {
+        let is_settled = settled.contains(&lot.coin.outpoint);
         let signer = signer_beside(old, spender, chain).await?;
         if let Some(taker) = signer.or_else(|| taker(old, lot, spender)).filter(|_| !is_settled) {
             add(&mut taken, taker, lot.coin.value);
@@ -111,6 +104,33 @@ async fn taken_lots(
         }
     }
     Ok(taken)
+}
+
+/// The coins whose spends the kept state has settled as its own. A side that is behind still lists
+/// some, and those lead to others that no state lists.
+fn settled_spends(old: &OldBridge, (vault, mints): (&Vault, &Mints)) -> BTreeSet<OutPoint> {
+    let (kept, mut settled) = (old.kept(), BTreeSet::new());
+    // Whether the kept state has settled each transaction that spends coins of the vault.
+    let mut spenders =
+        BTreeMap::from_iter(vault.spent.iter().map(|it| (it.2.compute_txid(), None)));
+    let mut in_order = Vec::from_iter(&vault.spent);
+    in_order.sort_by_key(|(_, height, _)| *height);
+    for (found, height, spender) in in_order {
+        let outpoint = found.coin.outpoint;
+        let is_listed_elsewhere = (found.row.is_some() && found.side != 0)
+            || old.sides[1..].iter().any(|it| it.escape_outputs.contains(&outpoint));
+        let was_its_own =
+            spenders.get(&outpoint.txid).map_or(is_listed_elsewhere, |it| *it == Some(true));
+        let is_settled = was_its_own
+            && !mints.missed_sweeps.contains_key(&outpoint.txid)
+            && *height <= kept.keelchain().buried.height.0
+            && !kept.watches.contains(&outpoint)
+            && !kept.alarms.contains(&outpoint);
+        let verdict = spenders.entry(spender.compute_txid()).or_default();
+        *verdict = Some(is_settled && *verdict != Some(false));
+        settled.extend(is_settled.then_some(outpoint));
+    }
+    settled
 }
 
 /// The kept state takes a spend of receipts that another side approved for a forfeit. The vault still

@@ -20,6 +20,8 @@ pub(super) struct Mints {
     pub missed_sweeps: BTreeMap<Txid, Transaction>,
     /// The kept state's mints for Sweeps that are not mined.
     pub undone: Vec<Crossing>,
+    /// The lots of Sweeps that no state has, if the deed's way can't move them. Nothing is minted for those.
+    pub unmovable: Vec<tx_graph::Coin>,
 }
 
 impl Mints {
@@ -28,8 +30,9 @@ impl Mints {
         (deed, undone): (&Predecessor, &[&Transaction]),
         chain: &impl Chain,
     ) -> anyhow::Result<Self> {
-        let (kept, mut sweeps, mut found) = (old.kept(), BTreeMap::new(), Self::default());
-        let (mut mints, strays) = (mints(old), strays::find(old, (deed, undone), chain).await?);
+        let (kept, mut sweeps) = (old.kept(), BTreeMap::new());
+        let (strays, unmovable) = strays::find(old, (deed, undone), chain).await?;
+        let (mut mints, mut found) = (mints(old), Self { unmovable, ..Self::default() });
         for (&sweep, shares) in &strays {
             for &(outpoint, owner, amount) in shares {
                 mints.entry((outpoint, sweep)).or_insert((owner, amount));

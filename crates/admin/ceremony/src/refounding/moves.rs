@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context as _;
-use bitcoin::{Script, ScriptBuf, TapSighash, Transaction, XOnlyPublicKey};
+use bitcoin::{Amount, Script, ScriptBuf, TapSighash, Transaction, XOnlyPublicKey};
 use quay_state::State;
 use quay_state::bridge::{Lot, LotId, Member, Payer};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use super::vault::OldCoin;
 /// All that it may take to spend one coin.
 pub(crate) struct Move {
     pub coin: Coin,
+    /// What somebody may lose if it is never mined.
+    pub at_risk: Amount,
     /// Parents first. A lot's spare Escapes are here too, in case an operator vetoes the first.
     pub drafts: Vec<Draft>,
     /// The keys of its seal, in order.
@@ -69,7 +71,17 @@ impl Move {
                 vec![onward(context.recover_escape_output(coin)?)?]
             }
         };
-        Ok(Self { coin, drafts, sequencers: context.roster().sequencers.clone() })
+        Ok(Self {
+            coin,
+            at_risk: coin.value,
+            drafts,
+            sequencers: context.roster().sequencers.clone(),
+        })
+    }
+
+    /// An operator's spend of a coin of its own.
+    fn of_own(coin: Coin, draft: Draft) -> Self {
+        Self { coin, at_risk: coin.value, drafts: vec![draft], sequencers: Vec::new() }
     }
 
     /// Whether another transaction has spent a stake output that it needs, or its last connector.
@@ -94,17 +106,24 @@ impl Move {
         (deed, undone): (&Predecessor, &[&Transaction]),
         chain: &impl Chain,
     ) -> anyhow::Result<Vec<Self>> {
-        let attempts = old.sides.iter().flat_map(|state| state.attempts.iter());
-        let offered = attempts.filter_map(|(_, attempt)| match &attempt.payer {
-            Payer::Operator(_, offer) => Some(
-                [&offer.baton].into_iter().chain(&offer.funding).map(|it| it.outpoint).collect(),
-            ),
-            _ => None,
+        let attempts =
+            old.sides.iter().flat_map(|state| state.attempts.iter().map(move |it| (state, it)));
+        let offered = attempts.filter_map(|(state, (&(batch, txid), attempt))| {
+            let Payer::Operator(_, offer) = &attempt.payer else { return None };
+            let inputs = [&offer.baton].into_iter().chain(&offer.funding).map(|it| it.outpoint);
+            Some((
+                inputs.collect(),
+                state.settled_by(batch, txid).map_or(Amount::ZERO, |it| it.escrow()),
+            ))
         });
-        let payouts = undone.iter().filter(|it| fronted(old, it).is_some());
-        let lost = payouts.map(|it| Vec::from_iter(it.input.iter().map(|it| it.previous_output)));
-        let mut moves = BTreeMap::new();
-        'offers: for inputs in offered.chain(lost) {
+        let lost = undone.iter().filter_map(|it| {
+            Some((
+                Vec::from_iter(it.input.iter().map(|it| it.previous_output)),
+                fronted(old, it)?.1,
+            ))
+        });
+        let mut moves = BTreeMap::<_, Self>::new();
+        'offers: for (inputs, credit) in offered.chain(lost) {
             for input in &inputs {
                 if chain.spender(*input).await?.is_some() {
                     continue 'offers;
@@ -122,7 +141,8 @@ impl Move {
             if let Some(wallet) = wallets.find(|it| it.script_pubkey() == script)
                 && let Ok(draft) = Draft::emptying(vec![wallet.spend(coin)], script, deed.fee_rate)
             {
-                moves.insert(outpoint, Self { coin, drafts: vec![draft], sequencers: Vec::new() });
+                let at_risk = moves.get(&outpoint).map_or(credit, |it| credit.max(it.at_risk));
+                moves.insert(outpoint, Self { at_risk, ..Self::of_own(coin, draft) });
             }
         }
         Ok(moves.into_values().collect())
@@ -142,8 +162,8 @@ impl Move {
                 let wallet = state.latest_context().wallet(state.rotated_to(operator)).ok()?;
                 let draft =
                     Draft::emptying(vec![graph.stake()], wallet.script_pubkey(), deed.fee_rate);
-                let (coin, drafts) = (graph.claim().coin(0)?, vec![draft.ok()?]);
-                Some((coin.outpoint, Self { coin, drafts, sequencers: Vec::new() }))
+                let coin = graph.claim().coin(0)?;
+                Some((coin.outpoint, Self::of_own(coin, draft.ok()?)))
             };
             moves.extend(open.chain(stranded).filter_map(returning));
         }
@@ -185,7 +205,7 @@ impl Move {
                 destination: wallet.into(),
                 fee_rate: deed.fee_rate,
             };
-            Some(Self { coin, drafts: vec![refund.draft(context).ok()?], sequencers: Vec::new() })
+            Some(Self::of_own(coin, refund.draft(context).ok()?))
         };
         let least = old.kept().settings().deposit_min;
         Ok(coins.into_iter().filter(|(_, it)| it.value >= least).filter_map(refunding).collect())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use bitcoin::{Amount, OutPoint, Script, Transaction, Txid};
-use tx_graph::Coin;
+use tx_graph::{Coin, Sweep};
 
 use super::books::Crossing;
 use super::chain::Chain;
@@ -91,6 +91,8 @@ impl Settlement {
                 Err(reason) => stranded.push((found.coin, reason.to_string())),
             }
         }
+        let reason = "no state has its Sweep, so only a deed with --rescuer can move it";
+        stranded.extend(mints.unmovable.iter().map(|coin| (*coin, reason.to_owned())));
         let mut unsweeps = BTreeMap::new();
         for state in &old.sides {
             for (_, row) in state.unsweeps.iter() {
@@ -112,7 +114,7 @@ impl Settlement {
         let arriving = awaited.filter_map(|it| it.drafts.last()?.coin(0));
         let assets = moved.iter().copied().chain(arriving).map(|it| it.value).sum();
         let cancellations = Move::cancelling_offers(old, (deed, &undone), chain).await?;
-        let (unrefunded, unswept) = unrefunded(old, &undone, chain).await?;
+        let (unrefunded, unswept) = unrefunded(old, (deed, &undone), chain).await?;
         let unsweeps = Vec::from_iter(unsweeps.into_values().flatten());
         let overdue: Amount = unsweeps.iter().flat_map(|it| &it.output).map(|it| it.value).sum();
         let fees_paid = vault.spent.iter().filter_map(|(found, _, spender)| {
@@ -148,18 +150,19 @@ impl Settlement {
         Ok(())
     }
 
-    /// The value of the stranded coins, and of the moves that `stays` picks.
+    /// The value of the stranded coins, and what is lost with those pending moves that `stays` picks. An
+    /// offer that isn't cancelled may yet pay withdrawals that were returned, at its operator's cost.
     pub fn left(&self, stays: impl Fn(&Move) -> bool) -> Amount {
-        let unmoved = self.moves.iter().filter(|it| stays(it)).map(|it| it.coin);
-        unmoved.chain(self.stranded.iter().map(|it| it.0)).map(|it| it.value).sum()
+        let unmoved = self.pending().filter(|it| stays(it)).map(|it| it.at_risk);
+        unmoved.chain(self.stranded.iter().map(|it| it.0.value)).sum()
     }
 
-    /// Fails if closing the books now could leave over `most` in the old vault.
+    /// Fails if closing the books now could lose over `most`.
     pub fn check_left(&self, most: Amount) -> anyhow::Result<()> {
         let left = self.left(|_| true) + self.deposits_at_risk;
         ensure!(
             left <= most,
-            "{} units could stay in the old vault, which is more than --abandon allows",
+            "{} units could be lost, which is more than --abandon allows",
             left.to_sat()
         );
         Ok(())
@@ -181,40 +184,59 @@ fn fees_of(moves: &[Move]) -> Amount {
 }
 
 /// A deposit of each Sweep that could still be mined, and the value of all their deposits.
+///
+/// An input that a reorg took may be mined again, unless the deed shows that it was double-spent. Only a
+/// Sweep that is overdue, and none of whose deposits has been mined all that week, is given up.
 async fn unrefunded(
     old: &OldBridge,
-    undone: &[&Transaction],
+    (deed, undone): (&Predecessor, &[&Transaction]),
     chain: &impl Chain,
 ) -> anyhow::Result<(BTreeSet<OutPoint>, Amount)> {
-    let planned = old.sides.iter().flat_map(|state| {
+    let makers = BTreeMap::from_iter(deed.lost.iter().map(|it| (it.compute_txid(), it)));
+    let coins_of = |sweep: &Sweep| {
+        let deposits = sweep.deposits.iter().map(|it| (it.coin.outpoint, Some(it.coin.value)));
+        Vec::from_iter(deposits.chain(sweep.vault_coins().map(|it| (it.outpoint, None))))
+    };
+    // Whether each is overdue, and its inputs, with the values of those that are deposits.
+    let mut sweeps = Vec::new();
+    for state in &old.sides {
         let signable = state.plans.iter().filter(|(_, it)| state.is_stored(it));
-        signable.map(|(_, it)| {
-            let coins = it.sweep.deposits.iter().map(|it| &it.coin).chain(it.sweep.vault_coins());
-            Vec::from_iter(coins.map(|it| it.outpoint))
-        })
-    });
-    let overdue = old.sides.iter().flat_map(|state| state.unsweeps.iter());
-    let overdue = overdue
-        .map(|(_, it)| Vec::from_iter(it.unsweep.sweep.deposits.iter().map(|it| it.coin.outpoint)));
-    let lost = undone.iter().filter_map(|it| {
-        let (_, guard) = old.vault_scripts.get(&it.output.first()?.script_pubkey)?;
-        matches!(guard, Guard::Lot(_))
-            .then(|| it.input.iter().map(|it| it.previous_output).collect())
-    });
+        sweeps.extend(signable.map(|(_, it)| (false, coins_of(&it.sweep))));
+        sweeps.extend(state.unsweeps.iter().map(|(_, it)| (true, coins_of(&it.unsweep.sweep))));
+    }
+    for lost in undone {
+        let first = lost.output.first().and_then(|it| old.vault_scripts.get(&it.script_pubkey));
+        let Some((_, Guard::Lot(_))) = first else { continue };
+        let mut inputs = Vec::new();
+        for input in lost.input.iter().map(|it| it.previous_output) {
+            let orphaned =
+                makers.get(&input.txid).and_then(|it| it.output.get(input.vout as usize));
+            let output = chain.output(input).await?.or(orphaned.cloned());
+            let deposit = output.filter(|it| !old.vault_scripts.contains_key(&it.script_pubkey));
+            inputs.push((input, deposit.map(|it| it.value)));
+        }
+        sweeps.push((false, inputs));
+    }
     let (mut firsts, mut deposits) = (BTreeSet::new(), BTreeMap::new());
-    'sweeps: for inputs in planned.chain(overdue).chain(lost) {
-        let mut own = Vec::new();
-        for &input in &inputs {
-            let Some(output) = chain.output(input).await? else { continue 'sweeps };
-            if chain.spender(input).await?.is_some() {
-                continue 'sweeps;
+    'sweeps: for (is_overdue, inputs) in sweeps {
+        let mut first_mined = None;
+        for &(input, value) in &inputs {
+            let mut needed = vec![input];
+            if chain.output(input).await?.is_some() {
+                first_mined = first_mined.or(value.map(|_| input));
+            } else if let Some(maker) = makers.get(&input.txid) {
+                needed.extend(maker.input.iter().map(|it| it.previous_output));
             }
-            if !old.vault_scripts.contains_key(&output.script_pubkey) {
-                own.push((input, output.value));
+            for outpoint in needed {
+                if chain.spender(outpoint).await?.is_some() {
+                    continue 'sweeps;
+                }
             }
         }
-        firsts.extend(inputs.first());
-        deposits.extend(own);
+        if first_mined.is_some() || !is_overdue {
+            firsts.extend(first_mined.or(inputs.first().map(|it| it.0)));
+            deposits.extend(inputs.into_iter().filter_map(|(input, value)| Some((input, value?))));
+        }
     }
     Ok((firsts, deposits.into_values().sum()))
 }

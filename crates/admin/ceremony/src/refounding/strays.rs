@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
 use quay_state::{AccountId, OutputKey};
-use tx_graph::Sweep;
+use tx_graph::{Coin, Sweep};
 
 use super::chain::Chain;
 use super::old_bridge::OldBridge;
@@ -16,22 +16,21 @@ use super::predecessor::Predecessor;
 /// Who is minted how much, for each deposit of one Sweep.
 pub(super) type Shares = Vec<(OutPoint, AccountId, Amount)>;
 
-/// The mined Sweeps that the kept state has certainly not minted for.
+/// The mined Sweeps that the kept state has certainly not minted for. Then the lots of those that can't
+/// be minted for now either: with no graph, a lot moves only by the seal.
 pub(super) async fn find(
     old: &OldBridge,
     (deed, undone): (&Predecessor, &[&Transaction]),
     chain: &impl Chain,
-) -> anyhow::Result<BTreeMap<Txid, Shares>> {
+) -> anyhow::Result<(BTreeMap<Txid, Shares>, Vec<Coin>)> {
     let (kept, lot_scripts) = (old.kept(), old.lot_scripts()?);
     let listed = old.sides.iter().flat_map(|it| it.lots.iter().map(|(_, lot)| lot.output.outpoint));
-    // With no graph, a lot moves only by the seal.
-    let unlisted = deed.stray_lots.iter().copied().filter(|_| !deed.rescuers.is_empty());
-    let mut lots =
-        BTreeSet::from_iter(listed.chain(unlisted).filter(|it| !kept.watches.contains(it)));
+    let mut lots = BTreeSet::from_iter(listed.chain(deed.stray_lots.iter().copied()));
+    lots.retain(|it| !kept.watches.contains(it));
     for input in undone.iter().flat_map(|it| &it.input) {
         lots.remove(&input.previous_output);
     }
-    let mut found = BTreeMap::new();
+    let (mut found, mut unmovable) = (BTreeMap::new(), Vec::new());
     for lot in lots {
         // A state watches each lot that it has minted for, until it settles that lot's spend.
         let may_be_settled = chain.spender(lot).await?.is_some_and(|(height, spender)| {
@@ -48,10 +47,16 @@ pub(super) async fn find(
                 .is_some_and(|it| lot_scripts.contains(&it.script_pubkey))
             && Sweep::due_of(&sweep).is_none_or(|due| height <= due.0)
         {
-            found.insert(lot.txid, shares(old, &sweep, &lot_scripts, chain).await?);
+            let shares = shares(old, &sweep, &lot_scripts, chain).await?;
+            if !deed.rescuers.is_empty() || !deed.stray_lots.contains(&lot) {
+                found.insert(lot.txid, shares);
+            } else if !shares.is_empty() {
+                unmovable
+                    .push(Coin { outpoint: lot, value: sweep.output[lot.vout as usize].value });
+            }
         }
     }
-    Ok(found)
+    Ok((found, unmovable))
 }
 
 /// Each deposit pays an equal part of what didn't reach the vault, so the shares never exceed its gain.

@@ -614,6 +614,9 @@ async fn the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_ha
     let settled = settle_by(&world, &deed).await;
     assert_eq!(settled.shares.opening_balances[&user], due);
     assert!(settled.moves.iter().any(|it| it.coin.outpoint == lot));
+    let sealless = settle_by(&world, &Predecessor { rescuers: Vec::new(), ..deed }).await;
+    assert!(sealless.stranded.iter().any(|it| it.0.outpoint == lot), "it is lost in silence");
+    assert_has(&sealless, By::User, OPENING_BALANCE);
 }
 
 #[tokio::test]
@@ -646,4 +649,58 @@ async fn an_unswept_fee_for_a_migration_goes_back_to_its_operator() {
     world.send(&back);
     let wallet = world.cast.context.wallet(OperatorId(1)).unwrap();
     assert_eq!((refund.coin, &*back.output[0].script_pubkey), (fee, wallet.script_pubkey()));
+}
+
+#[tokio::test]
+async fn abandoning_nothing_leaves_no_payout_that_a_missing_operator_offered() {
+    let mut world = world();
+    payout(&mut world, coins(7));
+    let forecast = settle(&world, &[], &[], true).await;
+    let keys = world.cast.operators[..1].iter().chain(&world.cast.sequencers);
+    let signed = Vec::from_iter(keys.map(|it| Signatures::make(it, forecast.pending()).unwrap()));
+    forecast.moves.iter().for_each(|it| world.send(&complete(it, &it.drafts[0], &signed).unwrap()));
+    world.keelchain.mine(world.time_ms);
+    let settled = settle(&world, &[], &[], true).await;
+    assert!(settled.check_left(coins(7)).is_err(), "its user may be paid twice");
+    settled.check_left(coins(7) + FEES_MAX).unwrap();
+}
+
+#[tokio::test]
+async fn a_sweep_whose_deposit_a_reorg_took_keeps_the_books_open_unless_that_was_double_spent() {
+    let mut world = world();
+    let [deposit] = world.deposit([coins(3)]);
+    let payment = maker_of(&world, deposit);
+    world.sign_plan(world.plan_of(deposit));
+    world.reorg(Reorg { depth: 1, drop: vec![deposit.outpoint.txid], ..Reorg::default() });
+    let lost = [payment];
+    assert_eq!(settle(&world, &[], &lost, true).await.deposits_at_risk, coins(3));
+
+    let funding = tx_graph::Coin { outpoint: lost[0].input[0].previous_output, value: coins(4) };
+    let wallet = tx_graph::output::KeyOutput::wallet(world.terms().refund_key);
+    let rival = tx_graph::Draft::emptying(
+        vec![wallet.spend(funding)],
+        &world.user_script(),
+        RATE.checked_mul(5).unwrap(),
+    );
+    world.send(&rival.unwrap().sign(&world.cast.user).unwrap().finish().unwrap());
+    world.keelchain.mine(world.time_ms);
+    assert!(settle(&world, &[], &lost, true).await.unrefunded.is_empty());
+}
+
+#[tokio::test]
+async fn a_side_that_halted_before_a_migration_has_no_later_take_charged_again() {
+    let mut world = World::with(|settings| {
+        (settings.params.lot_max, settings.batch_max) = (coins(100), coins(100));
+    });
+    let (earlier, rotated_to) = (world.state.clone(), world.rotate(3));
+    world.migration(rotated_to);
+    let (lot, row) = world.state.lots.iter().max_by_key(|(_, it)| it.output.value).unwrap();
+    let (lot, value) = (*lot, row.output.value);
+    assert!(!earlier.lots.contains(&lot));
+    let receipt = world.earn(1, value);
+    world.claim_and_take(1, lot, receipt);
+    let alone = settle(&world, &[], &[], true).await.shares.opening_balances;
+    let beside = settle(&world, &[earlier], &[], true).await.shares.opening_balances;
+    let taker = By::Operator(1).key().id();
+    assert_eq!(beside.get(&taker), alone.get(&taker));
 }

@@ -247,6 +247,21 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn it_reports_another_bridges_index() {
+        for is_own in [true, false] {
+            let (folder, mut findings) = (tempfile::tempdir().unwrap(), Findings::default());
+            let subject = load(&format!("{RELAY}index = true"), folder.path()).unwrap();
+            let owner = if is_own { subject.network.id } else { quay_state::NetworkId([7; 32]) };
+            std::fs::create_dir(&subject.data_dir).unwrap();
+            let index = indexer::Index::open(&subject.data_dir.join("index.sqlite"), owner).await;
+            index.unwrap().close().await.unwrap();
+            let subject = load(&format!("{RELAY}index = true"), folder.path()).unwrap();
+            examine(&subject, &mut findings).await.unwrap();
+            assert_eq!(!findings.to_string().contains("another network"), is_own, "{findings}");
+        }
+    }
+
     /// Compose gives `upstream` in the environment. Whatever else is lacking here, the role is plain.
     #[test]
     fn it_knows_the_role_of_composes_relay() {
