@@ -70,6 +70,19 @@ tests:
         exp_alerts:
           - exp_labels: { instance: sick, severity: page }
             exp_annotations: { summary: "It has seen no new block of Keelchain for 100 minutes." }
+  # A relay counts the vault at Quay's height, so `well` shows only that Quay has stopped.
+  - interval: 1m
+    input_series:
+      - { series: 'ferry_vault_counted_height{instance="well"}', values: 5+0x120 }
+      - { series: 'ferry_vault_counted_height{instance="sick"}', values: 5+0x120 }
+      - { series: 'ferry_quay_height{instance="well"}', values: 9+0x120 }
+      - { series: 'ferry_quay_height{instance="sick"}', values: 9+1x120 }
+    alert_rule_test:
+      - alertname: KeelchainStalled
+        eval_time: 95m
+        exp_alerts:
+          - exp_labels: { instance: sick, severity: page }
+            exp_annotations: { summary: "It has seen no new block of Keelchain for 100 minutes." }
   - interval: 1m
     input_series:
       - { series: 'ferry_keelchain_height{instance="well"}', values: 101+0x120 }

@@ -33,7 +33,7 @@ groups:
         expr: >
           changes(ferry_keelchain_height[10m]) == 0
           or changes(ferry_watched_height[10m]) == 0
-          or changes(ferry_vault_counted_height[10m]) == 0
+          or (changes(ferry_vault_counted_height[10m]) == 0 and changes(ferry_quay_height[10m]) > 0)
         for: 90m
         labels: { severity: page }
         annotations: { summary: "It has seen no new block of Keelchain for 100 minutes." }

@@ -29,8 +29,8 @@ so it made lots without it.
 
 A lot then has no Redeem path, since nobody could veto a Redeem. Quay made a lot as soon as one signer had stake outputs, so with the veto at 2 one cheat could be the only claimant of 48 lots.
 
-It now makes no lot until as many operators have stake outputs for it as a veto takes. Closing a lot to every honest operator then takes k cheats, who could [veto every claim](K56-one-cheat-vetoes-all.md) anyway. So at k = 1 nothing changes.
-Fewer than k operators are ever left out of a lot's signers, so one of the k claimants signs. That made the older rule needless, and with it the early end of a claimant's suspension.
+It now makes no lot until as many operators have stake outputs for it as a veto takes, or as sign it if that is fewer ([TQ2](TQ2-a-veto-by-most-stops-deposits.md)). Closing a lot to every honest operator then takes k cheats, who could [veto every claim](K56-one-cheat-vetoes-all.md) anyway. So at k = 1 nothing changes.
+A suspended operator counts as a claimant. So the older rule, that one signer must be a claimant, is gone, and with it the early end of a claimant's suspension.
 
 The first two tests were seen to fail without it, and `scripts/bugs/one-claimant-is-enough.patch` plants it. Those are in memory. With the rule, `scenarios/check/veto-two.toml` passed once, and so did 135 simulated seeds that have a veto of 2.
 

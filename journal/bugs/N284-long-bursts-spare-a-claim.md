@@ -20,9 +20,9 @@ This needs a captured Quay, an operator that sees under 6 blocks at a time, and 
 A wait that is counted in blocks never ends while no block comes. It now also ends in two other ways.
 
 - **By the clock.** Once the vetoer has run for an hour with no new block, Quay has had the time that 6 blocks stand for. A pause of the process doesn't count. This covers a running operator, however long its node's bursts are.
-- **By a wider margin.** A claim that it saw before it left gets no wait if its Take is within 6 blocks plus the length of that absence. This covers an operator that is itself away between bursts, as long as they don't grow.
+- **By a wider margin.** A claim that it saw before it left gets no wait if its Take is within 6 blocks plus the length of that absence. This covers an operator that is paused between bursts, as long as they don't grow. It holds only for a claim that has been in view for ten minutes of one run ([TQ1](TQ1-a-stale-tip-ends-the-wait.md)).
 
-Both tests were seen to fail first. The tester's case was also run on a real operator, paused between depths 9 and 22: it sent its Veto, and the programs from before the fix did not. That was once each. The hour was played only in memory.
+Both tests were seen to fail first. The tester's case was also run on a real operator, paused between depths 9 and 22: it sent its Veto, and the programs from before the fix did not. That was once each, and before TQ1's change. The final rule was not run on real processes. The hour was played only in memory.
 
 | option | why not |
 | --- | --- |
@@ -33,4 +33,4 @@ Both tests were seen to fail first. The tester's case was also run on a real ope
 
 Two more cases can cost an honest claimant its stake. An operator is back from over six hours away, and its Keelchain node then stalls for an hour in mid-sync. Or it saw a claim while it was cut off from Quay, and is then away for about half of the time that was left.
 
-An operator that runs for under an hour and 6 blocks, and is then away until the Take, still sends no Veto. It is not a running operator. With blocks much faster than ten minutes, only the margin acts.
+An operator that runs for under an hour and 6 blocks, and is then away until the Take, still sends no Veto. It is not a running operator. With 2-second blocks, as in the tester's first case, neither rule acts before the Take.

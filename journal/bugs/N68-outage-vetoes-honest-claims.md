@@ -47,6 +47,7 @@ It must veto the claim in one case and spare it in the other, and nothing that i
 ## Cost
 
 A snapshot comes up to 5 s later while any of those nodes is down, and up to 10 minutes later if some send a trickle. An operator that is catching up flushes after each batch of blocks. With the veto on, an operator uses up to 16 GiB more of its disk, and writes each block twice.
+An independent test found that after an upgrade it then logged a warning for each block of the earlier rules. It no longer does, which has no test.
 
 ## Review
 

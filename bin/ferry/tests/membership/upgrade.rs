@@ -70,6 +70,34 @@ async fn upgrade_in_turn(bridge: Arc<Bridge>) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// No node of a halted Quay can be read, so the watcher never sees the last block.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_says_so_when_all_of_quay_has_halted_for_new_rules() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new(FERRY, folder.path()).unwrap();
+    let (bridge, _) = Bridge::found(cluster, Blueprint::new(4, 2, 1, 250), &[]).await.unwrap();
+    let crew = Crew::new(Arc::new(bridge)).unwrap();
+    let Bridge { cluster, controls, .. } = &*crew.bridge;
+    let voters = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role)).concat();
+    voters.iter().for_each(|id| set_to_the_next_rules(cluster, *id, &["vote_for_rules"]).unwrap());
+    crew.bridge.start_nodes().await.unwrap();
+    crew.until("all have voted", |it| it.unprepared().next().is_none()).await.unwrap();
+    controls.mine(1).await.unwrap();
+    let watcher = cluster.nodes_of(WATCHER)[0];
+    until_health(cluster, watcher, |it| it.alarms.contains_key("upgrade_due")).await.unwrap();
+
+    cluster.pause(&[watcher]).unwrap();
+    crew.bridge.start_mining().await.unwrap();
+    let halts = voters.iter().map(|id| {
+        Box::pin(until_health(cluster, *id, |it| it.alarms.contains_key("unknown_rules")))
+    });
+    futures::future::select_ok(halts).await.unwrap();
+    // A node that missed the last block could still be read.
+    cluster.kill(&voters);
+    cluster.resume(&[watcher]).unwrap();
+    until_health(cluster, watcher, |it| it.alarms.contains_key("unknown_rules")).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_that_is_left_behind_still_kills_a_false_claim_on_a_lot_made_since() {
     let folder = tempfile::tempdir().unwrap();
@@ -120,12 +148,16 @@ async fn upgrade(cluster: &Cluster, id: NodeId) -> anyhow::Result<()> {
 }
 
 fn play_the_next_release(cluster: &Cluster, id: NodeId) -> anyhow::Result<()> {
+    set_to_the_next_rules(cluster, id, &["vote_for_rules", "pretend_rules"])
+}
+
+fn set_to_the_next_rules(cluster: &Cluster, id: NodeId, keys: &[&str]) -> anyhow::Result<()> {
     let file = cluster.folder_of(id).join(CONFIG_FILE);
     let mut config: toml::Table = std::fs::read_to_string(&file)?.parse()?;
     let table = if id.role == SEQUENCER { "tuning" } else { "replica" };
     // A watcher executes no blocks, and has neither table.
     if let Some(toml::Value::Table(table)) = config.get_mut(table) {
-        table.extend(["vote_for_rules", "pretend_rules"].map(|key| (key.into(), NEXT.into())));
+        table.extend(keys.iter().map(|key| (key.to_string(), NEXT.into())));
     }
     Ok(std::fs::write(&file, config.to_string())?)
 }

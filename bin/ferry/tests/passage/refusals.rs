@@ -25,6 +25,19 @@ async fn a_node_on_an_unconverted_folder_says_what_to_run() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the refusal has rewritten its files")] // Known issue N2503.
+async fn that_refusal_names_both_versions_and_touches_no_file() {
+    let town = Town::stored_by("b1c5baa3");
+    let (party, data) = (town.party("o0"), town.party("o0").folder.join("data"));
+    let before = files_in(&data);
+    let refusal = party.fail(&start_line("o0")).await;
+    assert!(refusal.contains("version 3 or older, and this release has version 4"), "{refusal}");
+    let after = files_in(&data);
+    let is_same = before.iter().all(|(path, bytes)| after.get(path) == Some(bytes));
+    assert!(is_same, "the refusal has rewritten its files");
+}
+
 /// A service's unit moves `data_dir`, so its configuration alone names a folder that it never used.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_that_the_node_never_used_is_not_called_ready() {

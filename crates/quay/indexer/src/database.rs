@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::counters::Counter;
 use crate::{Error, Index};
 
-const MIGRATIONS: [(&str, &str); 7] = [
+const MIGRATIONS: [(&str, &str); crate::SCHEMA_VERSION] = [
     ("archive", include_str!("../migrations/1_archive.sql")),
     ("history", include_str!("../migrations/2_history.sql")),
     ("copy", include_str!("../migrations/3_copy.sql")),
@@ -291,6 +291,17 @@ mod tests {
             pool.execute(spill).await.unwrap();
             assert_eq!(temporary_files(), before);
         }
+    }
+
+    #[tokio::test]
+    async fn a_newer_index_is_refused_with_both_versions_and_a_remedy() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || Index::open(&folder.path().join("index"), NetworkId([0; 32])).await;
+        let newer = "UPDATE _sqlx_migrations SET version = 99 WHERE version = 1";
+        open().await.unwrap().writer.execute(newer).await.unwrap();
+        let refusal = open().await.err().unwrap().to_string();
+        let versions = format!("version 99, and this release has version {}", MIGRATIONS.len());
+        assert!(refusal.contains(&versions) && refusal.contains("run the release"), "{refusal}");
     }
 
     #[tokio::test]

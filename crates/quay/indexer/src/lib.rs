@@ -32,7 +32,7 @@ use sqlx::migrate::MigrateError;
 pub enum Error {
     #[error("the index can't be read or written: {0}")]
     Database(#[from] sqlx::Error),
-    #[error("the index is of another version: {0}")]
+    #[error("the index is {}", other_version(.0))]
     Migration(#[source] MigrateError),
     #[error("the index is damaged at the entry {0}")]
     DamagedEntry(history::Position),
@@ -56,6 +56,19 @@ pub enum Error {
     DamagedLookup,
     #[error("the leaves are not the archive's")]
     FalseLeaves,
+}
+
+const SCHEMA_VERSION: usize = 7;
+
+/// Says which version an index that can't be migrated is of, and what to do.
+fn other_version(error: &MigrateError) -> String {
+    match error {
+        MigrateError::VersionMissing(found) => format!(
+            "of version {found}, and this release has version {SCHEMA_VERSION}: \
+             keep it, and run the release that wrote it"
+        ),
+        error => format!("of another version: {error}"),
+    }
 }
 
 impl From<MigrateError> for Error {

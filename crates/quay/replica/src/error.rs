@@ -3,7 +3,8 @@
 #![allow(missing_docs, reason = "each variant's message describes it and its fields")]
 
 use quay_proof::ProofError;
-use quay_state::bridge::UnknownRules;
+use quay_state::bridge::{RULES_VERSION, UnknownRules};
+use quay_state::earlier_rules::LAST_RULES;
 use quay_state::{Digest, EntryError, GenesisError, InvalidBody, QuayHeight, codec::DecodeError};
 
 /// Why a block is not a valid child of its parent.
@@ -38,7 +39,8 @@ pub enum StoreError {
     #[error("its blocks are intact, but too new: {0}")]
     TooNew(#[from] UnknownRules),
     #[error(
-        "the copy of Quay is under an earlier release's rules: {}",
+        "the copy of Quay is under an earlier release's rules, version {LAST_RULES} or older, and \
+         this release has version {RULES_VERSION}: {}",
         params::formats::RUN_UPGRADE
     )]
     Unconverted,

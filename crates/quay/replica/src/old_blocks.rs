@@ -94,6 +94,8 @@ impl OldBlocks {
             }
             match write(folder, first, &blocks) {
                 Ok(bundle) => self.bundles.lock().add(bundle),
+                // The log doesn't serve every block, such as those under an earlier release's rules.
+                Err(_) if blocks.is_empty() => {}
                 Err(error) => tracing::warn!(%error, first, "can't keep old blocks"),
             }
             first += blocks.len().max(1) as u64;

@@ -52,10 +52,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let quay = quay_client::Client::preferring_first(network, &config.quay_urls)?;
     let monitor = Monitor::new("watcher");
     let (learnt, known) = tokio::sync::watch::channel(None);
-    monitor
-        .spawn("reading Quay's rules", rules::keep_checking(quay.clone(), monitor.clone(), learnt));
+    let keelchain = keel_client::Client::new(&config.keelchain_url);
+    let checking = rules::keep_checking((quay.clone(), keelchain.clone()), monitor.clone(), learnt);
+    monitor.spawn("reading Quay's rules", checking);
     let watcher = Watcher {
-        keelchain: keel_client::Client::new(&config.keelchain_url),
+        keelchain,
         source: Source::Proven(quay.clone()),
         mirror,
         reporter: key.map(|key| Arc::new(quay.signer(key))),

@@ -5,13 +5,17 @@
 use std::time::Duration;
 
 use node_runtime::{Alarm, KeelchainKnown, Monitor};
-use quay_state::{State, bridge::RULES_VERSION, keys};
+use quay_state::{
+    State,
+    bridge::{RULES_VERSION, Upgrades},
+    keys,
+};
 use tokio::sync::watch;
 
 const PAUSE: Duration = Duration::from_secs(5);
 
 pub(crate) async fn keep_checking(
-    quay: quay_client::Client,
+    (quay, keelchain): (quay_client::Client, keel_client::Client),
     monitor: Monitor,
     known: watch::Sender<Option<KeelchainKnown>>,
 ) {
@@ -23,6 +27,7 @@ pub(crate) async fn keep_checking(
         keys::keelchain(&()).bytes().clone(),
         keys::deep_reorg(&()).bytes().clone(),
     ];
+    let mut upgrades = Upgrades::default();
     loop {
         // While Quay can't be read, `mirror_stale` says so.
         if let Ok(rows) = quay.read_encoded(keys.to_vec()).await {
@@ -35,11 +40,16 @@ pub(crate) async fn keep_checking(
             known.send_replace(state.keelchain.get(&()).map(|row| {
                 KeelchainKnown::new(row.tip.height, (row.buried.height, row.buried.hash))
             }));
-            let upgrades = state.upgrades();
+            upgrades = state.upgrades();
             monitor.show("rules", upgrades.version);
-            warning.note(&upgrades.check_prepared(RULES_VERSION));
-            alarm.note(&upgrades.check_known(RULES_VERSION));
+        } else if let Some(next) = upgrades.next
+            && keelchain.tip().await.is_ok_and(|tip| tip.height >= next.starts_at.0)
+        {
+            // No node of a Quay that has halted for new rules can be read.
+            upgrades = Upgrades::at(upgrades.version.saturating_add(1));
         }
+        warning.note(&upgrades.check_prepared(RULES_VERSION));
+        alarm.note(&upgrades.check_known(RULES_VERSION));
         tokio::time::sleep(PAUSE).await;
     }
 }

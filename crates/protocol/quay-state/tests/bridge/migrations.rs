@@ -189,3 +189,14 @@ fn rolls_that_keep_failing_leave_their_lots_free_most_of_the_time() {
     }
     assert!((45..60).contains(&free_blocks), "{free_blocks}");
 }
+
+#[test]
+fn a_migration_that_nobody_signs_is_no_deposit_that_waits() {
+    let mut world = World::new();
+    world.leave(3).unwrap();
+    let fee = world.migration_fee(0);
+    world.mine(6);
+    assert!(world.state.plans.get(&world.plan_of(fee)).unwrap().migration.is_some());
+    assert_eq!(world.state.are_operators_signing(), None);
+    assert_eq!(world.state.delays().unswept_blocks, 0);
+}

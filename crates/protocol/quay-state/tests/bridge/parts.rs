@@ -94,3 +94,18 @@ fn reclaim(world: &mut World, withdrawal: WithdrawalId) {
 fn each_withdrawal_ends_once_is_shown_as_keelchain_has_it_and_earns_credit_only_if_paid() {
     assert!((0..40).filter(|seed| play(*seed)).count() > 10);
 }
+
+#[test]
+fn partial_payouts_show_that_operators_are_paying() {
+    let mut world = World::new();
+    let ids = world.withdraw_together(&Vec::from_iter((1..=24).map(|nth| coins(nth) / 100)));
+    let funding = world.operator_coin(0);
+    world.mine(6);
+    assert_eq!(world.state.are_operators_paying(), Some(false));
+    let batch = world.batch_of(ids[0]);
+    let part = world.payout_to(0, batch, funding, Some(1)).unwrap();
+    world.send(&part);
+    world.mine(1);
+    assert_eq!(world.state.mined_parts.len(), 1);
+    assert_eq!(world.state.are_operators_paying(), Some(true));
+}

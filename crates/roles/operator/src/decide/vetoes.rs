@@ -69,6 +69,11 @@ struct Watch {
     left_at: KeelHeight,
     /// How far Keelchain had got when it came back. Its node may still have to fetch those blocks.
     back_at: Option<KeelHeight>,
+    /// A tip that it has had for ten minutes or more of this run. A node that starts at a stale tip
+    /// shows claims for only a moment, in which Quay has no time to approve them.
+    long_seen: KeelHeight,
+    /// When `seen` last rose in this run.
+    rose_ms: Option<u64>,
     /// The time of the last review.
     looked_ms: u64,
     /// How long it has run since `seen` last rose.
@@ -79,12 +84,16 @@ impl Watch {
     fn see(&mut self, tip: KeelHeight, params: &Params, now_ms: u64) {
         let gap_ms = now_ms.saturating_sub(std::mem::replace(&mut self.looked_ms, now_ms));
         self.blind_ms += gap_ms.min(REVIEW_GAP_MS_MAX);
+        if self.rose_ms.is_some_and(|at| now_ms.saturating_sub(at) >= BLOCK_MS) {
+            self.long_seen = self.seen;
+        }
         let reached = tip.max(self.headers);
         if self.back_at.is_none() || reached.since(self.known) > params.burial_blocks.into() {
             (self.left_at, self.back_at) = (self.seen, Some(reached));
         }
         if tip > self.seen {
-            (self.seen, self.known, self.blind_ms) = (tip, reached, 0);
+            (self.seen, self.known) = (tip, reached);
+            (self.rose_ms, self.blind_ms) = (Some(now_ms), 0);
         }
     }
 
@@ -103,7 +112,8 @@ impl Watch {
     fn has_run_out_for(&self, claim: Mined, params: &Params) -> bool {
         let wait_blocks = u32::from(params.burial_blocks);
         let left_blocks = (claim.height + params.take_blocks).since(self.seen);
-        let away_blocks = self.back_at.map_or(0, |at| at.since(self.left_at));
+        let back_at = self.back_at.filter(|_| claim.height <= self.long_seen);
+        let away_blocks = back_at.map_or(0, |at| at.since(self.left_at));
         let margin_blocks = wait_blocks + away_blocks.max(wait_blocks);
         claim.height <= self.left_at && left_blocks <= margin_blocks
             || self.blind_ms >= u64::from(wait_blocks) * BLOCK_MS

@@ -307,6 +307,27 @@ fn such_a_deposit_needs_only_as_many_claimants_as_a_veto_takes_and_holds_up_no_o
     assert_eq!([1, 2].map(are_minted_with), [[false, true], [true, true]]);
 }
 
+/// At a veto of 3, operators 2 and 3 buy no stake outputs. If they are there, a stranger's deposit
+/// must not shut them out. If they are away, they are too few to hold deposits up.
+#[test]
+fn with_a_veto_by_most_operators_fewer_that_are_away_hold_up_no_deposit() {
+    let are_minted = [false, true].map(|are_away| {
+        let mut crew = Crew::new(4, 3, vec![coins(100); 4], coins(100));
+        crew.keep_only(|_| false);
+        imagine_stake_outputs(&mut crew.world, 0..2);
+        let members = [2, 3].map(|id| Member::Operator(OperatorId(id))).to_vec();
+        for sequencer in (0..4).filter(|_| are_away) {
+            let accusation = BridgeAction::Accuse { members: members.clone() };
+            crew.world.ask(By::Sequencer(sequencer), accusation).unwrap();
+        }
+        stranger_deposits(&mut crew.world, coins(500 * 100));
+        run(&mut crew, 30);
+        assert_eq!(crew.world.state.migrations_due(false), 0);
+        crew.world.balance(By::Stranger) > coins(49_999)
+    });
+    assert_eq!(are_minted, [false, true]);
+}
+
 /// Every operator is honest, and bribes have had the claims of the first `challenged` challenged.
 /// Returns how many of them can claim the vault's coins after an operator offers to pay for a migration.
 fn claimants_left_after(veto_operators: u16, challenged: u16) -> usize {

@@ -371,6 +371,42 @@ fn so_does_one_whose_bursts_are_longer_than_its_last_margin() {
     assert!(vetoes_within(&[8, 13]), "the claim is spared until its Take");
 }
 
+/// A process that is paused can find one block waiting in its socket, before it learns of the rest.
+#[test]
+fn and_one_that_gets_the_first_block_of_such_a_burst_alone() {
+    let mut crew = Crew::with_veto(1, 1);
+    let briefing = Briefing::of(&crew.world.state);
+    steal(&mut crew, LOT);
+    let (world, vetoer) = (&mut crew.world, &mut crew.operators.get_mut(&0).unwrap().vetoer);
+    let steps = [(8, 60_000), (1, 7_000_000), (12, 7_000_100), (0, 7_015_000)];
+    let vetoes = steps.map(|(blocks, now_ms)| {
+        world.mine(blocks);
+        vetoer.review(&world.view, &briefing, |_| None, now_ms).len()
+    });
+    assert_eq!(vetoes, [0, 0, 0, 1]);
+}
+
+/// The operator was down, and its node shows the tip at which that stopped before it finds a peer.
+#[test]
+fn a_node_that_starts_at_a_stale_tip_does_not_end_the_wait_for_quay() {
+    for stale_ms in [5_000, 300_000] {
+        let mut crew = Crew::with_veto(1, 1);
+        let briefing = Briefing::of(&crew.world.state);
+        steal(&mut crew, LOT);
+        crew.restart(0);
+        let (world, vetoer) = (&mut crew.world, &mut crew.operators.get_mut(&0).unwrap().vetoer);
+        let mut vetoes_after = |blocks, now_ms: u64| {
+            world.mine(blocks);
+            [0, 15_000].iter().any(|later_ms| {
+                !vetoer.review(&world.view, &briefing, |_| None, now_ms + later_ms).is_empty()
+            })
+        };
+        assert!(!vetoes_after(1, 0));
+        assert!(!vetoes_after(18, 15_000 + stale_ms), "Quay had no time to show an approval");
+        assert!(vetoes_after(6, 4_000_000));
+    }
+}
+
 /// Quay is silent. A vetoer's node first shows a theft 20 blocks deep, and then shows nothing more.
 /// Returns how many minutes the vetoer then runs before it vetoes, if it is first paused for a time.
 fn minutes_of_blindness_before_a_veto(paused_minutes: u64) -> Option<u64> {

@@ -9,7 +9,7 @@ use params::KeelHeight;
 
 use super::rows::STALLED_BLOCKS;
 use crate::State;
-use crate::bridge::{Delays, LastMined, Member, Mined, Payer, Step};
+use crate::bridge::{Delays, LastMined, Member, Payer, Step, SweepPlan};
 
 /// A gap between Keelchain blocks of this many times the usual one counts as a stop. By chance, one
 /// gap in 3,000 is that long.
@@ -65,18 +65,17 @@ impl State {
             || self.batches.iter().any(|(_, it)| it.mined.is_none() && !it.withdrawals.is_empty())
     }
 
-    /// Whether some deposit waits for signers, or for its Sweep to be mined.
+    /// Whether some deposit waits for signers, or for its Sweep to be mined. A migration doesn't count:
+    /// operators may refuse one, and still sign for deposits.
     pub fn awaits_a_sweep(&self) -> bool {
         let can_coordinate =
             |seat| !self.is_suspended(Member::Sequencer(seat)) && self.signers_for(seat).is_some();
-        self.open_sweeps().any(|mined| mined.is_none())
+        self.open_sweeps().any(|plan| plan.migration.is_none() && self.mined_sweep(plan).is_none())
             || (!self.unplanned.is_empty() && !self.sequencers().any(can_coordinate))
     }
 
-    /// Where each open plan's Sweep is mined.
-    fn open_sweeps(&self) -> impl Iterator<Item = Option<Mined>> {
-        let plans = self.open_plans.iter().filter_map(|(id, _)| self.plans.get(id));
-        plans.map(|plan| self.mined_sweep(plan))
+    fn open_sweeps(&self) -> impl Iterator<Item = &SweepPlan> {
+        self.open_plans.iter().filter_map(|(id, _)| Some(&**self.plans.get(id)?))
     }
 
     /// See [`Delays::are_withdrawals_moving`].
@@ -150,15 +149,17 @@ impl Step<'_> {
         };
 
         let is_paid = self.batches.iter().any(|(id, batch)| {
-            let mined = batch.mined.filter(|by| self.is_in_last_stride(by.height));
-            let attempt = mined.and_then(|by| self.attempts.get(&(*id, by.txid)));
-            attempt.is_some_and(|it| matches!(it.payer, Payer::Operator(..)))
+            let mined = self.parts_of(*id).iter().map(|part| part.by).chain(batch.mined);
+            let new = mined.filter(|by| self.is_in_last_stride(by.height));
+            let mut attempts = new.filter_map(|by| self.attempts.get(&(*id, by.txid)));
+            attempts.any(|it| matches!(it.payer, Payer::Operator(..)))
         });
         let is_owed = self.owes_a_payout();
         (delays.unpaid_blocks, delays.unpaid_in_absence) =
             count((delays.unpaid_blocks, delays.unpaid_in_absence), is_paid, is_owed);
 
-        let is_swept = self.open_sweeps().flatten().any(|by| self.is_in_last_stride(by.height));
+        let is_swept = (self.open_sweeps().filter_map(|plan| self.mined_sweep(plan)))
+            .any(|by| self.is_in_last_stride(by.height));
         let is_awaited = self.awaits_a_sweep();
         (delays.unswept_blocks, delays.unswept_in_absence) =
             count((delays.unswept_blocks, delays.unswept_in_absence), is_swept, is_awaited);

@@ -118,7 +118,7 @@ impl State {
         batons
     }
 
-    fn parts_of(&self, id: BatchId) -> &[MinedPart] {
+    pub(crate) fn parts_of(&self, id: BatchId) -> &[MinedPart] {
         self.mined_parts.get(&id).map_or(&[], |parts| parts)
     }
 
