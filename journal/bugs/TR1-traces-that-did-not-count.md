@@ -11,3 +11,4 @@ It also resumed beside a Take whose Release the state had not buried.
 **Fix.** Both count now. So do the three that the same test named by reading: Quay's own Claim, a spend of an escape output, and an Unsweep of a planned lot. The last two have no test. The tests came with the fix.
 
 Both first cases were rerun, and the sequencers held back.
+That was once for the Release, and three times of four for the Take. In the other run no sequencer answered at all after the restore, its logs were not kept, and we don't know why.

@@ -8,3 +8,5 @@ An independent test gave a second state, from before a migration. Two operators 
 **Cause.** The earlier side's lots lead, through the migration, to lots that no state lists. Only a listed lot's Take was taken to be settled.
 
 **Fix.** A coin is the kept side's own if the kept state has settled the transaction that made it. The test was seen to fail first.
+
+The first case was rerun on real processes, and passed.
