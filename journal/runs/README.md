@@ -45,5 +45,6 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A fourteenth check of the promises](promise-check-2027-01-n.md) | January 2027: all 141 rows at 936030d4, of which 60 were not checked. It found TA1 to TA4 |
 | [A fifteenth check of the promises](promise-check-2027-01-o.md) | January 2027: all 141 rows at a9c05e2b, of which 34 were not checked. It found TG1 |
 | [A sixteenth check of the promises](promise-check-2027-01-p.md) | January 2027: all 141 rows at 71af2dfb, of which 11 were not checked. It found TM1 |
+| [Scenarios under rules 4](scenarios-under-rules-4.md) | January 2027: the smaller ones of `scenarios/check`, and how many withdrawals they excuse |
 | [Tests of the later fixes](tests-of-fixes-2027-01.md) | January 2027: which fixes were attacked, and the leads that are left |
 | [The procedures, with kills](procedures-with-kills.md) | January 2027: recovery, upgrades and rebuilds at a9c05e2b, with every node killed between the steps |

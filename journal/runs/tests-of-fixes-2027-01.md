@@ -12,6 +12,20 @@ Three independent tests had about half an hour each, on real processes. The cure
 
 A second reader found no refutation of TD1's argument. One reading of [the repair of shares](../share-repair.md) found no way for fewer cheats to sign. That was no cryptographic review.
 
+## The fixes after 71af2dfb
+
+Three more independent tests had about half an hour each, at 774a2cf1 or 3f310cfb. They found 17 bugs, and eight of those came from the fixes. The cures of what they found have not been attacked.
+
+| how far | fixes |
+| --- | --- |
+| Attacked, and held | TI5, N1600, TN1, TN2, TN6, TN11, TN13, TN14, N2601, R13, U28, U34, TK1, N2300, TN12, TI6, TI7, N2200, N2201, and lightly U23, U15 and Q8 |
+| Attacked, and broke | U27 (TP1, TP3 to TP7; that cure is undone), TJ3 (TP2), TN3 (TP8), N284 (TQ1), H1 (TQ2), TK2 (TQ3, and a lag of 3), N422 (TR1), TO1 (TR2), U38 (TR3), TO2 (TR4), N750 (TR5), N2204 (TR6) |
+| Only the first case was rerun | TN4, TN5, TN7 to TN10, TO3 |
+| Only read | N68, M6, H2, U40, N2202, N2301, N2302, N2400 |
+| Not reached | N2401, N2203's stakes, LD4's new draw of helpers, and every fix after 3f310cfb |
+
+TR1 refuted the argument that the rest of N422 can't be fixed. A third reader found no refutation of TD1's.
+
 ## Leads
 
 Those without a link have no test or file of their own yet.
@@ -25,3 +39,9 @@ Those without a link have no test or file of their own yet.
 - With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted: [N2101](../bugs/N2101-a-deleted-account-in-a-gap.md).
 - U17's reserve may not pay for a rotation to a larger policy. That is so, and harmless: [U17](../bugs/U17-a-replaced-key-takes-refunds.md) says why.
 - The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).
+- After a fork, a `send --id` that only the lost side made still exited 0. It was seen once.
+- A refounding did not mint a deposit whose lots the other side had later migrated. It was seen once.
+- A `top-up` that is stuck in the mempool has no bump, and a fee's Refund that can't pay the deed's rate is dropped in silence.
+- A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
+- A second `refund` exited 1 while the first waited at a higher fee.
+- Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.
