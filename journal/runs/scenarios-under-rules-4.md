@@ -10,7 +10,7 @@
 | failed | how | cause |
 | --- | --- | --- |
 | `away-past-history` | 42 withdrawals were a block late | [N895](../bugs/N895-replaying-a-flood.md) |
-| `bank-run` | Quay never resumed once its four sequencers had restarted with every operator dead | [TD1](../bugs/TD1-operators-stopped-first.md). Nobody consents in that scenario, and it is unchanged |
+| `bank-run` | Quay never resumed once its four sequencers had restarted with every operator dead | [TD1](../bugs/TD1-operators-stopped-first.md). Its owners now consent, and it then passed |
 | `attesters-vanish-with-books-open`, at 71af2dfb | The second checker objected | [N2602](../bugs/N2602-second-checker-and-returned-fees.md), its own mistake |
 | The same, at 774a2cf1 | The audit found operators' fees under the wrong item | [N2401](../bugs/N2401-branch-bumps-in-the-books.md) had changed the books and not the audit. That record passes now |
 

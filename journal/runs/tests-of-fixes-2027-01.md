@@ -45,3 +45,4 @@ Those without a link have no test or file of their own yet.
 - A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
 - A second `refund` exited 1 while the first waited at a higher fee.
 - Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.
+- In one of four reruns of TR1's case with a Take, no sequencer answered after the restore. Its logs were not kept.
