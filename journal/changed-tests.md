@@ -825,6 +825,8 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | As strict about coins. Looser in form, since it excuses any empty output |
 | `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | As strict |
 | The audit's check of statements | A claim's child counts under `claim_fees`, as in the books since N2401. Every line must still be equal | Not yet reviewed |
+| The simulation's limit on a payment to itself | It also applies if the payment gives Quay a stake tree. Such a payment had been held to 0.1 coin at any fees | Not yet reviewed. Looser for those payments |
+| The simulation's figures for the books | A Release's child counts under claims | Not yet reviewed |
 | K44's expected failure | Replaced by a test that cancelling costs more than withholding a Release | Its reader asked for that test, and has not seen it |
 
 ## The veto

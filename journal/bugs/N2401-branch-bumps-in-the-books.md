@@ -11,3 +11,4 @@ A Merge's or a Cash's child of version 2 can't be told from a payment by itself,
 Our first guess was that every such child is of version 3. The simulation showed that an operator's Branches are not. The test was seen to fail without the fix, which costs nothing.
 
 We forgot that the audit keeps books of its own, and `check/attesters-vanish-with-books-open` then failed. The audit now sorts those children the same way, and that run's record passes.
+The simulation's own figures lacked a Release's child, which failed five new seeds. They now have it.

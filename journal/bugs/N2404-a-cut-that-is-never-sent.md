@@ -7,4 +7,4 @@ An independent test ran [TK2](TK2-cuts-behind-a-lagging-node.md)'s case with thr
 
 So far behind, an operator goes on paying but sends no payment to itself. It still planned those that go before Payouts, and kept their coins. It now plans none. The test was seen to fail first: nothing was paid.
 
-One coin then pays one batch a block, so a backlog can still be late at that lag, while `keelchain_behind` is raised.
+The slowest withdrawal of that case now takes 12 blocks, in one run. The cost is that one coin then pays one batch a block, so a backlog can still be late at that lag, while `keelchain_behind` is raised.

@@ -125,7 +125,7 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
     let to_itself = || {
         let wallet = context.wallet(id).ok()?.script_pubkey();
         let is_payment = it.prevouts.iter().all(|it| *it.script_pubkey == *wallet)
-            && it.body.output.iter().all(|it| is_own(&it.script_pubkey));
+            && it.body.output.iter().all(|it| is_own(&it.script_pubkey) || is_stake_donation(it));
         lasting_fee(stage, it).filter(|_| is_payment)
     };
     let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it)).or_else(to_itself);

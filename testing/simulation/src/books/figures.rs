@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ::books::{Item, units};
-use bitcoin::{Amount, OutPoint, TxOut};
+use bitcoin::{Amount, OutPoint, TxOut, transaction::Version};
 use keelchain::Verified;
 use quay_state::{
     AccountId, Event,
@@ -163,6 +163,8 @@ impl Seat<'_> {
             // Only a Branch has an anchor that pays its operator's wallet.
             Some(Move::Bump) if spent.len() == it.prevouts.len() => (Item::ClaimFees, gain),
             Some(Move::Bump) => (Item::BumpFees, gain),
+            // A Release's child has its parent's version, which no payment has.
+            _ if it.body.version == Version(3) => (Item::ClaimFees, gain),
             _ => (Item::WalletFees, -units(it.fee)),
         };
         figures.add(item, fee);
