@@ -1,0 +1,20 @@
+# N2700: With the veto on, fees that keep rising leave an honest operator out of new lots
+
+Status: open
+Tests: `seed_1001089_rising_fees_leave_no_operator_out_of_a_lot` (expected to fail)
+
+## How it shows
+
+A run of 3,000 new seeds of hard times found it four times: `--hard-times` 1000948, 1001089 and 1001717, and 1004798 with `--faulty-nodes --lending`. It has not been tried on real processes.
+Each has the veto on and no cheat. Fees jump to 25 times normal or more, and then rise by about 6% a block. The payment for an operator's stake tree stays unmined, Quay stops waiting for it after 18 blocks, and a lot is made that it can neither claim nor redeem.
+
+All four pass with the changes of fees left out. With the veto off none reports this, but 1000948 then leaves a deposit unswept, which was not traced.
+
+## Cause
+
+By reading: above 20 times normal, a payment with no deadline bids a tenth over the lowest rate of the last six blocks, so that it pays no passing spike. A rate that rises by more than a tenth in that time is always ahead of the bid.
+`Climb` counts only blocks in which the payment met the going rate, so it never starts. The trace of 1001089 agrees: the operator raises its fees every second block, and has no tree by block 33.
+
+## What to try
+
+Let a stake tree's payment bid the going rate once Quay's clock for that operator's shortage has run for a few blocks. No fix has been tried.
