@@ -10,6 +10,6 @@ An independent test of [N284](N284-long-bursts-spare-a-claim.md)'s fix found it 
 **Fix.** The margin is widened only for a claim that has been in view for ten minutes of this run. The first test was seen to fail first.
 
 **A wrong guess.** We first asked that the absence itself take ten minutes, and the tester's script passed with that. But a real operator that was paused for ten minutes then sent no Veto.
-By reading, it found one block waiting in its socket, so the jump came a moment after a block. The second test plays that. The script was not run again with the final rule.
+By reading, it found one block waiting in its socket, so the jump came a moment after a block. The second test plays that. The script passes with the final rule too.
 
 **Cost.** The wider margin no longer acts across a restart, or on chains whose 13 blocks take under ten minutes. A node that stays at a stale tip for over ten minutes still ends the wait.
