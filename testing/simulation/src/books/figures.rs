@@ -163,8 +163,13 @@ impl Seat<'_> {
             // Only a Branch has an anchor that pays its operator's wallet.
             Some(Move::Bump) if spent.len() == it.prevouts.len() => (Item::ClaimFees, gain),
             Some(Move::Bump) => (Item::BumpFees, gain),
-            // A Release's child has its parent's version, which no payment has.
-            _ if it.body.version == Version(3) => (Item::ClaimFees, gain),
+            // A Release's child has its parent's version, and pays only its change.
+            _ if it.body.version == Version(3)
+                && gain == -units(it.fee)
+                && it.body.output.len() == 1 =>
+            {
+                (Item::ClaimFees, gain)
+            }
             _ => (Item::WalletFees, -units(it.fee)),
         };
         figures.add(item, fee);
