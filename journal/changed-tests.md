@@ -848,3 +848,5 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser, and it now allows only the fees that could apply. That form was not read again |
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.
+
+[An independent review](runs/review-of-changed-tests-2027-01.md) read the rows above that have no verdict, and lists the changes that they leave out. It found `bank-run` looser, since its owners consent whether or not a sequencer asks. That has not been mended.

@@ -1,6 +1,6 @@
 # LD4: After a sequencer is replaced, older deposit addresses need more than a quorum
 
-Status: no fix possible
+Status: open
 Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`, `a_repair_that_a_helper_spoils_begins_again_with_others`
 
 The case that showed it is fixed.
@@ -39,3 +39,5 @@ Nor can a newcomer among the operators rescue an address from before it joined. 
 
 An independent reader tried three cures. A key that outlives seats is the same shares. A leaf for the sitting committee would have to name future keys. And operators can't sweep alone, since an absent one is the case.
 None refutes the first two cases. The third is a choice: repairing a sixth seat is possible, and would trade coins for availability.
+
+A second review found that the argument stands only in part. A holder that leaves willingly could hand its share over, and refusing a sixth repaired seat is a choice. So it stays open.

@@ -1,7 +1,7 @@
 # N592: After a handover, Quay refuses withdrawals for want of room while nobody waits
 
-Status: open
-Tests: none for what is left. For the rest, `moving_the_batons_of_many_lanes_leaves_room_for_withdrawals`, `committee_turns_over`
+Status: fixed
+Tests: `moving_the_batons_of_many_lanes_leaves_room_for_withdrawals`, `committee_turns_over`
 
 ## How it showed
 
@@ -21,6 +21,6 @@ Batons move 16 at a time. The last leaves the old seal after 12 or 13 blocks in 
 
 We blamed Quay's lag behind Keelchain, which is the other reason for that refusal, and made the guide try again. Reading the audit's rule beside Quay's showed that they agree. The guide is strict again.
 
-## What is left open
+## Under load
 
-`committee_turns_over` has failed now and then for want of room, and its last cure has not been repeated under load. Its two known causes each have a test, and no third is known that one could show.
+`committee_turns_over` passed all six [repeats](../runs/repeats-under-rules-4.md) beside other load, and the whole suite's run on a crowded machine.

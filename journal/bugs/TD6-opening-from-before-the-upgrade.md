@@ -1,6 +1,6 @@
 # TD6: A free opening from under rules 3 can still land twice
 
-Status: no fix possible
+Status: open
 Tests: `a_free_opening_from_under_rules_3_cannot_undo_a_later_choice`
 
 ## How it showed
@@ -20,3 +20,5 @@ Its test is expected to fail, and no cure was built. Our wallets' openings expir
 - Quay's state now has the height of its first block under rules 4, so it could charge for every `fast` opening that might date from before then. But in its last two minutes such an opening is just what a released wallet sends for an emptied account, which must stay free. Whoever replays it can wait until then.
 
 A second reader asked whether the upgrade could void the openings that expire within two minutes of the halt. Those are harmless already. The ones that matter were signed by hand, and expire at any time in the 30 days after it.
+
+A second review refuted that in part: the second option cures some cases, and the third cures all at a price. So it stays open.

@@ -1,6 +1,6 @@
 # U17: A replaced key takes refunds
 
-Status: no fix possible
+Status: open
 Tests: `a_replaced_key_cant_take_a_deposit_that_times_out` (expected to fail), `a_stolen_hot_key_cant_spend_the_fee_for_its_own_rotation`
 
 ## How it showed
@@ -25,3 +25,5 @@ It takes a deposit that goes unswept for two days. Customers' addresses avoid it
 A second reader tried three ways round. A script can't fix where a Refund goes, and a pre-signed one needs the outpoint before the payment. A leaf for the owners moves the problem to the day when an owner is replaced. And a leaf that Quay can block is no Refund.
 
 The same reader followed a lead that the reserve may not pay for a larger policy. It doesn't, and needn't: `rotate` puts one key in another's place, which keeps the size, and the thief can take nothing that is paid in after that.
+
+A second review found that the argument stands for a replaced owner, but that a cure for a hot key remains untried. So it stays open.

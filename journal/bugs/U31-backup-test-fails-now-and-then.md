@@ -11,3 +11,5 @@ In earlier runs of the whole suite. [N590](N590-a-halt-taken-for-overload.md) is
 
 It passed all of eight runs on a machine with a load of 45 to 180 on 24 cores, which is too few to rule it out. Reading the governor showed no other way for so light a load to be refused. Nothing was changed.
 Nine later runs, three at a time, passed too.
+
+So did ten more [repeats](../runs/repeats-under-rules-4.md), beside other load.

@@ -12,3 +12,5 @@ Under rules 4, beside other builds and scenarios, `bad_week` failed its one run 
 
 In a later whole run `bad_week` had a p99 of 21. Its record shows plans that accusations ended again and again while Quay was starved: [R13](R13-older-deposits-fall-behind.md).
 The same code then had a p99 of 10, in one run on 8 cores that nothing else used.
+
+Both tests of changing members have since passed ten [repeats](../runs/repeats-under-rules-4.md) beside other load. `bad_week_on_slow_disks` still failed once when compilers shared its cores, and passed twice on cores of its own.

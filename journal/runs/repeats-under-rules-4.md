@@ -1,0 +1,39 @@
+# Repeats and long runs at 3f310cfb
+
+## Tests that have failed by chance
+
+Each had its usual cores to itself, on a machine whose other cores ran the simulation and compilers. Every run is counted.
+
+| test | passed |
+| --- | --- |
+| `three_sequencers_run_as_twins` | 10 of 10 |
+| `lots_from_before_a_replacement_are_claimed_after_it` | 10 of 10 |
+| `the_members_change_under_load_with_a_clean_audit` | 10 of 10 |
+| `a_long_list_says_that_there_is_more_…` | 10 of 10 |
+| `a_backup_whose_blocks_are_older_than_its_votes_ends_a_halt` | 10 of 10 |
+| `committee_turns_over` | 6 of 6 |
+| `bad_week_on_slow_disks` | 2 of 2 |
+
+Just before, the whole suite ran once with compilers on its cores. `bad_week_on_slow_disks` failed in that run, and `bad_week` passed. The test of growth was not repeated.
+
+## 10,000 new seeds
+
+**44 failed**, none with a theft or an unbacked mint. The seeds have not all been run again since the fixes that followed.
+
+| seeds | options | failed |
+| --- | --- | ---: |
+| 1000000 to 1001999 | `--hard-times` | 25 |
+| 1002000 to 1003999 | `--faulty-nodes` | 4 |
+| 1004000 to 1004999 | Both, and `--lending` | 12 |
+| 1005000 to 1006999 | None | 0 |
+| 1007000 to 1008199 | `--shifting` | 0 |
+| 1008200 to 1009399 | `--replacing` | 3 |
+| 1009400 to 1009799 | `--stuck-pool` | 0 |
+| 1009800 to 1009999 | `--production` | 0 |
+
+| how | seeds | cause |
+| --- | ---: | --- |
+| An operator gave its coins away | 30 | Mostly a false alarm at a stake donation. Ten remain: [N2405](../bugs/N2405-a-dear-payment-to-itself.md) |
+| Books differed from the simulation's | 5 | The simulation's own figures were wrong |
+| A withdrawal was late | 5 | [N2406](../bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](../bugs/N2701-a-lagging-node-hides-a-cycle.md) |
+| An operator was left out of a lot | 4 | [N2700](../bugs/N2700-rising-fees-hold-up-a-stake-tree.md) |
