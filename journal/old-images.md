@@ -52,8 +52,8 @@ Going on would pay a balance out twice, strand a deposit, or eject an honest ope
 | One of Quay's Branches alone | no | It may have been sealed for an Escape that the state has forgotten, and held back since |
 | A spend of any other coin that was made after the state | no | The transaction that made it decides |
 | A Claim alone, a Merge or a Cash | no | One cheating operator can make each with no block |
-| A Sweep of older addresses | no | Their keys may all be cheats' |
-| A Sweep of addresses that were opened later | no | The state can't tell those from a stranger's keys, and anyone can pay a lot's script |
+| A Sweep of older addresses | no | Their keys may all be cheats'. That is false if only sequencers have changed: [TS1](bugs/TS1-sweeps-that-a-comeback-ignores.md) |
+| A Sweep of addresses that were opened later | no | The state can't tell those from a stranger's keys, and anyone can pay a lot's script. That is false for a rescue, whose witness names the seal: TS1 |
 
 The first version looked only at batons, so it missed a deposit that was swept after the images. The second [missed more](bugs/TR1-traces-that-did-not-count.md). A Keelchain node that is as old as the images shows nothing.
 The cost is that such a comeback also waits for seven sequencers' Keelchain nodes, and for them to send every block of the outage.

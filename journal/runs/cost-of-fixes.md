@@ -23,3 +23,18 @@ The same method and seeds, on another such machine. All six runs passed, and no 
 | p99 of Quay's confirmations, ms | 458, 430, 425 | 446, 424, **561** |
 
 The median CPU is 8% higher, within the release's own range. In the worst run the host kept the cores waiting for 384 s, against 3 to 25 s in the others. That is the likely cause, but it was not run again, so a small cost isn't ruled out.
+
+## At 1a486c68
+
+The same again. All six runs passed, and no request was refused.
+
+| | b1c5baa3 | 1a486c68 |
+| --- | --- | --- |
+| CPU a crossing, ms | 15.3, 14.9, 14.0 | 13.9, **17.5**, 15.8 |
+| vbytes a crossing | 105.7, 106.1, 105.7 | 105.9, 105.9, 105.6 |
+| p99 wait of a deposit, blocks | 7, 7, 7 | 7, **8**, 7 |
+| p99 wait of a withdrawal, blocks | 2 | 2 |
+| p99 of Quay's confirmations, ms | 431, 427, 423 | 415, **565**, 462 |
+| Time that the host kept the cores waiting, s | 2, 64, 2 | 1, 244, 182 |
+
+The median CPU is 6% higher, and above the release's range. The two worse runs had the busiest host, and the one quiet pair favours the fixes. So a cost is neither shown nor ruled out.

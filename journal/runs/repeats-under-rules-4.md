@@ -1,4 +1,6 @@
-# Repeats and long runs at 3f310cfb
+# Repeats and long runs under rules 4
+
+The first two parts are of 3f310cfb.
 
 ## Tests that have failed by chance
 
@@ -37,3 +39,13 @@ Just before, the whole suite ran once with compilers on its cores. `bad_week_on_
 | Books differed from the simulation's | 5 | The simulation's own figures were wrong |
 | A withdrawal was late | 5 | [N2406](../bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](../bugs/N2701-a-lagging-node-hides-a-cycle.md) |
 | An operator was left out of a lot | 4 | [N2700](../bugs/N2700-rising-fees-hold-up-a-stake-tree.md) |
+
+## At 1a486c68
+
+The whole suite passed on a quiet machine, in 1,610 s. `claim_storm` had its last claim open until block 220, and may take until 260. In the run before, that was block 125. Why the last claims went on so long was not traced.
+
+The 115 scripts that first showed b1c5baa3's bugs ran once each, and 103 passed.
+
+- QC3's showed its bug once, at a sequencer that did not serve the block, and then passed.
+- Eleven failed in their set-up, which is no pass: CN7, EX4, EX5, EX10, OT3, OT10, PR3, QC8, QC10, R9 and ST8.
+- Seven of the 103 were run twice, since they were first given the wrong earlier release.

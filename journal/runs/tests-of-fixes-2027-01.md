@@ -14,7 +14,7 @@ A second reader found no refutation of TD1's argument. One reading of [the repai
 
 ## The fixes after 71af2dfb
 
-Three more independent tests had about half an hour each, at 774a2cf1 or 3f310cfb. They found 17 bugs, and eight of those came from the fixes. The cures of what they found have not been attacked.
+Three more independent tests had about half an hour each, at 774a2cf1 or 3f310cfb. They found 17 bugs, and eight of those came from the fixes.
 
 | how far | fixes |
 | --- | --- |
@@ -22,9 +22,20 @@ Three more independent tests had about half an hour each, at 774a2cf1 or 3f310cf
 | Attacked, and broke | U27 (TP1, TP3 to TP7; that cure is undone), TJ3 (TP2), TN3 (TP8), N284 (TQ1), H1 (TQ2), TK2 (TQ3, and a lag of 3), N422 (TR1), TO1 (TR2), U38 (TR3), TO2 (TR4), N750 (TR5), N2204 (TR6) |
 | Only the first case was rerun | TN4, TN5, TN7 to TN10, TO3 |
 | Only read | N68, M6, H2, U40, N2202, N2301, N2302, N2400 |
-| Not reached | N2401, N2203's stakes, LD4's new draw of helpers, and every fix after 3f310cfb |
+| Not reached | N2401, N2203's stakes, LD4's new draw of helpers |
 
 TR1 refuted the argument that the rest of N422 can't be fixed. A third reader found no refutation of TD1's.
+
+## The fixes after 3f310cfb
+
+Two more read those for 25 minutes, and ran 1a486c68 for about 10. They found four bugs, all open.
+
+| how far | fixes |
+| --- | --- |
+| Attacked, and held | TP1, N2100, N2104, TQ1, TQ2, N284, N2403, N2500, N2501, TR3, N2205, and K60's catching up. Over 500 restarts of all sequencers were never held back falsely |
+| Attacked, and broke | TR1 (TS1), TP2 (TT2), N878 and TQ3 (TT3), and `sendAgain` (TT1) |
+| Only the first case was rerun | TP8, N2404, TM1, TR2, TR4 to TR6 |
+| Only read | N2101, N2402, and TI7's index |
 
 ## Leads
 
@@ -45,4 +56,8 @@ Those without a link have no test or file of their own yet.
 - A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
 - A second `refund` exited 1 while the first waited at a higher fee.
 - Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.
-- In one of four reruns of TR1's case with a Take, no sequencer answered after the restore. Its logs were not kept.
+- In one of four reruns of TR1's case with a Take, no sequencer answered after the restore. Its logs were not kept. A later test got the same symptom by restoring over a disk that was still mounted, so it was probably that script's fault.
+- By reading, a link that is cut during K60's two readings can end in a snapshot, and so in quarantine.
+- In one run among poor operators, nine withdrawals with deadlines took 19 to 30 blocks. Nobody checked whether an operator could afford them.
+- With 4 sequencers, one replaced and another stopped, no withdrawal was paid and no alarm rose. It may be K68's limit on the old seal.
+- `status` advises `bump` for a keyed payment that lacks a coin, and `bump` refuses.
