@@ -846,6 +846,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | --- | --- | --- |
 | Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | Stricter |
 | The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser, and it now allows only the fees that could apply. That form was not read again |
+| `a_payout_in_the_mempool_is_shown` | It mines its block after it has seen `sent`, and then also expects `mined`: [N3050](bugs/N3050-a-test-raced-the-payout.md). | |
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.
 

@@ -209,9 +209,11 @@ async fn a_payout_in_the_mempool_is_shown() {
     let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
     alice.run("deposit 2").await;
     controls.set_pace(keel_client::MiningPace::OnDemand).await.unwrap();
+    // An idle bridge batches a lone withdrawal at once, so its Payout needs no block.
     alice.run("withdraw 1 --no-wait").await;
-    controls.mine(1).await.unwrap();
     alice.until("status", |status| states(&status["withdrawals"]) == ["sent"]).await;
+    controls.mine(1).await.unwrap();
+    alice.until("status", |status| states(&status["withdrawals"]) == ["mined"]).await;
 }
 
 /// Starts a Keelchain node that passes every call on to `url`, but says that it refused each
