@@ -42,20 +42,30 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 Unless enough peers are running, a sequencer also reads Keelchain from its buried block on, and asks what spends its watched outputs in the mempool (`Traces`). It looks for a transaction that its state lacks, and that nobody could have made without a later block.
 Going on would pay a balance out twice, strand a deposit, or eject an honest operator. So it waits for the block, or for consent.
 
+The rule is that a transaction counts if an honest member must have signed it, and no block up to the state let it be signed.
+
+**Who must have signed** follows from the path that an input takes.
+
+| path | needs an honest signer if |
+| --- | --- |
+| A leaf that ends in a seal, in script or by a FROST key | A quorum of that seal is more than the cheats and its replaced sequencers together. The witness shows the leaf, so the state needn't know the output |
+| A deposit's key path | The address has every operator of the present roster, or of some lot's. The state must know the address, since the witness shows nothing |
+| A lot's key path | Takes need the seal, as they do outside tests |
+
+**That the state didn't allow it** is known in two ways. For an output that it watches, it remembers all that it has approved. For any other, plans and lots are numbered in order, and a txid commits to its plan or lot, or to a parent that does. A number that the state hasn't reached can't be one that it has forgotten.
+
 | transaction | counts | why |
 | --- | --- | --- |
 | A Payout, a Void, or a spend of an escape output | yes | Only a seal spends those |
-| A Sweep or a migration, of an address that is open in the state and needs every present member | yes | It needs an honest operator or the seal, and a Refund's timelock tells the two apart |
+| A Sweep or a migration with one input on such a path | yes | Even of a plan that the state has, unless it has the graphs too |
 | A Take, a Redeem, an Escape or an Unsweep of a lot, unless the state has released that claim or begun that Escape | yes | It needs the seal, or all of the lot's signers |
 | A Release, even of a claim that the state has approved another for | yes | The connector's only leaf is the seal's |
 | Quay's own Claim, for an Escape that the state has not begun | yes | It needs the seal |
-| One of Quay's Branches alone | no | It may have been sealed for an Escape that the state has forgotten, and held back since |
-| A spend of any other coin that was made after the state | no | The transaction that made it decides |
+| One of Quay's Branches alone | no | It has no number, and may have been sealed for an Escape that the state has forgotten |
 | A Claim alone, a Merge or a Cash | no | One cheating operator can make each with no block |
-| A Sweep of older addresses | no | Their keys may all be cheats'. That is false if only sequencers have changed: [TS1](bugs/TS1-sweeps-that-a-comeback-ignores.md) |
-| A Sweep of addresses that were opened later | no | The state can't tell those from a stranger's keys, and anyone can pay a lot's script. That is false for a rescue, whose witness names the seal: TS1 |
+| A Sweep with no input on such a path | no | Cheats may hold all of its keys. Or its addresses are unknown, and a stranger can stamp a payment to a lot's script in the same way |
 
-The first version looked only at batons, so it missed a deposit that was swept after the images. The second [missed more](bugs/TR1-traces-that-did-not-count.md). A Keelchain node that is as old as the images shows nothing.
+The first version looked only at batons, so it missed a deposit that was swept after the images. The second [missed more](bugs/TR1-traces-that-did-not-count.md), and [so did the third](bugs/TS1-sweeps-that-a-comeback-ignores.md): each was a list of cases. A Keelchain node that is as old as the images shows nothing.
 The cost is that such a comeback also waits for seven sequencers' Keelchain nodes, and for them to send every block of the outage.
 
 ## What is left can't be told from a power cut
@@ -66,7 +76,7 @@ Blocks are still dropped only if all of these hold.
 2. Those that answer are a quorum on folders with true marks, and either an operator that is level with them, or every member.
 3. Their Keelchain nodes show no transaction that their state lacks, and that the table counts.
 
-Take any such run, and build another. The power fails at the moment of the images, and no later block is ever made. Each member that answered comes back on its own disk, having stopped where its answer says. Everyone else stays down.
+[N422](bugs/N422-images-of-disks-drop-blocks.md#what-is-left) lists three narrow cases that a costlier search could tell. Take any other such run, and build a second. The power fails at the moment of the images, and no later block is ever made. Each member that answered comes back on its own disk, having stopped where its answer says. Everyone else stays down.
 Whatever Keelchain shows of the table's other rows is made or sent by cheats and strangers, as it can be inside the first trust row. A lagging Keelchain node lags in both. Every sequencer now has the same disk, clock, answers and chain in both runs, so it does the same in both.
 
 The second run has a quorum, and an operator that is live, or all members. Promises 9, 16 and 44 demand that it resumes unaided. So a rule that saves the blocks in the first breaks those in the second, and since an operator that answers falsely looks like one that stopped, it does so after every power cut.

@@ -38,6 +38,7 @@ pub mod output;
 mod roster;
 mod roster_announcement;
 mod seal;
+mod seal_checks;
 mod stake_tree;
 mod taproot;
 mod transaction;
@@ -58,6 +59,7 @@ pub use output::{DepositTerms, EscapeKind, EscapeScript};
 pub use roster::{Claimant, Roster};
 pub use roster_announcement::RosterAnnouncement;
 pub use seal::{InputSeal, Seal, SealShare, Sealer};
+pub use seal_checks::SealChecks;
 pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
 pub use transaction::{

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bitcoin::Txid;
+use bitcoin::{Transaction, Txid};
 use keel_client::{Client, Error};
 use quay_state::Digest;
 use quay_state::bridge::{KeelBlockId, Traces};
@@ -59,9 +59,13 @@ impl Comparison {
             if Instant::now() > until {
                 return Ok(Verdict::Unfinished);
             }
-            let block = keelchain.patient(self.failed_reads).block(id.hash).await;
-            self.failed_reads = if block.is_ok() { 0 } else { self.failed_reads + 1 };
-            if block?.txdata.iter().any(|it| self.traces.read(it)) {
+            let keelchain = keelchain.patient(self.failed_reads);
+            let shows_more = match keelchain.block(id.hash).await {
+                Ok(block) => self.shows_more(&block.txdata, &keelchain).await,
+                Err(error) => Err(error),
+            };
+            self.failed_reads = if shows_more.is_ok() { 0 } else { self.failed_reads + 1 };
+            if shows_more? {
                 return Ok(Verdict::ShowsMore);
             }
             self.next_height += 1;
@@ -82,6 +86,10 @@ impl Comparison {
             let spenders = keelchain.spenders(outputs).await?.into_iter().flatten();
             unknown.extend(spenders.map(|it| it.txid).filter(|it| !self.traces.knows(*it)));
         }
+        for stakes in self.traces.escape_stakes().chunks(ITEMS_A_CALL) {
+            let spenders = keelchain.spenders(stakes).await?.into_iter().flatten();
+            unknown.extend(spenders.filter(|it| it.block.is_none()).map(|it| it.txid));
+        }
         for txids in Vec::from_iter(unknown).chunks(ITEMS_A_CALL) {
             let spenders =
                 Vec::from_iter(keelchain.transactions(txids).await?.into_iter().flatten());
@@ -89,11 +97,31 @@ impl Comparison {
             let parents =
                 spenders.iter().filter_map(|it| Some(it.input.first()?.previous_output.txid));
             let parents = keelchain.transactions(&Vec::from_iter(parents)).await?;
-            parents.iter().flatten().for_each(|it| self.traces.note_claim(it));
-            if spenders.iter().any(|it| self.traces.read(it)) {
+            parents.iter().flatten().for_each(|it| self.traces.note(it));
+            if self.shows_more(&spenders, keelchain).await? {
                 return Ok(Verdict::ShowsMore);
             }
         }
         Ok(Verdict::Agrees)
+    }
+
+    async fn shows_more(
+        &mut self,
+        transactions: &[Transaction],
+        keelchain: &Client,
+    ) -> Result<bool, Error> {
+        for transaction in transactions {
+            if self.traces.read(transaction) {
+                return Ok(true);
+            }
+            let Some(coin) = self.traces.sealed_coin(transaction) else { continue };
+            let parent = keelchain.transactions(&[coin.txid]).await?.pop().flatten();
+            let spent = parent.as_ref().and_then(|it| it.output.get(coin.vout as usize));
+            // If a reorg has just taken the parent, the next round will say otherwise.
+            if spent.is_none_or(|it| it.script_pubkey.is_p2tr()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
