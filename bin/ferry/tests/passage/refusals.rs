@@ -26,7 +26,6 @@ async fn a_node_on_an_unconverted_folder_says_what_to_run() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the refusal has rewritten its files")] // Known issue N2503.
 async fn that_refusal_names_both_versions_and_touches_no_file() {
     let town = Town::stored_by("b1c5baa3");
     let (party, data) = (town.party("o0"), town.party("o0").folder.join("data"));

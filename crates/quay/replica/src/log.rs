@@ -104,6 +104,11 @@ impl Log {
         Ok(self.0.get(RULES, &[])?.map_or(Ok(1), |row| codec::decode(&row))?)
     }
 
+    /// The rules that the log in `file` names, if that can be told without changing it.
+    pub(crate) fn rules_in(file: &std::path::Path) -> Option<u32> {
+        codec::decode(&Store::peek(file, RULES, &[]).ok()??).ok()
+    }
+
     /// Whether it has ever held a block, as far as it can tell.
     pub(crate) fn has_been_written(&self) -> Result<bool, StoreError> {
         Ok(self.0.get(RULES, &[])?.is_some() || self.0.rows(BLOCKS, &[]).next().is_some())

@@ -45,7 +45,7 @@ impl Files {
     /// Each file is read whole and checked, so that is done side by side. The log comes before the
     /// checkpoints, since it shows whether the folder is another process's or another release's.
     fn open(folder: &Path, genesis: &Genesis, has_copy: bool) -> Result<Self, StoreError> {
-        if folder.join(DRAFTS_FOLDER).exists() {
+        if folder.join(DRAFTS_FOLDER).exists() || has_last_rules(folder, genesis) {
             return Err(StoreError::Unconverted);
         }
         let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
@@ -244,6 +244,15 @@ impl Replica {
         }
         Ok(self)
     }
+}
+
+/// Opening a store writes to it, so a folder that may be the last release's is only looked at first.
+/// That reads its log twice, which a newer bridge and a converted folder are spared.
+fn has_last_rules(folder: &Path, genesis: &Genesis) -> bool {
+    let log = || store::locate(folder, "blocks", ".redb", formats::REPLICA).ok();
+    !folder.join(FINAL_STATE_FILE).exists()
+        && genesis.is_converted()
+        && log().and_then(|it| Log::rules_in(&it)) == Some(LAST_RULES)
 }
 
 /// Runs `other` on a thread of its own, or after `own` if the process can have no more.

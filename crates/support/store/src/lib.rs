@@ -9,6 +9,7 @@
 mod file;
 mod header;
 mod memory;
+mod overlay;
 mod pages;
 mod reads;
 mod rows;
