@@ -135,3 +135,18 @@ async fn a_log_that_the_old_release_has_only_begun_stops_no_conversion() {
     let young = town.upgrade("s1", FROM_S0).await.unwrap();
     assert_eq!(field(&young, "New root"), field(&report, "New root"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sequencer_that_lost_its_disk_during_the_halt_makes_up_the_quorum() {
+    let town = Town::stored_by("b1c5baa3");
+    for name in ["s0", "s1", "o0"] {
+        town.upgrade(name, "").await.unwrap();
+    }
+    fs::remove_dir_all(town.party("s2").folder.join("data")).unwrap();
+    town.upgrade("s2", FROM_S0).await.unwrap();
+    let members = ["s0", "s1", "s2", "o0"];
+    let _nodes = (town.start_keelchain(), members.map(|name| town.start(name)));
+    for name in members {
+        town.until(name, "/health", |it| it["ready"] == true).await;
+    }
+}

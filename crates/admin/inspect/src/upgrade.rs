@@ -6,8 +6,8 @@ use anyhow::Context;
 use futures::future::join_all;
 use quay_client::Client;
 use quay_state::{QuayHeight, bridge::RULES_VERSION, earlier_rules::LAST_RULES, keys};
-use replica::conversion::{self, Converted, OLD_FILES_FOLDER, Release};
-use replica::{FINAL_STATE_FILE, FinalState};
+use replica::conversion::{self, ConversionError, Converted, OLD_FILES_FOLDER, Release};
+use replica::{FINAL_STATE_FILE, FinalState, Replica};
 use tokio::time::timeout;
 
 use crate::doctor::subject::{Role, Subject};
@@ -47,9 +47,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     let failure = || format!("can't convert {shown}");
-    let written_by = node.genesis_file.as_ref().map(|_| conversion::written_by(&folder));
-    let written_by = written_by.transpose().with_context(failure)?.flatten();
     let genesis = node.genesis_file.as_deref().map(follower::read_genesis).transpose()?;
+    // No peer offers a state until Quay has a new block, which may need this very node.
+    if let Some(genesis) = &genesis
+        && from.as_ref().is_some_and(|it| it.exists())
+        && let Err(ConversionError::Empty) = conversion::written_by(&folder)
+    {
+        Replica::open(&folder, genesis, Default::default()).with_context(failure)?;
+    }
+    let written_by = genesis.as_ref().map(|_| conversion::written_by(&folder));
+    let written_by = written_by.transpose().with_context(failure)?.flatten();
     let Some((genesis, release)) = genesis.filter(|it| it.is_converted()).zip(written_by) else {
         println!("{shown} needs no converting. Start the node.");
         return Ok(());
