@@ -225,6 +225,9 @@ tests:
       - { series: 'ferry_operator_bond_units{instance="sick"}', values: 9+0x120 }
       - { series: 'ferry_operator_bond_wanted_units{instance="well"}', values: 10+0x120 }
       - { series: 'ferry_operator_bond_wanted_units{instance="sick"}', values: 10+0x120 }
+      - { series: 'ferry_operator_bond_units{instance="rotated"}', values: 0+0x120 }
+      - { series: 'ferry_operator_bond_wanted_units{instance="rotated"}', values: 10+0x120 }
+      - { series: 'ferry_operator_sitting{instance="rotated"}', values: 0+0x120 }
     alert_rule_test:
       - { alertname: OperatorBondShort, eval_time: 9m }
       - alertname: OperatorBondShort

@@ -98,7 +98,7 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "It is left out of new plans." }
       - alert: OperatorBondShort
-        expr: ferry_operator_bond_units < ferry_operator_bond_wanted_units
+        expr: ferry_operator_bond_units < ferry_operator_bond_wanted_units unless on (instance) ferry_operator_sitting == 0
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "Its bond is short, so it may front nothing." }

@@ -33,6 +33,11 @@ async fn command(cluster: &Cluster, by: NodeId, arguments: &[&str]) -> bool {
 
 /// Replaces a sequencer, and waits until nothing is left under an earlier seal.
 async fn replace(crew: &Crew, index: usize) {
+    seat_a_newcomer(crew, index).await;
+    crew.until("the vault has moved", |it| it.seal_margin() == 1).await.unwrap();
+}
+
+pub async fn seat_a_newcomer(crew: &Crew, index: usize) {
     let (cluster, id) = (&crew.bridge.cluster, seat(index));
     cluster.kill(&[id]);
     let mut config = sequencer::Config::load(&cluster.folder_of(id).join(CONFIG_FILE)).unwrap();
@@ -52,7 +57,6 @@ async fn replace(crew: &Crew, index: usize) {
         assert!(command(cluster, seat(voter), &["replace", file]).await);
     }
     cluster.wait_ready(&[id], PATIENCE).await.unwrap();
-    crew.until("the vault has moved", |it| it.seal_margin() == 1).await.unwrap();
 }
 
 async fn deposit(crew: &Crew, name: u8, roster: RosterId, value: Amount) -> OutPoint {

@@ -1,7 +1,9 @@
 //! Operators that join, leave and rotate, and rules that change, on a running bridge of real processes.
 
 pub(crate) mod crew;
+mod old_key;
 mod rescue;
+mod twin;
 mod upgrade;
 
 use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};

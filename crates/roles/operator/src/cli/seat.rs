@@ -52,6 +52,7 @@ impl OperatorClient {
 
     pub(super) async fn fill_bond(&self) -> anyhow::Result<()> {
         let ((_, operator), full) = (self.seat().await?, self.settings.bond);
+        ensure!(operator.is_sitting(), "this key takes no bond: it is {}", standing(&operator));
         if operator.bond < full {
             let (short, account) = (full - operator.bond, self.address());
             let lacking = short.checked_sub(self.balance().await?).unwrap_or_default();
