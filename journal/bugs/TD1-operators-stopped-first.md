@@ -21,4 +21,4 @@ Resuming on all sequencers and any operator would pass this case, and bring back
 A second reader [tried to refute this](../old-images.md#attempts-to-refute-the-argument), and could not.
 A third, who tested other fixes, found no refutation either.
 
-The scenario `bank-run` is a case of it. Every operator is gone for good when all sequencers restart, so the vault pays its users only once the owners have consented. The scenario now has them do so.
+The scenario `bank-run` is a case of it. Every operator is gone for good when all sequencers restart, so the vault pays its users only once the owners have consented. The scenario now has them do so, once every sequencer has raised `history_lost`, and fails if one goes on unaided.

@@ -163,7 +163,7 @@ pub struct Nodes {
     pub sealed_takes: bool,
     /// Whether operators add lanes to a bridge that was founded with few.
     pub adds_lanes: bool,
-    /// Whether a killed sequencer's owner consents as it comes back, as it must if no operator is left.
+    /// Whether killed sequencers must raise `history_lost` as they come back, and then get consent.
     pub owners_consent: bool,
     /// A sequencer's turn, if not a twentieth of a block.
     pub turn_ms: Option<u64>,

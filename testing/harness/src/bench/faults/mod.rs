@@ -222,19 +222,21 @@ impl Faults {
     /// Asks afresh for each node, since restarting many can take until the next fault strikes.
     async fn restart(&self, victims: &[NodeId], disk: Disk) -> anyhow::Result<()> {
         let cluster = &self.stage.bridge.cluster;
+        let mut sequencers = Vec::new();
         for &node in victims {
             let Some(disk) = self.in_force.lock().revive(node, disk) else { continue };
             block_in_place(|| cluster.start(&[node], disk))?;
             self.restart_timer.time(self.stage.bridge.clone(), node, disk);
-            if self.stage.scenario.cluster.owners_consent && node.role == crate::bridge::SEQUENCER {
-                self.restart_timer.consent(self.stage.bridge.clone(), node);
-            }
+            sequencers.extend((node.role == crate::bridge::SEQUENCER).then_some(node));
             if self.in_force.lock().is_paused(node) {
                 cluster.pause(&[node])?;
             }
             if node == KEELCHAIN_NODE {
                 self.restart_miner().await?;
             }
+        }
+        if self.stage.scenario.cluster.owners_consent {
+            restarts::consent_once_asked(cluster, &sequencers).await?;
         }
         Ok(())
     }

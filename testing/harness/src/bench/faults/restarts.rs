@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::bridge::{Bridge, OPERATOR, SEQUENCER};
-use crate::cluster::{DATA_FOLDER, Disk, NodeId};
+use crate::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
 
 const TIMED_ROLES: [&str; 2] = [SEQUENCER, OPERATOR];
 /// A restart that takes longer counts as one that never ended.
@@ -67,21 +68,31 @@ impl RestartTimer {
         });
     }
 
-    /// Consents for the sequencer `node` once it answers, since a start deletes an earlier consent.
-    pub fn consent(&self, bridge: Arc<Bridge>, node: NodeId) {
-        self.polls.lock().spawn(async move {
-            while bridge.cluster.health(node).await.is_err() {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            }
-            let file = bridge.cluster.folder_of(node).join(DATA_FOLDER).join("accept-history");
-            // A run without it stays halted, and so fails.
-            let _written = std::fs::write(file, []);
-        });
-    }
-
     pub fn read(&self) -> Restarts {
         self.restarts.lock().clone()
     }
+}
+
+/// Gives their owners' consent, once all of `sequencers` ask for it. Fails if one goes on unaided.
+pub(super) async fn consent_once_asked(
+    cluster: &Cluster,
+    sequencers: &[NodeId],
+) -> anyhow::Result<()> {
+    let until = Instant::now() + PATIENCE;
+    for &node in sequencers {
+        loop {
+            if let Ok(health) = cluster.health(node).await {
+                ensure!(!health.ready, "{node} went on without its owner's consent");
+                if health.alarms.contains_key("history_lost") {
+                    break;
+                }
+            }
+            ensure!(Instant::now() < until, "{node} never raised `history_lost`");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    let file = |node| cluster.folder_of(node).join(DATA_FOLDER).join("accept-history");
+    Ok(sequencers.iter().try_for_each(|node| std::fs::write(file(*node), []))?)
 }
 
 #[cfg(test)]
