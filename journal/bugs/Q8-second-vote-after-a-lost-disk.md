@@ -56,4 +56,4 @@ A vote to finalize and one to skip, at most one view beyond that, are kept with 
 
 The alarm still rises, since a cheat can claim a lost disk, and such pairs have their own four places in the evidence. A node that came back on an image of its whole disk says nothing, and is named as before.
 
-It is open because the votes are still signed. The first of the two ways above has not been tried.
+It is open because the votes are still signed. The first of the two ways above has not been tried: it needs two new messages between sequencers, a store of what each has vouched for, and a new rule for rejoining.

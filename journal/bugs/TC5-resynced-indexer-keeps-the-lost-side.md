@@ -21,6 +21,7 @@ A replica that skips past the index by a snapshot shows it no block to compare, 
 
 If no node keeps the blocks after the index's last, and no trusted indexer has that block, the index raises its alarm but still lists the dropped blocks. It then sees just what a sound index sees after a long absence. Only the headers across the gap could tell the two apart.
 A digest of every 4,096th header in Quay's state was weighed. It leaves the newest blocks unchecked, and those are the ones that get dropped.
+Two more were weighed, and not built. Comparing the index's archive with the new state's peaks finds only a side that ended crossings, and the first case lost a transfer. Answering nothing until the gap is checked would take a sound index's history away for good.
 
 ## Cost
 

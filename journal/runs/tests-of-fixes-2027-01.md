@@ -41,7 +41,7 @@ Two more read those for 25 minutes, and ran 1a486c68 for about 10. They found fo
 
 Those without a link have no test or file of their own yet.
 
-- After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once. See [N422](../bugs/N422-images-of-disks-drop-blocks.md).
+- After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once. A test now shows it: [N2850](../bugs/N2850-a-lost-withdrawal-is-charged-to-nobody.md).
 - By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint: [N2200](../bugs/N2200-a-lost-checkpoint-deletes-old-blocks.md).
 - Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay: [N2201](../bugs/N2201-a-checkpoint-alone-resumes-nothing.md).
 - By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration: [N2202](../bugs/N2202-a-refounding-gives-a-lender-the-saved-fee.md), [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
@@ -51,8 +51,8 @@ Those without a link have no test or file of their own yet.
 - U17's reserve may not pay for a rotation to a larger policy. That is so, and harmless: [U17](../bugs/U17-a-replaced-key-takes-refunds.md) says why.
 - The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).
 - After a fork, a `send --id` that only the lost side made still exited 0. It was seen once.
-- A refounding did not mint a deposit whose lots the other side had later migrated. It was seen once.
-- A `top-up` that is stuck in the mempool has no bump, and a fee's Refund that can't pay the deed's rate is dropped in silence.
+- A refounding did not mint a deposit whose lots the other side had later migrated. A test now shows it: [N750](../bugs/N750-refounding-forgets-the-archive.md).
+- A `top-up` that is stuck in the mempool has no bump, and a fee's Refund that can't pay the deed's rate is dropped in silence. By reading both are so, and neither is mended. The first waits until fees fall. The second leaves a coin that is worth less than its fee, and a lower rate on the settled deed returns it.
 - A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
 - A second `refund` exited 1 while the first waited at a higher fee.
 - Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.

@@ -704,3 +704,34 @@ async fn a_side_that_halted_before_a_migration_has_no_later_take_charged_again()
     let taker = By::Operator(1).key().id();
     assert_eq!(beside.get(&taker), alone.get(&taker));
 }
+
+#[tokio::test]
+#[should_panic(expected = "160 BTC, and not 163 BTC")] // Known issue N750.
+async fn a_deposit_whose_lot_another_side_has_since_migrated_is_kept() {
+    let mut world = World::with(|settings| settings.finished_blocks = 12);
+    world.must_be_solvent = false;
+    world.open().unwrap();
+    let other = on_another_side(&mut world, |world| {
+        let [deposit] = world.deposit([coins(3)]);
+        world.sweep(deposit);
+        world.mine(20);
+        let lot = *world.state.lots.iter().next_back().unwrap().0;
+        let rotated_to = world.rotate(3);
+        world.migration(rotated_to);
+        assert!(!world.state.lots.contains(&lot));
+    });
+    assert_has(&settle(&world, &[other], &[], true).await, By::User, coins(163));
+}
+
+#[tokio::test]
+#[should_panic(expected = "160 BTC, and not 130 BTC")] // Known issue N2850.
+async fn a_withdrawal_that_only_lost_blocks_held_is_charged_for() {
+    let mut world = world();
+    let image = world.state.clone();
+    world.earn(1, coins(30));
+    world.state = image;
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert_eq!(settled.unattributed.len(), 1, "the Payout is not named");
+    assert_has(&settled, By::Operator(1), BOND);
+    assert_has(&settled, By::User, coins(130));
+}
