@@ -850,4 +850,13 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.
 
-[An independent review](runs/review-of-changed-tests-2027-01.md) read the rows above that have no verdict, and lists the changes that they leave out. It found `bank-run` looser, since its owners consent whether or not a sequencer asks. That has not been mended.
+[An independent review](runs/review-of-changed-tests-2027-01.md) read the rows above that have no verdict, and lists the changes that they leave out. It found `bank-run` looser, since its owners consent whether or not a sequencer asks. They now consent only once every sequencer has raised `history_lost`, and the run fails if one goes on unaided.
+
+## Comebacks
+
+| test | change | review |
+| --- | --- | --- |
+| `traces::` | Their helper also asks for a sealed coin, as a sequencer does. `a_sweep_shows_the_block_that_planned_it_and_a_refund_shows_none` signs its Refund, since the path is now read from the witness. It had failed on the unsigned one. | |
+| `that_refusal_names_both_versions_and_touches_no_file` | It is no longer expected to fail. | |
+| `scenarios/check/bank-run.toml` | `owners_consent` waits for `history_lost` on every restarted sequencer. The halt is so about 10 s longer. | |
+| `alerts.test.yml` | `OperatorBondShort` gains a rotated key, for which it must not fire. | |
