@@ -251,7 +251,10 @@ export class Wallet {
     return this.#payer.inTurn((payer) => payer.dropped());
   }
 
-  /** Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. */
+  /**
+   * Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. It
+   * throws if another try has used its key and leaves this one to be given up.
+   */
   sendAgain(payment: SentPayment): Promise<void> {
     return this.#payer.inTurn((payer) => payer.sendAgain(payment));
   }

@@ -166,7 +166,7 @@ export class Payer {
       );
     };
     if (order.payees.includes(payee) && (amount === order.amount || (await isLowered()))) {
-      this.#unburied.prefer(marker, txid);
+      await this.#unburied.accept(marker, txid);
       return txid;
     }
     if (payee !== hex.encode(this.#script))
@@ -237,9 +237,14 @@ export class Payer {
 
   async sendAgain(sent: SentPayment): Promise<void> {
     const found = sent.marker && (await this.marked(sent.marker));
-    if (found && found.payee === sent.payee) return this.#unburied.prefer(sent.marker!, found.txid);
-    if (found) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
-    await this.#broadcast(sent);
+    if (!found) return this.#broadcast(sent);
+    const standing = await this.#unburied.look();
+    const kept = standing.payments.find((it) => it.txid === sent.txid);
+    const isMade = kept
+      ? standing.madeBy(kept) && !standing.isLost(kept)
+      : found.payee === sent.payee;
+    if (!isMade) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
+    await this.#unburied.accept(sent.marker!, found.txid);
   }
 
   /** Returns the {@link cancellation}, which is yet to be sent. */

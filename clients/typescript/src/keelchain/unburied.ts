@@ -281,12 +281,29 @@ export class Unburied {
     );
   }
 
-  /** Takes `txid` as the one try of its key that is made. */
-  prefer(marker: Hex, txid: Hex): void {
+  /** Takes `txid` as the try of its key that is made, and gives up the others but the `spared`. */
+  prefer(marker: Hex, txid: Hex, spared: Hex[] = []): void {
     if (!this.has((it) => it.marker === marker)) return;
     const judge = (it: SentPayment) =>
-      it.marker === marker ? { ...it, isGivenUp: it.txid !== txid } : it;
+      it.marker === marker && !spared.includes(it.txid)
+        ? { ...it, isGivenUp: it.txid !== txid }
+        : it;
     this.#kept.set(this.#kept.get().map(judge));
+  }
+
+  /**
+   * As {@link prefer}, for a try that was found on Keelchain, and so may conflict with no other. One
+   * that can be mined stays dropped, and one that it makes is dropped again if Keelchain loses it.
+   */
+  async accept(marker: Hex, txid: Hex): Promise<void> {
+    if (!this.has((it) => it.marker === marker)) return;
+    const standing = await this.look();
+    const spared = standing.payments.filter((it) => standing.isLost(it) || standing.madeBy(it));
+    this.prefer(
+      marker,
+      txid,
+      spared.map((it) => it.txid).filter((it) => it !== txid),
+    );
   }
 
   /** A kept payment in the version that counts, or one that another copy of the wallet has left in the mempool. */

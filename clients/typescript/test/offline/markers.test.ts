@@ -163,6 +163,49 @@ test("a key that another copy has paid is never called given up", async (context
   assert.deepEqual(await endings(made), ["buried"]);
 });
 
+test("a try stays dropped until it is given up, though another copy has paid its key", async (context) => {
+  for (const isSentAgain of [true, false]) {
+    const { wallet, bare, chain } = await town(context);
+    await wallet().pay(keys.address, 5e7, B);
+    const txid = (await wallet().pay(shop, 1e8, A)).slice(0, 64);
+    chain.mempool = [];
+    const made = await bare().pay(shop, 1e8, A);
+    chain.mine();
+    const first = async () => (await wallet().dropped()).find((it) => it.txid === txid);
+    if (isSentAgain) await assert.rejects(wallet().sendAgain((await first())!), /give it up/);
+    else assert.equal(await wallet().pay(shop, 1e8, A), made);
+    assert.ok(await first(), "it is no longer listed as dropped");
+    await wallet().giveUp({ txid });
+    chain.mine();
+    chain.mineKept(chain.seen);
+    assert.deepEqual(chain.paidTo(shop), [1e8]);
+  }
+});
+
+test("a try is dropped again when Keelchain loses the one that took its place", async (context) => {
+  const { wallet, bare, chain } = await town(context);
+  await wallet().pay(shop, 1e8, A);
+  chain.mempool = [];
+  const [first] = await wallet().dropped();
+  chain.estimate = { feerate: 0.0002 };
+  const made = await bare().pay(shop, 1e8, A);
+  await wallet().sendAgain(first!);
+  assert.deepEqual([await wallet().pay(shop, 1e8, A), await wallet().dropped()], [made, []]);
+  chain.mempool = [];
+  assert.deepEqual(
+    (await wallet().dropped()).map((it) => it.txid),
+    [first!.txid],
+  );
+});
+
+test("a payment is not called sent again when its key has paid another amount", async (context) => {
+  const { wallet, bare, chain } = await town(context);
+  await wallet().pay(shop, 1e8, A);
+  chain.mempool = [];
+  await bare().pay(shop, 1e7, A);
+  await assert.rejects(wallet().sendAgain((await wallet().dropped())[0]!), /give it up/);
+});
+
 test("a key that another copy has paid with another amount doesn't make this payment", async (context) => {
   const made = await town(context);
   await made.wallet().pay(shop, 1e8, A);
