@@ -208,6 +208,27 @@ async fn a_node_that_is_behind_the_wallets_coins_gets_no_payment_forgotten() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_longer_foreign_chain_does_not_make_the_wallets_own_node_look_behind() {
+    let town = Town::with_no_blocks().await;
+    let (stranger, alice) = (town.funded_user("stranger").await, town.user("alice").await);
+    let controls = &town.bridge.controls;
+    let parent = txid_of(&stranger.run(&format!("pay 5 {}", alice.keelchain_address())).await);
+    controls.mine(1).await.unwrap();
+    let txid = txid_of(&alice.run(&format!("pay 1 {}", stranger.keelchain_address())).await);
+
+    let foreign = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+    let height = town.bridge.keelchain.tip().await.unwrap().height;
+    keel_client::Controls::new(foreign.control_url()).mine(height + 20).await.unwrap();
+    alice.run(&format!("status --keelchain {}", foreign.rpc_url())).await;
+    alice.fail(&format!("bump --keelchain {}", foreign.rpc_url())).await;
+
+    let reorg = keel_client::Reorg { depth: 1, drop: vec![parent], ..<_>::default() };
+    controls.reorg(&reorg).await.unwrap();
+    assert_eq!(alice.run("status").await["payments"][0]["state"], "undone");
+    assert!(alice.run(&format!("cancel {txid}")).await["txid"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_fee_that_is_raised_through_a_lagging_node_makes_no_earlier_payment_again() {
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
@@ -262,4 +283,21 @@ async fn a_payment_with_an_id_is_not_signed_again_from_fewer_coins() {
     }
     town.bridge.controls.mine(1).await.unwrap();
     assert_eq!(coins_of(&bob).await, 11.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_with_an_id_that_lacks_a_coin_is_not_offered_a_bump_that_would_refuse() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let (stranger, controls) = (town.funded_user("stranger").await, &town.bridge.controls);
+    let gift = txid_of(&stranger.run(&format!("pay 5 {}", alice.keelchain_address())).await);
+    controls.mine(1).await.unwrap();
+    let pay = format!("pay 12 {} --id rent", bob.keelchain_address());
+    alice.run(&pay).await;
+    let reorg = keel_client::Reorg { depth: 1, drop: vec![gift], ..<_>::default() };
+    controls.reorg(&reorg).await.unwrap();
+    assert_eq!(alice.run("status").await["payments"][0]["state"], "dropped");
+    let advice = alice.fail(&pay).await;
+    assert!(advice.contains("Once they are back"), "{advice}");
+    alice.run("cancel").await;
 }

@@ -84,6 +84,23 @@ async fn a_refund_that_fails_is_not_reported_as_nothing_due() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refund_that_waits_at_a_higher_fee_is_reported_by_the_next() {
+    let town = Town::with_no_blocks().await;
+    let (cluster, controls) = (&town.bridge.cluster, &town.bridge.controls);
+    let carol = town.funded_user("carol").await;
+    cluster.kill(&cluster.nodes_of(OPERATOR));
+    carol.run("deposit 1 --no-wait").await;
+    controls.mine(48).await.unwrap();
+    let first = carol.run("refund --fee-rate 100").await["refunds"].take();
+    assert_eq!(states(&first), ["refunding"]);
+    for command in ["refund", "refund --fee-rate 50"] {
+        assert_eq!(carol.run(command).await["refunds"], first);
+    }
+    // No deposit of one coin can pay this rate.
+    assert!(carol.fail("refund --fee-rate 1000000").await.contains("no deposit was refunded"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_deep_reorg_a_withdrawal_has_no_time_left_and_is_not_called_early() {
     let town = Town::start().await;
     let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);

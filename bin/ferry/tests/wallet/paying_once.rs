@@ -1,6 +1,9 @@
 //! A command that is interrupted, repeated or given an `--id` pays once.
 
-use bitcoin::{Amount, TxOut};
+use bitcoin::{
+    Amount, TxOut,
+    hashes::{Hash, sha256},
+};
 use harness::bridge::SEQUENCER;
 use serde_json::{Value, json};
 
@@ -226,4 +229,33 @@ async fn a_new_id_does_not_take_an_interrupted_payment_that_had_none() {
     assert!(alice.fail("deposit 2 --no-wait --id new").await.contains("with no --id"));
     assert!(alice.run("deposit 2 --no-wait --id new --again").await["resumed"].is_null());
     assert_eq!(alice.run("deposit 2 --no-wait").await["resumed"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.user("alice").await, town.user("bob").await);
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let gift = quay_state::Action::transfer(alice.key().id(), Amount::ONE_BTC);
+    let signer = quay.signer(harness::bridge::Wallets::key(0));
+    quay.submit(signer.sign(quay.network().fee, gift)).await.unwrap();
+    alice.until("balance", |it| units(&it["quay"]) > 0).await;
+    let send = |id| format!("send 0.1 {} --id {id}", bob.account());
+    alice.run(&send("kept")).await;
+
+    // The file gets what it would hold of a payment on a fork's lost side, and of one by b1c5baa3.
+    let hash = |id: &str| sha256::Hash::hash(id.as_bytes()).to_string();
+    alice.edit_memory(|memory| {
+        let named = &mut memory["named"];
+        for id in ["lost", "released"] {
+            named[hash(id)] = named[hash("kept")].clone();
+        }
+        named[hash("released")].as_object_mut().unwrap().remove("is_keyed_on_quay");
+    });
+    assert!(alice.fail(&send("lost")).await.contains("Quay no longer shows"));
+    for id in ["kept", "released"] {
+        assert_eq!(alice.run(&send(id)).await["resumed"], true);
+    }
+    town.bridge.cluster.kill(&town.bridge.cluster.nodes_of(SEQUENCER));
+    assert_eq!(alice.run(&send("kept")).await["resumed"], true);
 }

@@ -135,6 +135,14 @@ impl fmt::Display for DepositProgress {
     }
 }
 
+/// Of the ways to spend a deposit, only the Refund has a timelock.
+pub(crate) fn is_refund(spend: &Transaction, deposit: OutPoint) -> bool {
+    spend
+        .input
+        .iter()
+        .any(|it| it.previous_output == deposit && it.sequence.is_relative_lock_time())
+}
+
 impl Bridge {
     /// The address for these terms under [`Bridge::roster_to_pay`]. Quay is looking out for it by the
     /// time this returns. `signer` is the terms' account.
@@ -364,9 +372,7 @@ impl Bridge {
             let found = self.keelchain.transaction(outpoint.txid).await?;
             return Ok(found.map_or(DepositProgress::Dropped, |_| DepositProgress::Unconfirmed));
         };
-        // Of the ways to spend a deposit, only the Refund has a timelock.
-        let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint);
-        let is_refund = input.is_some_and(|input| input.sequence.is_relative_lock_time());
+        let is_refund = is_refund(&spend.transaction, outpoint);
         let (txid, burial_blocks) =
             (spend.transaction.compute_txid(), self.settings().params.burial_blocks);
         let is_buried = spend.confirmations >= burial_blocks.into();

@@ -19,6 +19,8 @@ use super::{
 use crate::Error;
 
 const IS_PAID: &str = "Quay has accepted this payment under that --id already, so nothing is sent.";
+const IS_LOST: &str = "nothing was sent, and Quay no longer shows that --id as paid. It has forked or dropped \
+                       blocks, so ask the payee what arrived";
 
 /// A payment that Quay has accepted under this command's `--id`.
 #[derive(Clone, Copy)]
@@ -75,6 +77,7 @@ impl Session {
         let own = self.unreported().iter().find(|it| it.asked.id == id);
         ensure!(own.is_none_or(|it| !Running::is_marked(&self.path, it.began_ms)), IS_RUNNING);
         (self.began_ms, self.is_resumed) = (own.map(|it| it.began_ms), true);
+        self.is_key_paid = true;
         eprintln!("{IS_PAID}");
         Ok(Some(made))
     }
@@ -93,7 +96,8 @@ impl Session {
         let (network, fee) = (self.bridge.quay.network().id, fee + self.fee_of_id());
         let keyed = action.clone().under(key);
         let request = self.keys.account.sign_until(network, (nonce, expiry_s), fee, keyed);
-        let paid = self.pay_on_quay(request).await;
+        let (id, paid) = (request.id(), self.pay_on_quay(request).await);
+        self.is_key_paid = paid.as_ref().is_ok_and(|it| it.0 == id);
         // Another copy of the wallet may have been quicker.
         if let Err(error) = &paid
             && let Some(Error::Quay(Rejected(Rejection::KeyUsed) | Undetermined(_))) =
@@ -104,6 +108,19 @@ impl Session {
             return Ok((it.request, it.withdrawal));
         }
         paid
+    }
+
+    /// Fails if Quay proves that it lacks the `--id`'s key, which it has paid. While Quay gives no
+    /// answer, the payment's confirmation stands.
+    pub(super) async fn check_key_is_kept(&self) -> anyhow::Result<()> {
+        let quay = &self.bridge.quay;
+        if let Some(key) = self.key
+            && quay.refresh_if_up().await.is_ok()
+            && let Ok(row) = quay.read(&key.row(self.signer.id())).await
+        {
+            ensure!(matches!(row.value, Some(KeyUse::Paid { .. })), IS_LOST);
+        }
+        Ok(())
     }
 
     /// Fails if any of the withdrawals that an `--id` made has come back, or may have.

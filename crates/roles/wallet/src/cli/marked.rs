@@ -70,7 +70,7 @@ impl Session {
                 "nothing was sent: {txid} has that --id closed unpaid. To pay anew, use another --id"
             )
         };
-        self.note_keelchain_height().await?;
+        let height = self.bridge.keelchain.tip().await?.height;
         let memory = self.memory();
         for record in Vec::from_iter(memory.unreported.extract_if(.., |it| it.asked.id == asked.id))
         {
@@ -81,7 +81,9 @@ impl Session {
             it.conflicts_with(&transaction) && it.marker() == markers::carried_by(&transaction)
         });
         let known = rivals.filter(|it| it.get(txid).is_some()).last();
-        let made = Made::OnKeelchain(known.unwrap_or_else(|| Versions::new(transaction)));
+        let versions = known.unwrap_or_else(|| Versions::new(transaction));
+        memory.raise_floor(versions.id(), height);
+        let made = Made::OnKeelchain(versions);
         memory.unreported.push(Record::new(payment(amount), Some(made), now_ms(), asked));
         self.save()?;
         Ok(Size::Coins(amount))

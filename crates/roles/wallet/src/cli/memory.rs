@@ -1,5 +1,7 @@
 //! What a wallet's file keeps between commands, apart from its keys.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bitcoin::Txid;
 use quay_proof::CertifiedHeader;
 use quay_state::{QuayHeight, Request, RequestId, bridge::Change};
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     named::NamedPayments,
-    record::{Asked, Record},
+    record::{Asked, Made, Record},
 };
 use crate::versions::Versions;
 
@@ -18,9 +20,9 @@ const BURIED_KEPT: usize = 1_000;
 pub(super) struct Memory {
     /// The highest block seen, so that no later command is shown an older balance.
     pub(super) floor: QuayHeight,
-    /// The highest block of Keelchain that was seen while payments there were signed or looked at.
+    /// For each payment on Keelchain, the highest tip of a node that had its coins.
     #[serde(default)]
-    pub(super) keelchain_floor: u32,
+    pub(super) keelchain_floors: BTreeMap<Txid, u32>,
     /// A request that was sent with no answer yet. It is sent again, never signed again.
     pub(super) pending: Option<Request>,
     /// When the latest request was first sent.
@@ -65,6 +67,21 @@ impl Memory {
     pub(super) fn note_buried(&mut self, versions: &Versions) {
         self.buried.extend(versions.txids());
         self.buried.drain(..self.buried.len().saturating_sub(BURIED_KEPT));
+    }
+
+    pub(super) fn raise_floor(&mut self, payment: Txid, height: u32) {
+        let floor = self.keelchain_floors.entry(payment).or_default();
+        *floor = height.max(*floor);
+    }
+
+    /// Drops the floors of the payments that are no longer kept.
+    pub(super) fn prune_floors(&mut self) {
+        let unreported = self.unreported.iter().filter_map(|it| match &it.made {
+            Some(Made::OnKeelchain(versions)) => Some(versions),
+            _ => None,
+        });
+        let kept = BTreeSet::from_iter(unreported.chain(&self.unburied).map(Versions::id));
+        self.keelchain_floors.retain(|id, _| kept.contains(id));
     }
 
     pub(super) fn asked_for(&self, request: &Request) -> Asked {

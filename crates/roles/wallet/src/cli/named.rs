@@ -18,6 +18,9 @@ pub(super) struct Named {
     pub(super) result: Option<Report>,
     /// Its `Versions::id`, if it is on Keelchain, where it can fail after that was printed.
     pub(super) txid: Option<Txid>,
+    /// Whether Quay has shown its key as paid. Payments by b1c5baa3 have no key.
+    #[serde(default)]
+    pub(super) is_keyed_on_quay: bool,
     /// What the user was told, once it had failed for good.
     pub(super) failure: Option<String>,
 }

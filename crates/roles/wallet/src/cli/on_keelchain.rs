@@ -122,7 +122,7 @@ impl Session {
     pub(super) async fn send_first(&mut self, draft: Draft) -> anyhow::Result<Txid> {
         // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
         ensure!(self.found_under_id().await?.is_none(), IS_OVERTAKEN);
-        self.note_keelchain_height().await?;
+        self.raise_floors(&[draft.txid()]).await?;
         let signed = draft.sign(self.keys.keypair()?)?.finish()?;
         let (payment, began_ms) = (self.payment.clone().context("it is begun")?, now_ms());
         let made = Some(Made::OnKeelchain(Versions::new(signed.clone())));

@@ -81,7 +81,7 @@ impl Session {
         let outputs = self.describe(&transaction.output);
         self.confirm(&format!("Pay {outputs}, with a fee of {}.", coins(fee)))?;
         if is_payment {
-            self.note_keelchain_height().await?;
+            self.raise_floors(&[transaction.compute_txid()]).await?;
             self.memory().unburied.push(Versions::new(transaction.clone()));
             self.save()?;
         }

@@ -169,9 +169,13 @@ impl Session {
             _ => None,
         };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
+            let is_keyed_on_quay = self.is_key_paid && Some(id) == self.asked.id;
             let all = &mut self.memory().named;
             if let Some(named) = all.get(id)? {
-                all.set(id, &Named { result: Some(result.clone()), txid, ..named });
+                all.set(
+                    id,
+                    &Named { result: Some(result.clone()), txid, is_keyed_on_quay, ..named },
+                );
             }
         }
         self.keep_until_buried(record);
@@ -217,12 +221,13 @@ impl Session {
         self.save()
     }
 
-    /// What an earlier run with this command's `--id` printed. It fails if Keelchain has since lost
+    /// What an earlier run with this command's `--id` printed. It fails if its ledger has since lost
     /// that payment, or its withdrawal has come back.
     pub(super) async fn earlier_result(&mut self) -> anyhow::Result<Option<Report>> {
         let Some(id) = self.asked.id else { return Ok(None) };
         let named = self.memory().named.get(id)?;
-        let Some(Named { result: Some(result), txid, mut failure, .. }) = named else {
+        let Some(Named { result: Some(result), txid, is_keyed_on_quay, mut failure, .. }) = named
+        else {
             return Ok(None);
         };
         if let (None, Some(txid)) = (&failure, txid) {
@@ -241,6 +246,9 @@ impl Session {
                 }
             }
             bail!("nothing was sent, and Keelchain doesn't show that --id as paid. {failure}");
+        }
+        if is_keyed_on_quay {
+            self.check_key_is_kept().await?;
         }
         let withdrawals = result.json["withdrawals"].as_array().into_iter().flatten();
         let open = withdrawals.filter(|it| it["state"] != "paid");

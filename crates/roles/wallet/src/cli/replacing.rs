@@ -51,7 +51,7 @@ impl Session {
         let aim = if is_cancelled { Aim::Cancel } else { aim };
         let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
         match (self.standing(&versions).await?, aim) {
-            (Standing::Undone, _) if self.is_node_behind().await? => bail!(NODE_BEHIND),
+            (Standing::Undone, _) if self.is_node_behind(&versions).await? => bail!(NODE_BEHIND),
             (Standing::Undone, Aim::Cancel) => return self.forget_undone(&versions).await,
             (Standing::Dropped, Aim::Pay | Aim::PayLess) => {
                 self.confirm(&format!("Send {} again.", self.name_of(&versions)))?;

@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub(super) asked: Asked,
     /// What Quay knows its `--id` by.
     pub(super) key: Option<PaymentKey>,
+    /// Whether Quay has shown that key as paid.
+    pub(super) is_key_paid: bool,
     /// The command, less whatever may differ between its runs, if it has an `--id`.
     pub(super) order: Option<String>,
     /// Whether an earlier run had made it.
@@ -68,6 +70,7 @@ impl Session {
             began_ms: None,
             asked: Asked::default(),
             key: None,
+            is_key_paid: false,
             order: None,
             is_resumed: false,
             warnings: Vec::new(),
@@ -249,6 +252,7 @@ impl Session {
         let (floor, roster_chain) = (self.bridge.quay.floor(), self.bridge.roster_chain());
         let handovers = self.bridge.quay.succession().since(0).to_vec();
         let memory = self.memory();
+        memory.prune_floors();
         memory.handovers = handovers;
         (memory.floor, memory.changes) = (floor, roster_chain.changes().cloned().collect());
         self.file.save(&self.path)

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use bitcoin::{FeeRate, ScriptBuf};
+use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid};
 use keel_client::Client;
 use params::{KeelHeight, fee_at};
 use quay_state::bridge::{ReclaimForm, WithdrawalId};
@@ -20,7 +20,7 @@ use crate::{
     Customers, DepositProgress, Warning, WithdrawalProgress,
     bumps::{Added, Bumper, Purse},
     coins,
-    deposits::SCRIPTS_A_SCAN,
+    deposits::{SCRIPTS_A_SCAN, is_refund},
     paying,
 };
 
@@ -96,6 +96,14 @@ impl Session {
                     Ok(line) => lines.push(line),
                     Err(reason) => {
                         let deposit = coin.outpoint;
+                        if !as_psbt
+                            && let Ok(Some(refund)) = self.waiting_refund(deposit, named).await
+                        {
+                            lines.push(
+                                self.deposit_line(deposit, DepositProgress::Refunding { refund }),
+                            );
+                            continue;
+                        }
                         eprintln!(
                             "Can't refund {deposit} just now: {reason}. `--fee-rate` sets another fee."
                         );
@@ -118,6 +126,26 @@ impl Session {
             report.json["not_refunded"] = json!(failed);
         }
         Ok(report)
+    }
+
+    /// The Refund of `deposit` that is in the mempool, unless it pays less than a `named` rate.
+    async fn waiting_refund(
+        &self,
+        deposit: OutPoint,
+        named: Option<FeeRate>,
+    ) -> anyhow::Result<Option<Txid>> {
+        let keelchain = &self.bridge.keelchain;
+        let Some(spender) = keelchain.spenders(&[deposit]).await?.pop().flatten() else {
+            return Ok(None);
+        };
+        let spend = keelchain.transaction(spender.txid).await?;
+        let is_enough = match named {
+            Some(rate) => !paying::is_under(keelchain, spender.txid, rate).await?,
+            None => true,
+        };
+        Ok(spend
+            .filter(|it| is_enough && is_refund(&it.transaction, deposit))
+            .map(|_| spender.txid))
     }
 
     /// The customers that were `named`, or else those that Quay shows.

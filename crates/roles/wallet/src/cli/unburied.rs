@@ -25,10 +25,12 @@ use crate::{
 enum News {
     FeeTooLow,
     Dropped,
+    /// It is dropped, has an `--id`, and can't be sent until an undone coin is back.
+    LacksACoin,
     /// A lender has paid for this dropped deposit.
     Advanced,
     Undone,
-    /// The node lacks its coins, and has yet to reach the height at which it was signed.
+    /// The node lacks its coins, and has yet to reach a height at which they were seen.
     NodeBehind,
     /// This cancellation, or another spend of its coins, is not buried yet.
     Contested(Txid),
@@ -79,16 +81,21 @@ impl Session {
         Ok(versions.standing(&self.bridge.keelchain, wallet, burial_blocks).await?)
     }
 
-    /// Keeps the height that a node must have reached to know the coins of the payments that are kept now.
-    pub(super) async fn note_keelchain_height(&mut self) -> anyhow::Result<()> {
-        let (height, memory) = (self.bridge.keelchain.tip().await?.height, self.memory());
-        memory.keelchain_floor = memory.keelchain_floor.max(height);
+    /// Raises the floors of payments whose coins this node has just shown. The height of a node that
+    /// lacks them says nothing, since it may be of another chain.
+    pub(super) async fn raise_floors(&mut self, ids: &[Txid]) -> anyhow::Result<()> {
+        if !ids.is_empty() {
+            let height = self.bridge.keelchain.tip().await?.height;
+            for id in ids {
+                self.memory().raise_floor(*id, height);
+            }
+        }
         Ok(())
     }
 
-    pub(super) async fn is_node_behind(&self) -> anyhow::Result<bool> {
-        let floor = self.remembered().map_or(0, |it| it.keelchain_floor);
-        Ok(self.bridge.keelchain.tip().await?.height < floor)
+    pub(super) async fn is_node_behind(&self, versions: &Versions) -> anyhow::Result<bool> {
+        let floor = self.remembered().and_then(|it| it.keelchain_floors.get(&versions.id()));
+        Ok(self.bridge.keelchain.tip().await?.height < floor.copied().unwrap_or(0))
     }
 
     /// The standing of each open payment. One that spends the change of a version which has lost for
@@ -119,8 +126,15 @@ impl Session {
             {
                 News::Advanced
             }
+            Standing::Dropped
+                if !is_cancelled
+                    && versions.marker().is_some()
+                    && versions.lacks_a_coin(&self.bridge.keelchain).await? =>
+            {
+                News::LacksACoin
+            }
             Standing::Dropped => News::Dropped,
-            Standing::Undone if self.is_node_behind().await? => News::NodeBehind,
+            Standing::Undone if self.is_node_behind(versions).await? => News::NodeBehind,
             Standing::Undone => News::Undone,
             Standing::Spent { txid, .. } if leaves_id_open(versions, standing) => {
                 News::Displaced(txid)
@@ -154,7 +168,7 @@ impl Session {
             let has_payee =
                 versions.payments(&own).iter().any(|it| payees.contains(&it.script_pubkey));
             let holds_up = match news {
-                News::Dropped => true,
+                News::Dropped | News::LacksACoin => true,
                 News::Undone | News::NodeBehind | News::Contested(_) | News::MadeAnyway(_) => {
                     has_payee
                 }
@@ -190,10 +204,9 @@ impl Session {
 
     /// A line for each payment of which there is news. It forgets those that are settled.
     pub(super) async fn payment_lines(&mut self) -> anyhow::Result<Vec<Report>> {
-        if self.open_payments().next().is_some() {
-            self.note_keelchain_height().await?;
-        }
         let (standings, mut lines) = (self.standings().await?, Vec::new());
+        let known = standings.iter().filter(|it| *it.1 != Standing::Undone);
+        self.raise_floors(&Vec::from_iter(known.map(|it| *it.0))).await?;
         for (versions, record) in self.open_payments() {
             if !record.is_some_and(|it| Running::is_marked(&self.path, it.began_ms)) {
                 let news = self.news(versions, standings[&versions.id()]).await?;
@@ -259,13 +272,13 @@ impl Session {
                 *own_inputs.entry(txid).or_default() += 1;
             }
         }
-        self.note_keelchain_height().await?;
         let reserved = self.reserved_coins();
         for (txid, inputs) in own_inputs {
             if let Some(found) = keelchain.transaction(txid).await?
                 && found.transaction.input.len() == inputs
                 && !coins_of(&found.transaction).any(|coin| reserved.contains(&coin))
             {
+                self.raise_floors(&[txid]).await?;
                 self.memory().unburied.push(Versions::new(found.transaction));
             }
         }
@@ -324,6 +337,13 @@ impl Session {
                 None,
                 format!(
                     "Keelchain has dropped it, but any node that kept it can mine it. Send it again with {bump}, or stop it with {cancel}."
+                ),
+            ),
+            News::LacksACoin => (
+                "dropped",
+                None,
+                format!(
+                    "a reorg has undone some of its coins, and it can be mined if they return. Stop it with {cancel}. Once they are back, {bump} can send it again instead."
                 ),
             ),
             News::Advanced => (
