@@ -13,8 +13,14 @@ from pathlib import Path
 from ferrybridge import Client, Order, coins, units
 
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER);
+CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER, request TEXT);
+CREATE TABLE IF NOT EXISTS requests (request TEXT PRIMARY KEY, customer TEXT);
 CREATE TABLE IF NOT EXISTS orders (id TEXT PRIMARY KEY, customer TEXT, payee TEXT, amount INTEGER);
+"""
+# A restored service lists the payouts since its backup with no reference, so those go by their requests.
+NAME_CUSTOMERS = """
+UPDATE postings SET customer = (SELECT customer FROM requests WHERE request = postings.request)
+WHERE customer IS NULL
 """
 
 wallet = Client(os.environ["WALLET_URL"], Path("token").read_text())
@@ -30,8 +36,10 @@ def post_entries(wait_s: int = 0) -> None:
     """The feed's number is the posting's key, so a credit and the cursor are saved together."""
     with books:
         for entry in wallet.entries(number("SELECT MAX(entry) FROM postings"), wait_s=wait_s):
-            posting = (entry.number, entry.reference, entry.change)
-            books.execute("INSERT INTO postings VALUES (?, ?, ?)", posting)
+            request = None if entry.cause == "fee" else entry.request
+            posting = (entry.number, entry.reference, entry.change, request)
+            books.execute("INSERT INTO postings VALUES (?, ?, ?, ?)", posting)
+        books.execute(NAME_CUSTOMERS)
 
 
 def sign_up(count: str) -> None:
@@ -59,7 +67,12 @@ def pay(file: str) -> None:
             books.execute("INSERT OR IGNORE INTO orders VALUES (?, ?, ?, ?)", order)
     orders = saved_orders()
     while orders:
-        orders = {it.key: it.order for it in wallet.pay_all(orders) if it.state == "pending"}
+        payouts = wallet.pay_all(orders)
+        with books:
+            made = [(it.request, it.order.reference) for it in payouts if it.request]
+            books.executemany("INSERT OR IGNORE INTO requests VALUES (?, ?)", made)
+            books.execute(NAME_CUSTOMERS)
+        orders = {it.key: it.order for it in payouts if it.state == "pending"}
 
 
 def close(file: str) -> None:
@@ -67,11 +80,14 @@ def close(file: str) -> None:
     post_entries()
     Path(file).write_text(json.dumps(statement.document))
     ordered = sorted(books.execute("SELECT id, amount FROM orders"))
-    # A restored service may list a debit before it has the order again, so debits go by their requests.
-    keys = {it.request: it.key for it in wallet.pay_all(saved_orders())}
+    orders = saved_orders()
+    keys = {it.request: it.key for it in wallet.pay_all(orders)}
     debits = [it for it in statement.entries if it.cause in ("transfer", "withdrawal") and it.change < 0]
     if sorted((keys.get(it.request, ""), -it.change - it.fee) for it in debits) != ordered:
         sys.exit("the debits are not the orders")
+    posted = dict(books.execute("SELECT entry, customer FROM postings"))
+    if any(posted[it.number] != orders[keys[it.request]].reference for it in debits):
+        sys.exit("a debit is not posted to its customer")
     booked = number(f"SELECT SUM(change) FROM postings WHERE entry <= {statement.entries[-1].number}")
     if booked != statement.closing_balance:
         sys.exit(f"the books have {booked} units, and Quay has {statement.closing_balance}")

@@ -1,10 +1,10 @@
 //! The feed has each change once, with its reference, whatever an indexer says.
 
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
-use harness::playground::RELAY_NODE;
+use harness::{bridge::OPERATOR, playground::RELAY_NODE};
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, Server, payee, until};
+use super::firm::{ADDRESS, FUNDS, Firm, Server, payee, until};
 use super::liar::liar;
 use crate::wallet::user::PATIENCE;
 
@@ -131,6 +131,32 @@ async fn entries_by(firm: &Firm, name: &str, urls: &[&String]) -> Result<Vec<Val
     let made =
         firm.user.attempt(&format!("statement --database {}", firm.user.file(name)), "").await;
     made.map(|it| it["entries"].as_array().unwrap().clone()).map_err(|it| it.to_string())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_returned_withdrawal_keeps_its_reference_though_the_indexer_lacks_its_request() {
+    let firm = Firm::start().await;
+    let cluster = &firm.town.bridge.cluster;
+    cluster.kill(&cluster.nodes_of(OPERATOR));
+    let honest = cluster.url(RELAY_NODE);
+    // So answers an index that began after the withdrawal was made.
+    let young = editing(&honest, |page| {
+        let items = page["items"].as_array_mut().unwrap().iter_mut();
+        items.filter(|it| it["cause"] == "reclaim").for_each(|it| it["request"] = Value::Null);
+    });
+    firm.edit_network_file(|it| it.index_urls = vec![young.clone()]);
+    let server = Server::start(&firm.user, "").await;
+    let order = json!({ "to": ADDRESS, "amount": 10_000_000, "reference": "ann" });
+    server.api.pay("a", &order).await.unwrap();
+    let made = server.api.feed_of(2).await.remove(1);
+    until(async || firm.user.attempt("reclaim", "").await.ok()?["withdrawals"].get(0).cloned())
+        .await;
+    let back = server.api.feed_of(3).await.remove(2);
+    assert_eq!([&back["cause"], &back["reference"], &back["payout"]], ["reclaim", "ann", "a"]);
+    assert_eq!(back["request"], made["request"]);
+
+    let listed = entries_by(&firm, "new", &[&young, &honest]).await.unwrap();
+    assert_eq!(listed[2]["request"], made["request"]);
 }
 
 /// A firm whose second and third changes cancel out.

@@ -15,6 +15,8 @@ pub(crate) struct Doubt {
     unproven_debit: u128,
     /// Whether its indexer lacks some of the blocks.
     pub has_gap: bool,
+    /// The returned withdrawals whose requests it doesn't name.
+    unnamed_reclaims: usize,
 }
 
 impl Doubt {
@@ -24,6 +26,7 @@ impl Doubt {
         Self {
             unproven_credit: self.unproven_credit + more.unproven_credit,
             unproven_debit: self.unproven_debit + more.unproven_debit,
+            unnamed_reclaims: self.unnamed_reclaims + more.unnamed_reclaims,
             ..more
         }
     }
@@ -32,16 +35,18 @@ impl Doubt {
     pub(super) fn of(entries: &[Entry], requests: u64) -> Self {
         let debits = entries.iter().filter(|it| it.change < 0);
         let paying: HashSet<_> = debits.filter_map(|it| it.request).collect();
-        let reclaims = entries.iter().filter(|it| it.cause == Cause::Reclaim).count();
+        let reclaims = entries.iter().filter(|it| it.cause == Cause::Reclaim);
         let unproven = |side: fn(i64) -> i64| {
             let unproven = entries.iter().filter(|it| !it.proven);
             unproven.map(|it| u128::from(side(it.change).unsigned_abs())).sum()
         };
         Self {
-            unlisted_requests: requests.saturating_sub((paying.len() + reclaims) as u64),
+            unlisted_requests: requests
+                .saturating_sub((paying.len() + reclaims.clone().count()) as u64),
             unproven_credit: unproven(|it| it.max(0)),
             unproven_debit: unproven(|it| it.min(0)),
             has_gap: false,
+            unnamed_reclaims: reclaims.filter(|it| it.request.is_none()).count(),
         }
     }
 }

@@ -22,7 +22,7 @@ use super::{
     listing::Listing,
 };
 use crate::{
-    database::{Database, json},
+    database::{Database, json, parse_all},
     history::{CALLS_AT_ONCE, Change, Changes, History, Subject, Transfer},
     payouts::{Journal, KeyRows, Payout, PayoutState},
 };
@@ -89,6 +89,9 @@ impl Span<'_> {
                     "its credit from before an upgrade comes too late; raise --changes-at-once"
                 );
                 bring_forward_old_credit(&mut changes);
+                if let Some(feed) = feed {
+                    name_requests(feed, &mut changes).await?;
+                }
                 let entries = self.prove_all(changes, &mut tally).await?;
                 unproven += entries.iter().filter(|it| !it.proven).count().max(1);
                 ensure!(unproven <= UNPROVEN_MAX, "it proves too little of its list");
@@ -357,6 +360,19 @@ impl Span<'_> {
         (entry.address, entry.proven) = (Some(address.to_string()), true);
         Ok(())
     }
+}
+
+/// An indexer that lacks the block in which a withdrawal was made can't name its request when it comes
+/// back. The feed has that block's entry, and a payout is found by its request.
+async fn name_requests(feed: &Database, changes: &mut [Change]) -> anyhow::Result<()> {
+    let select = "SELECT body FROM entries WHERE cause = 'withdrawal' AND id = ?";
+    for change in changes.iter_mut().filter(|it| it.cause == Cause::Reclaim) {
+        if let Subject::Withdrawal { id, request: request @ None, .. } = &mut change.subject {
+            let made = query_scalar(select).bind(id.0.to_string()).fetch_all(&feed.readers).await?;
+            *request = parse_all::<Entry>(made)?.pop().and_then(|it| it.request);
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the feed had any of these by `height`. A true proof can be shown twice.
