@@ -138,9 +138,14 @@ impl Columns {
             !is_split && record.iter().skip(self.count).all(str::is_empty),
             "it has more cells than the first line; a cell with a comma in it needs quotes"
         );
-        // A quote that is never closed takes every later row into its cell.
-        let is_row =
-            |line: &str| line.matches(char::from(self.delimiter)).count() + 1 >= self.count;
+        // A quote that is never closed takes every later row into its cell. A row may lack its last cells.
+        let is_row = |line: &str| {
+            let cells = Vec::from_iter(line.split(char::from(self.delimiter)));
+            let is_amount = |cell: &str| coins_in(cell.trim(), self.delimiter).is_ok();
+            cells.len() >= self.count
+                || cells.len() > self.id.max(self.address).max(self.coins)
+                    && is_amount(cells[self.coins])
+        };
         let has_rows = record.iter().any(|cell| cell.lines().skip(1).any(is_row));
         ensure!(!has_rows, "a cell has other rows in it; close its quotes");
         let cell = |place| record.get(place).unwrap_or_default();

@@ -122,3 +122,12 @@ fn a_file_of_results_is_not_paid() {
     assert!(read(format!("{header}\n2,a,x,1,stopped,,,,")).unwrap_err().contains("results"));
     assert!(read("id,address,coins\n'-NxK,x,1").unwrap_err().contains("a spreadsheet"));
 }
+
+#[test]
+fn a_quote_takes_in_no_row_that_leaves_out_its_last_cells() {
+    let with = |rows| read(format!("id,address,coins,name,memo\n{rows}"));
+    for rows in ["a,x,1,\"Ann\nb,y,2,Bo\nc,z,3\n", "a,x,1,\"Ann\nb,y,2,Bo\"\nc,z,3\n"] {
+        assert!(with(rows).unwrap_err().contains("close its quotes"), "{rows}");
+    }
+    assert_eq!(with("a,x,1,\"Ann\n1 High St, Leeds, UK\"\nb,y,2\n").unwrap().len(), 2);
+}
