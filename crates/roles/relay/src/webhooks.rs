@@ -199,9 +199,7 @@ impl Hook {
         let (mut reached, mut outcome) = (place, Ok(entries.len() == Next::ENTRIES_MAX));
         let start = Instant::now();
         for entry in &entries {
-            if let Some((id, event)) = self.event_of(entry)
-                && let Err(error) = self.post(&id, event).await
-            {
+            if let Err(error) = self.post_events_of(entry).await {
                 outcome = Err(error);
                 break;
             }
@@ -242,25 +240,32 @@ impl Hook {
         Ok(is_lasting)
     }
 
-    /// The id and the body of the entry's event, if it concerns one of this webhook's accounts.
+    /// Posts the entry's events, if it concerns one of this webhook's accounts.
     ///
-    /// Without the account that is paid, the event has an id of its own. A receiver then doesn't
-    /// ignore the payment as seen, once that account is added and its events are replayed.
-    fn event_of(&self, entry: &Entry) -> Option<(String, Value)> {
+    /// The payer's copy has an id of its own, and a transfer between two listed accounts comes as both.
+    /// A receiver then ignores neither side as seen, once an account is added and its events are replayed.
+    async fn post_events_of(&self, entry: &Entry) -> anyhow::Result<()> {
         let is_wanted = |account| self.accounts.as_ref().is_none_or(|it| it.contains(&account));
         let is_members = |it: &Adjustment| it.reason != AdjustmentReason::FeeReturned;
         if matches!(&entry.record, Record::Adjustment(it) if is_members(it))
             || !entry.record.accounts().any(is_wanted)
         {
-            return None;
+            return Ok(());
         }
-        let cursor = self.index.cursor_at(entry.position);
-        let (mut id, mut event) = (cursor.to_string(), body_of(entry, cursor));
-        if entry.record.payee().is_some_and(|payee| !is_wanted(payee)) {
-            id += AS_PAYER;
+        let (cursor, payee) = (self.index.cursor_at(entry.position), entry.record.payee());
+        let is_for_payee = payee.is_none_or(is_wanted);
+        let is_from_listed = self.accounts.is_some()
+            && matches!(entry.record, Record::Transfer(_))
+            && entry.record.accounts().any(|it| Some(it) != payee && is_wanted(it));
+        if is_for_payee {
+            self.post(&cursor.to_string(), body_of(entry, cursor)).await?;
+        }
+        if !is_for_payee || is_from_listed {
+            let mut event = body_of(entry, cursor);
             event["as_payer"] = true.into();
+            self.post(&format!("{cursor}{AS_PAYER}"), event).await?;
         }
-        Some((id, event))
+        Ok(())
     }
 
     async fn post(&self, id: &str, event: Value) -> anyhow::Result<()> {

@@ -64,7 +64,7 @@ struct Rig {
     keelchain_url: String,
     receiver_url: String,
     /// Whose events the webhook is told of.
-    watched: By,
+    watched: Vec<By>,
     url: String,
 }
 
@@ -82,7 +82,7 @@ impl Rig {
         let (keelchain_url, receiver_url) =
             (serve(keelchain(&served)), serve(receiver(taken.clone())));
         let (database, url) = (Database::new(engine), String::new());
-        let watched = SHOP;
+        let watched = vec![SHOP];
         Self { served, clean, database, taken, folder, keelchain_url, receiver_url, watched, url }
     }
 
@@ -179,8 +179,8 @@ impl Rig {
             "genesis_file = 'genesis'\ndata_dir = 'data'\napi_listen = '{listen}'\nupstream = {upstream:?}\n\
              keelchain_url = '{keelchain_url}'\nindex_url = '{url}'\ntrusted_indexers = {trusted:?}\n\
              replica.flush = 'lazily'\n\
-             [[webhooks]]\nname = 'shop'\nurl = '{receiver_url}'\nsecret_file = 'secret'\naccounts = ['{}']",
-            address(self.watched),
+             [[webhooks]]\nname = 'shop'\nurl = '{receiver_url}'\nsecret_file = 'secret'\naccounts = {:?}",
+            Vec::from_iter(self.watched.iter().map(|it| address(*it).to_string())),
         );
         let file = self.folder.path().join("relay.toml");
         std::fs::write(&file, config).unwrap();
@@ -735,7 +735,7 @@ async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
 
     let index = rig.database.open(rig.served.replica.network().id).await;
     index.replay("webhook shop", Position::default()).await.unwrap();
-    (rig.watched, rig.taken) = (By::User, Taken::default());
+    (rig.watched, rig.taken) = (vec![By::User], Taken::default());
     rig.receiver_url = serve(receiver(rig.taken.clone()));
     let _relay = rig.start(&upstream, &[]);
     let with_the_shop = || {
@@ -745,6 +745,32 @@ async fn a_transfer_is_a_new_event_for_the_second_of_its_accounts() {
     until("a transfer between the two", async || with_the_shop().is_some()).await;
     let (id, _) = with_the_shop().unwrap();
     assert!(!seen.contains_key(&id), "it has the id of the shop's event");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_added_accounts_transfer_to_an_earlier_one_is_a_new_event() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    let upstream = [serve(rig.served.router.clone())];
+    let mut relay = rig.start(&upstream, &[]);
+    rig.ends_whole().await;
+    relay.kill().await.unwrap();
+    let seen = rig.taken.lock().unwrap().clone();
+
+    let index = rig.database.open(rig.served.replica.network().id).await;
+    index.replay("webhook shop", Position::default()).await.unwrap();
+    (rig.watched, rig.taken) = (vec![SHOP, By::User], Taken::default());
+    rig.receiver_url = serve(receiver(rig.taken.clone()));
+    let _relay = rig.start(&upstream, &[]);
+    let [user, shop] = [By::User, SHOP].map(|it| address(it).to_string());
+    let unseen = || {
+        let mut taken = rig.taken.lock().unwrap().clone();
+        taken.retain(|id, it| {
+            !seen.contains_key(id) && it["data"]["from"] == user && it["data"]["to"] == shop
+        });
+        taken
+    };
+    until("the added account's debit", async || !unseen().is_empty()).await;
+    assert!(unseen().values().all(|it| it["as_payer"] == true), "it would be credited again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
