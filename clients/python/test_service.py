@@ -97,6 +97,28 @@ def test_a_refusal_after_an_attempt_with_no_answer_leaves_the_payout_in_doubt() 
         server.shutdown()
 
 
+def test_a_reused_key_after_an_attempt_with_no_answer_leaves_the_batch_in_doubt() -> None:
+    answers = [(503, "unavailable"), (409, "key_reused"), (409, "key_reused")]
+
+    class Restarting(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            status, code = answers.pop(0)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps({"code": code, "message": "b names another payout"}).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Restarting) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", "token")
+        orders = {key: Order("payee", 1) for key in "ab"}
+        with pytest.raises(Unavailable, match="another payout"):
+            client.pay_all(orders)
+        with pytest.raises(KeyReused):
+            client.pay_all(orders)
+        server.shutdown()
+
+
 def test_amounts_are_exact() -> None:
     assert units("20999999.99999999") == 2_099_999_999_999_999
     assert coins(-25_000) == Decimal("-0.00025")

@@ -37,8 +37,13 @@ export class ExpiredError extends FerryError {
  */
 export class MayHaveLandedError extends FerryError {
   override name = "MayHaveLandedError";
-  /** The id of the request in doubt, if the call was about that one. */
+  /** The id of the request in doubt, if the call was about that one or there is no other. */
   request?: Hex;
+  /**
+   * The ids of all the requests in doubt, from a wallet. They share a nonce, so at most one has landed.
+   * It is empty for a Keelchain payment, and for one that an older client stored.
+   */
+  requests: Hex[] = [];
 
   /** Call `dismiss` once a person has been told, or the balance has been checked. */
   constructor(

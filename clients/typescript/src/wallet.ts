@@ -603,6 +603,7 @@ export class Wallet {
       else if (error instanceof MayHaveLandedError) {
         this.#rejections.note(request);
         const payee = payeeOf(action)!;
+        error.requests = this.#rejections.idsOf({ nonce, payee });
         error.dismiss = this.#onceRead(() => this.#rejections.dismiss({ nonce, payee }));
       } else throw error;
       this.dismiss(request);
@@ -681,7 +682,12 @@ export class Wallet {
       const dismiss = this.#onceRead(() => this.#rejections.dismiss(earlier));
       const expiry = Math.max(usual, this.#rejections.latestExpiry(earlier.nonce));
       const isMisdated = expiry > usual + LIFETIME_S_MAX;
-      if (earlier.isSpent) throw new MayHaveLandedError(dismiss, isMisdated ? MISDATED : undefined);
+      if (earlier.isSpent) {
+        const error = new MayHaveLandedError(dismiss, isMisdated ? MISDATED : undefined);
+        error.requests = this.#rejections.idsOf(earlier);
+        if (error.requests.length === 1) error.request = error.requests[0];
+        throw error;
+      }
       if (isMisdated) {
         this.#rejections.markSpent(earlier.nonce);
         continue;

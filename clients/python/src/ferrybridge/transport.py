@@ -41,8 +41,8 @@ class Transport:
                     raise
                 may_have_arrived = body is not None
             except ServiceError as refusal:
-                # These two judge the call itself, so an earlier attempt would have had the same answer.
-                if may_have_arrived and refusal.code not in ("invalid", "key_reused"):
+                # `invalid` judges the call alone, so an earlier attempt would have had the same answer.
+                if may_have_arrived and refusal.code != "invalid":
                     message = f"an attempt had no answer, and the next was refused: {refusal}"
                     raise Unavailable(refusal.code, message) from refusal
                 raise

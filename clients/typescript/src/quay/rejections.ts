@@ -3,10 +3,12 @@
 
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
-import { type Action, payeeOf, withdrawalIn, type SignedRequest } from "./requests.ts";
+import { type Action, payeeOf, requestId, withdrawalIn, type SignedRequest } from "./requests.ts";
 
 /** A signed payment that could still land, or that may have. Several may share a nonce. */
 interface Rejection {
+  /** Storage of an older client has none. */
+  id?: Hex;
   nonce: number;
   expiry_s?: number;
   payee: Hex;
@@ -28,13 +30,17 @@ export class Rejections {
     this.#kept = new Kept(storage, key, []);
   }
 
-  note({ nonce, expiry_s, action }: SignedRequest): void {
+  note(request: SignedRequest): void {
+    const [{ nonce, expiry_s, action }, id] = [request, requestId(request)];
     const [payee, terms, kept] = [payeeOf(action), termsOf(action), this.#kept.get()];
-    const isKept = kept.some(
-      (it) =>
-        it.nonce === nonce && it.expiry_s === expiry_s && it.payee === payee && it.terms === terms,
-    );
-    if (payee !== null && !isKept) this.#kept.set([...kept, { nonce, expiry_s, payee, terms }]);
+    if (payee !== null && !kept.some((it) => it.id === id))
+      this.#kept.set([...kept, { id, nonce, expiry_s, payee, terms }]);
+  }
+
+  /** The ids of those that {@link dismiss} would forget, unless any of those is unknown. */
+  idsOf({ nonce, payee }: Pick<Rejection, "nonce" | "payee">): Hex[] {
+    const all = this.#kept.get().filter((it) => it.nonce === nonce && it.payee === payee);
+    return all.every((it) => it.id) ? all.map((it) => it.id!) : [];
   }
 
   /** Those with this nonce and this expiry are proven never to have been executed. */

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Bridge, Keys, newMnemonic, RejectedError, type SignedRequest } from "../../src/index.ts";
+import { MayHaveLandedError } from "../../src/errors.ts";
+import { requestId } from "../../src/quay/requests.ts";
 import { SHOP } from "../ledger.ts";
 import { vectors } from "../vectors.ts";
 
@@ -33,7 +35,7 @@ function keeper() {
   const wallet = bridge.wallet(Keys.fromMnemonic(newMnemonic()));
   const send = (amount: number, memo = "") =>
     wallet.send(wallet.account, amount, memo).then(Boolean, () => false);
-  return { quay, send, expireAll, wallet, kept };
+  return { quay, send, expireAll, wallet, kept, bridge };
 }
 
 test("of two rejected payments to one payee, each is tried again under its own nonce", async () => {
@@ -99,4 +101,21 @@ test("two wallets that start together never sign with the same nonce", (t) => {
   firsts.sort((one, other) => one - other);
   assert.ok(firsts.slice(1).every((nonce, nth) => nonce - firsts[nth]! > 1_001));
   assert.ok(firsts.every((nonce) => Number.isSafeInteger(nonce + 2 ** 51)));
+});
+
+test("every error about a payment in doubt names each request that may have made it", async () => {
+  const { wallet, send, kept, bridge } = keeper();
+  await send(5);
+  bridge.quay.submit = async (request) => {
+    kept.push(request);
+    throw new MayHaveLandedError(() => {});
+  };
+  const fail = () => wallet.send(wallet.account, 6).catch((error) => error);
+  const first = await fail();
+  bridge.quay.fate = async () => "nonceSpent";
+  const later = await fail();
+  const ids = kept.map(requestId);
+  assert.equal(new Set(ids).size, 2);
+  assert.ok(later instanceof MayHaveLandedError);
+  assert.deepEqual([first.requests, later.requests], [ids, ids]);
 });
