@@ -33,7 +33,7 @@ A new user has nothing on Quay, and has paid nothing on Keelchain. Its opening d
 So a bounded list must either drop some of them or refuse some, and the stranger chooses how many. Refusing is worse: a payment to an address that can't be opened can only be refunded.
 Nor can Quay find the payment without the list, since a plain payment shows only a hash of the account.
 
-What is left is to open the address again after the payment, which finds it. `ferry wallet status` does so, and anyone who kept the first opening can replay it. Such a replay also restores that opening's `fast`.
+What is left is to open the address again after the payment, which finds it. Only a new opening can, since openings expire, and [wallets send one](#wallets-open-it-again).
 
 Keeping the addresses of accounts that hold coins would pass the test, whose user has some. But it helps no new user, and an account costs a stranger only one fee.
 A fee or a proof of work [was weighed before](../deposit-addresses.md).
@@ -49,8 +49,8 @@ Both wallets now open their address again by themselves when Keelchain shows it 
 
 We weighed a rule that an opening which names a mined outpoint is never evicted, and built none. An opening is scanned within a Quay block or two, and evicting it takes 375,000 more, so in production the rule would never act.
 
-Openings now expire, so a third party can no longer replay one. What is left is a payment that comes while no wallet of the account runs. An indexer has every opening and sees Keelchain,
-so it could open such an address again, once an opening needs no spending key.
+What is left is a payment that comes while no wallet of the account runs. Anyone who knows the account and its refund key can open the address, with `open_address_for`. An indexer has every opening and sees Keelchain,
+so it could do that.
 We didn't build that: an indexer would have to derive and watch every address that was ever opened, so the same free flood would grow it without bound.
 
 A second reader of the argument tried a list on indexers' disks, an index of scripts made when the address is shown, and a payment that names its account. The first two are the same unbounded list in another place. The last is no plain payment, and other wallets can't make it.

@@ -8,3 +8,6 @@ Promise 67 says that twelve words restore a wallet, and an independent review of
 **Cause.** Both are chosen apart from the words, and no ledger is searched for them.
 
 No fix was built. Quay or an indexer could list the accounts whose policies name a key. But anyone can name a key in a policy, so a wallet that believed that list could be led to take deposits for a stranger's account.
+
+A second look found no whole cure. `new` works offline, so the same words with two different `--account` or `--signer` options leave both ledgers the same, and `restore` has nothing to tell them apart by. Twelve words hold 128 bits, and an account alone has 256.
+A key that has signed for an account does prove its choice, but an owner's key may never have signed, and no index lists requests by signer. Nobody else has tried to refute this.

@@ -39,6 +39,11 @@ TP3 and TP4 were mended, by leaving others' unburied coins alone and asking for 
 
 **The wrong guess** was that chaining payments costs nothing, since a wallet with one coin chains them already. That wallet does so seldom and by itself. The cure made every wallet do it at every payment, between copies that don't know each other's.
 
+## With no key
+
+We had every TypeScript payment spend the oldest coin, as keyed ones do. A wallet with an older coin could then cancel a payment whose newer coin was undone, and its payee was paid once. One with only the undone coin still paid twice.
+But a payment then took two coins, so a second one in the same block failed for want of any, and four existing tests failed. That is plain use, so it was undone. The wallet refuses once in this case, and pays again only on its user's word.
+
 ## What is left open
 
 A keyed payment can be mined beside its second try if three things hold: every record of it is lost, Keelchain has dropped it, and the wallet's oldest free coin is another by then. The command line shares this.

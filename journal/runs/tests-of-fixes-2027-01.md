@@ -50,14 +50,14 @@ Those without a link have no test or file of their own yet.
 - With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted: [N2101](../bugs/N2101-a-deleted-account-in-a-gap.md).
 - U17's reserve may not pay for a rotation to a larger policy. That is so, and harmless: [U17](../bugs/U17-a-replaced-key-takes-refunds.md) says why.
 - The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).
-- After a fork, a `send --id` that only the lost side made still exited 0. It was seen once.
+- After a fork, a `send --id` that only the lost side made still exited 0: [TW2](../bugs/TW2-a-lost-id-is-called-paid.md).
 - A refounding did not mint a deposit whose lots the other side had later migrated. A test now shows it: [N750](../bugs/N750-refounding-forgets-the-archive.md).
 - A `top-up` that is stuck in the mempool has no bump, and a fee's Refund that can't pay the deed's rate is dropped in silence. By reading both are so, and neither is mended. The first waits until fees fall. The second leaves a coin that is worth less than its fee, and a lower rate on the settled deed returns it.
 - A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
-- A second `refund` exited 1 while the first waited at a higher fee.
+- A second `refund` exited 1 while the first waited at a higher fee: [N2901](../bugs/N2901-a-second-refund-fails.md).
 - Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.
 - In one of four reruns of TR1's case with a Take, no sequencer answered after the restore. Its logs were not kept. A later test got the same symptom by restoring over a disk that was still mounted, so it was probably that script's fault.
 - By reading, a link that is cut during K60's two readings can end in a snapshot, and so in quarantine.
 - In one run among poor operators, nine withdrawals with deadlines took 19 to 30 blocks. Nobody checked whether an operator could afford them.
 - With 4 sequencers, one replaced and another stopped, no withdrawal was paid and no alarm rose. It may be K68's limit on the old seal.
-- `status` advises `bump` for a keyed payment that lacks a coin, and `bump` refuses.
+- `status` advises `bump` for a keyed payment that lacks a coin, and `bump` refuses: [N2900](../bugs/N2900-status-advises-a-bump-that-refuses.md).
