@@ -14,3 +14,5 @@ In a later whole run `bad_week` had a p99 of 21. Its record shows plans that acc
 The same code then had a p99 of 10, in one run on 8 cores that nothing else used.
 
 Both tests of changing members have since passed ten [repeats](../runs/repeats-under-rules-4.md) beside other load. `bad_week_on_slow_disks` still failed once when compilers shared its cores, and passed twice on cores of its own.
+
+`every_stored_lot_moves_by_rescue_one_migration_at_a_time` once ran out of time for its migrations, at a load of about 300 on 20 cores. That was not traced. At a load of 150 it passed in 40 s.
