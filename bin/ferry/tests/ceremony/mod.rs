@@ -11,11 +11,13 @@ use std::time::Duration;
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use futures::future::join_all;
 use harness::cluster::Cluster;
-use keel_client::Controls;
+use keel_client::{Controls, MiningPace};
 use keelchain::{Config, Node, Spacing};
 use party::{FERRY, Party, field};
 use serde_json::Value;
 use tempfile::TempDir;
+
+use crate::operating::site::until;
 
 const TERMS: &str = "--turn-ms 100 --quay-seeds 16 --set lanes=3 --set release_blocks=12 \
      --set take_blocks=36 --set bond=100000000";
@@ -257,4 +259,39 @@ async fn repeating_the_founding_command_makes_no_second_original() {
     std::fs::remove_dir_all(&data).unwrap();
     party.run(&founders.accept()).await;
     assert_eq!(sequencer::newest_height(&data), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_funding_whose_fee_is_raised_still_founds_the_bridge() {
+    let founders = Founders::gather(4, 2).await;
+    let (organiser, party) = (&founders.organiser, &founders.sequencers[0]);
+    // The wallet needs some bridge's network file.
+    organiser.run(&founders.found()).await;
+    organiser.give("deed.json", party);
+    party.run(&founders.accept()).await;
+    party.give("network.json", organiser);
+
+    let controls = Controls::new(founders.keelchain.control_url());
+    let node = keel_client::Client::new(founders.keelchain.rpc_url());
+    controls.set_pace(MiningPace::OnDemand).await.unwrap();
+    let found = format!("{} --deed second.json", founders.found());
+    let mut waiting = organiser.start(&found);
+    until(async || node.mempool().await.unwrap(), |it| !it.is_empty()).await;
+    let first = organiser.read("second.json");
+    let bumped = json(&organiser.run("wallet bump --fee-rate 200 --yes --json").await);
+    controls.mine(11).await.unwrap();
+    assert!(waiting.wait().await.unwrap().success(), "{}", organiser.read("log"));
+
+    let funding =
+        |deed: &str| serde_json::from_str::<ceremony::FundedGenesis>(deed).unwrap().funding;
+    let paid = funding(&organiser.read("second.json"));
+    assert_eq!(paid.compute_txid().to_string(), bumped["txid"]);
+    // A run that was killed before it saw the replacement left this deed.
+    organiser.write("second.json", &first);
+    let network = field(&organiser.run(&found).await, "Network").to_owned();
+    assert_eq!(funding(&organiser.read("second.json")), paid);
+    let party = &founders.sequencers[1];
+    party.write("deed.json", &first);
+    party.run(&founders.accept()).await;
+    assert_eq!(json(&party.read("network.json"))["network"]["id"], network);
 }

@@ -76,11 +76,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "each --indexer goes into network.json, which is public: give an http:// or https:// URL \
         with no login"
     );
-    let deed: FundedGenesis = files::read(&deed)?;
+    let mut deed: FundedGenesis = files::read(&deed)?;
     deed.verify()?;
     let own_key = cosigner::keypair(&Secret::unlock(&key, false)?).x_only_public_key().0;
-    let party = deed.genesis_spec.parties().find(|party| party.key == own_key);
-    let party = party.with_context(|| format!("the deed has no card of {}", key.display()))?;
+    let party = deed.genesis_spec.parties().find(|party| party.key == own_key).cloned();
+    let party = &party.with_context(|| format!("the deed has no card of {}", key.display()))?;
 
     let node = keel_client::Client::new(&keelchain);
     let genesis = if deed.predecessor.is_some() || old.is_given() {
@@ -100,7 +100,8 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         genesis
     } else {
-        deed.genesis(bury(&deed, &node).await?)?
+        let burial = bury(&mut deed, &node).await?;
+        deed.genesis(burial)?
     };
     let quay_urls =
         [deed.genesis_spec.sequencer_urls(), deed.genesis_spec.operator_urls()].concat();

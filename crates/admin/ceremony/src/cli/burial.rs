@@ -6,28 +6,28 @@ use anyhow::Context;
 use params::KeelHeight;
 use quay_state::bridge::KeelBlockId;
 
+use super::payments::find_or_send;
 use crate::{Burial, FundedGenesis};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Sends the funding whenever Keelchain doesn't have it, until it is deep enough.
+/// Sends the funding whenever Keelchain doesn't have it, until it is deep enough. If its fee has been
+/// raised, the deed is given that version.
 pub(super) async fn bury(
-    funded_genesis: &FundedGenesis,
+    funded_genesis: &mut FundedGenesis,
     keelchain: &keel_client::Client,
 ) -> anyhow::Result<Burial> {
-    let txid = funded_genesis.funding.compute_txid();
+    let endowment = funded_genesis.genesis_spec.endowment(&funded_genesis.verify()?)?;
     let mut is_announced = false;
     loop {
+        find_or_send(keelchain, &mut funded_genesis.funding, |it| it.starts_with(&endowment))
+            .await
+            .context("Keelchain won't take the funding")?;
         if let Some(burial) = find(funded_genesis, keelchain).await? {
             return Ok(burial);
         }
-        if keelchain.transaction(txid).await?.is_none() {
-            keelchain
-                .send(&funded_genesis.funding)
-                .await
-                .context("Keelchain won't take the funding")?;
-        }
         if !std::mem::replace(&mut is_announced, true) {
+            let txid = funded_genesis.funding.compute_txid();
             eprintln!("Waiting for Keelchain to bury the funding, {txid}...");
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -82,7 +82,7 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         // Saved before it is sent, so that a second run finds it.
         files::write_json(&arguments.deed, &deed)?;
     }
-    let deed: FundedGenesis = files::read(&arguments.deed)?;
+    let mut deed: FundedGenesis = files::read(&arguments.deed)?;
     let shown = arguments.deed.display();
     let chosen = |it: &Predecessor| (it.rescuers.clone(), it.fee_rate, it.gift);
     let has_same_moves =
@@ -93,7 +93,11 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
          `ceremony top-up`, and to change its `rescuers`, edit them there. Otherwise move it away \
          first: but if its funding was sent, those coins are lost, and a new deed pays again"
     );
-    let burial = bury(&deed, &keelchain).await?;
+    let saved = deed.funding.compute_txid();
+    let burial = bury(&mut deed, &keelchain).await?;
+    if deed.funding.compute_txid() != saved {
+        files::replace_json(&arguments.deed, &deed)?;
+    }
     if deed.predecessor.is_some() || arguments.old.is_given() {
         let review = Review::new(deed, &arguments.old, &arguments.keelchain)?;
         review.print(&review.settlement().await?)?;

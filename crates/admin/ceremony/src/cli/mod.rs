@@ -7,6 +7,7 @@ mod files;
 mod found;
 mod moving;
 mod old_states;
+mod payments;
 mod review;
 mod top_up;
 

@@ -1,13 +1,17 @@
 //! `ferry ceremony top-up`: changing the fee rate or the gift of a funded deed, and paying for that.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, FeeRate, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, Script, Transaction, TxOut};
 use wallet::{cli::WalletFile, coins};
 
 use super::files;
-use super::review::Sources;
+use super::payments::find_or_send;
+use super::review::{Review, Sources};
 use crate::FundedGenesis;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,21 +58,22 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     review.predecessor = review.with_new_strays().await?;
-    for earlier in &review.predecessor.top_ups {
-        get_mined(&review.node, earlier).await?;
+    let context = review.deed.verify()?;
+    let vault = context.escape_output().script_pubkey();
+    for earlier in &mut review.predecessor.top_ups {
+        get_mined(&review.node, earlier, vault).await?;
     }
     let unfunded = review.settlement().await?.unfunded;
     if unfunded > Amount::ZERO {
-        let (outputs, (_, keys)) =
-            (gifts(&review.deed.verify()?, unfunded), WalletFile::load(&wallet)?);
+        let (outputs, (_, keys)) = (gifts(&context, unfunded), WalletFile::load(&wallet)?);
         let payment = wallet::payment(&review.node, &keys, outputs).await?;
         review.predecessor.top_ups.push(payment);
     }
     // Saved before it is sent, so that a second run finds it.
-    let predecessor = Some(review.predecessor.clone());
-    files::replace_json(&sources.deed, &FundedGenesis { predecessor, ..review.deed.clone() })?;
-    if let Some(payment) = review.predecessor.top_ups.last() {
-        get_mined(&review.node, payment).await?;
+    save(&sources.deed, &review)?;
+    if let Some(payment) = review.predecessor.top_ups.last_mut() {
+        get_mined(&review.node, payment, vault).await?;
+        save(&sources.deed, &review)?;
     }
     review.print(&review.settlement().await?)?;
     let shown = sources.deed.display();
@@ -76,18 +81,32 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn get_mined(node: &keel_client::Client, payment: &Transaction) -> anyhow::Result<()> {
-    let (txid, mut is_announced) = (payment.compute_txid(), false);
+fn save(file: &Path, review: &Review) -> anyhow::Result<()> {
+    let predecessor = Some(review.predecessor.clone());
+    files::replace_json(file, &FundedGenesis { predecessor, ..review.deed.clone() })
+}
+
+/// Waits until a version of `payment` that gives the same to `vault` is mined, and puts that in its place.
+async fn get_mined(
+    node: &keel_client::Client,
+    payment: &mut Transaction,
+    vault: &Script,
+) -> anyhow::Result<()> {
+    let given = |outputs: &[TxOut]| {
+        Vec::from_iter(outputs.iter().filter(|it| it.script_pubkey == *vault).map(|it| it.value))
+    };
+    let (owed, mut is_announced) = (given(&payment.output), false);
     loop {
-        match node.transaction(txid).await? {
-            Some(found) if found.confirmations > 0 => return Ok(()),
-            Some(_) => {}
-            None => _ = node.send(payment).await.with_context(|| {
-                format!(
-                    "Keelchain won't take {txid}. If its coins have been spent otherwise, take it \
-                     out of the deed's `top_ups`"
-                )
-            })?,
+        let txid = payment.compute_txid();
+        let found = find_or_send(node, payment, |outputs| given(outputs) == owed).await;
+        let found = found.with_context(|| {
+            format!(
+                "Keelchain won't take {txid}. If its coins have been spent otherwise, take it out \
+                 of the deed's `top_ups`"
+            )
+        })?;
+        if found.is_some_and(|it| it.confirmations > 0) {
+            return Ok(());
         }
         if !std::mem::replace(&mut is_announced, true) {
             eprintln!("Waiting for Keelchain to mine {txid}...");
