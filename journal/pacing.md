@@ -35,7 +35,7 @@ version is pinned, and the tests below fail if that changes.
 They are in `consensus/src/pace/pacer.rs`. Numbers are for 12 sequencers.
 
 - **A lost view ends at once.** When 4 have voted to skip a view, no block can be confirmed in it, so the
-  rest join them. Three cheats can't bring that about.
+  rest join them. Three cheats can't bring that about. A view whose votes are split [ends a little later](bugs/N2800-a-split-view-waits-out-its-timeout.md).
 - **A leader that wastes its turn is passed over.** A turn that overruns by the leader's timeout is a strike,
   whatever the cause, and a good turn takes one off. With one strike a leader gets one turn in 8, and with more
   one in 32. Nodes may count differently, but the chances fall on fixed rounds and 8 divides 32, so there are

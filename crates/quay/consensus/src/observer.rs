@@ -100,6 +100,7 @@ impl<R: Runtime> Observer<R> {
     /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
     pub fn look_around(&mut self) -> bool {
         self.check_link_to_leader();
+        self.check_split();
         let (linked, now) = (self.linked_seats(), self.context.current());
         self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
         self.pacer.is_calm(now)
@@ -116,6 +117,12 @@ impl<R: Runtime> Observer<R> {
         }
     }
 
+    fn check_split(&mut self) {
+        if self.pacer.stays_split(self.context.current()) {
+            self.pace.set_hurried(true);
+        }
+    }
+
     fn observe(&mut self, activity: Activity) {
         self.gossip.hear(&activity);
         match activity {
@@ -125,6 +132,7 @@ impl<R: Runtime> Observer<R> {
                 if voter.is_some_and(|voter| self.pacer.endorsed(voter, vote.view())) {
                     self.pace.set_hurried(true);
                 }
+                self.check_split();
             }
             Activity::Notarization(notarization) => {
                 for conflict in self.cross_check.conflicts(&notarization) {
@@ -144,6 +152,7 @@ impl<R: Runtime> Observer<R> {
                 if voter.is_some_and(|voter| self.pacer.skipped(voter, vote.view())) {
                     self.pace.set_hurried(true);
                 }
+                self.check_split();
             }
             Activity::Finalize(_) => {}
             Activity::ConflictingNotarize(_)

@@ -3,6 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::{Ancestry, Application, Block, Opening, Seat, ViewStage};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+
 use crate::simulated::cheats::{CHEATS, Staller, equivocating};
 use crate::simulated::quay::{
     Conduct, LONG_TURN_MS, SHORT_TURN_MS, SimulatedQuay, honest, simulate,
@@ -84,6 +88,39 @@ fn a_region_that_vanishes_with_three_leaders_in_a_row_costs_less_than_two_timeou
         println!("stalled for {stall:?}");
         assert!(stall < Duration::from_millis(1_500), "{stall:?}");
         quay.heal();
+        quay.settle(&[]).await;
+    });
+}
+
+/// Votes to skip one leader's turns, as a node does that alone remembers its strikes.
+struct PassingOver(Arc<dyn Application>, Seat);
+
+impl Application for PassingOver {
+    fn propose(
+        &self,
+        at: ViewStage,
+        on: Ancestry,
+        opening: Opening,
+    ) -> BoxFuture<'_, Option<Block>> {
+        self.0.propose(at, on, opening)
+    }
+
+    fn verify(&self, stage: ViewStage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        if stage.leader == self.1 { ready(false).boxed() } else { self.0.verify(stage, ancestry) }
+    }
+}
+
+#[test]
+fn a_leader_that_two_pass_over_while_two_are_down_costs_under_a_second() {
+    simulate(12, SHORT_TURN_MS, async |mut quay| {
+        let conduct: Conduct = Arc::new(|node, _, _| Arc::new(PassingOver(honest(node), Seat(7))));
+        quay.conduct.extend([0, 1].map(|machine| (machine, conduct.clone())));
+        quay.launch().await;
+        quay.kill([2, 3]).await;
+        let since = quay.now();
+        quay.pass_ms(10_000).await;
+        let stall = quay.record.longest_stall(since, quay.now());
+        assert!(stall < Duration::from_secs(1), "{stall:?}");
         quay.settle(&[]).await;
     });
 }

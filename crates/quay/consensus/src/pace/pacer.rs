@@ -56,6 +56,8 @@ pub(crate) struct Pacer {
     owes_block: bool,
     /// The last view that was given up for want of a link to its leader.
     unlinked_in: View,
+    /// When a quorum had voted in the view, too few of them for its block.
+    split_since: Option<SystemTime>,
     turn: Option<LeaderTurn>,
     /// For each seat: one more for a turn that it wasted, and one less for a good one.
     strikes: Vec<usize>,
@@ -94,6 +96,7 @@ impl Pacer {
             entered: SystemTime::UNIX_EPOCH,
             owes_block: false,
             unlinked_in: View::zero(),
+            split_since: None,
             turn: None,
             strikes: vec![0; sequencers],
             skips: BTreeMap::new(),
@@ -158,6 +161,7 @@ impl Pacer {
         let turn_of = |view: View| view.term_index(self.timing.views_a_turn());
         let turns_passed = turn_of(view) - turn_of(self.view);
         (self.view, self.entered, self.owes_block) = (view, now, leader == self.me);
+        self.split_since = None;
         if turns_passed == 0 {
             return self.is_lost();
         }
@@ -256,6 +260,25 @@ impl Pacer {
         self.endorsements.insert(voter, view);
         let is_own = (voter, view) == (self.me, self.view);
         is_own && std::mem::take(&mut self.owes_block) && self.is_lost()
+    }
+
+    /// Returns whether to give the view up now: a quorum has voted, too few of them for its block, and
+    /// the rest have had a leader's timeout since. While some sequencers are away, a single one that
+    /// passes over a leader causes that.
+    ///
+    /// Cheats can cause it too, with slow voters. Such turns count as failed, so the timeouts grow,
+    /// and at their longest the rule is off.
+    pub fn stays_split(&mut self, now: SystemTime) -> bool {
+        let voters = |votes: &BTreeMap<Seat, View>| -> BTreeSet<Seat> {
+            votes.iter().filter(|(_, view)| **view == self.view).map(|(seat, _)| *seat).collect()
+        };
+        let (endorsers, skippers) = (voters(&self.endorsements), voters(&self.skips));
+        let quorum = self.strikes.len() - self.spare;
+        let is_split = endorsers.len() < quorum && endorsers.union(&skippers).count() >= quorum;
+        is_split
+            && !skippers.contains(&self.me)
+            && self.stretch() < STRETCH_MAX
+            && now >= *self.split_since.get_or_insert(now) + self.leader_timeout()
     }
 
     /// Whether too many have voted to skip the view for the rest to confirm a block in it. One of

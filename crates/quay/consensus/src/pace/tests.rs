@@ -64,6 +64,23 @@ fn it_takes_one_more_than_the_cheats_to_end_a_view_early() {
 }
 
 #[test]
+fn a_split_view_is_given_up_once_a_quorum_has_voted_and_the_rest_have_had_a_timeout() {
+    let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+    let verdicts = |endorsers, round_trip_ms| {
+        let (mut pacer, view) = (pacer(), View::new(5));
+        pacer.measured(Duration::from_millis(round_trip_ms));
+        pacer.enter(view, Seat(5), true, at(0));
+        pacer.skipped(Seat(10), view);
+        (0..endorsers).for_each(|seat| _ = pacer.endorsed(Seat(seat), view));
+        [1_000, 1_399, 1_400, 20_000].map(|ms| pacer.stays_split(at(ms)))
+    };
+    assert_eq!(verdicts(8, 0), [false, false, true, true]);
+    assert_eq!([7, 9].map(|endorsers| verdicts(endorsers, 0)), [[false; 4]; 2]);
+    assert_eq!(verdicts(8, 500), [false, false, false, true], "the wait stretches");
+    assert_eq!(verdicts(8, 5_000), [false; 4], "no later view would get longer");
+}
+
+#[test]
 fn timeouts_fit_a_far_quorum_at_once_but_not_a_far_minority() {
     let (mut pacer, mut echoes, now) = (pacer(), Echoes::default(), SystemTime::UNIX_EPOCH);
     let mut stretch_with = |far_peers, at| {
