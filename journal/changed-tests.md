@@ -860,3 +860,5 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | `that_refusal_names_both_versions_and_touches_no_file` | It is no longer expected to fail. | |
 | `scenarios/check/bank-run.toml` | `owners_consent` waits for `history_lost` on every restarted sequencer. The halt is so about 10 s longer. | |
 | `alerts.test.yml` | `OperatorBondShort` gains a rotated key, for which it must not fire. | |
+
+**N2801.** `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need` is no longer expected to fail, and gains an assertion. The simulation's coordinator waits for the same signers as the real one, and begins again when Quay replaces a sealer.

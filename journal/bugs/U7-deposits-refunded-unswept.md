@@ -1,7 +1,7 @@
 # U7: Deposits refunded unswept
 
 Status: open
-Tests: `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need` (expected to fail), `an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions`
+Tests: `a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored` (expected to fail), `an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions`
 
 ## How it showed
 
@@ -34,7 +34,11 @@ With that fix, on a machine that was busier still, it left 1,741.
 
 So a deposit is refunded if, for its whole timeout, signers fail more often than a plan can be signed. There the timeout is 96 s. In production it is two days, and a plan takes seconds.
 
-Two things would help, and neither is built:
+Three things have since narrowed that:
 
-- A plan whose graphs are stored could outlive an operator that its rescue doesn't need, as the test asks. The coordinator's last round would have to stop waiting for such operators. By an earlier trace, that saves about a tenth of the dropped plans.
-- Half of the dropped plans lost a sequencer, as a rule one of their nine substitutes. Only a covenant that any 9 of the 12 can sign would cure that, which changes every lot's keys.
+- A plan whose graphs are stored now outlives the signers that its Sweep doesn't need: [N2801](N2801-stored-plans-dropped-for-nothing.md). So only the time until then must be free of faults.
+- Quay stalls less while sequencers are away: [N2800](N2800-a-split-view-waits-out-its-timeout.md).
+- A signer that has lost its Keelchain node isn't waited for: [N2802](N2802-a-lost-node-passes-for-lag.md).
+
+A graph still needs all of its signers, so a deposit is still refunded if they fail more often than one can be signed and stored. Only a covenant that any 9 of the 12 can sign would spare the substitutes, as the test asks.
+That changes every lot's keys, and was not tried. The run on 4 cores was not repeated.

@@ -78,7 +78,8 @@ impl SequencerRole {
             if self.sweeps.contains_key(&id) {
                 continue;
             }
-            let mut signing = earlier.remove(&id).unwrap_or_else(|| Signing::new(state, id));
+            let begun = earlier.remove(&id).filter(|it| state.plans.get(&id) == Some(&it.plan));
+            let mut signing = begun.unwrap_or_else(|| Signing::new(state, id));
             match signing.step(stage, state) {
                 Progress::Signed(sweep) => self.keep(stage, id, sweep),
                 Progress::Waiting(mut culprits) => {

@@ -62,10 +62,9 @@ impl Signing {
             let (aggregator, round) = (Collector::new(task), SigningRound::new(members.clone()));
             (part, Session { members, aggregator, round, nonces: None, signatures: None })
         };
-        let rescues = plan.sweep.has_rescue();
         Self {
             sessions: parts.map(session).collect(),
-            rescue: SigningRound::new(plan.sweepers().filter(|_| rescues).collect()),
+            rescue: SigningRound::new(state.needed_to_rescue(&plan)),
             rescued: Vec::new(),
             offers_due: BTreeMap::new(),
             id,

@@ -214,7 +214,6 @@ fn so_does_an_absent_substitute_whose_spares_have_worse_records() {
 }
 
 #[test]
-#[should_panic(expected = "its graph is signed again")] // Known issue U7.
 fn a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need() {
     let mut world = opened();
     accuse(&mut world, CHEAT, 0);
@@ -225,4 +224,27 @@ fn a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_n
     world.sign_plan(plan);
     accuse(&mut world, CHEAT, 3);
     assert!(world.plan_of(deposit) == plan, "its graph is signed again");
+    accuse(&mut world, CHEAT, 1);
+    assert_ne!(world.plan_of(deposit), plan, "it waits for its rescuer");
+}
+
+#[test]
+fn a_stored_plan_that_every_operator_must_sign_ends_with_any_of_them() {
+    let mut world = opened();
+    let [deposit] = world.deposit([coins(2)]);
+    let plan = world.plan_of(deposit);
+    world.sign_plan(plan);
+    accuse(&mut world, CHEAT, 3);
+    assert_ne!(world.plan_of(deposit), plan);
+}
+
+#[test]
+#[should_panic(expected = "its graph is begun again")] // Known issue U7.
+fn a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored() {
+    let mut world = with_twelve();
+    let [deposit] = world.deposit([coins(2)]);
+    let (plan, by) = (world.plan_of(deposit), By::Sequencer(coordinator(&world, deposit).0));
+    let members = vec![Member::Sequencer(SequencerIndex(8))];
+    world.ask(by, BridgeAction::Accuse { members }).unwrap();
+    assert!(world.plan_of(deposit) == plan, "its graph is begun again");
 }

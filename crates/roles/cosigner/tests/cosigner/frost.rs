@@ -124,6 +124,41 @@ fn a_sealer_that_is_accused_is_replaced_in_the_next_plan() {
     assert_eq!(table.plan().sealings[0].sequencers, [0, 1, 3].map(SequencerIndex));
 }
 
+fn accuse_a_sealer(table: &mut Table) {
+    let members = vec![sequencer(2)];
+    table.world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+}
+
+#[test]
+fn a_stored_plan_takes_another_sealer_and_a_late_call_spoils_nothing() {
+    let mut table = Table::around(with_frost(), &[operator(0)]);
+    table.store_graph(|_| {});
+    let (plan, (_, nonces)) = (table.id, table.first_round(SEAL));
+    accuse_a_sealer(&mut table);
+    assert_eq!(table.world.plan_of(table.deposit), plan, "its graph is signed again");
+
+    let parts = Vec::from_iter(Part::of_sweep(&table.world.state, table.plan()));
+    let [part] = parts[..] else { panic!("{parts:?}") };
+    assert_eq!(part.members(&table.world.state, table.plan()).unwrap(), [0, 1, 3].map(sequencer));
+    table.first_round(part);
+    let late = Call::Shares { plan, part: SEAL, nonces };
+    assert_eq!(table.ask(sequencer(1), &late), Err(Refusal::NotMine));
+    let sweep = rescued(&table).finish().unwrap();
+    table.world.send(&sweep);
+    table.world.mine(6);
+    assert!(matches!(table.world.row(table.deposit).status, DepositStatus::Minted { .. }));
+}
+
+#[test]
+fn a_stored_plan_that_loses_a_sealer_late_in_its_time_is_made_again() {
+    let mut table = Table::around(with_frost(), &[operator(0)]);
+    table.store_graph(|_| {});
+    table.world.time_ms += table.world.state.settings().signing_ms / 2;
+    accuse_a_sealer(&mut table);
+    assert_ne!(table.world.plan_of(table.deposit), table.id);
+    assert!(table.world.state.cooldowns.is_empty());
+}
+
 /// Runs the rounds of repairs that these seats can.
 fn repair(world: &mut World, seats: &[u8]) {
     for seat in seats.repeat(4) {

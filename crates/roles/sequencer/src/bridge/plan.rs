@@ -162,14 +162,15 @@ impl Signing {
     }
 
     /// Gathers the operators' signatures on the Sweep's rescued inputs. Every signer is asked,
-    /// though most have nothing to sign: otherwise a lone rescuer's silence could not be told from
-    /// the coordinator's own trouble.
+    /// though only those that it needs are waited for: otherwise a lone rescuer's silence could not
+    /// be told from the coordinator's own trouble.
     async fn rescue(&self) -> anyhow::Result<Vec<Signed>> {
         if !self.plan.sweep.has_rescue() {
             return Ok(Vec::new());
         }
         let members: Vec<_> = self.plan.sweepers().collect();
-        let answers = self.ask_all(&members, Call::Rescue { plan: self.id }).await;
+        let needed = self.head.state().needed_to_rescue(&self.plan);
+        let answers = self.ask(&members, &needed, Call::Rescue { plan: self.id }).await;
         let sweep = self.sweep.clone();
         let checked = self.work(move |state| {
             let mut signed = Vec::new();

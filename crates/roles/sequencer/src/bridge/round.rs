@@ -23,6 +23,16 @@ impl Signing {
     /// Sends `call` to all `members` until each has answered, and accuses those who are late. It
     /// never gives up: once a signer is accused, Quay drops the plan, and that ends the task.
     pub(super) async fn ask_all(&self, members: &[Member], call: Call) -> Vec<(Member, Answer)> {
+        self.ask(members, members, call).await
+    }
+
+    /// The same until the `needed` have answered, and with only their answers.
+    pub(super) async fn ask(
+        &self,
+        members: &[Member],
+        needed: &[Member],
+        call: Call,
+    ) -> Vec<(Member, Answer)> {
         let Self { bridge, .. } = self;
         let height = bridge.signer_service.replica.head().height();
         let (round, signatures) = (self.round(members, &call), self.signatures_max(&call));
@@ -44,13 +54,13 @@ impl Signing {
         let (mut excused, mut has_logged) = (BTreeMap::new(), false);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while !missing.is_empty() {
+        while needed.iter().any(|member| missing.contains_key(member)) {
             tokio::select! {
                 biased;
                 Some((member, failures, result)) = calls.next() => match result {
                     Ok(answer) => {
                         missing.remove(&member);
-                        answers.push((member, answer));
+                        answers.extend(needed.contains(&member).then_some((member, answer)));
                         answered_at.push(waited);
                     }
                     Err(CallError::Refused(refusal)) if self.excuses(member, &refusal) => {

@@ -239,6 +239,7 @@ impl Step<'_> {
 
     /// Gives up on a plan that is late, or has lost a signer or a deposit. Returns the work's cost.
     fn review_plan(&mut self, id: SweepPlanId, new_tip: bool) -> Option<usize> {
+        self.replace_lost_sealers(id);
         let (Some(plan), Some(&stage)) = (self.plans.get(&id).cloned(), self.open_plans.get(&id))
         else {
             return Some(READ);
@@ -288,7 +289,7 @@ impl Step<'_> {
                 plan.signers.roster,
             )
             || plan.old_covenant().is_some_and(|signers| self.has_lost_a_substitute(signers))
-            || plan.awaits().any(|member| self.is_suspended_by(member, plan.coordinator))
+            || self.still_awaited(plan).iter().any(|it| self.is_suspended_by(*it, plan.coordinator))
     }
 
     /// Whether one of a plan's deposits is spent, or no longer mined. No honest signer would sign

@@ -138,7 +138,8 @@ pub struct SweepPlan {
     pub fee_each: Amount,
     /// The old lots that it spends, if any.
     pub migration: Option<Migration>,
-    /// For each FROST key that seals its rescued deposits, the sequencers that sign.
+    /// For each FROST key that seals its rescued deposits, the sequencers that sign. A sealing that
+    /// is replaced stays, empty, so that a late call about it can't spoil the new one's session.
     pub sealings: Vec<Sealing>,
     /// The Keelchain height at which Quay ordered it.
     pub ordered: KeelHeight,
@@ -159,7 +160,7 @@ impl SweepPlan {
         self.signers.members().chain(self.exiting_operators.iter().copied().map(Member::Operator))
     }
 
-    /// Everyone whose refusal would end it.
+    /// Everyone whose refusal would end it before its graphs are stored.
     pub fn awaits(&self) -> impl Iterator<Item = Member> {
         let exiting = self.exiting_operators.iter().copied().map(Member::Operator);
         self.depends_on()
@@ -181,8 +182,11 @@ impl SweepPlan {
 
     /// Its signers and its sealers, which may be the same sequencers.
     pub fn depends_on(&self) -> impl Iterator<Item = Member> {
-        let sealers = self.sealings.iter().flat_map(|sealing| &sealing.sequencers);
-        self.signers.members().chain(sealers.copied().map(Member::Sequencer))
+        self.signers.members().chain(self.sealers())
+    }
+
+    pub(super) fn sealers(&self) -> impl Iterator<Item = Member> {
+        self.sealings.iter().flat_map(|it| &it.sequencers).copied().map(Member::Sequencer)
     }
 }
 

@@ -61,7 +61,7 @@ impl State {
 
     /// The holders of `key`'s shares that would sign in a plan of `coordinator`'s. They are chosen
     /// as substitutes are, so that a plan seldom depends on any extra sequencer.
-    pub(super) fn sealers(
+    pub(crate) fn sealers(
         &self,
         key: XOnlyPublicKey,
         coordinator: SequencerIndex,
