@@ -78,8 +78,11 @@ impl SignerService {
         }
         if let Some(plan) = call.plan().and_then(|id| head.state().plans.get(&id)) {
             if !matches!(call, Call::Nonces { .. }) {
-                let reached = tokio::time::timeout(LAG_HOLD, self.reach(head.state(), plan)).await;
-                reached.or(Err(Refusal::Lagging))?;
+                tokio::select! {
+                    biased;
+                    () = self.reach(head.state(), plan) => {}
+                    refusal = self.why_unreached() => return Err(refusal),
+                }
             }
             self.ejections.check(&self.keelchain, head.state(), plan.signers.roster).await?;
         }
@@ -115,6 +118,13 @@ impl SignerService {
         while checks::view_has_reached(state, &self.feed.view(), plan).is_err() {
             let _never_closed = sightings.changed().await;
         }
+    }
+
+    /// Why a plan's block hasn't come. Lag is waited for, so this node pleads it only if its Keelchain
+    /// node answers. One that is down or cut off will bring no block.
+    async fn why_unreached(&self) -> Refusal {
+        tokio::time::sleep(LAG_HOLD).await;
+        self.keelchain.tip().await.map_or(Refusal::Behind, |_| Refusal::Lagging)
     }
 
     async fn catch_up(&self, height: QuayHeight) -> Result<Head, Refusal> {

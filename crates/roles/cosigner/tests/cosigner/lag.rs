@@ -1,9 +1,15 @@
 //! Signers whose Keelchain nodes stay behind, while a block takes longer than a plan may.
 
-use cosigner::Part;
+use std::{net::TcpListener, num::NonZeroUsize, sync::Arc, time::Duration};
+
+use cosigner::{Call, Cosigner, Part, Refusal, Respond, SignerService, Workers};
+use keel_client::Client;
+use node_runtime::Monitor;
+use quay_state::{Genesis, QuayHeight};
+use replica::{Options, Replica};
 use testkit::world::{World, coins};
 
-use crate::cosigner::table::{SWEEP, Table};
+use crate::cosigner::table::{COORDINATOR, SWEEP, Table, feed_of, identities, operator};
 
 #[test]
 fn signers_that_stay_two_blocks_behind_sign_for_a_deposit_as_soon_as_they_see_it() {
@@ -24,4 +30,37 @@ fn signers_that_stay_two_blocks_behind_sign_for_a_deposit_as_soon_as_they_see_it
         table.store_graph(|_| {});
         table.sign(SWEEP).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_signer_pleads_lag_only_while_its_keelchain_node_answers() {
+    let Table { mut world, id, .. } = Table::new();
+    world.view.disconnect();
+    let folder = tempfile::tempdir().unwrap();
+    let genesis = Genesis::new(world.state.rules().clone(), &world.state);
+    let replica = Replica::open(folder.path(), &genesis, Options::default()).unwrap();
+    let members = identities(&world, replica.network().id);
+    let refusal_with = async |keelchain| {
+        let signer = SignerService {
+            cosigner: Arc::new(Cosigner::new(members[&operator(0)].clone())),
+            replica: replica.clone(),
+            feed: feed_of(&world),
+            keelchain,
+            monitor: Monitor::new("test"),
+            funding: Default::default(),
+            ejections: Default::default(),
+            workers: Workers::new(NonZeroUsize::MIN),
+        };
+        let call = members[&COORDINATOR].envelope(QuayHeight(0), Call::Rescue { plan: id });
+        signer.respond(call).await.unwrap_err()
+    };
+    let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+    assert_eq!(refusal_with(Client::new(node.rpc_url())).await, Refusal::Lagging);
+
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off = Client::new(format!("http://{}", silent.local_addr().unwrap()));
+    assert_eq!(
+        refusal_with(cut_off.with_timeout(Duration::from_millis(50))).await,
+        Refusal::Behind
+    );
 }
