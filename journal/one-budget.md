@@ -26,6 +26,7 @@ The timeline of that run at 49b3e7b2 showed it again. Load 3 was not three times
 | withdrawals and advances | 16 | 3 | `overloaded` |
 | transfers | 1 | 0.8 | `overloaded` |
 | any of those three that a node which is now silent may hold | 14 | its own | Its own kind's share, and then `overloaded` |
+| changes of policy and closings of keys, since [N2102](bugs/N2102-policies-are-shed.md) | 1 | 1 and 0.8 | `overloaded` |
 | members' duties | 4 | 1, and 1 for each kB | They wait for a later block |
 
 There is no budget while Quay keeps up. Nor is there one while users offer under 1.5 s of work a second, however long a fault makes them wait, until 30 s of work has queued.

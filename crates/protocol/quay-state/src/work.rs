@@ -43,13 +43,15 @@ pub enum Share {
     Duties,
     /// Requests that a silent node may hold. Their senders have no verdict until they land or expire.
     Repeats,
+    /// Changes of policy and closings of keys, which stop payments and so must not wait behind them.
+    Keys,
 }
 
 impl Share {
     /// Every share, in the order of their discriminants.
-    pub const ALL: [Self; 6] = {
+    pub const ALL: [Self; 7] = {
         use Share::*;
-        [Deposits, Addresses, Withdrawals, Transfers, Duties, Repeats]
+        [Deposits, Addresses, Withdrawals, Transfers, Duties, Repeats, Keys]
     };
 
     /// Deposits and withdrawals are weighted as at the peak, and transfers give way to both.
@@ -61,6 +63,7 @@ impl Share {
             Self::Transfers => 1,
             Self::Duties => 4,
             Self::Repeats => 14,
+            Self::Keys => 1,
         }
     }
 }
@@ -109,7 +112,9 @@ impl Request {
     /// The share that it is charged to, and its price.
     pub fn work_us(&self) -> (Share, u64) {
         let (share, action_us) = match self.action.plain() {
-            Action::Transfer { .. } | Action::CloseKey { .. } => (Share::Transfers, TRANSFER_US),
+            Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
+            Action::CloseKey { .. } => (Share::Keys, TRANSFER_US),
+            Action::SetPolicy(_) => (Share::Keys, DUTY_US + self.size_bytes() as u64),
             Action::Bridge(
                 BridgeAction::OpenAddress { .. } | BridgeAction::OpenAddressFor { .. },
             ) => (Share::Addresses, ADDRESS_US),

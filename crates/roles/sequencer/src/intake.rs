@@ -311,7 +311,7 @@ mod tests {
     use super::*;
 
     /// The transfers that the least budget lets wait.
-    const ROOM: u64 = 45;
+    const ROOM: u64 = 44;
 
     /// An overloaded sequencer whose clock stands still, and an honest transfer for each nonce. Those
     /// from 1,000 to 10,999 are taken.
@@ -386,7 +386,7 @@ mod tests {
     /// Anyone can call a request a repeat, and so fill their share with free ones.
     #[test]
     fn a_repeat_has_its_own_kinds_room_once_the_repeats_is_full() {
-        const REPEATS_ROOM: u64 = 625;
+        const REPEATS_ROOM: u64 = 616;
         let (intake, sign, _folder) = overloaded_intake();
         let answers = intake.take_as((0..1_000).map(sign).collect(), true);
         assert_eq!(answers.iter().flatten().count() as u64, REPEATS_ROOM + ROOM);

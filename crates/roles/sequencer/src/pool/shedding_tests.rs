@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use consensus::Seat;
 use quay_state::Share::{self, Addresses, Repeats, Transfers, Withdrawals};
 use quay_state::{
-    AccountKey, Action, Amount, Body, Execution, Forge, NetworkId, Nonce, QuayHeight, Request,
-    SequencerIndex, Slot, State, WorkBudget, bridge::BridgeAction,
+    AccountKey, Action, Amount, Body, Execution, Forge, NetworkId, Nonce, PaymentKey, Policy,
+    QuayHeight, Request, SequencerIndex, Slot, State, WorkBudget, bridge::BridgeAction,
 };
 use testkit::world::{By, World, coins};
 
@@ -440,13 +440,60 @@ fn a_load_that_was_carried_is_stopped_too_if_the_stall_lasts_or_the_load_grows()
     }
 }
 
-#[test]
-#[should_panic(expected = "it is shed with withdrawals")] // Known issue N2102.
-fn a_change_of_policy_is_never_shed() {
-    let (door, user) = (Door::new(1), By::User.key());
-    let policy = quay_state::Policy::of_one_key(user.id());
-    let fee = quay_state::policy_fee(door.state.rules().fee, &policy);
-    let request = user.sign(NetworkId([0; 32]), Nonce(0), fee, Action::SetPolicy(policy.into()));
+/// A change of policy, and a closing of a key.
+fn changes_of_keys(door: &Door) -> [Request; 2] {
+    let user = By::User.key();
+    let policy = Policy::of_one_key(user.id());
+    let fee = door.state.rules().fee * 100;
+    let closing = Action::CloseKey { key: PaymentKey::named(user.id(), "order-1") };
+    [(5_000, Action::SetPolicy(policy.into())), (5_001, closing)]
+        .map(|(nonce, action)| user.sign(NetworkId([0; 32]), Nonce(nonce), fee, action))
+}
+
+/// One that turns away every kind of payment and opening.
+fn overloaded_door() -> Door {
+    let mut door = Door::new(10);
+    let floods = [Withdrawals, Transfers, Addresses, Repeats].map(|share| (share, 100));
+    door.play(40, &floods);
+    for (share, count) in floods {
+        door.offer(share, 10 * count);
+        assert!(!door.has_room(share));
+    }
+    door
+}
+
+fn enter(door: &mut Door, request: Request) -> bool {
     let share = door.pool.share_for(&request, false, &door.state);
-    assert_ne!(share, Some(Withdrawals), "it is shed with withdrawals");
+    share.is_none_or(|share| door.has_room(share))
+        && door.pool.insert_under(share, (Seat(0), door.now), request, &door.state).is_ok()
+}
+
+#[test]
+fn no_flood_of_another_kind_sheds_a_change_of_policy_or_a_closing() {
+    for request in changes_of_keys(&Door::new(1)) {
+        assert!(enter(&mut overloaded_door(), request));
+    }
+}
+
+#[test]
+fn payments_that_fill_a_doors_memory_leave_room_for_a_change_of_policy_and_a_closing() {
+    let mut door = Door { pool: pool_of(100), ..Door::new(1) };
+    let payment = door.samples[&Transfers].clone();
+    let flood = |nonce| Request { nonce: Nonce(nonce), ..payment.clone() };
+    assert!((10..1_000).any(|nonce| !enter(&mut door, flood(nonce))));
+    let changes = changes_of_keys(&door);
+    assert!(changes.iter().all(|request| enter(&mut door, request.clone())));
+    let block = door.select();
+    assert!(changes.iter().all(|request| block.contains(request)));
+}
+
+#[test]
+#[should_panic(expected = "it is shed with its own kind")] // Known issue N2102.
+fn a_change_of_policy_is_never_shed() {
+    let mut door = overloaded_door();
+    let [policy, closing] = changes_of_keys(&door);
+    for nonce in 10..1_000 {
+        enter(&mut door, Request { nonce: Nonce(nonce), ..closing.clone() });
+    }
+    assert!(enter(&mut door, policy), "it is shed with its own kind");
 }
