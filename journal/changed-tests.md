@@ -840,6 +840,14 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 **U27.** Its cure changed the tests of keys on Keelchain, and one of the relay's. It was undone, and they are as they were. `two_copies_that_cross…` and `a_payment_that_another_copy_has_lowered_is_made` only gain assertions.
 
+## Late donations, and a share for keys
+
+| test | change | review |
+| --- | --- | --- |
+| `a_donation_that_is_buried_after_a_sequencers_replacement_counts` | It is no longer expected to fail, and is otherwise the same (U28). | Not yet reviewed |
+| `a_change_of_policy_is_never_shed` | Still expected to fail. It looked at the request's share, and now floods a door with closings (N2102). | Not yet reviewed |
+| `in_an_overload_a_forged_request_takes_no_honest_ones_place`, `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`, `a_repeat_has_its_own_kinds_room_once_the_repeats_is_full` | The exact room that they expect is 44 and 616, not 45 and 625, since the weights add up to 64 (N2102). | Not yet reviewed |
+
 ## Eased tests, made strict
 
 | test | change | review |

@@ -1,9 +1,9 @@
 # U28: Donations are lost
 
 Status: open
-Tests: `a_donation_that_is_buried_after_a_sequencers_replacement_counts` (expected to fail), `every_donation_counts_however_many_share_a_block`, `a_donation_that_is_a_unit_over_its_price_counts`, `a_donation_of_any_value_gives_all_that_it_pays_for`, `a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations`
+Tests: `a_donation_that_is_under_the_least_price_counts` (expected to fail), `a_donation_that_is_buried_after_a_sequencers_replacement_counts`, `a_lot_escapes_by_a_tree_that_was_donated_to_an_earlier_committee`, `late_donations_count_however_many_share_a_block_and_are_a_last_resort`, `a_donation_counts_after_two_replacements_with_no_tree_between_them`, `facts_with_no_late_donation_are_laid_out_as_in_stored_blocks`, `every_donation_counts_however_many_share_a_block`, `a_donation_that_is_a_unit_over_its_price_counts`, `a_donation_of_any_value_gives_all_that_it_pays_for`, `a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations`
 
-Both cases that showed it are fixed.
+Both cases that showed it are fixed, and so is a donation that a sequencer's replacement overtakes.
 
 ## How it showed
 
@@ -18,10 +18,19 @@ We had thought that every derivation would need the root's value. But a txid doe
 
 Branches pay the same script, and were told from donations by their values alone. They always take a script path, so a transaction that takes one still counts only at a listed price.
 
+## A donation to an earlier committee
+
+One that was buried after a sequencer's replacement paid the old script, which nobody searched for. Prices are the same under both scripts, so facts must say which was paid, and we had thought that stored blocks forbade that.
+But a list can be added at the end of the facts, and left out when it is empty, so every stored block reads as before. Quay now searches the script of every committee whose seal it can still make.
+
+Trees are numbered with no gaps, and a tree's committee followed from its number. So `late_trees` names the roster of each late one. Such a tree is a last resort, like the rest of that committee's stock.
+Moving the boundary instead, as [N605](N605-donation-at-the-upgrade.md) does, would have lost a donation that was mined after the new committee's first.
+
+Its test had been expected to fail, with 0 stake outputs, and now passes. The other new tests came with the fix. It has not run on real processes.
+
+It costs a table, and one more look-up in each newly buried block for each such committee. The operator's count of what Quay has been given leaves late trees out.
+
 ## What is left open
 
-- **A donation that is buried after a sequencer's replacement** pays the old script, as does [one case](N605-donation-at-the-upgrade.md) of the upgrade from rules 2.
-  Its tree would join a stock that the replacement has just made a last resort, so operators donate afresh either way, and no donation is ever repaid.
-  We designed two cures and built neither. Facts name a donation's coin and not its script, prices are the same under both, and stored blocks fix that layout.
-  Going by the replacement's height misses a donation that was in the mempool. A second search of each block, with facts of its own, would get them all, for an extra Quay block in each of Keelchain's.
-- **A payment under the price of 12** makes no tree, and Quay knows no payer to return it to.
+- **A payment under the price of 12** makes no tree, and Quay knows no payer to return it to. No operator makes one. Smaller trees were not built: they would only lower the price under which a payment is lost, and that price is what bounds the rows that Quay keeps for good.
+- **A payment to a committee whose seal can no longer be made** can't be spent by anyone, so there is nothing to count. [One case](N605-donation-at-the-upgrade.md) of the upgrade from rules 2 is left too.

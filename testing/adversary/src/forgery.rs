@@ -79,6 +79,7 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         false_claims: Vec::new(),
         double_spenders: Vec::new(),
         stake_donations: Vec::new(),
+        late_donations: Vec::new(),
         is_partial: false,
         reached: None,
         time_s: u32::MAX,

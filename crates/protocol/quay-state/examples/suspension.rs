@@ -171,6 +171,7 @@ impl Run {
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
             stake_donations: Vec::new(),
+            late_donations: Vec::new(),
             is_partial: false,
             reached: None,
             time_s: u32::MAX,

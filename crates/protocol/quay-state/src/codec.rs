@@ -114,6 +114,15 @@ where
     from.deserialize_seq(List(MAX, Vec::new()))
 }
 
+/// Decodes a list that ends a message, and that is left out of it when empty.
+pub(crate) fn or_empty<'de, D, T>(from: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    Ok(Vec::deserialize(from).unwrap_or_default())
+}
+
 /// Opaque bytes that are cheap to clone: raw in the binary encoding, hex in JSON.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Blob(pub Bytes);

@@ -80,6 +80,7 @@ fn next_block() -> Blob {
         is_partial: false,
         reached: None,
         time_s: u32::MAX,
+        late_donations: Vec::new(),
     };
     codec::encode(&facts).into()
 }

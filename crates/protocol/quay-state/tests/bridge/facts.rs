@@ -33,3 +33,14 @@ fn facts_that_no_chain_could_give_make_a_block_invalid() {
         assert_eq!(verdict(change), Some(InvalidBody::BadFacts));
     }
 }
+
+#[test]
+fn facts_with_no_late_donation_are_laid_out_as_in_stored_blocks() {
+    let mut world = World::new();
+    world.keelchain.mine(world.time_ms);
+    world.follow();
+    let facts = Facts { time_s: 7, ..world.view.news(&world.state).unwrap().unwrap() };
+    let stored = codec::encode(&facts);
+    assert_eq!(stored.last(), Some(&7));
+    assert_eq!(codec::decode(&stored), Ok(facts));
+}

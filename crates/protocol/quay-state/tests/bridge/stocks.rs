@@ -1,13 +1,15 @@
 //! Rows that cheats could pile up, and Quay's own seeds.
 
-use bitcoin::{Amount, OutPoint, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use keelchain::Reorg;
 use quay_state::Forge;
 use quay_state::bridge::{
     BridgeAction, BridgeRefusal, DepositStatus, Member, ReclaimForm, TreeId, WithdrawalStatus,
 };
-use testkit::world::{By, Size, World, coins};
-use tx_graph::{Claimant, Coin, EscapeKind, OperatorId, StakeTree, output::DepositOutput};
+use testkit::world::{By, Size, World, coins, seal_keypair};
+use tx_graph::{
+    Claimant, Coin, EscapeKind, OperatorId, RosterId, StakeTree, output::DepositOutput,
+};
 
 #[test]
 fn a_flood_of_dust_leaves_a_bounded_number_of_rows() {
@@ -204,8 +206,11 @@ fn a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations() {
     assert_eq!(world.state.stake_trees.len(), trees);
 }
 
+fn quays_stake_script(world: &World) -> ScriptBuf {
+    world.state.donation_context().stake_script(Claimant::Quay).unwrap().into()
+}
+
 #[test]
-#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
 fn a_donation_that_is_buried_after_a_sequencers_replacement_counts() {
     let mut world = World::new();
     let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
@@ -215,4 +220,71 @@ fn a_donation_that_is_buried_after_a_sequencers_replacement_counts() {
     world.mine(6);
     let gained = quay_stake_outputs_left(&world) - had;
     assert!(gained == 12, "it gave {gained} stake outputs");
+}
+
+#[test]
+fn a_lot_escapes_by_a_tree_that_was_donated_to_an_earlier_committee() {
+    let size = Size { lots: vec![coins(50); 3], lanes: 3, stake_outputs: 3 };
+    let mut world = World::sized(testkit::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    let (script, price) = (quays_stake_script(&world), price_of(&world, 100));
+    world.replace(0).unwrap();
+    world.fund(script, price + Amount::from_sat(777));
+    world.mine_with_sequencers(7);
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(400)]);
+    world.sweep(deposit);
+    world.mine(6);
+    let trees = world.state.stake_trees.len();
+    escape(&mut world, coins(5));
+    assert!(world.state.escape_outputs.iter().any(|(_, it)| it.value > coins(390)));
+    assert_eq!((quay_stake_outputs_left(&world), world.state.stake_trees.len()), (99, trees));
+}
+
+#[test]
+fn late_donations_count_however_many_share_a_block_and_are_a_last_resort() {
+    let mut world = World::new();
+    let late = TxOut { value: price_of(&world, 12), script_pubkey: quays_stake_script(&world) };
+    world.replace(0).unwrap();
+    let had = quay_stake_outputs_left(&world);
+    world.keelchain.faucet(&vec![late; 100]).unwrap();
+    world.mine(1);
+    world.donate(48);
+    world.mine(8);
+    let stock = |it: &World| (quay_stake_outputs_left(it), it.state.fresh_quay_stake_outputs(9999));
+    assert_eq!(stock(&world), (had + 1_200 + 48, 48));
+
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(400)]);
+    world.sweep(deposit);
+    assert_eq!(stock(&world), (had + 1_200 + 47, 47));
+    assert_eq!(world.state.lots.iter().next_back().unwrap().1.stake_roster, RosterId(1));
+}
+
+#[test]
+fn a_donation_counts_after_two_replacements_with_no_tree_between_them() {
+    let mut world = World::new();
+    let first = quays_stake_script(&world);
+    world.replace(0).unwrap();
+    let (second, had) = (quays_stake_script(&world), quay_stake_outputs_left(&world));
+    let (key, seal) = (By::Sequencer(99).key(), seal_keypair(99));
+    let candidacy = world.candidacy_with(0, (&key, &seal));
+    for seat in 1..4 {
+        world.endorse(By::Sequencer(seat), Some(&candidacy)).unwrap();
+    }
+    assert_ne!(quays_stake_script(&world), second);
+    world.fund(first, price_of(&world, 12));
+    world.fund(second, price_of(&world, 48));
+    world.mine(6);
+    assert_eq!(quay_stake_outputs_left(&world), had + 60);
+}
+
+#[test]
+#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
+fn a_donation_that_is_under_the_least_price_counts() {
+    let mut world = World::new();
+    let had = quay_stake_outputs_left(&world);
+    world.fund(quays_stake_script(&world), price_of(&world, 11));
+    world.mine(6);
+    let gained = quay_stake_outputs_left(&world) - had;
+    assert!(gained == 11, "it gave {gained} stake outputs");
 }

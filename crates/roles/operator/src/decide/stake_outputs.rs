@@ -110,9 +110,7 @@ fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
 /// Whether Quay has been given enough stake outputs for the value in its vault. From then on it is
 /// given only what the next deposits need, since cheats can make small lots for next to nothing.
 fn has_had_its_share(state: &State) -> bool {
-    let fresh = state.stake_trees.range(state.first_current_tree()..);
-    let trees = fresh.filter(|(_, tree)| tree.owner == Claimant::Quay);
-    let given: u64 = trees.map(|(_, tree)| u64::from(tree.count)).sum();
+    let given: u64 = state.current_trees().map(|tree| u64::from(tree.count)).sum();
     let full_lots = state.vault().value().to_sat() / state.params().lot_max.to_sat();
     given >= LOT_PER_LARGE * (full_lots + u64::from(state.settings().stake_stock_min))
 }

@@ -7,13 +7,13 @@
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use params::{KeelHeight, scale};
 use serde::{Deserialize, Serialize};
-use tx_graph::{Claimant, Coin, OperatorId};
+use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 
 use crate::bridge::{
     Alarm, BridgeEvent, BridgeRefusal, KeelBlockId, Keelchain, LotId, Mined, Step, Subject, Task,
     Watch,
 };
-use crate::{OutputKey, SequencerIndex, State};
+use crate::{OutputKey, SequencerIndex, State, codec};
 
 /// With the budget for spends, keeps facts inside a Quay block. A full Keelchain block has fewer deposits
 /// that anyone paid a fair fee for. Those past the limit are left for the next facts, except new
@@ -85,6 +85,17 @@ pub struct Facts {
     pub reached: Option<KeelHeight>,
     /// The timestamp in `tip`'s header.
     pub time_s: u32,
+    /// As `stake_donations`, for roots that pay an earlier committee's stake script, each with that
+    /// committee's first roster. Stored blocks lack it, so it comes last and is left out when empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "codec::or_empty")]
+    pub late_donations: Vec<(RosterId, Coin)>,
+}
+
+impl Facts {
+    /// The roots of all of its stake donations, late or not.
+    pub(super) fn donated_roots(&self) -> impl Iterator<Item = &Coin> {
+        self.stake_donations.iter().chain(self.late_donations.iter().map(|(_, root)| root))
+    }
 }
 
 impl State {
@@ -215,7 +226,12 @@ impl Step<'_> {
             true => self.schedule(Task::LearnSpends),
             false => _ = self.agenda.remove(&Task::LearnSpends),
         }
-        facts.stake_donations.iter().for_each(|root| self.accept_stake_donation(*root));
+        let sitting = self.resealed_roster();
+        facts.stake_donations.iter().for_each(|root| self.accept_stake_donation(sitting, *root));
+        facts
+            .late_donations
+            .iter()
+            .for_each(|&(then, root)| self.accept_stake_donation(then, root));
         facts.vanished.iter().for_each(|outpoint| self.lose_deposit(*outpoint));
         facts.arrivals.iter().for_each(|arrival| self.see_deposit(arrival));
         facts.unspent.iter().for_each(|outpoint| self.see_spend(*outpoint, None));
@@ -260,7 +276,7 @@ impl Step<'_> {
 
     /// Facts that are full of stake donations leave their blocks to be searched again.
     fn note_donations(&mut self, facts: &Facts) {
-        if facts.stake_donations.len() >= STAKE_DONATIONS_MAX {
+        if facts.donated_roots().count() >= STAKE_DONATIONS_MAX {
             let first = self.first_with_unread_donations();
             self.unread_donations.insert((), first);
         } else if self.unread_donations.contains(&()) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bitcoin::{OutPoint, Txid, constants::COINBASE_MATURITY};
 use params::KeelHeight;
-use tx_graph::{Claimant, Coin, OperatorId};
+use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 
 use super::facts::{ARRIVALS_MAX, STAKE_DONATIONS_MAX};
 use super::view::{Output, Place, Summary, paying};
@@ -108,6 +108,9 @@ impl View {
             || left_out.any(|it| state.watches.contains(&it.outpoint));
         vanished.truncate(ARRIVALS_MAX);
         arrivals.truncate(ARRIVALS_MAX);
+        let donations = survey.stake_donations().into_iter();
+        let (timely, late_donations): (Vec<_>, _) =
+            donations.partition(|(roster, _)| *roster == state.resealed_roster());
         let mut facts = Facts {
             tip,
             buried,
@@ -117,10 +120,11 @@ impl View {
             spends: Vec::new(),
             false_claims: Vec::new(),
             double_spenders: Vec::new(),
-            stake_donations: survey.stake_donations(),
+            stake_donations: timely.into_iter().map(|(_, root)| root).collect(),
             is_partial,
             reached: None,
             time_s: self.block(tip.height).ok_or(Unknown::Behind)?.time_s,
+            late_donations,
         };
         if tip != known.tip || state.has_partial_facts() {
             survey.add_spends(&mut facts);
@@ -245,12 +249,21 @@ impl Survey<'_> {
         arrivals
     }
 
-    fn stake_donations(&self) -> Vec<Coin> {
+    /// The newly buried donations, each with the first roster of the committee whose script it pays.
+    fn stake_donations(&self) -> Vec<(RosterId, Coin)> {
+        if self.state.first_with_unread_donations() > self.buried {
+            return Vec::new();
+        }
+        let paid_to = |roster| self.donations_to(roster).into_iter().map(move |it| (roster, it));
+        self.state.sealing_committees().flat_map(paid_to).take(STAKE_DONATIONS_MAX).collect()
+    }
+
+    fn donations_to(&self, roster: RosterId) -> Vec<Coin> {
         let newly_buried = self.state.first_with_unread_donations().0..=self.buried.0;
         let (mut roots, list) =
-            (Vec::new(), std::cell::LazyCell::new(|| self.state.listed_donations()));
-        for size in self.state.donation_sizes().filter(|_| !newly_buried.is_empty()) {
-            let Some(key) = self.state.donation_key_for(size) else { continue };
+            (Vec::new(), std::cell::LazyCell::new(|| self.state.listed_donations(roster)));
+        for size in self.state.donation_sizes() {
+            let Some(key) = self.state.donation_key_for(roster, size) else { continue };
             let blocks = newly_buried.clone().filter_map(|it| self.view.block(KeelHeight(it)));
             for block in blocks {
                 // A Branch pays the same script, by a script path, and never a listed price.
@@ -259,12 +272,11 @@ impl Survey<'_> {
                 };
                 let paid = paying(&block.outputs, key).filter(may_be_a_root);
                 roots.extend(paid.map(|it| block.coin(it)).filter(|coin| {
-                    let donation = self.state.donation_among(&list, *coin);
+                    let donation = self.state.donation_among(roster, &list, *coin);
                     donation.is_some_and(|(tree, _)| tree.stake_size == size)
                 }));
             }
         }
-        roots.truncate(STAKE_DONATIONS_MAX);
         roots
     }
 

@@ -43,7 +43,7 @@ impl State {
 impl Step<'_> {
     /// Notes the Refunds and donations that `facts` are about to settle. A Payout can hold a donation too.
     pub(super) fn note_dispensable(&mut self, facts: &Facts) {
-        for txid in facts.stake_donations.iter().map(|root| root.outpoint.txid) {
+        for txid in facts.donated_roots().map(|root| root.outpoint.txid) {
             self.dispensable.insert(txid, Default::default());
         }
         for spend in facts.spends.iter().filter(|it| it.by.height <= facts.buried.height) {

@@ -105,7 +105,7 @@ impl Step<'_> {
     pub(super) fn note_settled(&mut self, facts: &Facts) {
         let KeelBlockId { height, hash } = facts.buried;
         let spends = facts.spends.iter().map(|it| it.by).filter(|by| by.height <= height);
-        let donations = facts.stake_donations.iter().map(|root| root.outpoint.txid);
+        let donations = facts.donated_roots().map(|root| root.outpoint.txid);
         let new = BTreeSet::from_iter(spends.map(|by| by.txid).chain(donations));
         self.note_dispensable(facts);
         if !self.settled.contains(&height) {

@@ -1,7 +1,7 @@
 //! Quay's own stake trees, which anyone can donate by paying its stake script.
 
 use bitcoin::Amount;
-use tx_graph::{Claimant, Coin, Context, EscapeKind, StakeTree};
+use tx_graph::{Claimant, Coin, Context, EscapeKind, RosterId, StakeTree};
 
 use super::stake_outputs::STAKE_OUTPUTS_PER_TREE_MAX;
 use crate::{OutputKey, State, bridge::TreeId};
@@ -10,27 +10,28 @@ impl State {
     /// The scripts of Quay's new trees: those of the sitting committee's first roster. If they
     /// followed the operators too, a cheat could void every donation by rotating its key.
     pub fn donation_context(&self) -> &Context {
-        self.context(self.resealed_roster()).unwrap_or_else(|_| self.latest_context())
+        self.donation_context_of(self.resealed_roster())
+    }
+
+    pub(super) fn donation_context_of(&self, roster: RosterId) -> &Context {
+        self.context(roster).unwrap_or_else(|_| self.latest_context())
     }
 
     /// The stake trees that operators donate to Quay, each with the amount to pay to Quay's stake
     /// script for it. These are the *listed* prices, which no Branch's output can be mistaken for.
     pub fn donated_trees(&self) -> Vec<(StakeTree, Amount)> {
-        self.donated_trees_of(self.params().quay_stake_size())
-    }
-
-    pub(crate) fn donated_trees_of(&self, size: Amount) -> Vec<(StakeTree, Amount)> {
-        StakeTree::priced(self.donation_context(), Claimant::Quay, size)
+        StakeTree::priced(self.donation_context(), Claimant::Quay, self.params().quay_stake_size())
     }
 
     /// The output key of Quay's stake script, which donations pay.
     pub fn stake_donation_key(&self) -> Option<OutputKey> {
-        self.donation_key_for(self.params().quay_stake_size())
+        self.donation_key_for(self.resealed_roster(), self.params().quay_stake_size())
     }
 
-    /// The output key that pays for Quay's stake outputs of this size.
-    pub(crate) fn donation_key_for(&self, size: Amount) -> Option<OutputKey> {
-        let paths = self.donation_context().escape_paths(EscapeKind::of(self.params(), size));
+    /// The output key that pays for Quay's stake outputs of this size, under this roster's seal.
+    pub(crate) fn donation_key_for(&self, roster: RosterId, size: Amount) -> Option<OutputKey> {
+        let paths =
+            self.donation_context_of(roster).escape_paths(EscapeKind::of(self.params(), size));
         OutputKey::of(paths.stake_output.script_pubkey())
     }
 
@@ -52,35 +53,45 @@ impl State {
     }
 
     /// The listed trees of all of [`Self::donation_sizes`].
-    pub(crate) fn listed_donations(&self) -> Vec<(StakeTree, Amount)> {
-        self.donation_sizes().flat_map(|it| self.donated_trees_of(it)).collect()
+    pub(crate) fn listed_donations(&self, roster: RosterId) -> Vec<(StakeTree, Amount)> {
+        let context = self.donation_context_of(roster);
+        self.donation_sizes()
+            .flat_map(|it| StakeTree::priced(context, Claimant::Quay, it))
+            .collect()
     }
 
     /// The new tree that `root` pays for, and what is left over: the one that has its price in the
     /// `list`, or else the largest of the present size.
     pub(crate) fn donation_among(
         &self,
+        roster: RosterId,
         list: &[(StakeTree, Amount)],
         root: Coin,
     ) -> Option<(StakeTree, Amount)> {
         let (present, _) = list.last()?;
         let is_enough = list.iter().any(|(_, price)| *price <= root.value);
         (is_enough && !self.is_in_a_tree(Claimant::Quay, root.outpoint)).then_some(())?;
-        let largest =
-            || present.bought_by(self.donation_context(), root, STAKE_OUTPUTS_PER_TREE_MAX);
+        let largest = || {
+            present.bought_by(self.donation_context_of(roster), root, STAKE_OUTPUTS_PER_TREE_MAX)
+        };
         listed(list, root).map(|tree| (tree, Amount::ZERO)).or_else(largest)
     }
 
     /// Registers a donated stake tree for Quay. Its root must be buried: unlike an operator's tree,
     /// a fake one would cost its maker nothing.
-    pub(crate) fn accept_stake_donation(&mut self, root: Coin) {
-        let Some((tree, surplus)) = self.donation_among(&self.listed_donations(), root) else {
+    pub(crate) fn accept_stake_donation(&mut self, roster: RosterId, root: Coin) {
+        if !self.sealing_committees().any(|it| it == roster) {
+            return;
+        }
+        let Some((tree, surplus)) =
+            self.donation_among(roster, &self.listed_donations(roster), root)
+        else {
             return;
         };
         if surplus > Amount::ZERO {
             self.donation_surpluses.insert(root.outpoint, surplus);
         }
-        if self.add_tree(tree).is_ok() && self.is_outdated(&tree) {
+        if self.add_tree(tree, roster).is_ok() && self.is_outdated(&tree) {
             let next = TreeId(self.next_numbers().trees);
             self.stake_terms.update(&(), |terms| terms.first_tree = next);
         }
