@@ -19,3 +19,5 @@ The first test was seen to fail. The first case, which uses no keys, passes, wit
 ## Cost
 
 Without a key, `resume()` can give an outcome that the killed program had already noted. A caller with no key that awaits something else before it notes the payment still has a window.
+
+Rerun on the programs of `f72f98c4` and a crowded machine, that copy passed with no invoice paid at all, since each program was killed before its first payment. It now waits for one before it times the kill, and fails if few were paid. Of 1,270 invoices, in 104 kills, none was paid twice. A second reader found that the copy changes only the set-up.

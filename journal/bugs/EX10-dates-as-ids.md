@@ -17,3 +17,5 @@ No list of languages is whole, so an id that a spreadsheet could take for a date
 Files with such ids stop working, and must leave out their paid rows. The first case paid those ids by `pay-batch` in its set-up, so it was rerun with the service paying them.
 
 Its tests were not seen to fail for this cause. The case that first showed it passes.
+
+Rerun on the programs of `f72f98c4`, from a copy in which the service pays the ids first: `pay-batch` refused the rewritten file, and nothing was paid again. A second reader found that the copy changes only the set-up.

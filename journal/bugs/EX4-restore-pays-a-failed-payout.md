@@ -17,3 +17,5 @@ A payout fails only by closing its key there, which costs two least fees. See [P
 The first case checks in its set-up that nothing has left the account, so it was rerun with those fees allowed.
 
 Its tests were not seen to fail for this cause. The case that first showed it passes.
+
+Rerun on the programs of `f72f98c4`, from a copy that allows those two least fees: the restored payout stayed `failed`, and the customer got nothing. A second reader found that the copy changes only the set-up.

@@ -16,3 +16,5 @@ The option jumped a million nonces ahead, and only nonces above that counted as 
 [Payment keys](../payment-keys.md). The option is deleted, so the first case was rerun with it left out of its set-up.
 
 The first of its tests fails without the fix, though only because the second database refuses to start. The case that first showed it passes.
+
+Rerun on the programs of `f72f98c4`, from a copy without that option: the standby answered `paid` for the ten keys, and paid none again. A second reader found that the copy changes only the set-up.

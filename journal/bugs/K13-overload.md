@@ -62,4 +62,12 @@ Nothing that a node or a client does can shorten the lifetime of a request that 
 Quay can't know of that stall when it confirms. A Payout that needed no seal could be mined beside the user's reclaim, and so pay twice.
 
 An independent review read both arguments. The second holds, given that nothing is accepted once a stall is visible, which the first test and [PC1](PC1-withdrawals-taken-while-blind.md)'s show but for the 4 s above.
-The first holds only for requests that others sign. For our own clients a shorter lifetime is a fix that **remains untried**, so the bug stays open. It would have to bear clocks that are wrong by more than that lifetime.
+The first holds only for requests that others sign. For our own clients a shorter lifetime was then tried.
+
+## A shorter lifetime, tried and not kept
+
+The TypeScript client was given a lifetime of 25 s, and run once against a devnet beside the one of 120 s. Both paid from a clock that was 40 s slow, so our guess that such clocks would be the obstacle was wrong there.
+Then two sequencers of four were paused for 29 s, with a payment waiting. With 120 s it was paid. With 25 s it ended in `ExpiredError`.
+
+So every payment that waits through such a stall would fail, with no cheat and no overload, to bring forward a verdict that needs a silent node and no room for repeats at any other. A client that signed again by itself would hide that failure, and with it the verdict.
+It was not tried in Rust. A program that wants the verdict sooner can sign a shorter expiry, as the wallet service does for a payout's first request.

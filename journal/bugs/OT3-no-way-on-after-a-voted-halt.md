@@ -17,3 +17,5 @@ OT1's fix mends this release's nodes, and its test is the one that was seen to f
 [The passage to rules 4](../rules-4.md) has the design and its cost.
 
 Both tests above also fail with the earlier programs. The first case passes on real processes, from a copy that votes for rules 5, since rules 4 are now in force.
+
+Rerun on the programs of `f72f98c4`, from that copy: after the halt, `ferry ceremony state` got the last block from the members, and from a relay. A second reader found that the copy changes only the set-up.

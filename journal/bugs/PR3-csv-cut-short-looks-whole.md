@@ -19,3 +19,5 @@ The tests were seen to fail. The first case kills the indexer at the first byte,
 ## Cost
 
 Over HTTP/1.0 an export takes memory, and one over 16 MiB is refused with the setting to change.
+
+Rerun on the programs of `f72f98c4`, from that copy: `curl` failed with status 22, and had no rows. A second reader found the copy weaker evidence, since its kill comes at a fixed time.

@@ -20,3 +20,5 @@ The same replay worked once a flood had closed the address. So the row outlives 
 ## Cost, and what is left
 
 A row for each fast address. A free opening can still be executed again where that only renews an address or reopens a closed one, which anyone may do. Remembering every free request would let strangers grow the state at no cost.
+
+The first case once failed in its set-up. It passed unchanged on the programs of `f72f98c4`, but proves little there: since [QC3](QC3-restart-forgets-outcomes.md) was fixed, the restarted sequencer answers the repeat with its first outcome.

@@ -21,3 +21,5 @@ Dropping the old key's runs would let its requests land again if that key were e
 ## Cost
 
 A row for each account with a hot key. Seven hot keys that all leak and fill their room within one month leave none for an eighth, until their runs expire.
+
+Rerun on the programs of `f72f98c4`, from a copy whose owners consent after the restart: the new hot key paid 28 days after the rotation. A second reader found that the copy changes only the set-up.

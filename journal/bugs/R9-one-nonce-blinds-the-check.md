@@ -17,3 +17,5 @@ A review found it by reading, and an independent test showed it. A leaked key sp
 A thief who spends a nonce in that range can still make a new database ask for that option once. It blinds nothing.
 
 The first of its tests fails without the fix, though only because the second database refuses to start. The case that first showed it passes.
+
+Rerun on the programs of `f72f98c4`, from that copy: the restored database answered `paid` for the ten keys, and paid none again. A second reader found that the copy changes only the set-up.

@@ -15,3 +15,5 @@ In the case that showed it, the member now takes 2,048.
 `ferry web` made a connection to a node for each stream, uncharged, and used up its files. It now charges the caller 64 KiB for a wallet's stream, and 512 KiB for any other call. So it passes on about 1,700 streams, or 250 other calls, at once.
 
 The tests were written after the fix, and were not run without it.
+
+The first case then failed in its own tidying up, by shutting down a connection that `ferry web` had closed. A copy that allows that was run on the programs of `f72f98c4`: the member took 2,048 streams, and `ferry web` 1,684, with 1,701 files open. A second reader found that the copy changes only the set-up.
