@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
-use params::{DUST_VALUE, fee_at, scale};
+use params::{DUST_VALUE, Params, fee_at, scale};
 use quay_state::State;
 use quay_state::bridge::BridgeAction::{Pay, PayPart};
 use quay_state::bridge::{
@@ -206,7 +206,7 @@ pub(super) fn split_first(turn: &mut DecisionTurn, open: &[OpenBatch]) -> bool {
 
 /// Whether a poor operator can give half of its wallet or more to withdrawals that are in time, by one
 /// split. That is then the best use of this block: a cut, or a race for a small batch, would leave
-/// those coins idle.
+/// those coins idle. That doesn't hold while a batch [can't wait](has_no_block_to_spare).
 pub(super) fn is_swamped(turn: &DecisionTurn) -> bool {
     *turn.is_swamped.get_or_init(|| {
         let (state, me) = (turn.observation.state, Some(turn.keys.id));
@@ -218,11 +218,26 @@ pub(super) fn is_swamped(turn: &DecisionTurn) -> bool {
         turn.is_short_of_coins() && {
             let open = open_batches(state, turn.observation.view);
             let mut own = open.iter().filter(|it| triage::splitter(state, it.batch) == me);
-            triage::is_splitting(turn)
+            let can_give_much = triage::is_splitting(turn)
                 || own.any(|it| is_much(&it.batch.withdrawals))
-                || best_split(turn, open).is_some_and(|(_, taken)| is_much(&taken))
+                || best_split(turn, open.clone()).is_some_and(|(_, taken)| is_much(&taken));
+            can_give_much && !has_no_block_to_spare(turn, &open)
         }
     })
+}
+
+/// Whether one coin, which pays a batch a block, must start now on those that it can afford, or be
+/// late for a withdrawal.
+fn has_no_block_to_spare(turn: &DecisionTurn, open: &[OpenBatch]) -> bool {
+    let state = turn.observation.state;
+    let payable = open.iter().filter(|it| it.batch.amount <= affordable(turn, **it));
+    let mut blocks_left = Vec::from_iter(payable.filter_map(|it| {
+        let oldest = it.batch.withdrawals.iter().find(|id| state.is_in_time(id))?;
+        let due = state.withdrawals.get(oldest)?.requested + Params::PAYOUT_BLOCKS;
+        Some(due.since(turn.observation.newest_tip()))
+    }));
+    blocks_left.sort_unstable();
+    (1..).zip(blocks_left).any(|(needed, left)| left <= needed)
 }
 
 /// A request to split, and the withdrawals that it would get. It picks the batch whose part has the

@@ -286,3 +286,33 @@ fn one_coin_three_blocks_behind_goes_on_paying_a_backlog() {
     crew.run(7);
     assert_eq!(crew.paid(), coins(5));
 }
+
+/// The waits of `count` withdrawals that another operator has offered for and never pays. Operator 0
+/// comes back with just enough blocks left to pay one in each, and newer ones could take its coin.
+fn waits_beside_a_split(count: u32) -> Vec<u32> {
+    let mut crew = with_wallet(coins(30));
+    let old = crew.world.withdraw_together(&[coins(1)]);
+    let first = crew.world.state.tip();
+    let mut ids = old;
+    while ids.len() < count as usize {
+        crew.world.mine(1);
+        ids.push(crew.world.withdraw(coins(1)));
+    }
+    crew.world.mine(2);
+    crew.world.withdraw_together(&[vec![coins(200)], vec![coins(1); 20]].concat());
+    for (vout, id) in (0..).zip(&ids) {
+        let outpoint = bitcoin::OutPoint { vout, ..bitcoin::OutPoint::null() };
+        let imaginary = tx_graph::Coin { outpoint, value: coins(300) };
+        crew.world.payout(1, crew.world.batch_of(*id), imaginary).unwrap();
+    }
+    crew.world.mine(11 - crew.world.state.tip().since(first) as u16);
+    crew.run(12);
+    assert_eq!(crew.paid(), coins(20 + u64::from(count)));
+    ids.into_iter().map(|id| crew.wait_blocks(id)).collect()
+}
+
+#[test]
+fn a_swamped_operator_pays_a_withdrawal_in_its_last_block_before_a_split_of_newer_ones() {
+    assert_eq!(waits_beside_a_split(1), [12]);
+    assert_eq!(waits_beside_a_split(2), [12, 12]);
+}
