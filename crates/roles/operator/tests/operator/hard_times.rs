@@ -129,6 +129,25 @@ fn many_small_receipts_are_merged_and_repaid_while_fees_stay_high() {
     assert!(crew.balance(0) > coins(4_950), "it has {}", crew.balance(0));
 }
 
+/// No lot is worth its fees in the spike, and no Merge could be mined in it.
+#[test]
+fn receipts_that_wait_out_a_spike_then_claim_small_lots_side_by_side() {
+    let mut crew = lone([vec![coins(10); 20], vec![coins(500)]].concat(), 12, coins(5_000));
+    crowd(&mut crew, 1_000.0);
+    (0..20).for_each(|_| _ = crew.batch(coins(10)));
+    crew.run(16);
+    assert_eq!(crew.paid(), coins(200));
+    crew.world.keelchain.set_strangers(Strangers::NONE);
+    let is_free = |crew: &Crew| {
+        crew.world.state.vault().free_worth(Amount::ZERO..=coins(10)).next().is_some()
+    };
+    let blocks = (1..200).find(|_| {
+        crew.run(1);
+        !is_free(&crew)
+    });
+    assert!(blocks.is_some_and(|it| it <= 12), "the last lot was reserved after {blocks:?} blocks");
+}
+
 /// It has missed some blocks, so a young batch is open whenever its one coin comes back.
 #[test]
 fn a_trickle_of_young_batches_does_not_keep_one_coin_from_splitting_an_old_one() {
