@@ -62,6 +62,9 @@ pub(super) struct Contest {
     pub(super) most: FeeRate,
     /// What spends the baton in the mempool.
     pub(super) rival: Option<(Rival, Role)>,
+    /// Whether that is its own Payout, which a block has left out and only its own lagging node is
+    /// known to hold. A cheat may have cycled it out of the others, so it must be sent anew.
+    pub(super) may_be_lost: bool,
     /// What miners have lately been paid to leave out this operator's Payouts, in percent of the
     /// going rate.
     pub(super) bribe_percent: u64,
@@ -108,7 +111,7 @@ impl Contest {
             Role::NeedlessPart => scale(self.needed(), NEEDLESS_PART_PERCENT),
             Role::Own { .. } | Role::Other => self.needed(),
         };
-        rival.mining_rate() >= wanted
+        rival.mining_rate() >= wanted && !self.may_be_lost
     }
 
     /// The bid for a Payout of `vbytes`, which never passes the operator's own ceiling.

@@ -36,6 +36,7 @@ fn aged(age_blocks: u32, open_blocks: u32) -> Case {
         in_time_age_blocks: None,
         most: rate(10_000),
         rival: None,
+        may_be_lost: false,
         bribe_percent: 0,
     })
 }
@@ -66,6 +67,10 @@ impl Case {
 
     fn against(self, role: Role, rival: Rival) -> Self {
         Self(Contest { rival: Some((rival, role)), ..self.0 })
+    }
+
+    fn maybe_lost(self) -> Self {
+        Self(Contest { may_be_lost: true, ..self.0 })
     }
 
     fn bribed(self, bribe_percent: u64) -> Self {
@@ -115,6 +120,7 @@ fn each_contest_gets_the_answer_in_the_table() {
         ("a Void that users don't want",   waited(0).against(UnwantedVoid, paying(150)),           pay(152, 152, 152)),
         ("unless it pays the ceiling",     waited(0).against(UnwantedVoid, paying(3_200)),         Leave),
         ("its own, in good time",          waited(1).against(own(110, false), paying(110)),        Leave),
+        ("unless others may have lost it", waited(1).against(own(110, false), paying(110)).maybe_lost(), pay(112, 112, 112)),
         ("its own, after a reorg",         aged(7, 0).against(own(110, false), paying(110)),       pay(402, 402, 440)),
         ("unless that would evict others", aged(7, 0).against(own(110, true), paying(110)),        Leave),
         ("which spares it for one block",  aged(7, 1).against(own(110, true), paying(110)),        pay(402, 402, 440)),
