@@ -62,6 +62,8 @@ pub(crate) struct Keel {
     in_flight: Vec<(u32, Parcel)>,
     /// What a miner of another branch may have heard of, each with the tip at which it was last sent.
     heard: BTreeMap<Txid, (KeelHeight, Transaction)>,
+    /// The tip at which each of those was first sent.
+    pub(crate) first_sent: BTreeMap<Txid, KeelHeight>,
     /// All that it has ever heard of that could be Sweeps of deposits.
     kept: BTreeMap<Txid, Transaction>,
 }
@@ -82,6 +84,7 @@ impl Keel {
             outbid,
             in_flight,
             heard,
+            first_sent: BTreeMap::new(),
             kept: BTreeMap::new(),
         }
     }
@@ -212,7 +215,9 @@ impl Keel {
     /// Lets a later reorg mine it.
     pub(crate) fn leak(&mut self, transaction: &Transaction) {
         let txid = transaction.compute_txid();
-        self.heard.insert(txid, (self.tip(), transaction.clone()));
+        let tip = self.tip();
+        self.heard.insert(txid, (tip, transaction.clone()));
+        self.first_sent.entry(txid).or_insert(tip);
         if has_commitment(transaction) {
             self.kept.entry(txid).or_insert_with(|| transaction.clone());
         }
@@ -266,6 +271,7 @@ impl Keel {
         self.ledger.mine(now_ms);
         let tip = self.tip();
         self.heard.retain(|_, (sent, _)| tip.since(*sent) <= Params::PAYOUT_BLOCKS.into());
+        self.first_sent.retain(|txid, _| self.heard.contains_key(txid));
     }
 }
 

@@ -126,24 +126,27 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
         let wallet = context.wallet(id).ok()?.script_pubkey();
         let is_payment = it.prevouts.iter().all(|it| *it.script_pubkey == *wallet)
             && it.body.output.iter().all(|it| is_own(&it.script_pubkey) || is_stake_donation(it));
-        lasting_fee(stage, it).filter(|_| is_payment)
+        // A fee can't be lowered, so it is judged by when it was bid.
+        let last = KeelHeight(stage.keel.tip().0 - 1);
+        let first = stage.keel.first_sent.get(&it.txid).map_or(last, |at| last.min(*at));
+        lasting_fee(stage, it, first).max(lasting_fee(stage, it, last)).filter(|_| is_payment)
     };
     let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it)).or_else(to_itself);
     let is_dear = it.fee > FEE_MAX && forced().is_none_or(|most| it.fee > most);
     is_its && ClaimTag::read(&it.body).is_none() && (strays || is_dear)
 }
 
-/// What the market asks of a payment to an operator's own wallet: the rate that has lasted, or if
-/// that is high and a batch waits, the highest since.
-fn lasting_fee(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
-    let (state, quoted) = (stage.quay.state(), stage.keel.quoted.range(..stage.keel.tip()));
+/// What the market asks of a payment to an operator's own wallet at `tip`: the rate that has lasted,
+/// or if that is high and a batch waits, the highest since.
+fn lasting_fee(stage: &SimulationStage, it: &Verified, tip: KeelHeight) -> Option<Amount> {
+    let (state, quoted) = (stage.quay.state(), stage.keel.quoted.range(..=tip));
     let rates = quoted.rev().take(LASTING_BLOCKS).map(|(_, rate)| *rate);
     let lasting = rates.clone().min()?;
     let is_pressed = lasting > scale(state.params().normal_fee_rate, BELIEVED_TIMES * 100)
         && state
             .batches
             .iter()
-            .any(|(_, it)| it.mined.is_none_or(|by| by.height >= stage.keel.tip()));
+            .any(|(_, it)| it.made <= tip && it.mined.is_none_or(|by| by.height > tip));
     let rate = if is_pressed { rates.max()? } else { lasting };
     Some(fee_at(scale(rate, BID_PERCENT), it.body.vsize() as u64).min(OWN_PAYMENT_FEE_MAX))
 }
