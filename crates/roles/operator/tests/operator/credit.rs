@@ -143,6 +143,18 @@ fn an_operator_with_few_coins_still_earns_a_lot_after_a_quiet_day() {
     assert!(crew.balance(0) > coins(500), "it has {} to front with", crew.balance(0));
 }
 
+/// Nor by a lower bar. With a lot's worth left and its credit cashed, it could front no third batch.
+#[test]
+fn and_so_does_one_that_has_a_lot_left_but_not_a_batch_more() {
+    let mut crew = having_fronted(coins(150), coins(700));
+    crew.run(SMALL_CREDIT_BLOCKS + 6);
+    for _ in 0..3 {
+        crew.batch(coins(200));
+    }
+    crew.run(70);
+    assert_eq!(crew.paid(), coins(750));
+}
+
 #[test]
 fn old_dust_does_not_get_credit_cashed_that_pays_for_a_lot() {
     let mut crew = having_fronted(coins(1) / 1_000, coins(2_000));
