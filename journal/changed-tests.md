@@ -854,6 +854,8 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | --- | --- | --- |
 | Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | Stricter |
 | The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser, and it now allows only the fees that could apply. That form was not read again |
+| The simulation's limit on the fee of a payment to itself | It also allows what was due when the payment was first sent, and counts only batches made by then: [N2405](bugs/N2405-a-dear-payment-to-itself.md). Its seeds are now expected to pass. | |
+| The seeds of [N2406](bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](bugs/N2701-a-lagging-node-hides-a-cycle.md) | Each of the first's has its own test, and its exact failure. The second gains a seed, and is expected to pass. | |
 | `a_payout_in_the_mempool_is_shown` | It mines its block after it has seen `sent`, and then also expects `mined`: [N3050](bugs/N3050-a-test-raced-the-payout.md). | |
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.

@@ -35,6 +35,9 @@ Until it has a lot's credit nobody is paid, whereas kept credit is only idle, an
 
 An independent tester only read this. The trial shows that cashing whatever the wallet holds is harmful, but not that 750 coins is the least safe bar. The two tests have about 699 and 450 coins left when they would cash, so a bar between those should pass both (reasoned). That would narrow the bug, and not cure it for a wallet of under one lot.
 
+We then tried a bar of one lot. It passes both of those tests, and fails a new one, `and_so_does_one_that_has_a_lot_left_but_not_a_batch_more`, so it was taken out.
+There an operator with 700 coins fronts 150 and cashes them. It then fronts two withdrawals of 200, and is stuck with too little for either a third or a lot. With the credit kept, it claims one and pays all three.
+
 ## Another idea, dropped on paper
 
 A Release could be topped up from the balance that its operator had cashed, which would make cashing harmless. But [credit lives in receipts](../credit.md) so that no fork of Quay can repay it twice, and a balance exists on both sides of one.

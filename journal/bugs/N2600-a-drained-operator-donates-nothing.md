@@ -7,4 +7,7 @@ Bringing back [an eased test](U42-shedding-tests-were-eased.md) under the defaul
 
 **Cause.** An urgent donation takes at most an eighth of the wallet, and the smallest tree costs more. The operator's credit is under a lot, so it isn't repaid either: [K29](K29-small-credit-waits.md).
 
-**What was weighed.** Letting the smallest tree take the whole wallet was dropped on paper. Nothing repays a donation, and an operator with no coins can't pay for the Claim that would repay it. No fix has been tried.
+**What was weighed.** Letting the smallest tree take the whole wallet was dropped on paper. Nothing repays a donation, and an operator with no coins can't pay for the Claim that would repay it.
+
+**What was tried.** While deposits are held back, we let a donation take the whole wallet, and then also had it choose the smallest tree. The test failed as before, both times, so neither was kept.
+By reading, 0.4 of that half coin is the fee reserve, which funds no such payment. The rest is under the smallest tree's 0.067 and the 0.05 that a payment must leave. So a cure must give away the reserve, and the burst needs four such trees.

@@ -1,7 +1,7 @@
 # N2701: One cheat can hold up an old batch for six blocks, if the only honest operator's node lags
 
-Status: open
-Tests: `seed_1002463_an_operator_whose_node_lags_pays_in_time_though_a_cheat_cycles` (expected to fail)
+Status: fixed
+Tests: `seed_1002463_an_operator_whose_node_lags_pays_in_time_though_a_cheat_cycles`, and a row of `each_contest_gets_the_answer_in_the_table`
 
 ## How it shows
 
@@ -15,6 +15,12 @@ By reading, only a higher bid then helps. A young batch gets one within a block 
 
 The simulation's lagging node hears none of the others' transactions. A real one that lags only in blocks may see the eviction, and then its operator would send again at once.
 
-## What to try
+## Fix
 
-Replace an own Payout, by the least step, whenever Quay reports a block that left it out. No fix has been tried.
+While its node is behind Quay, an operator replaces its own Payout once a block has left that out, by the least step or the market's rung. The new txid reaches the miner. It spares a Payout whose change funds others, which a replacement would evict.
+
+The first seed was seen to fail without it. Both now pass, under 16 runs of luck each. It has still not been tried on real processes.
+
+## Cost
+
+One more offer for each block that such a Payout misses, at a slightly higher fee. Nothing changes for a node that keeps up.

@@ -15,6 +15,7 @@ Tests: `and_one_that_needs_its_last_coin_for_fees` (expected to fail), `and_one_
 
 - **The fee reserve.** An operator fronts all but 0.05 coin for a Release, and the Payout's highest bid, from under 0.01. With the veto on or Takes unsealed it keeps both reserves whole, since a lot may hang on a bump.
   Keeping less only moves that line, and keeping nothing would leave it unable to claim, and so to pay anyone again.
+  We tried keeping nothing. `and_one_that_needs_its_last_coin_for_fees` then passes. It was not kept: the Payout's change is then all that is left for a Release, and a bid that climbs can use that up (reasoned).
 - **Lost races.** After a reorg, poor operators still offer for the same undone batch, and each loser's coin is idle for that block. Only three blocks in eight stand in this scenario.
 
 The audit may also ask too much (reasoned). Coins that a block brings can't be spent before the next, and a reorg gives back what was spent. So an operator that pays out all it can may still hold more than a withdrawal at every block.

@@ -42,7 +42,7 @@ Just before, the whole suite ran once with compilers on its cores. `bad_week_on_
 
 ## At 1a486c68
 
-The whole suite passed on a quiet machine, in 1,610 s. `claim_storm` had its last claim open until block 220, and may take until 260. Two more runs passed, and ended at blocks 170 and 205. At 3f310cfb it ended at 125. Why the last claims went on so long was not traced.
+The whole suite passed on a quiet machine, in 1,610 s. `claim_storm` had its last claim open until block 220, and may take until 260. Two more runs passed, and ended at blocks 170 and 205. At 3f310cfb it ended at 125. [N2950](../bugs/N2950-a-merge-in-a-spike.md) is the likely cause.
 
 The 115 scripts that first showed b1c5baa3's bugs ran once each, and 103 passed.
 
