@@ -1,6 +1,9 @@
 //! Keelchain is the record of each `--id` of a `pay` or a `deposit`, so no wallet file is needed.
 
-use bitcoin::TxOut;
+use bitcoin::{
+    TxOut,
+    hashes::{Hash, sha256},
+};
 
 use crate::wallet::{
     dropped::{coins_of, give, lose_the_mempool, sent, txid_of},
@@ -300,4 +303,21 @@ async fn a_payment_with_an_id_that_lacks_a_coin_is_not_offered_a_bump_that_would
     let advice = alice.fail(&pay).await;
     assert!(advice.contains("Once they are back"), "{advice}");
     alice.run("cancel").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_with_no_leading_zeros_finishes_the_payment_that_had_them() {
+    let town = Town::with_no_blocks().await;
+    let alice = town.funded_user("alice").await;
+    give(&town, &alice, 5).await;
+    alice.interrupt("deposit 1 --id 00101", "unreported").await;
+    lose_the_mempool(&town).await;
+    let first = txid_of(&alice.run("status").await["payments"][0]);
+    let again = alice.run("deposit 1 --no-wait --id 101").await;
+    assert_eq!(again["deposit"], format!("{first}:0"));
+
+    // Release b1c5baa3 kept an id as it was typed, and no ledger has those.
+    let hash = |id: &str| sha256::Hash::hash(id.as_bytes()).to_string();
+    alice.edit_memory(|memory| memory["named"][hash("007")] = memory["named"][hash("101")].clone());
+    assert_eq!(alice.run("deposit 1 --no-wait --id 007").await["deposit"], again["deposit"]);
 }

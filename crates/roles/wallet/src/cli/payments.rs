@@ -190,7 +190,11 @@ impl Session {
     }
 
     pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
-        let hash = *self.asked.id.insert(sha256::Hash::hash(id.as_bytes()));
+        // Spellings of one key are one id, but files of b1c5baa3 have ids as they were typed.
+        let [typed, canonical] =
+            [id, PaymentKey::canonical(id)].map(|it| sha256::Hash::hash(it.as_bytes()));
+        let is_kept_as_typed = self.memories().any(|it| it.named.has(typed));
+        let hash = *self.asked.id.insert(if is_kept_as_typed { typed } else { canonical });
         self.key = Some(PaymentKey::named(self.signer.id(), id));
         ensure!(
             self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),
