@@ -13,6 +13,10 @@ Turning `fast` off costs Quay's fee, so that no replay can do it, and the accoun
 
 ## What was weighed
 
-Its test is expected to fail, and no cure was built. Making that opening free would be wrong: released wallets send a free one with `fast: false` merely to keep an address open, and would turn it off unasked. It needs a request of its own.
+Its test is expected to fail. Making that opening free would be wrong: released wallets send a free one with `fast: false` merely to keep an address open, and would turn it off unasked. It needs a request of its own.
 
 That request was designed, and dropped. Once `fast` is off, Quay must remember the expiry of the opening that turned it on, even after the address is evicted, or a replay turns it on again ([QC10](QC10-free-opening-lands-twice.md)). The fee pays for that row. With no fee, anyone could add such rows without bound.
+
+## What was tried
+
+We then let an empty account turn `fast` off for nothing, by an opening that expires after the one which turned it on. The test passed. But a plain opening that had already landed, dated by a clock 30 s ahead, was admitted again after its owner chose `fast`, and would have turned that off unasked. So it was undone: a refusal that the page explains is the lesser fault.
