@@ -22,6 +22,8 @@ We first meant to change it in place. But a late call for shares would then use 
 
 That is done only in the first half of a plan's time. Otherwise cheats could fail late, and an honest coordinator would be passed over for the lapse.
 
+The first test was U7's, and had been expected to fail. The fix caused [TZ1](TZ1-a-new-sealer-looks-like-a-rewrite.md).
+
 ## Cost
 
 It changes Quay's rules, within version 4, and no format. A Sweep may now be sent before every operator has saved its graphs. A coordinator could always do that with a rescue, and each operator's watcher copies them from Quay.

@@ -14,7 +14,7 @@ A signer that lacked a plan's block pleaded lag, whatever the reason. The coordi
 
 ## Fix
 
-Before it pleads lag, a signer asks its Keelchain node for the tip. If the node is down, the signer says that it is behind. If the node is silent, so is the signer. Either way it is accused as soon as any other absent signer.
+Before it pleads lag, a signer asks its Keelchain node for the tip. If the node is down, the signer says that it is behind. If the node is silent, so is the signer. Either way it is accused as soon as any other absent signer. The test was seen to fail.
 
 ## Cost
 

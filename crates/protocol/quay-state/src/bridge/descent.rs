@@ -28,7 +28,7 @@ impl State {
         let is_plan_sound = |id: &SweepPlanId, plan: &SweepPlan| {
             (plan.sweep.plan, plan.migration.is_some()) == (id.0, plan.sweep.migrated.is_some())
                 && ((then.plans..now.plans).contains(&id.0)
-                    || earlier.plans.get(id).is_some_and(|old| **old == *plan))
+                    || earlier.plans.get(id).is_some_and(|old| is_same_plan(old, plan)))
         };
         let is_lot_sound = |id: &LotId, lot: &Lot| {
             lot.output.number == id.0
@@ -76,4 +76,9 @@ impl State {
             && earlier.rosters.iter().all(|(id, _)| self.rosters.contains(id))
             && self.rosters.iter().all(|(id, roster_version)| is_lawful(*id, roster_version))
     }
+}
+
+/// Quay may replace a plan's sealers. Neither its Sweep nor its graphs are derived from them.
+fn is_same_plan(old: &SweepPlan, plan: &SweepPlan) -> bool {
+    *old == SweepPlan { sealings: old.sealings.clone(), ..plan.clone() }
 }

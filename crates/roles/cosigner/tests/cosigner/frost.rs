@@ -150,6 +150,19 @@ fn a_stored_plan_takes_another_sealer_and_a_late_call_spoils_nothing() {
 }
 
 #[test]
+fn a_snapshot_may_change_a_plans_sealers_but_not_its_sweep() {
+    let mut table = Table::around(with_frost(), &[operator(0)]);
+    table.store_graph(|_| {});
+    let earlier = table.world.state.clone();
+    accuse_a_sealer(&mut table);
+    assert_eq!(table.plan().sealings.len(), 2);
+    let state = &mut table.world.state;
+    assert!(state.could_descend_from(&earlier), "an honest snapshot is refused");
+    state.plans.update(&table.id, |plan| std::sync::Arc::make_mut(plan).sweep.day += 1);
+    assert!(!state.could_descend_from(&earlier));
+}
+
+#[test]
 fn a_stored_plan_that_loses_a_sealer_late_in_its_time_is_made_again() {
     let mut table = Table::around(with_frost(), &[operator(0)]);
     table.store_graph(|_| {});
