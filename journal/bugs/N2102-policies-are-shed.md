@@ -11,7 +11,7 @@ Every paying request needs room in some share. A closing took the transfers', an
 
 ## Fix
 
-In part. The two now have a share of the budget, a queue at each door, and room at relays, which no other kind can take. The first two tests came with the fix. It has not run on real processes.
+In part. The two now have a share of the budget, a queue at each door, and room at relays, which no other kind can take. The first two tests came with the fix, and were not run without it. It has not run on real processes.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The conversion leaves `fast_openings` empty, as the old state doesn't say when i
 
 ## What was weighed
 
-Its test is expected to fail, and no cure was built. Our wallets' openings expire within minutes, so it takes one that was signed by hand.
+Its test is expected to fail. Our wallets' openings expire within minutes, so it takes one that was signed by hand.
 
 - The conversion could give every address a row that expires 30 days after the halt. But a halted state can't be told from one of rules 4, so converting it must change nothing.
 - Turning `fast` off could write such a row. That misses an address that was turned off before the upgrade, which looks just like one that was never fast.
@@ -22,3 +22,10 @@ Its test is expected to fail, and no cure was built. Our wallets' openings expir
 A second reader asked whether the upgrade could void the openings that expire within two minutes of the halt. Those are harmless already. The ones that matter were signed by hand, and expire at any time in the 30 days after it.
 
 A second review refuted that in part: the second option cures some cases, and the third cures all at a price. So it stays open.
+
+## Tried, and not kept
+
+The third option was built in its plainest form, with no limit of 30 days: an account that has spent a nonce pays to turn `fast` on at an address with no row. The replay was then refused.
+So was an emptied account that had only ever made standard deposits, with `FeeTooLow`, and it has nothing to pay with. The limit would confine that to the month after an upgrade, but Quay can't tell those two requests apart.
+
+That refuses a fast deposit in plain use, to spare someone who signed by hand a lender's fee of 0.012% at most. It was undone. The second option was not built.
