@@ -801,13 +801,13 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The simulated disks' witness | It says `lack: None` for `is_enough: true`. | As strict |
 | `recovery::refounding`, `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be` | They only gain assertions. | Stricter |
 | `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | Its second side now holds back for the first's Payouts. It asserts that, and its owners consent. The rest is unchanged. | As strict. But its fork now takes honest owners' consent, which six cheats can't give |
-| `members_on_images_from_before_a_payout_wait_for_consent` | It copies the operators' disks first, so that none can hold a block which the sequencers' copies lack, and opens an address before. Its assertions are unchanged. | |
-| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, `a_fee_rate_that_is_raised_after_the_funding_costs_no_bond` | They are no longer expected to fail. The second pays by top-ups, and also moves a lot at each rate. | |
-| `recovery::refounding` | It also tops the deed up, signs the settled one, and reads `status`. Its moves pay 60 units a vbyte, not 50. | |
-| `a_payout_a_release_and_a_take_each_show_their_approval_and_a_false_claim_shows_none` | A Take now shows a later block to a state that has only approved its Release. It had asserted the opposite, which was TR1. | |
-| `an_operators_follower_takes_no_block_on_the_word_of_retired_keys` | It is no longer expected to fail. | |
-| `bad_peers_clocks_and_chains_fail_their_own_checks` | With another genesis, the relay's index now fails its check too. | |
-| `scenarios/check/bank-run.toml` | Its sequencers' owners consent as they come back. It had halted for good since N422's fix, so it no longer shows an unaided comeback with no operator: that is TD1. | |
+| `members_on_images_from_before_a_payout_wait_for_consent` | It copies the operators' disks first, so that none can hold a block which the sequencers' copies lack, and opens an address before. Its assertions are unchanged. | As strict. It still demands the hold-back, and for Keelchain's reason |
+| `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, `a_fee_rate_that_is_raised_after_the_funding_costs_no_bond` | They are no longer expected to fail. The second pays by top-ups, and also moves a lot at each rate. | Stricter, since they must now pass. A funding with a top-up is left to `recovery::refounding` |
+| `recovery::refounding` | It also tops the deed up, signs the settled one, and reads `status`. Its moves pay 60 units a vbyte, not 50. | Stricter |
+| `a_payout_a_release_and_a_take_each_show_their_approval_and_a_false_claim_shows_none` | A Take now shows a later block to a state that has only approved its Release. It had asserted the opposite, which was TR1. | Stricter |
+| `an_operators_follower_takes_no_block_on_the_word_of_retired_keys` | It is no longer expected to fail. | Stricter |
+| `bad_peers_clocks_and_chains_fail_their_own_checks` | With another genesis, the relay's index now fails its check too. | Stricter |
+| `scenarios/check/bank-run.toml` | Its sequencers' owners consent as they come back. It had halted for good since N422's fix, so it no longer shows an unaided comeback with no operator: that is TD1. | **Looser**, and changed after it failed: a halt for good passed, and so did a comeback with no alarm. The second is mended [below](#comebacks) |
 
 ## Deposits and cheats
 
@@ -824,17 +824,17 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | --- | --- | --- |
 | The simulation's check that no operator gives coins away | An output of no value is no gift. It had failed any honest partial Payout, for its padding | As strict about coins. Looser in form, since it excuses any empty output |
 | `scripts/bugs/never-cut-a-coin.patch` | It turns off both kinds of cut, since the even one no longer needs lag. Its test fails as before | As strict |
-| The audit's check of statements | A claim's child counts under `claim_fees`, as in the books since N2401. Every line must still be equal | Not yet reviewed |
-| The simulation's limit on a payment to itself | It also applies if the payment gives Quay a stake tree. Such a payment had been held to 0.1 coin at any fees | Not yet reviewed. Looser for those payments |
-| The simulation's figures for the books | A Release's child counts under claims | Not yet reviewed |
-| K44's expected failure | Replaced by a test that cancelling costs more than withholding a Release | Its reader asked for that test, and has not seen it |
+| The audit's check of statements | A claim's child counts under `claim_fees`, as in the books since N2401. Every line must still be equal | As strict. But it knows such a child by the same signs as the books, so it can't catch a mistake in those |
+| The simulation's limit on a payment to itself | It also applies if the payment gives Quay a stake tree. Such a payment had been held to 0.1 coin at any fees | **Looser** for those payments, and changed after seeds failed. The manual allows that fee, and every output is still checked |
+| The simulation's figures for the books | A Release's child counts under claims | As strict, and it too shares the books' signs |
+| K44's expected failure | Replaced by a test that cancelling costs more than withholding a Release | Sound, and exact about credit and bond. It doesn't assert the burnt stake, nor that the lot is held equally long |
 
 ## The veto
 
 | test | change | review |
 | --- | --- | --- |
-| `the_only_operator_with_stake_outputs_may_return_after_one_block` | It made a lot with one claimant at a veto of 2, which is H1. It is now `the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit`: with a second claimant the deposit is swept while the first is still suspended. The rule that it tested is gone, and so is `bench-the-only-claimant.patch`. | |
-| The tests of H1, M6 and N284 | They are no longer expected to fail, and are otherwise the same. | |
+| `the_only_operator_with_stake_outputs_may_return_after_one_block` | It made a lot with one claimant at a veto of 2, which is H1. It is now `the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit`: with a second claimant the deposit is swept while the first is still suspended. The rule that it tested is gone, and so is `bench-the-only-claimant.patch`. | **Looser** about waiting: a deposit with too few claimants now waits, which is the price of H1's cure. It still demands the Sweep, and a new planted bug guards the new rule |
+| The tests of H1, M6 and N284 | They are no longer expected to fail, and are otherwise the same. | Stricter |
 
 **TI5 and N1600.** Both tests that were expected to fail are replaced, as their bugs' files explain. The story of `bridge_api::history` expects its third withdrawal's id to be 2 above its generation's first, which is still 2 wherever it ran before.
 
@@ -844,31 +844,42 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| `a_donation_that_is_buried_after_a_sequencers_replacement_counts` | It is no longer expected to fail, and is otherwise the same (U28). | Not yet reviewed |
-| `a_change_of_policy_is_never_shed` | Still expected to fail. It looked at the request's share, and now floods a door with closings (N2102). | Not yet reviewed |
-| `in_an_overload_a_forged_request_takes_no_honest_ones_place`, `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`, `a_repeat_has_its_own_kinds_room_once_the_repeats_is_full` | The exact room that they expect is 44 and 616, not 45 and 625, since the weights add up to 64 (N2102). | Not yet reviewed |
+| `a_donation_that_is_buried_after_a_sequencers_replacement_counts` | It is no longer expected to fail, and is otherwise the same (U28). | Stricter. What is left of U28 has a new expected failure |
+| `a_change_of_policy_is_never_shed` | Still expected to fail. It looked at the request's share, and now floods a door with closings (N2102). | As strict. A new test that must pass covers the old case, by a flood of each other kind |
+| `in_an_overload_a_forged_request_takes_no_honest_ones_place`, `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`, `a_repeat_has_its_own_kinds_room_once_the_repeats_is_full` | The exact room that they expect is 44 and 616, not 45 and 625, since the weights add up to 64 (N2102). | As strict: the counts are still exact. The room itself is smaller, which N2102 records as a cost |
 
 ## Eased tests, made strict
 
 | test | change | review |
 | --- | --- | --- |
 | Those of [U33](bugs/U33-two-tests-were-eased.md) and [U42](bugs/U42-shedding-tests-were-eased.md) | They gain assertions, or tighter bounds. | Stricter |
-| The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser, and it now allows only the fees that could apply. That form was not read again |
-| The simulation's limit on the fee of a payment to itself | It also allows what was due when the payment was first sent, and counts only batches made by then: [N2405](bugs/N2405-a-dear-payment-to-itself.md). Its seeds are now expected to pass. | |
-| The seeds of [N2406](bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](bugs/N2701-a-lagging-node-hides-a-cycle.md) | Each of the first's has its own test, and its exact failure. The second gains a seed, and is expected to pass. | |
-| `a_payout_in_the_mempool_is_shown` | It mines its block after it has seen `sent`, and then also expects `mined`: [N3050](bugs/N3050-a-test-raced-the-payout.md). | |
+| The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser. The final form was read twice: only sums of fees that could apply pass, and a lender's remainder must be a whole number of least fees. Near a reorg, a depositor's gain is still not tied to its lender's loss, and the spoiler of a lender's balance is skipped |
+| The simulation's limit on the fee of a payment to itself | It also allows what was due when the payment was first sent, and counts only batches made by then: [N2405](bugs/N2405-a-dear-payment-to-itself.md). Its seeds are now expected to pass. | **Looser**, and changed after seeds failed: the higher of two limits now holds. That is sound, since a fee can't be lowered. The cap for any fees, and the check of every output, stay |
+| The seeds of [N2406](bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](bugs/N2701-a-lagging-node-hides-a-cycle.md) | Each of the first's has its own test, and its exact failure. The second gains a seed, and is expected to pass. | Stricter. No seed hides behind an earlier failure |
+| `a_payout_in_the_mempool_is_shown` | It mines its block after it has seen `sent`, and then also expects `mined`: [N3050](bugs/N3050-a-test-raced-the-payout.md). | Stricter. No block is mined while it waits for either state |
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.
 
-[An independent review](runs/review-of-changed-tests-2027-01.md) read the rows above that have no verdict, and lists the changes that they leave out. It found `bank-run` looser, since its owners consent whether or not a sequencer asks. They now consent only once every sequencer has raised `history_lost`, and the run fails if one goes on unaided.
+[An independent review](runs/review-of-changed-tests-2027-01.md) gave many of the verdicts above, and lists the changes that they leave out. It found `bank-run` looser, since its owners consent whether or not a sequencer asks. They now consent only once every sequencer has raised `history_lost`, and the run fails if one goes on unaided.
 
 ## Comebacks
 
 | test | change | review |
 | --- | --- | --- |
-| `traces::` | Their helper also asks for a sealed coin, as a sequencer does. `a_sweep_shows_the_block_that_planned_it_and_a_refund_shows_none` signs its Refund, since the path is now read from the witness. It had failed on the unsigned one. | |
-| `that_refusal_names_both_versions_and_touches_no_file` | It is no longer expected to fail. | |
-| `scenarios/check/bank-run.toml` | `owners_consent` waits for `history_lost` on every restarted sequencer. The halt is so about 10 s longer. | |
-| `alerts.test.yml` | `OperatorBondShort` gains a rotated key, for which it must not fire. | |
+| `traces::` | Their helper also asks for a sealed coin, as a sequencer does. `a_sweep_shows_the_block_that_planned_it_and_a_refund_shows_none` signs its Refund, since the path is now read from the witness. It had failed on the unsigned one. | As strict. No unsigned Refund can be mined. The helper leaves out the sequencer's last check, that the sealed coin is Taproot's, so these tests don't cover that |
+| `that_refusal_names_both_versions_and_touches_no_file` | It is no longer expected to fail. | Stricter |
+| `scenarios/check/bank-run.toml` | `owners_consent` waits for `history_lost` on every restarted sequencer. The halt is so about 10 s longer. | Stricter than its last form. It still passes only with consent, which it did not need before N422's fix: that is TD1 |
+| `alerts.test.yml` | `OperatorBondShort` gains a rotated key, for which it must not fire. | Stricter. A short bond with no `ferry_operator_sitting` must still fire |
 
-**N2801.** `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need` is no longer expected to fail, and gains an assertion. The simulation's coordinator waits for the same signers as the real one, and begins again when Quay replaces a sealer.
+**N2801.** `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need` is no longer expected to fail, and gains an assertion. The simulation's coordinator waits for the same signers as the real one, and begins again when Quay replaces a sealer. An independent review found the test stricter, and the simulation's checks unchanged.
+
+## Changes that had no row
+
+An independent review read every change to an existing test from `f72f98c4` to `0f90deba`, and ran nothing. It gave the verdicts on those above, and found these besides. No scenario's file, audit rule or planted bug changed.
+
+| test | change | review |
+| --- | --- | --- |
+| `pins.txt` | `Facts` gains a last field, and the state a table, under the same rules 4 (U28). | As strict. A new test holds facts with no late donation to the stored layout |
+| `each_contest_gets_the_answer_in_the_table` | It gains a row. | Stricter |
+| The helpers of `old_seal`, `recovery::old_images` and `bridge_api::indexers` | Each is split or widened for a new test. | The same |
+| The forged facts of the adversary, and of `simulated::facts` | They have no late donations. | The same. Neither forges one |
