@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use cosigner::early::Willing;
 use params::fee_at;
 use quay_state::{
@@ -79,9 +79,9 @@ struct Bars {
 }
 
 impl Bars {
-    fn new(turn: &DecisionTurn, reach: Amount) -> Option<Self> {
+    fn new(turn: &DecisionTurn, reach: Amount, fee_rate: FeeRate) -> Option<Self> {
         let (state, is_short) = (turn.observation.state, turn.is_short_of_coins());
-        let (fees, lot_max) = (fee_at(turn.going_rate(), CLAIM_VBYTES), state.params().lot_max);
+        let (fees, lot_max) = (fee_at(fee_rate, CLAIM_VBYTES), state.params().lot_max);
         let worth_fees = fees.checked_mul(turn.policy.lot_per_fee)?.min(lot_max / 2);
         let in_need = fees.checked_mul(LOT_PER_FEE_IN_NEED)?;
         let share = reach.min(lot_max) / CREDIT_PER_LOT_MAX;
@@ -136,10 +136,14 @@ struct Kind {
     is_redeem: bool,
 }
 
-/// The lot that most deserves this key's credit, of which one transaction can spend `reach`.
-pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choice<'a>> {
+/// The lot that most deserves this key's credit at `fee_rate`. One transaction can spend `reach`.
+pub(super) fn choose<'a>(
+    turn: &DecisionTurn<'a>,
+    reach: Amount,
+    fee_rate: FeeRate,
+) -> Option<Choice<'a>> {
     let (state, me) = (turn.observation.state, turn.keys.id);
-    let (bars, keys) = (Bars::new(turn, reach)?, claimants(turn));
+    let (bars, keys) = (Bars::new(turn, reach, fee_rate)?, claimants(turn));
     let (stuck_lots, willing) = (StuckLots::new(state), Willing::new(state));
     let judge = |lot: &'a Lot| {
         let is_stuck_lot = stuck_lots.includes(lot);
@@ -188,7 +192,7 @@ pub(super) fn choose<'a>(turn: &DecisionTurn<'a>, reach: Amount) -> Option<Choic
     Some(best)
 }
 
-fn needs_repaying(turn: &DecisionTurn) -> bool {
+pub(super) fn needs_repaying(turn: &DecisionTurn) -> bool {
     let receipts = turn.observation.state.receipts_of(turn.keys.id);
     let credit: Amount = receipts.map(|(_, it)| it.credit).sum();
     turn.is_short_of_coins() || turn.wallet.balance() / WALLET_PER_CREDIT_MIN < credit

@@ -129,23 +129,33 @@ fn many_small_receipts_are_merged_and_repaid_while_fees_stay_high() {
     assert!(crew.balance(0) > coins(4_950), "it has {}", crew.balance(0));
 }
 
-/// No lot is worth its fees in the spike, and no Merge could be mined in it.
 #[test]
 fn receipts_that_wait_out_a_spike_then_claim_small_lots_side_by_side() {
-    let mut crew = lone([vec![coins(10); 20], vec![coins(500)]].concat(), 12, coins(5_000));
-    crowd(&mut crew, 1_000.0);
-    (0..20).for_each(|_| _ = crew.batch(coins(10)));
-    crew.run(16);
-    assert_eq!(crew.paid(), coins(200));
-    crew.world.keelchain.set_strangers(Strangers::NONE);
-    let is_free = |crew: &Crew| {
-        crew.world.state.vault().free_worth(Amount::ZERO..=coins(10)).next().is_some()
-    };
-    let blocks = (1..200).find(|_| {
-        crew.run(1);
-        !is_free(&crew)
-    });
-    assert!(blocks.is_some_and(|it| it <= 12), "the last lot was reserved after {blocks:?} blocks");
+    for fee_times in [15.0, 1_000.0] {
+        let mut crew = lone([vec![coins(10); 20], vec![coins(500)]].concat(), 12, coins(5_000));
+        crowd(&mut crew, fee_times);
+        (0..20).for_each(|_| _ = crew.batch(coins(10)));
+        crew.run(16);
+        assert_eq!(crew.paid(), coins(200));
+        crew.world.keelchain.set_strangers(Strangers::NONE);
+        let blocks = (1..200).find(|_| {
+            crew.run(1);
+            crew.world.state.vault().free_worth(Amount::ZERO..=coins(10)).next().is_none()
+        });
+        assert!(blocks.is_some_and(|it| it <= 12), "the last was reserved after {blocks:?} blocks");
+    }
+}
+
+#[test]
+fn but_they_are_merged_for_a_larger_lot_if_fees_stay_high_or_coins_run_low() {
+    for (wallet, blocks) in [(5_000, 150), (800, 70)] {
+        let mut crew = lone(vec![coins(10), coins(200), coins(500)], 12, coins(wallet));
+        crowd(&mut crew, 15.0);
+        (0..20).for_each(|_| _ = crew.batch(coins(10)));
+        crew.run(blocks);
+        assert_eq!(crew.paid(), coins(200));
+        assert!(crew.balance(0) > coins(wallet - 10), "it has {}", crew.balance(0));
+    }
 }
 
 /// It has missed some blocks, so a young batch is open whenever its one coin comes back.
