@@ -50,3 +50,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A review of changed tests](review-of-changed-tests-2027-01.md) | January 2027: the tests that changed after 59dbfd79, and the bugs that ended with no fix |
 | [Tests of the later fixes](tests-of-fixes-2027-01.md) | January 2027: which fixes were attacked, and the leads that are left |
 | [The procedures, with kills](procedures-with-kills.md) | January 2027: recovery, upgrades and rebuilds at a9c05e2b, with every node killed between the steps |
+| [Tracing `bad_week`](bad-week.md) | January 2027: why its deposits missed their limit, and every run before and after the fixes |

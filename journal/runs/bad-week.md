@@ -1,3 +1,45 @@
 # Tracing `bad_week`
 
 CI refused f72f98c4 since the deposits' p99 was 13 blocks, against a limit of 12. One block has over 1% of the deposits, so that p99 is the wait of the unluckiest block. The least is 7.
+
+We replayed each record plan by plan, and logged every vote of two runs. That found three causes: [N2800](../bugs/N2800-a-split-view-waits-out-its-timeout.md), [N2801](../bugs/N2801-stored-plans-dropped-for-nothing.md) and [N2802](../bugs/N2802-a-lost-node-passes-for-lag.md).
+
+## Every run
+
+These are release builds on seed 1, with their files in memory as in `scripts/test`. Each had its cores to itself unless it says otherwise. The machine's other cores were full, at load averages of 100 to 380. Builds with the fixes were incremental.
+
+A short run had a drain of 10 blocks. That leaves some claims unfinished, so only its waits count.
+
+| code | disks | cores | length | deposits' p99 | longest stall, ms |
+| --- | --- | ---: | --- | ---: | ---: |
+| b1c5baa3 | sound | 8 | short | 11 | 1,679 |
+| b1c5baa3 | sound | 6 | short | 11 | 1,678 |
+| f72f98c4 | sound | 8, shared with compilers at first | whole | **15** | 1,764 |
+| f72f98c4 | sound | 8 | whole | 10 | 434 |
+| f72f98c4 | sound | 8 | short, votes logged | 10 | 567 |
+| f72f98c4 | sound | 6 | short | **22** | 5,141 |
+| f72f98c4 | slow | 8 | whole | 12 | 3,699 |
+| f72f98c4 | slow | 8 | short, votes logged | **13** | 4,746 |
+| with N2800 and N2801 | slow | 8 | short | 12 | 2,698 |
+| with N2800 and N2801 | sound | 6 | short | 11 | 700 |
+| with all three | slow | 8 | whole | 10 | 1,875 |
+| with all three | sound | 6 | whole | 10 | 547 |
+| with all three | sound | 8 | whole | 9 | 478 |
+| 8c21860c | slow | 6, shared with a release build | short | **48** | 7,308 |
+
+One more run with all three was stopped early, to fix [TZ1](../bugs/TZ1-a-new-sealer-looks-like-a-rewrite.md). The three whole runs passed, audit included.
+
+The last run **failed**, and left 23 deposits to their Refunds. Its processes got about 3.7 cores, where the run on 6 cores of its own used 5.4. It was not repeated, so slow disks on 6 cores have no passing run.
+
+## Did the fixes since b1c5baa3 make it worse?
+
+That is neither shown nor ruled out. The release has the same rule for views, and stalls of the same length. From block 1 to 60 on 6 cores, operators and sequencers together used 2% more CPU than in the release.
+The release did better in the one pair on 6 cores, but the same code gave 10 and 15 on 8.
+
+## What is left
+
+- Faults on nearly consecutive blocks, as at 23 to 25, still cost a deposit up to three blocks. A paused or cut-off signer takes 1 to 2 s to be accused.
+- A split view still costs over half a second, and several can come in a row. Nodes' counts of strikes are not brought together.
+- Near block 78 four sequencers can be suspended at once, two of them sound again. No plan is made until they return, a block or two later.
+- A sequencer that came back from being cut off once accused 20 sound operators, for its own plans only. It was not traced.
+- In three runs on 6 cores, a restarted sequencer raised `history_lost`, which then cleared by itself. One was of f72f98c4.
