@@ -246,7 +246,10 @@ export class Wallet {
     return this.#payer.inTurn((payer) => payer.listed());
   }
 
-  /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
+  /**
+   * The payments that Keelchain took and has lost, and the tries that could be mined beside what has
+   * used their key. No other is made until each is sent or given up.
+   */
   dropped(): Promise<SentPayment[]> {
     return this.#payer.inTurn((payer) => payer.dropped());
   }

@@ -202,7 +202,7 @@ export class Payer {
   }
 
   async dropped(): Promise<SentPayment[]> {
-    return this.#unburied.has((it) => !it.isGivenUp)
+    return this.#unburied.has((it) => !it.isGivenUp || !!it.marker)
       ? newestOf((await this.#unburied.look()).dropped)
       : [];
   }
@@ -213,9 +213,9 @@ export class Payer {
 
   async givenUp(): Promise<SentPayment[]> {
     const isListed = (it: SentPayment) => !!it.isGivenUp && !it.isExcused && it.transaction !== "";
-    return this.#unburied.has(isListed)
-      ? newestOf((await this.#unburied.look()).lost.filter(isListed))
-      : [];
+    if (!this.#unburied.has(isListed)) return [];
+    const { lost, dropped } = await this.#unburied.look();
+    return newestOf(lost.filter((it) => isListed(it) && !dropped.includes(it)));
   }
 
   /** A payment that waits in the mempool, from the same coins and at the going rate. */
@@ -240,11 +240,13 @@ export class Payer {
     if (!found) return this.#broadcast(sent);
     const standing = await this.#unburied.look();
     const kept = standing.payments.find((it) => it.txid === sent.txid);
-    const isMade = kept
-      ? standing.madeBy(kept) && !standing.isLost(kept)
-      : found.payee === sent.payee;
+    const isMade = kept ? standing.madeBy(kept) : found.payee === sent.payee;
     if (!isMade) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
     await this.#unburied.accept(sent.marker!, found.txid);
+    if (kept && standing.isLost(kept))
+      throw new FerryError(
+        `${found.txid} has made that payment. This try could make it again, so give it up`,
+      );
   }
 
   /** Returns the {@link cancellation}, which is yet to be sent. */
@@ -389,7 +391,7 @@ export class Payer {
     if (revived) {
       throw new MayHaveLandedError(
         () => this.#ifHeard(() => this.#unburied.mark([revived], { isCancelled: false })),
-        `the payment ${revived.txid}, which was given up, has landed after all, so nothing was signed`,
+        `a payment that was given up has landed after all, as ${standing.madeBy(revived)!.txid}, so nothing was signed`,
       );
     }
     const replaced = [...earlier, ...cancelled].filter((it) => it.isGivenUp && isOpen(it));

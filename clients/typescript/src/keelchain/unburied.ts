@@ -31,6 +31,8 @@ export interface SentPayment {
   isExcused?: boolean;
   /** Whether its payer gave it up, and so may be paying its payee anew, at any address. */
   isCancelled?: boolean;
+  /** Whether its payer has been told that a try of its key makes it, and that has held since. */
+  isKnownMade?: boolean;
   /** What its cancellation pays miners. */
   cancellationFee?: number;
 }
@@ -147,10 +149,19 @@ export class Standing {
     const made = sent.isGivenUp && this.madeBy(sent);
     if (!made || made.txid === sent.txid) return !!made;
     const isOwn = this.payments.some((it) => it.txid === made.txid);
-    return !isOwn && (!!sent.isCancelled || !sent.marker);
+    return !isOwn && !sent.isKnownMade && (!!sent.isCancelled || !sent.marker);
   }
 
-  /** Those that their payer takes as made, and that aren't. */
+  /**
+   * Whether it can be mined beside what has used its key, and its payer hasn't given it up. No repeat
+   * of its call will conflict with it, so it is dropped even if no node was seen to take it.
+   */
+  #isStray(sent: SentPayment): boolean {
+    const isLive = !sent.isCancelled && sent.payee !== this.payer && this.isLost(sent);
+    return isLive && this.elsewhere.has(sent.txid);
+  }
+
+  /** Those that their payer takes as made and that aren't, and those that could use a key again. */
   get dropped(): SentPayment[] {
     const isNeedless = (sent: SentPayment) => {
       const rivals = this.rivalsOf(sent);
@@ -162,7 +173,7 @@ export class Standing {
       return isDirect || kept.some((it) => it.payee === this.payer);
     };
     const isOpen = (it: SentPayment) => this.isLost(it) || !(this.madeBy(it) || isNeedless(it));
-    return this.payments.filter((it) => !it.isGivenUp && isOpen(it));
+    return this.payments.filter((it) => (it.isGivenUp ? this.#isStray(it) : isOpen(it)));
   }
 
   /** Each payment to another address once, oldest first. */
@@ -177,7 +188,7 @@ export class Standing {
     const [made, address] = [this.madeBy(sent), addressOf(hex.decode(sent.payee))];
     const { txid, amount } = made ?? sent;
     const cancellationFee = made ? undefined : sent.cancellationFee;
-    const unmade = sent.isGivenUp ? "giving_up" : "dropped";
+    const unmade = sent.isGivenUp && !this.#isStray(sent) ? "giving_up" : "dropped";
     const state = !made ? unmade : made.isMined ? "mined" : "waiting";
     return { txid, amount, address, cancellationFee, state };
   }
@@ -273,7 +284,10 @@ export class Unburied {
 
   mark(
     payments: SentPayment[],
-    change: Pick<SentPayment, "isGivenUp" | "isExcused" | "isCancelled" | "cancellationFee">,
+    change: Pick<
+      SentPayment,
+      "isGivenUp" | "isExcused" | "isCancelled" | "isKnownMade" | "cancellationFee"
+    >,
   ): void {
     const txids = payments.map((it) => it.txid);
     this.#kept.set(
@@ -304,6 +318,10 @@ export class Unburied {
       txid,
       spared.map((it) => it.txid).filter((it) => it !== txid),
     );
+    const made = spared.filter((it) => !it.isCancelled && standing.madeBy(it)?.txid === txid);
+    // Another copy's try isn't kept here, so only these can show that Keelchain has lost it.
+    const isOwn = made.some((it) => it.txid === txid);
+    this.mark(made, { isKnownMade: true, ...(!isOwn && { isGivenUp: false }) });
   }
 
   /** A kept payment in the version that counts, or one that another copy of the wallet has left in the mempool. */
@@ -359,14 +377,15 @@ export class Unburied {
       ...asked.filter((it) => standing.isRevived(it)),
       ...standing.dropped.filter((it) => it.coins.some((coin) => spenders.get(coin))),
     ];
-    const judged = new Map<Hex, { spentBy?: number } | null>();
+    const judged = new Map<Hex, Pick<SentPayment, "spentBy" | "isKnownMade"> | null>();
     for (const sent of asked) {
       const mined = standing.settlersOf(sent).map((all) => all.filter((it) => it.isMined));
       const spentBy = mined.every((all) => all.length > 0) ? (sent.spentBy ?? height) : undefined;
       let hasEnded =
         height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
       for (const all of mined) hasEnded &&= await this.isAnyBuried(all);
-      judged.set(sent.txid, hasEnded ? null : { spentBy });
+      const isKnownMade = standing.madeBy(sent) ? sent.isKnownMade : undefined;
+      judged.set(sent.txid, hasEnded ? null : { spentBy, isKnownMade });
     }
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)

@@ -198,6 +198,81 @@ test("a try is dropped again when Keelchain loses the one that took its place", 
   );
 });
 
+/** Key A's try reaches the node, from the second coin. It has no answer, and the mempool is lost. */
+async function unanswered(context: TestContext) {
+  const made = await town(context);
+  const { wallet, bare, chain } = made;
+  await bare().pay(keys.address, 5e7, B);
+  chain.meddle = (method, carryOut) =>
+    method === "sendrawtransaction" ? (carryOut(), null) : undefined;
+  await assert.rejects(wallet().pay(shop, 1e8, A), /answer/);
+  const { txid } = chain.mempool.at(-1)!;
+  [chain.meddle, chain.mempool] = [() => undefined, []];
+  const dropped = async () => (await wallet().dropped()).map((it) => it.txid);
+  return { ...made, txid, dropped };
+}
+
+test("a try that had no answer is dropped once another copy has used its key", async (context) => {
+  for (const use of ["paid", "paid and repeated", "another amount", "closed"]) {
+    const { wallet, bare, chain, txid, dropped } = await unanswered(context);
+    assert.deepEqual(await dropped(), []);
+    const amount = use === "another amount" ? 1e7 : 1e8;
+    const other = await bare().pay(shop, amount, A);
+    if (use === "closed") await bare().giveUp({ txid: other.slice(0, 64) });
+    chain.mine();
+    if (use === "paid and repeated") assert.equal(await wallet().pay(shop, 1e8, A), other);
+    assert.deepEqual([await dropped(), await wallet().givenUp()], [[txid], []], use);
+    assert.equal((await wallet().sent())[0]!.state, use.startsWith("paid") ? "mined" : "dropped");
+    await assert.rejects(wallet().pay(shop, 5e7, { key: "c" }), { name: "DroppedError" });
+    await wallet().giveUp({ txid });
+    chain.mine();
+    chain.mineKept(chain.seen);
+    assert.deepEqual([chain.paidTo(shop), await dropped()], [use === "closed" ? [] : [amount], []]);
+  }
+});
+
+test("a try that had no answer is dropped when Keelchain loses the payment that its repeat returned", async (context) => {
+  const { wallet, bare, chain, txid, dropped } = await unanswered(context);
+  const other = await bare().pay(shop, 1e8, A);
+  assert.equal(await wallet().pay(shop, 1e8, A), other);
+  chain.mempool = [];
+  assert.deepEqual(await dropped(), [txid]);
+});
+
+test("a try that is given up holds up no payment, if its payer knew that another had made it", async (context) => {
+  for (const isSentAgain of [true, false]) {
+    const made = await unanswered(context);
+    const { wallet, bare, chain, txid } = made;
+    await bare().pay(shop, 1e8, A);
+    chain.mine();
+    if (!isSentAgain) await wallet().pay(shop, 1e8, A);
+    else await assert.rejects(wallet().sendAgain((await wallet().dropped())[0]!), /has made that/);
+    await wallet().giveUp({ txid });
+    chain.mine();
+    await wallet().pay(shop, 5e7, { key: "c" });
+    assert.deepEqual(await endings(made), ["buried", "buried"]);
+    assert.deepEqual(chain.paidTo(shop), [1e8, 5e7]);
+  }
+});
+
+test("a payer that gave a try up as not made is told which transaction has made it", async (context) => {
+  for (const wasKnown of [false, true]) {
+    const { wallet, bare, chain, txid } = await unanswered(context);
+    const other = (await bare().pay(shop, 1e8, A)).slice(0, 64);
+    const waiting = [...chain.mempool];
+    if (wasKnown) {
+      await wallet().pay(shop, 1e8, A);
+      chain.mempool = [];
+    }
+    await wallet().giveUp({ txid });
+    chain.mineKept([...waiting, ...chain.mempool]);
+    await assert.rejects(wallet().pay(keys.address, 5e7), {
+      name: "MayHaveLandedError",
+      message: new RegExp(`has landed after all, as ${other}`),
+    });
+  }
+});
+
 test("a payment is not called sent again when its key has paid another amount", async (context) => {
   const { wallet, bare, chain } = await town(context);
   await wallet().pay(shop, 1e8, A);
