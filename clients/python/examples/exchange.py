@@ -13,13 +13,15 @@ from pathlib import Path
 from ferrybridge import Client, Order, coins, units
 
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER, request TEXT);
+CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER);
+CREATE TABLE IF NOT EXISTS causes (entry INTEGER PRIMARY KEY, request TEXT);
 CREATE TABLE IF NOT EXISTS requests (request TEXT PRIMARY KEY, customer TEXT);
 CREATE TABLE IF NOT EXISTS orders (id TEXT PRIMARY KEY, customer TEXT, payee TEXT, amount INTEGER);
 """
 # A restored service lists the payouts since its backup with no reference, so those go by their requests.
 NAME_CUSTOMERS = """
-UPDATE postings SET customer = (SELECT customer FROM requests WHERE request = postings.request)
+UPDATE postings SET customer =
+  (SELECT customer FROM causes JOIN requests USING (request) WHERE causes.entry = postings.entry)
 WHERE customer IS NULL
 """
 
@@ -36,9 +38,10 @@ def post_entries(wait_s: int = 0) -> None:
     """The feed's number is the posting's key, so a credit and the cursor are saved together."""
     with books:
         for entry in wallet.entries(number("SELECT MAX(entry) FROM postings"), wait_s=wait_s):
-            request = None if entry.cause == "fee" else entry.request
-            posting = (entry.number, entry.reference, entry.change, request)
-            books.execute("INSERT INTO postings VALUES (?, ?, ?, ?)", posting)
+            posting = (entry.number, entry.reference, entry.change)
+            books.execute("INSERT INTO postings VALUES (?, ?, ?)", posting)
+            if entry.cause != "fee":
+                books.execute("INSERT INTO causes VALUES (?, ?)", (entry.number, entry.request))
         books.execute(NAME_CUSTOMERS)
 
 
