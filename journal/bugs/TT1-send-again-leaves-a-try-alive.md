@@ -10,6 +10,6 @@ When a node offered that try again, the payee was paid twice. It showed 2 times 
 
 **Fix.** A try that can still be mined stays dropped, and `sendAgain` throws for it, as the command line's `bump` does. So does it if the key has paid another amount. A try whose place another has taken is dropped again if Keelchain loses that.
 
-All three tests were seen to fail. The first case's script was not kept, so the first test rebuilds it on a node in memory. Nobody else has tried to break the fix yet.
+All three tests were seen to fail. The first case's script was not kept, so the first test rebuilds it on a node in memory. A later test of the fix found [TX5](TX5-an-unanswered-try-is-not-dropped.md) and [TX6](TX6-a-cancelled-try-is-said-to-have-landed.md).
 
 **Cost.** One more look at Keelchain when a key is found paid. Other payments wait until the try is given up.

@@ -9,4 +9,4 @@ An independent test followed the exchange's guide. Three of six customers were p
 
 **Fix.** The example keeps each payout's request, and posts by that an entry that has no reference. The reference page says so. The service can do no better: a reference is in no ledger, and it can't know whether an order will ever be sent again.
 
-With the posting taken out, `close` failed in the first case. With it, that case passes. Nobody else has tried to break the fix yet.
+With the posting taken out, `close` failed in the first case. With it, that case passes. A later test of the fix found [TX8](TX8-the-example-crashes-on-its-old-books.md).
