@@ -26,7 +26,7 @@ We guess that Bumps of late Challenges held every coin for fees in the last two,
 
 An operator keeps its receipts apart while only high fees keep them from a lot. It merges them anyway once one is 96 blocks old, or if its credit is over an eighth of its wallet, or it is short of coins.
 
-In the test, twenty receipts of 10 coins wait out a spike. At 1,000 times normal fees, the last lot was reserved 89 blocks after it without the fix.
+In the test, twenty receipts of 10 coins wait out a spike. Without the fix, the last lot was reserved 78 blocks after fees of 15 times normal, and 89 after 1,000 times. It now takes 12 at most.
 
 ## Cost
 
