@@ -150,3 +150,37 @@ async fn a_sequencer_that_lost_its_disk_during_the_halt_makes_up_the_quorum() {
         town.until(name, "/health", |it| it["ready"] == true).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_that_was_handed_the_final_state_is_no_witness_that_nothing_followed() {
+    for (name, has_lost_its_disk) in [("o1", true), ("o2", false)] {
+        let town = Town::stored_by("b1c5baa3");
+        for name in ["s0", "s1", "s2"] {
+            town.upgrade(name, "").await.unwrap();
+        }
+        if has_lost_its_disk {
+            fs::remove_dir_all(town.party(name).folder.join("data")).unwrap();
+        }
+        town.upgrade(name, FROM_S0).await.unwrap();
+        let _nodes = (town.start_keelchain(), town.start(name));
+        town.until(name, "/health", |it| !it.is_null()).await;
+        let _sequencers = ["s0", "s1", "s2"].map(|name| town.start(name));
+        let has_decided = |it: &serde_json::Value| {
+            it["ready"] == true || it["alarms"]["history_lost"].is_string()
+        };
+        let health = town.until("s0", "/health", has_decided).await;
+        assert_eq!(health["ready"], false, "{name} passed for a witness");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "this release's files are left")] // Known issue TY5.
+async fn undoing_the_conversion_of_an_empty_folder_leaves_it_empty() {
+    let town = Town::stored_by("b1c5baa3");
+    town.upgrade("s0", "").await.unwrap();
+    let data = town.party("s2").folder.join("data");
+    fs::remove_dir_all(&data).unwrap();
+    town.upgrade("s2", FROM_S0).await.unwrap();
+    town.upgrade("s2", "--undo").await.unwrap();
+    assert!(!data.join("replica/blocks.v2.redb").exists(), "this release's files are left");
+}

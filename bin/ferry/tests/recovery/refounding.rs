@@ -80,11 +80,11 @@ impl<'a> Members<'a> {
         members
     }
 
-    /// Every step from the cards on. `signers` are just enough for the `route`.
-    async fn refound(&self, users: Users, route: &str, signers: &[NodeId]) -> Refounded {
-        let (bridge, desk, members) = (&self.site.bridge, &self.desk, self.make_cards().await);
-        let json = |text: String| serde_json::from_str::<Value>(&text).unwrap();
-        let mut wallet = json(desk.run("wallet new --no-passphrase --json").await);
+    async fn fund_the_organiser(&self) -> Address {
+        let (bridge, desk) = (&self.site.bridge, &self.desk);
+        let mut wallet =
+            serde_json::from_str::<Value>(&desk.run("wallet new --no-passphrase --json").await)
+                .unwrap();
         let address: Address<NetworkUnchecked> =
             serde_json::from_value(wallet["keelchain_address"].take()).unwrap();
         let address = address.assume_checked();
@@ -94,14 +94,28 @@ impl<'a> Members<'a> {
             .fund(&[TxOut { value: Amount::from_int_btc(50), script_pubkey }])
             .await
             .unwrap();
+        address
+    }
 
-        bridge.controls.set_pace(MiningPace::Fixed(Duration::from_millis(100))).await.unwrap();
-        let (states, keelchain) = (self.states.join(" --state "), &bridge.public.keelchain_url);
-        let old = format!("--old-network old.json --state {states} --keelchain {keelchain}");
+    fn old_flags(&self) -> String {
+        let (states, keelchain) =
+            (self.states.join(" --state "), &self.site.bridge.public.keelchain_url);
+        format!("--old-network old.json --state {states} --keelchain {keelchain}")
+    }
+
+    fn found(&self, members: &[NodeId], terms: &str) -> String {
         let cards = String::from_iter(members.iter().map(|it| format!("{it}.card.json ")));
-        let found = |terms: &str| {
-            format!("ceremony found {cards} {old} {terms} --turn-ms 200 --quay-seeds 16")
-        };
+        format!("ceremony found {cards} {} {terms} --turn-ms 200 --quay-seeds 16", self.old_flags())
+    }
+
+    /// Every step from the cards on. `signers` are just enough for the `route`.
+    async fn refound(&self, users: Users, route: &str, signers: &[NodeId]) -> Refounded {
+        let (bridge, desk, members) = (&self.site.bridge, &self.desk, self.make_cards().await);
+        let json = |text: String| serde_json::from_str::<Value>(&text).unwrap();
+        let address = self.fund_the_organiser().await;
+        bridge.controls.set_pace(MiningPace::Fixed(Duration::from_millis(100))).await.unwrap();
+        let old = self.old_flags();
+        let found = |terms: &str| self.found(&members, terms);
         desk.run(&found(route)).await;
         let others = ["--gift-units 1000", "--move-fee-rate 60"].map(|it| format!("{route} {it}"));
         for terms in [&others[0], &others[1], "--rescuer 1 --rescuer 0"] {
@@ -291,4 +305,31 @@ async fn after_a_fork_by_six_what_the_other_side_paid_is_charged_back() {
     assert!((stolen..stolen + Amount::ONE_BTC / 100).contains(&fronted), "{fronted}");
     refounded.users.gain(0, stolen);
     refounded.users.withdraw_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deed_whose_funding_is_bumped_is_refused_until_it_follows_and_keeps_its_other_changes() {
+    let site = site(4).await;
+    let (bridge, users, mut members) = (&site.bridge, Users::of(&site.bridge), Members::of(&site));
+    bridge.start_nodes().await.unwrap();
+    users.trade().await;
+    members.halt(&bridge.cluster.nodes_of(SEQUENCER)[..2], "last").await;
+    let (desk, cards) = (&members.desk, members.make_cards().await);
+    members.fund_the_organiser().await;
+    let mut found = desk.start(&members.found(&cards, "--rescuer 0"));
+    until(async || desk.read("log"), |it| it.contains("Waiting for Keelchain")).await;
+
+    let deed = || serde_json::from_str::<Value>(&desk.read("deed.json")).unwrap();
+    let mut edited = deed();
+    edited["predecessor"]["rescuers"] = serde_json::json!([1]);
+    desk.write("deed.json", &edited.to_string());
+    desk.run("wallet --network old.json bump --fee-rate 200 --yes").await;
+    let show = format!("ceremony show deed.json {}", members.old_flags());
+    let shown = desk.attempt(&show).await;
+    bridge.controls.mine(11).await.unwrap();
+    assert!(found.wait().await.unwrap().success(), "{}", desk.read("log"));
+
+    assert_eq!(deed()["predecessor"], edited["predecessor"]);
+    assert!(shown.unwrap_err().contains("`ceremony found` again"));
+    desk.run(&show).await;
 }

@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 
 use super::states;
 use super::user::Town;
+use crate::operating::site::until;
 
 /// An indexer that answers each call as `url` first did, as one that was then cut off would.
 fn frozen(url: String) -> String {
@@ -34,15 +35,18 @@ fn frozen(url: String) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_indexer_stopped() {
     let town = Town::with(|blueprint| blueprint.settings.addresses_max = 2).await;
-    town.bridge.start_mining().await.unwrap();
     playground::start_relay(&town.bridge).await.unwrap();
     let (cluster, controls) = (&town.bridge.cluster, &town.bridge.controls);
     let index_urls = vec![frozen(cluster.url(RELAY_NODE))];
     let public = serde_json::to_vec(&wallet::Public { index_urls, ..town.bridge.public.clone() });
     let alice = town.funded_user("alice").await;
-    alice.run("deposit 1 --no-wait").await;
-    alice.until("status", |it| matches!(states(&it["deposits"])[..], ["swept" | "minted"])).await;
-    controls.set_pace(keel_client::MiningPace::OnDemand).await.unwrap();
+    let deposit = alice.run("deposit 1 --no-wait").await["deposit"].take();
+    let deposit = [serde_json::from_value(deposit).unwrap()];
+    controls.mine(1).await.unwrap();
+    let sweep = async || town.bridge.keelchain.spenders(&deposit).await.unwrap().remove(0);
+    until(sweep, Option::is_some).await;
+    controls.mine(1).await.unwrap();
+    alice.until("status", |it| states(&it["deposits"]) == ["swept"]).await;
     std::fs::write(cluster.folder().join(PUBLIC_FILE), public.unwrap()).unwrap();
     assert_eq!(states(&alice.run("status --all").await["deposits"]), ["swept"]);
 

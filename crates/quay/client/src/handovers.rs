@@ -30,7 +30,7 @@ impl Client {
         Ok(())
     }
 
-    /// The newest header that the first node holds, or `None` if it says that it is at the genesis.
+    /// The newest header that the first node holds, or `None` if it says that it has had no block.
     /// Even a node that isn't caught up answers this. It is asked once, with no timeout.
     pub async fn newest_held(&self) -> Result<Option<CertifiedHeader>, Error> {
         let core = &self.core;

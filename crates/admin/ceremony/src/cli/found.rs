@@ -96,6 +96,8 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let saved = deed.funding.compute_txid();
     let burial = bury(&mut deed, &keelchain).await?;
     if deed.funding.compute_txid() != saved {
+        // The rest may have been changed during the wait.
+        deed = FundedGenesis { funding: deed.funding, ..files::read(&arguments.deed)? };
         files::replace_json(&arguments.deed, &deed)?;
     }
     if deed.predecessor.is_some() || arguments.old.is_given() {

@@ -11,6 +11,7 @@ use wallet::coins;
 use super::burial::bury_cut_off;
 use super::files;
 use super::old_states::OldFiles;
+use super::payments::spenders;
 use crate::refounding::{Chain, Move, NodeAt, OldBridge, Settlement, coins_of};
 use crate::{FundedGenesis, Predecessor};
 
@@ -132,6 +133,12 @@ impl Review {
     pub async fn settlement_at(&self, height: u32) -> anyhow::Result<Settlement> {
         let missing = self.node.missing_indexes().await?;
         ensure!(missing.is_empty(), "the Keelchain node lacks {}", missing.join(" and "));
+        let funding = self.deed.funding.compute_txid();
+        ensure!(
+            spenders(&self.node, &self.deed.funding).await?.iter().all(|it| *it == funding),
+            "another transaction has taken the funding's coins. If that raised its fee, the \
+             organiser runs `ceremony found` again, and sends everyone the deed"
+        );
         let (new, chain) =
             ((&*self.script, Some(&self.deed.funding)), NodeAt { node: &self.node, height });
         Settlement::of(&self.old, &self.predecessor, new, &chain).await

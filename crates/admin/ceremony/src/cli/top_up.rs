@@ -81,9 +81,10 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Leaves the funding as it is in `file`, since `ceremony found` may have replaced it.
 fn save(file: &Path, review: &Review) -> anyhow::Result<()> {
     let predecessor = Some(review.predecessor.clone());
-    files::replace_json(file, &FundedGenesis { predecessor, ..review.deed.clone() })
+    files::replace_json(file, &FundedGenesis { predecessor, ..files::read(file)? })
 }
 
 /// Waits until a version of `payment` that gives the same to `vault` is mined, and puts that in its place.
