@@ -856,6 +856,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | The second checker's advances | They follow the row that no longer rises: [N2602](bugs/N2602-second-checker-and-returned-fees.md). | Stricter away from reorgs. Near one the first form was looser. The final form was read twice: only sums of fees that could apply pass, and a lender's remainder must be a whole number of least fees. Near a reorg, a depositor's gain is still not tied to its lender's loss, and the spoiler of a lender's balance is skipped |
 | The simulation's limit on the fee of a payment to itself | It also allows what was due when the payment was first sent, and counts only batches made by then: [N2405](bugs/N2405-a-dear-payment-to-itself.md). Its seeds are now expected to pass. | **Looser**, and changed after seeds failed: the higher of two limits now holds. That is sound, since a fee can't be lowered. The cap for any fees, and the check of every output, stay |
 | The seeds of [N2406](bugs/N2406-late-after-a-replacement-and-reorgs.md) and [N2701](bugs/N2701-a-lagging-node-hides-a-cycle.md) | Each of the first's has its own test, and its exact failure. The second gains a seed, and is expected to pass. | Stricter. No seed hides behind an earlier failure |
+| `a_list_that_is_called_whole_…` | It mines its own blocks, with the same assertions: [N3051](bugs/N3051-a-test-raced-the-burial.md). | The review that found the race wrote this form |
 | `a_payout_in_the_mempool_is_shown` | It mines its block after it has seen `sent`, and then also expects `mined`: [N3050](bugs/N3050-a-test-raced-the-payout.md). | Stricter. No block is mined while it waits for either state |
 
 **N2100.** `no_genesis_is_made_from_a_deed_for_other_rules` expects rules 2 to be refused, where it named rules 3, which a new test holds to the stored genesis.

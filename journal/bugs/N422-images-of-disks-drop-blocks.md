@@ -31,8 +31,8 @@ If every holder is down too, only Keelchain can tell. The blocks are dropped if 
 
 | what they left | could a better comparison tell? |
 | --- | --- |
-| Nothing, as after transfers, or only Claims, Merges, Cashes or Branches | No. One cheat can send each with no later block |
-| A Sweep by the key path, of addresses that the state lacks. **That is the usual Sweep of a new address, and its deposits are lost too** | No. Its witness is one signature by a key that can't be derived without the address's terms, and a stranger can copy all the rest |
+| Nothing, as after transfers, or only Claims, Merges, Cashes or Branches | No, since one cheat can send each with no later block. By reading, a Branch could tell on a bridge that has never begun an Escape |
+| A Sweep by the key path, of addresses that the state lacks. **That is the usual Sweep of a new address, and its deposits are lost too** | Only if the state has those terms under an earlier roster: [TY4](TY4-known-terms-under-a-new-roster.md). Its witness is one signature by a key that can't be derived without them, and a stranger can copy all the rest |
 | A Sweep under keys that may all be cheats', or under a seal that was made after the images | Not under cheats' keys, nor a new FROST key. A new seal in script shares most keys with the old, and is not looked for |
 | A Sweep by the key path, of an open address, whose deposit is older than the state's buried block and had not been read | Yes, by fetching every input of whatever is stamped as a Sweep. Any stranger could then slow each comeback |
 | A transaction that is only in the mempool, and spends nothing that the state knows | Yes, by reading the whole mempool, which strangers can fill. It counts once it is mined |
@@ -40,4 +40,4 @@ If every holder is down too, only Keelchain can tell. The blocks are dropped if 
 [The rows that say no can't be told from a power cut](../old-images.md#what-is-left-cant-be-told-from-a-power-cut), with today's transactions. A Sweep that published its first deposit's script tree would prove its key path, and so end the second row. That changes every Sweep's txid, and has not been tried.
 A holder that returns raises `quay_forked`.
 
-The argument's first form [was refuted](TR1-traces-that-did-not-count.md), and [so was its second](TS1-sweeps-that-a-comeback-ignores.md). Nobody has tried to refute this third, and it admits cases that could be told, so this stays open.
+The argument's first form [was refuted](TR1-traces-that-did-not-count.md), and [so was its second](TS1-sweeps-that-a-comeback-ignores.md). So was its third, by [TY1](TY1-a-handed-state-passes-for-a-witness.md) and [TY4](TY4-known-terms-under-a-new-roster.md). It admits cases that could be told, so this stays open.

@@ -16,8 +16,8 @@ The funding and each top-up are now found by what spends their coins. A spender 
 
 We thought of marking the payment so that `bump` refuses it. But the organiser would then have no way to raise its fee, and any other wallet program could still replace it.
 
-The test was seen to fail. It covers the funding. A top-up shares the code, but has no test of a replacement.
+The test was seen to fail. It covers the funding. An independent test then bumped a top-up, which was paid once, and found [TY2](TY2-found-overwrites-a-top-up.md), [TY3](TY3-later-steps-accept-a-dead-funding.md) and [TY6](TY6-accept-needs-the-spender-index.md).
 
 ## Cost
 
-One more call to Keelchain a second while the ceremony waits. `bump` still needs some bridge's `network.json`, so a first founder can only wait for fees to fall.
+None in calls or fees. `bump` still needs some bridge's `network.json`, so a first founder can only wait for fees to fall.

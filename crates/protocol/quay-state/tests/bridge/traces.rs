@@ -183,6 +183,23 @@ fn a_sweep_by_the_key_path_of_an_address_that_the_state_lacks_shows_its_block() 
 }
 
 #[test]
+#[should_panic(expected = "the state has her terms and that roster")] // Known issue TY4.
+fn a_sweep_of_known_terms_under_a_newer_roster_shows_its_block() {
+    let mut world = World::new();
+    world.open().unwrap();
+    world.replace(3).unwrap();
+    let (old, roster) = (world.state.clone(), world.state.roster_id());
+    let refund_key = world.terms().refund_key;
+    world.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
+    let address = DepositOutput::new(world.state.context(roster).unwrap(), &world.terms());
+    let deposit = world.fund(address.script_pubkey().into(), coins(7));
+    let paid = world.keelchain.chain().transaction(&deposit.outpoint.txid).unwrap();
+    let paid = paid.transaction.body.clone();
+    let sweep = world.sign_plan(world.plan_of(deposit));
+    assert!(shows_more(&old, &[&paid, &sweep]), "the state has her terms and that roster");
+}
+
+#[test]
 fn a_leaf_that_names_the_seal_but_can_do_without_it_shows_nothing() {
     let mut world = with_frost();
     suspend_an_operator(&mut world);
