@@ -12,3 +12,5 @@ The bytes changed because the rules' version is a row, and the store writes to a
 **Fix.** The row is first read through an overlay, which keeps the repair's writes in memory. The test had been expected to fail, and passes unchanged. A log that is damaged is still mended before it is refused.
 
 **Cost.** One more reading of the log at each start, only on a bridge that an earlier release founded, and only in a folder with no `final-state`.
+
+An independent test attacked the fix in four roles, and with 297 starts on a damaged log. It held.

@@ -7,4 +7,4 @@ An independent test noted it as a lead. A reorg undid one of a keyed payment's c
 
 **Cause.** Every dropped payment had the same advice.
 
-**Fix.** This one is told to `cancel`, or to `bump` once the coins are back. Its state is still `dropped`. The test was seen to fail. Nobody else has tried to break the fix yet.
+**Fix.** This one is told to `cancel`, or to `bump` once the coins are back. Its state is still `dropped`. The test was seen to fail. An independent test only read the fix.

@@ -7,4 +7,4 @@ An independent test noted it as a lead. The second run said that no deposit was 
 
 **Cause.** It signed a cheaper Refund, and took Keelchain's refusal of that for a failure.
 
-**Fix.** If a Refund can't be sent and another waits in the mempool, that one is reported. It is still a failure if the user has named a higher rate than that pays. The test was seen to fail. Nobody else has tried to break the fix yet.
+**Fix.** If a Refund can't be sent and another waits in the mempool, that one is reported. It is still a failure if the user has named a higher rate than that pays. The test was seen to fail. An independent test only read the fix.

@@ -20,7 +20,7 @@ That also covers a rescue of an address from before an operator joined, and the 
 
 Writing the rule showed one more hole. A plan's Sweep passed as known before the state had its graphs, though nobody signs it until then.
 
-The test on real processes is the second way, and was seen to fail without the fix. The first way was repeated only in `traces::`, whose new tests came with the fix.
+The test on real processes is the second way, and was seen to fail without the fix. We repeated the first way only in `traces::`, whose new tests came with the fix.
 
 ## What was ruled out
 
@@ -30,3 +30,7 @@ The test on real processes is the second way, and was seen to fail without the f
 ## Cost
 
 One more call to Keelchain for each 2,000 lots, and one for a transaction that has such a leaf. A Sweep by the key path of an address that the state lacks still shows nothing: that is in [N422](N422-images-of-disks-drop-blocks.md#what-is-left).
+
+## Review
+
+An independent test repeated both ways on real processes, and the sequencers held back. It killed all four of them 34 times, and none was held back falsely. It also found [TY4](TY4-known-terms-under-a-new-roster.md), in what the fix leaves.

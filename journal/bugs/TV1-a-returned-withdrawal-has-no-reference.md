@@ -9,6 +9,6 @@ An independent test had the first indexer lose its disk between a payout and its
 
 **Fix.** The feed takes the request from its own entry for the withdrawal. Where it has none, as in `verify`, a list that names the request wins over one that doesn't. Entries that were already stored don't change.
 
-The test was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail. The first case passes. Its script was run again at 40797c81, when others tested these fixes, and passed. No further attack is on record.
 
 **Cost.** One read of the database for each such reclaim.

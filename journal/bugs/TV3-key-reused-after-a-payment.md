@@ -9,4 +9,4 @@ An independent test paused Quay, and restarted the service during a batch with o
 
 **Fix.** After an attempt with no answer that refusal is `Unavailable`, as others are. A later call gets `KeyReused`, and the orders that the first recorded stand.
 
-The test was seen to fail, and the first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail, and the first case passes. Its script was run again at 40797c81, when others tested these fixes, and passed. No further attack is on record.

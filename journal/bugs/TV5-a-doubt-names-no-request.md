@@ -9,4 +9,4 @@ An independent test interrupted a program twice during a withdrawal with no key.
 
 **Fix.** The record keeps it, and both errors list every try in `requests`. A doubt that an older client stored has none, and the guide says to go by the payee then.
 
-The test was seen to fail, and the first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail, and the first case passes. Its script was run again at 40797c81, when others tested these fixes, and passed. No further attack is on record.

@@ -9,4 +9,4 @@ An independent test interrupted a deposit, lost the mempool, and ran it again wi
 
 **Fix.** The file uses the key's spelling too. An id that it already has as typed, as b1c5baa3 kept them, is still found by that spelling, and only by that.
 
-The test was seen to fail, and the first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail, and the first case passes. An independent test only read the fix. By that reading, an id `007` that b1c5baa3 paid is paid again as `7`.

@@ -10,3 +10,5 @@ An independent test started such a sequencer a second time, on an empty disk and
 **Fix.** The search takes the seat from the handovers, as the engine does. An operator waits for a state that has its seat, so it had no such gap.
 
 The test was seen to fail without the fix, and the first case now passes.
+
+Its script was run again at 40797c81, when others tested these fixes, and passed. No further attack is on record.

@@ -8,3 +8,5 @@ An independent test rotated a stolen key, and kept its node running as the manua
 **Cause.** The bond moves with the seat, and neither the alert nor the command asked whether the key still had one.
 
 **Fix.** Both ask. Each test was seen to fail without its fix, and the first case now passes.
+
+Its script was run again at 40797c81, when others tested these fixes, and passed. No further attack is on record.

@@ -12,3 +12,5 @@ An independent test emptied two of four sequencers' disks during the halt. Quay 
 **What is left.** The owner must run that command, as every owner must during a halt. Serving `final-state` to peers would spare that, and was not built.
 
 The test was seen to fail without the fix, and the first case now passes.
+
+The first case passed again at 40797c81, but an independent test of the fix found [TY1](TY1-a-handed-state-passes-for-a-witness.md) and [TY5](TY5-undo-of-an-empty-folder.md).

@@ -6,6 +6,7 @@ Tests: `a_snapshot_may_change_a_plans_sealers_but_not_its_sweep`
 ## How it showed
 
 An independent review of [N2801](N2801-stored-plans-dropped-for-nothing.md)'s fix found it by reading, minutes after that landed. It was never released. Our runs of `bad-week` with that fix had passed.
+It then showed on real processes at 8e0ef2b0, 2 times of 2, with `history_blocks = 128` and a sealer that was killed or paused. That sequencer stopped with no alarm, until it was restarted. The programs from before N2801's fix took the snapshot.
 
 ## Cause
 

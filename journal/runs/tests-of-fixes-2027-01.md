@@ -28,7 +28,7 @@ TR1 refuted the argument that the rest of N422 can't be fixed. A third reader fo
 
 ## The fixes after 3f310cfb
 
-Two more read those for 25 minutes, and ran 1a486c68 for about 10. They found four bugs, all open.
+Two more read those for 25 minutes, and ran 1a486c68 for about 10. They found four bugs, which have since been fixed.
 
 | how far | fixes |
 | --- | --- |
@@ -37,27 +37,52 @@ Two more read those for 25 minutes, and ran 1a486c68 for about 10. They found fo
 | Only the first case was rerun | TP8, N2404, TM1, TR2, TR4 to TR6 |
 | Only read | N2101, N2402, and TI7's index |
 
+## The fixes after f72f98c4
+
+Three more independent tests found 15 bugs. Two of the tests ran 40797c81, and the third 8e0ef2b0. Seven came from the fixes: TX1, TX4, TX8, TY2, TY5, TY6 and TZ1. So did a part of TX2, and one of TY1's two ways.
+The cures of what they found have not been attacked.
+
+| how far | fixes |
+| --- | --- |
+| Attacked, and held | N2503, for four roles and in 297 starts on a damaged log. TS1, in both of its ways, though TY4 refuted the argument for what it leaves |
+| Attacked, and broke | TV6 (TX1), TV4 (TX2), TW2 (TX3, TX7), TT2 (TX4), TT1 (TX5, TX6), TV2 (TX8), TW4 (TY1, TY5), TW5 (TY2, TY3, TY6), N2801 (TZ1) |
+| Only the first case was rerun | TV1, TV3, TV5, TW1, TW3 |
+| Only read | TV7, N2900, N2901 |
+| No result on record | TT3, N2701, N2800, N2802, N2950, and the partial cures of U28 and N2102 |
+
+The scripts that first showed TV1 to TV6 and TW1 to TW5 all passed at 40797c81.
+All four sequencers were killed together 34 times, and were never held back falsely. Those runs had deposits, payouts, claims, migrations, a replacement, reorgs, strangers' stamped payments and an upgrade.
+
 ## Leads
 
-Those without a link have no test or file of their own yet.
+Those without a link have no test or file of their own yet. One that became a bug and was fixed has left this list.
 
 - After N422's hold-back, a refounding charged nobody for a withdrawal that was paid after the images. The operator lost its 2 coins. It was seen once. A test now shows it: [N2850](../bugs/N2850-a-lost-withdrawal-is-charged-to-nobody.md).
-- By reading, `OldBlocks::open` deletes sound old blocks after a lost checkpoint: [N2200](../bugs/N2200-a-lost-checkpoint-deletes-old-blocks.md).
-- Once, a sequencer that was rebuilt from a checkpoint with an empty log didn't resume Quay: [N2201](../bugs/N2201-a-checkpoint-alone-resumes-nothing.md).
-- By reading, a refounding gives a lender the fee that is owed back to a depositor, and may strand an operator's unswept fee for a migration: [N2202](../bugs/N2202-a-refounding-gives-a-lender-the-saved-fee.md), [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
 - OT14's fix misses a Take that paid an address outside its operator's wallet, but [no release makes one](../resuming-after-a-reorg.md#what-is-left). A Refund that was given up is still shown as its deposit's end. By reading that is so, and stays: it takes a reorg of 6, and the archive is certified and only grows. `refund` goes by Keelchain, so it finds the deposit again.
-- A returned stake (OT13) can't be signed again at a higher fee, and `move` skips unsigned stakes in silence: [N2203](../bugs/N2203-a-refounding-strands-operators-coins.md).
-- With no whole indexer, a feed can't see a gap in which its account was used, emptied and deleted: [N2101](../bugs/N2101-a-deleted-account-in-a-gap.md).
 - U17's reserve may not pay for a rotation to a larger policy. That is so, and harmless: [U17](../bugs/U17-a-replaced-key-takes-refunds.md) says why.
-- The last operator's `leave`, and `ceremony state` on a new bridge's killed sequencer, are refused with misleading words: [N2204](../bugs/N2204-two-misleading-refusals.md).
-- After a fork, a `send --id` that only the lost side made still exited 0: [TW2](../bugs/TW2-a-lost-id-is-called-paid.md).
 - A refounding did not mint a deposit whose lots the other side had later migrated. A test now shows it: [N750](../bugs/N750-refounding-forgets-the-archive.md).
-- A `top-up` that is stuck in the mempool has no bump, and a fee's Refund that can't pay the deed's rate is dropped in silence. By reading both are so, and neither is mended. The first waits until fees fall. The second leaves a coin that is worth less than its fee, and a lower rate on the settled deed returns it.
+- A fee's Refund that can't pay the deed's rate is dropped in silence. By reading that is so, and it is not mended. It leaves a coin that is worth less than its fee, and a lower rate on the settled deed returns it.
 - A power cut that loses a claim's approval, but keeps the vetoer's watched height, may be another way to TQ1.
-- A second `refund` exited 1 while the first waited at a higher fee: [N2901](../bugs/N2901-a-second-refund-fails.md).
-- Nobody has tried a refounding through an overpaid stake tree, the web app on a refounded bridge, or restarts around a replacement.
+- Nobody has tried a refounding through an overpaid stake tree, or the web app on a refounded bridge.
 - In one of four reruns of TR1's case with a Take, no sequencer answered after the restore. Its logs were not kept. A later test got the same symptom by restoring over a disk that was still mounted, so it was probably that script's fault.
 - By reading, a link that is cut during K60's two readings can end in a snapshot, and so in quarantine.
 - In one run among poor operators, nine withdrawals with deadlines took 19 to 30 blocks. Nobody checked whether an operator could afford them.
 - With 4 sequencers, one replaced and another stopped, no withdrawal was paid and no alarm rose. It may be K68's limit on the old seal.
-- `status` advises `bump` for a keyed payment that lacks a coin, and `bump` refuses: [N2900](../bugs/N2900-status-advises-a-bump-that-refuses.md).
+
+These come from the tests of f72f98c4 and of the fixes after it. By reading:
+
+- `is_key_paid` stays false when another copy of the wallet was quicker, so TW2's check is skipped.
+- A webhook's `skip`, or a replay after the payee's id, passes over the payer's copy. TV6 may also remain for a lender's copy.
+- An id `007` that b1c5baa3 paid is paid again if it is repeated as `7`.
+- `operator send` keeps its note of what it has paid in `data_dir`, so after a lost disk it pays again.
+- No command puts a later state into a deed that is already funded.
+
+Seen, and not traced:
+
+- Once, a payout to the wallet service's own account showed only its fee in the feed.
+- Once, `drain` ran beside the running node of an operator that was gone. It sent 2.5 of 198 coins and exited 0, saying to drain again.
+- Once, the wallet service exited when it was started while all of Quay was off.
+- Once, every node of b1c5baa3 had raised `unknown_rules`, but one folder lacked the final state.
+- In three starved runs, a restarted sequencer's `history_lost` cleared by itself.
+- Once, a sequencer that came back from a cut accused 20 sound operators.
+- In TZ1's case, the sequencer whose replica had stopped showed no alarm for 45 s. TZ1's fix doesn't change that.
