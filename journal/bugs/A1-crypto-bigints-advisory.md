@@ -32,3 +32,7 @@ We also looked for another library that could keep the stored keys. `k256` 0.14 
 But its authors call it experimental, and its curve library little reviewed and not for production. It has no repair of shares, and another DKG, so we would have to write the code that reads a stored key's transcript. We didn't port to it.
 
 Upgrade as soon as FROST moves to `k256` 0.14, and until then repeat the check for each new compiler.
+
+## Where it stands
+
+No fix has been tried. It waits for a release of FROST, since we judge each other way the greater risk.

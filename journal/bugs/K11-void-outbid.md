@@ -35,3 +35,7 @@ They don't leave at once, since a Void also rules out a Payout by the other side
 
 Once a Payout is approved, only a mined conflict makes a reclaim safe, and somebody must pay for that on Keelchain. The escrow can't: it is in the vault, which opens only by whole lots.
 An operator could pay for the Void and be credited from the escrow, but the timeout path is for when there is none.
+
+## Where it stands
+
+No fix has been tried for a batch that has an offer, and we know of none. It was read again on 2027-01-09, and no cure was built.

@@ -43,3 +43,7 @@ As that review proposed: the least limit always applies, and [a request with no 
 ## What is left open
 
 Quay admits withdrawals by past pace, so those that it accepts as operators run out of coins time out. No fix has been built. Quay could count operators' proven coins, but a cheat's count like anyone's and can leave in the next block, so it would help only while all are honest.
+
+## Where it stands
+
+No fix has been tried for what is left. It was read again on 2027-01-09, and no cure was built.

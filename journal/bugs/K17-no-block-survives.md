@@ -52,3 +52,7 @@ The bug stays open, because the reorg of 5 on slow links has a fix to try.
 ## The price
 
 In the test the attacker mines all 12 blocks of the final chain, orphans 6, and takes no fee from anyone. It could have had this one Payout's fee alone, which had climbed to 0.13 coin by the last of those 6.
+
+## Where it stands
+
+Where no block stands, no fix is possible, by the argument above. The fix for one reorg of 5 on slow links was not reached.

@@ -42,3 +42,7 @@ A cheat could then slow others only as a flood does under an honest leader. It i
 
 An independent tester flooded four honest sequencers on real processes, with turns of 30 s: with no fault, with the next leader cut off, with stalls of 6 s, and with a tenth of the peers' packets lost. In 500,000 transfers no block was refused for passing one over.
 Two were refused once leaders were cut off from one peer, as the rule intends. Cheating leaders and links with long delays were not played.
+
+## Where it stands
+
+The review's fix for padded blocks has not been tried. It was read again on 2027-01-09, and no cure was built.

@@ -31,3 +31,7 @@ The console has a limiter of its own, on a port that is for its owner. Sequencer
 ## Review
 
 An independent tester read the change, and ran nothing against it. Nothing was found beyond the costs above.
+
+## Where it stands
+
+A fix for followers that aren't members, or for the growth, was not reached.

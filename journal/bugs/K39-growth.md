@@ -37,3 +37,7 @@ Requests now [expire](../expiry.md), accounts forget old runs of nonces, and [em
 
 A wallet now takes [about 90 bytes of memory](../ten-million-wallets.md), and an index [half of what it did](../packing-the-index.md). An index still keeps every crossing for good, which is its job.
 [Flat memory](../memory.md#with-the-bounds-set-low) has what grows in a member, file by file.
+
+## Where it stands
+
+A fix for what still grows was not reached.

@@ -35,3 +35,7 @@ A second review read that mend and the standing's second file, and found no leak
 An independent review, which ran nothing, found that this has a fix. An empty disk has nothing to compare a snapshot with, but it needn't trust one: it can start in quarantine, as above.
 It can also leave quarantine alone while the blocks exist, by executing them from the genesis in its configuration. Sequencers now keep up to 16 GiB of them, from block 2 on, and `holders.rs` skips the search for an empty disk by choice.
 What stands is that with the blocks gone, no vouch and no proof of execution, it must either trust the snapshot or wait for its owner.
+
+## Where it stands
+
+The ration only bounds the loss. A whole cure was not reached.

@@ -30,3 +30,7 @@ Memory is as it was: the vetoer would have to be a process of its own.
 ## Review
 
 An independent tester read the change and ran nothing aimed at it. It found no harm beyond the recorded cost. By reading, an operator also signs the graphs of plans whose Sweep is never mined, so a lot that it signed need not be a real one.
+
+## Where it stands
+
+No fix has been tried for the memory, or for the decoys' fees.

@@ -30,3 +30,7 @@ The seating of an attester and the false ejection, with the veto off, are as the
 ## Review
 
 An independent tester ran a loaded bridge with the veto off, through a loss of Keelchain, reorgs up to 5 deep and mixed faults. Every operator mended, and no withdrawal was late within the promise. The false mint itself was only read, and no way past the new check was found beyond what remains above.
+
+## Where it stands
+
+No fix has been tried for what remains. Fronting only from the checked state was weighed, and not built.

@@ -31,3 +31,7 @@ None of these has been built. The first can't pass the test, whose two empty dis
 
 It would also save few lots. A second graph needs every honest signer to have lost its disk, and so the first graph too. Captors can then [hide the lot](U40-what-a-captured-quay-can-hide.md), and claim it by the first.
 The cure helps only where an honest operator that didn't sign the lot holds that graph.
+
+## Where it stands
+
+No fix has been tried. It was read again on 2027-01-09, and no cure was built.

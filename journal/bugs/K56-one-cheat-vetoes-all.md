@@ -36,3 +36,7 @@ Nothing was built. The first cure **is not to be shipped as it stands**, since i
 The waits are derived, by the bound in `Params::least_take_blocks`. Neither path stops a cheat that keeps its seat, which it can, since a Veto costs nothing.
 
 **A new shared key after each ejection, exit or rotation remains untried.** It keeps the size. One operator would deal it to the others, and each would sign no lot until it held that key on its disk. It needs a new request and a new change of roster, which clients must learn.
+
+## Where it stands
+
+The first cure was tried in part, and undone. A new shared key has not been tried. It was read again on 2027-01-09, and no cure was built.

@@ -36,3 +36,7 @@ An independent tester read the look-up of spends, and ran nothing aimed at it. B
 The vetoer now sends its other Vetoes in that same turn. That change follows from the reading above, and has no test of its own.
 
 An independent tester read that change. A claim that only the second review condemns is vetoed with no look-up, but a ledger would have to move between the two reviews. That was not tried.
+
+## Where it stands
+
+No fix has been tried for the wait of deposits. The only one that we know of trades it for frozen lots.

@@ -33,3 +33,7 @@ An independent review, which ran nothing, refuted the claim that nothing helps a
 Retired keys can't spend such an output again, so a client that can read Keelchain learns the sitting committee with no honest node of Quay. That is large. The claim stands for a client that is cut off from both ledgers.
 
 An independent tester replaced two of four real sequencers. A relay and an indexer that had been away, a new relay and a successor with an empty disk each took a snapshot and were ready within 5 s, and a relay that had stayed up kept its blocks. Lenders were only read, and no made-up past was run.
+
+## Where it stands
+
+The fix for a client that can read Keelchain was not reached. None is possible for one that is cut off from both ledgers.

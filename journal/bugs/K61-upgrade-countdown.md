@@ -37,3 +37,7 @@ That is large, and it has a price: while three lag, six cheats could certify an 
 
 An independent tester found, on real processes, that the fix can halt Quay during a notice. With one of four sequencers down, and another's Keelchain node stalled 3 blocks past Quay and 15 behind the rest, no block came in 75 s, in 2 runs of 2.
 The stalled one always proposes facts that the others refuse, and it can't vote for theirs. The old code made 20 blocks in that time, and the new one 17 with no notice, though both with long gaps; Quay went on once the node was mended. That is [N281](N281-stalled-node-halts-a-notice.md).
+
+## Where it stands
+
+The review's fix for the halt has not been tried. It was read again on 2027-01-09, and no cure was built.

@@ -16,3 +16,7 @@ See K17.
 ## What to try
 
 Remove each condition, or show that no bridge could do without it.
+
+## Where it stands
+
+No fix is possible where no block stands: see [K17](K17-no-block-survives.md). A fix for the round trips was not reached.

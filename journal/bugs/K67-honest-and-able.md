@@ -15,3 +15,7 @@ See K3.
 ## What to try
 
 Restore the brief's words as far as H1 and K3 allow.
+
+## Where it stands
+
+A fix was not reached.

@@ -15,3 +15,7 @@ See H6 and K62.
 ## What to try
 
 Remove each condition, or show that no bridge could do without it.
+
+## Where it stands
+
+A fix that removes these conditions was not reached.

@@ -15,3 +15,7 @@ See H10 and K50.
 ## What to try
 
 Restore it as those are fixed.
+
+## Where it stands
+
+A fix was not reached. It waits for those of [K45](K45-empty-disk-trusts.md) and [K50](K50-false-mint-fronted.md).

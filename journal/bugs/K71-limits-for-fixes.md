@@ -15,3 +15,7 @@ See K10, K13 and K14.
 ## What to try
 
 This ends when those do.
+
+## Where it stands
+
+It has no fix of its own, and waits for [K13](K13-overload.md), whose attempts failed.

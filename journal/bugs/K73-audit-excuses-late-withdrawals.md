@@ -42,3 +42,7 @@ They were left out of every wait, however long. A run now fails if they come to 
 ## What is left open
 
 The 18 scenarios' limits on excused withdrawals were worked out. [Eight have been measured once](../runs/scenarios-under-rules-4.md#excused-withdrawals), and most are far looser than they need be. None was tightened.
+
+## Where it stands
+
+Tightening those limits was not reached.

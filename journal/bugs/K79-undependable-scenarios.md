@@ -22,3 +22,7 @@ The first reviews listed it, from the project's own documents and journal: some 
 ## What to try
 
 Fewer Quay blocks for each payout and each Sweep would give slack to the three rows before the last.
+
+## Where it stands
+
+Fixes for the rows that are open were not reached.

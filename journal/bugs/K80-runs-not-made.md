@@ -16,3 +16,7 @@ They take hours.
 ## What to try
 
 Run them, and `scripts/plant-bugs`.
+
+## Where it stands
+
+Those runs were not reached.

@@ -41,3 +41,7 @@ An independent reader tried three cures. A key that outlives seats is the same s
 None refutes the first two cases. The third is a choice: repairing a sixth seat is possible, and would trade coins for availability.
 
 A second review found that the argument stands only in part. A holder that leaves willingly could hand its share over, and refusing a sixth repaired seat is a choice. So it stays open.
+
+## Where it stands
+
+We see no fix for the first two cases once the old holder is gone, and refuse the third on purpose. A hand-over by a holder that leaves willingly has not been tried.

@@ -18,3 +18,7 @@ Keelchain checks only the signature. Refreshing the shares leaves the old ones g
 A rescue path that expired would need a script that is valid only before a height, which Keelchain lacks.
 
 Wallets give out the newest roster's address, so it takes an address that was kept through six replacements, if three sitting sequencers cheat too. The trust table now says so.
+
+## Where it stands
+
+We see no fix, by the argument above, and none has been tried.

@@ -28,3 +28,7 @@ These were argued through, and not built.
 
 Keep one lane for each operator's own splits, and let a split name an offered batch if it takes only from the queue. A cheat can then block only its own lane, and whatever is in an honest operator's is affordable.
 That takes 40 of the 190 lanes from admission's count, which the audit's books mirror. It was not built.
+
+## Where it stands
+
+No fix has been tried: those above were only argued through.

@@ -60,3 +60,7 @@ An independent tester of the fix ran seed 604, and a run with three times its lo
 A search's deadline is now forgotten ten minutes after it has passed. That change follows from the reading above, and has no test of its own.
 
 An independent tester read that change, and ran nothing aimed at it. A search that is needed within those ten minutes can still be skipped.
+
+## Where it stands
+
+The fixes above narrow it. Only a proof of execution would end it, and that was not reached.

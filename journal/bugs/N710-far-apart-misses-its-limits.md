@@ -13,3 +13,7 @@ Signing a plan takes seconds on these links, and several random blocks can come 
 
 [Asking for attestations ahead](../deposit-waits.md#far-apart-attestations) has since cut a plan's signing by about a third, in shortened runs.
 Even so, `far-apart` [failed both whole runs](../runs/speed-2027-01.md#the-final-figures-at-e57be100) at `e57be100`, with a deposits' p99 of 11. One also had a withdrawals' p99 of 5 against 4, and a median confirmation of 687 ms. `three-continents` was not run again.
+
+## Where it stands
+
+One fix was tried, and was not enough. The further cuts were not reached.

@@ -11,3 +11,7 @@ With 4 Mbit/s between two halves of the sequencers, 1.1 MB of transfers took 60 
 
 The link also carries users' resent batches, each sequencer's forwarded copies, proposals that have timed out, and followers' blocks. Their shares were not measured.
 Try a client that doesn't resend while no block comes, and shrinking blocks sooner. [Thin links](../thin-links.md) has what was mended.
+
+## Where it stands
+
+Neither of those two fixes has been tried.

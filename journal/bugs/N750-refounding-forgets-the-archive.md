@@ -21,3 +21,7 @@ An archived Payout is named by `ceremony show`, but is still charged to nobody.
 ## What to try
 
 Let `ceremony state` also save the archive's leaves since the fork. Indexers hold them, and the state's peaks prove them. Until then, halt every side at once.
+
+## Where it stands
+
+That fix was not reached.

@@ -18,3 +18,7 @@ A path for the seal and all but k - 1 operators, which [H2](H2-challenged-claim.
 
 - **An Unsweep by the lot's own key** needs no new script. But a Sweep's deadline must follow from its txid alone, so a late one would not be minted whether or not its Unsweep was signed. One signer that refused, or had been ejected, would then cost the depositor its coins.
 - **Letting the replacement go ahead.** A Sweep that was mined later would make a lot whose Takes nobody can seal.
+
+## Where it stands
+
+No fix has been tried. It was read again on 2027-01-09, and no cure was built.

@@ -53,3 +53,7 @@ So distance alone didn't show it. The limit of 40 Mbit/s stands in for whatever 
 - The rule counts requests, so 2,048 large ones can still fill a block.
 - While requests are overdue, each is forwarded to every sequencer, over the same link. Its share was not measured; see [N711](N711-a-burst-on-a-thin-quorum.md).
 - On the nine machines a bare quorum still carries less than 5,000 withdrawals a second. Measure each link's traffic there.
+
+## Where it stands
+
+One fix was tried, and cured only the longest stalls. The rest was not reached.

@@ -18,3 +18,7 @@ Here that went at about 28,000 requests a second. At that pace, missing two real
 Pay from a snapshot, [in quarantine](../unchecked-states.md), while the missed blocks are replayed beside it.
 
 That was not built. At 71af2dfb the scenario still failed, with 42 withdrawals one block late.
+
+## Where it stands
+
+No fix has been tried. It was read again on 2027-01-09, and no cure was built.

@@ -14,3 +14,7 @@ The cores are full from the first rushed block, and Sweep plans queue for their 
 [The trace](../deposit-rush.md) has the runs, the floor and [what is left to try](../deposit-rush.md#not-built).
 
 A cheaper seal may not be enough. Quay's blocks take up to a second or two each once the mints begin, and three runs with 3-second blocks failed too, on a busy host.
+
+## Where it stands
+
+What was tried was not enough, and what is left to try was not reached.

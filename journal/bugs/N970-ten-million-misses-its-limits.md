@@ -18,3 +18,7 @@ Of the sequencer's restart, 1.3 s went on the blocks that it had missed. On an i
 ## What to try
 
 Execute no blocks while a snapshot is being fetched, but go on with them if no peer gives one. Hash the genesis as it is read, in place of holding its 391 MiB.
+
+## Where it stands
+
+Neither of those fixes was reached.

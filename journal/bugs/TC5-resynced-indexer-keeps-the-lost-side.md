@@ -26,3 +26,7 @@ Two more were weighed, and not built. Comparing the index's archive with the new
 ## Cost
 
 One more read in each write. Such an index must be rebuilt.
+
+## Where it stands
+
+The fix that was tried cures the first case. For the rest, three were weighed and none was tried.

@@ -7,4 +7,4 @@ An independent test of [TW4](TW4-an-empty-disk-during-the-halt.md)'s fix gave em
 
 That fix caused it: it makes a new replica, which the conversion then keeps as the old files. For the same reason, `--from` no longer notices a wrong `data_dir`. The fix stays, since the old bug left Quay halted.
 
-No cure was built. Deleting those old files would also stop a second `--from` with a later state, so the conversion should learn to start from nothing.
+A fix was not reached. Deleting those old files would also stop a second `--from` with a later state, so the conversion should learn to start from nothing.

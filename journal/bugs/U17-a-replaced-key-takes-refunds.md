@@ -27,3 +27,7 @@ A second reader tried three ways round. A script can't fix where a Refund goes, 
 The same reader followed a lead that the reserve may not pay for a larger policy. It doesn't, and needn't: `rotate` puts one key in another's place, which keeps the size, and the thief can take nothing that is paid in after that.
 
 A second review found that the argument stands for a replaced owner, but that a cure for a hot key remains untried. So it stays open.
+
+## Where it stands
+
+We see no fix for a replaced owner, and the one for a hot key has not been tried. It was read again on 2027-01-09, and no cure was built.

@@ -16,3 +16,7 @@ A review's guess is that timeouts which have doubled four times stay so after th
 Seven sequencers and two operators were all killed 14 times, with no users, at loads of 110 to 360 on 18 cores. After seven plain restarts a block came within 6.4 s. After the other seven, each sequencer was also paused for nine tenths of 30 s, to make its timeouts grow. A block came within 1.8 s of the last pause.
 
 By reading, timeouts start afresh in each process, so none outlasts a kill. They can then grow to 16 times, which makes a view last 26 to 38 s, so two failed views on a starved machine would explain it. That is still a guess: the first run's upgrade, load and loss of unflushed writes were not repeated.
+
+## Where it stands
+
+Our attempt to repeat it failed, so no fix has been tried.

@@ -17,3 +17,7 @@ So did ten more [repeats](../runs/repeats-under-rules-4.md), beside other load.
 It then passed 24 of 24, two at a time, at loads of 110 to 310 on 18 cores. With four at a time on one of those cores, 3 of 15 failed, all in the same two minutes.
 In each the restarted sequencer had logged that it had caught up, within a minute of the test's start. But the test's calls to `/health`, which have 2 s, timed out until it gave up after 120 s. We didn't learn whether the node or the test's own process was too slow to answer, nor whether the earlier failures were like these.
 No run raised a false alarm or failed its audit. The test is unchanged.
+
+## Where it stands
+
+Its cause is not known, so no fix has been tried.

@@ -15,3 +15,7 @@ Lag can't be proved, so what spares the one helps the other.
 - *Give no wait to a signer that has lately used one.* That stops the cheat, and suspends an honest laggard sooner.
 
 Both together might do, with one free omission for each coordinator in a block. That needs a new request, and runs with cheats at full size.
+
+## Where it stands
+
+No fix has been tried.

@@ -19,3 +19,7 @@ They are missed if nobody reads its folder. The files that members do have are j
 
 It comes back if another side of a fork halted before the false Claim. Take a second run, in which that side went on, approved an honest operator's Claim, and halted, a miner took the Claim without its Release, and nobody saved that side's last state.
 The states and Keelchain are the same in both, so any rule that takes the cheat's bond takes the honest one's. [N818](N818-a-claim-on-the-other-side.md) chose to take neither.
+
+## Where it stands
+
+The first is fixed. We see no fix for the other two, by the arguments above, and none has been tried.

@@ -17,3 +17,7 @@ It now looks at the settled block. The second test was seen to fail without that
 - **Hidden lots.** A watcher knows the vault only from Quay, so it can't challenge a claim on a lot that is left out, and raises no alarm. The first test shows it. Anyone can make a transaction that looks like a Claim, so an alarm for unknown lots would be a stranger's to raise.
   Captors can seal a Release for any claim, so a Challenge would not stop them anyway.
 - **A lot with no graph.** With the veto on an operator checks each minted lot's graph, and stops. With it off it doesn't. No test shows that, and checking there too has not been tried. It would cost each operator a second check of every graph.
+
+## Where it stands
+
+No fix has been tried for either of the two that are left.

@@ -19,3 +19,7 @@ Both tests of changing members have since passed ten [repeats](../runs/repeats-u
 
 CI then refused f72f98c4, for a p99 of 13. [Tracing that](../runs/bad-week.md) found three faults of the system, which are fixed. Three whole runs since had a p99 of 10, 10 and 9, one of them on slow disks and one on 6 cores.
 A run on slow disks that got under 4 cores still failed, so this stays open. No test shows that.
+
+## Where it stands
+
+Three fixes were tried, and were not enough on under 4 cores. A fix for the test of halts was not reached.
