@@ -265,6 +265,8 @@ impl Hook {
             event["as_payer"] = true.into();
             self.post(&format!("{cursor}{AS_PAYER}"), event).await?;
         }
+        // Only a whole entry is progress, since each retry begins with its first copy.
+        *self.failure.lock() = None;
         Ok(())
     }
 
@@ -286,7 +288,6 @@ impl Hook {
             let retry_after = asked.unwrap_or_default().min(RETRY_AFTER_MAX);
             return Err(Declined { id: id.to_owned(), status, retry_after }.into());
         }
-        *self.failure.lock() = None;
         Ok(())
     }
 }

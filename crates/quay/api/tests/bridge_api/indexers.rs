@@ -774,6 +774,26 @@ async fn an_added_accounts_transfer_to_an_earlier_one_is_a_new_event() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pauses_grow_while_only_a_transfers_second_copy_is_declined() {
+    let (mut rig, declined) = (Rig::new(Engine::Sqlite).await, Arc::new(Mutex::new(Vec::new())));
+    let times = declined.clone();
+    let take = async move |Json(event): Json<Value>| {
+        if event["as_payer"] != true || event["data"]["to"] != address(SHOP).to_string() {
+            return StatusCode::OK;
+        }
+        times.lock().unwrap().push(std::time::Instant::now());
+        StatusCode::INTERNAL_SERVER_ERROR
+    };
+    rig.receiver_url = serve(Router::new().route("/", post(take)));
+    rig.watched = vec![SHOP, By::User];
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    until("five tries", async || declined.lock().unwrap().len() >= 5).await;
+    // Pauses of 0.2, 0.4, 0.8 and 1.6 seconds, each less up to a quarter. Load only lengthens them.
+    let times = declined.lock().unwrap().clone();
+    assert!(times[4] - times[0] > Duration::from_secs(2), "{:?}", times[4] - times[0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_event_for_the_payer_alone_says_so_and_a_replay_takes_its_id() {
     let mut rig = Rig::new(Engine::Sqlite).await;
     let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
