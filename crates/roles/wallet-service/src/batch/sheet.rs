@@ -1,9 +1,10 @@
 //! Reading a CSV of payouts. The whole file is checked, and every bad line is named.
 
-use std::{collections::HashMap, fs::File, io::Read, path::Path};
+use std::{collections::HashMap, fs::File, io::Read, iter, path::Path};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use bitcoin::Amount;
+use csv::{ReaderBuilder, StringRecord};
 
 use super::{amounts::coins_in, dates::may_be_rewritten};
 use crate::payouts::{Order, canonical_key, check_name};
@@ -13,6 +14,7 @@ const ROWS_MAX: usize = 100_000;
 const DELIMITERS: [u8; 3] = *b",;\t";
 /// A spreadsheet keeps this many digits of a number.
 const DIGITS_KEPT: usize = 15;
+const OPEN_QUOTE: &str = "a cell runs on into the next line; close its quotes";
 
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Row {
@@ -22,6 +24,14 @@ pub(crate) struct Row {
     /// The id as an idempotency key.
     pub key: String,
     pub order: Order,
+}
+
+struct Record {
+    line: u64,
+    /// With no space at either end.
+    cells: StringRecord,
+    /// Whether a cell with a line break is not quoted as RFC 4180 says.
+    is_misquoted: bool,
 }
 
 struct Columns {
@@ -40,17 +50,20 @@ pub(crate) fn read_rows(
     check: impl Fn(Order) -> anyhow::Result<Order>,
 ) -> anyhow::Result<Vec<Row>> {
     let text = read_text(path)?;
-    let headed = |delimiter| Some((delimiter, records(&text, delimiter).next()?.1));
-    let widest = DELIMITERS.into_iter().filter_map(headed).max_by_key(|it| it.1.len());
+    let headed = |delimiter| Some((delimiter, records(&text, delimiter).next()?));
+    let widest = DELIMITERS.into_iter().filter_map(headed).max_by_key(|it| it.1.cells.len());
     let (delimiter, header) = widest.context("it has no rows to pay")?;
-    let columns = Columns::named_by(&header, delimiter)?;
+    let columns = Columns::named_by(&header.cells, delimiter)?;
+    ensure!(!header.joins_rows(delimiter, &check), "line {}: {OPEN_QUOTE}", header.line);
     let (mut rows, mut faults, mut lines) = (Vec::new(), Vec::new(), HashMap::new());
     // The script that this command replaced kept its journal beside the file.
     let old_journal = Some(path.with_added_extension("journal")).filter(|it| it.is_dir());
-    for (nth, (line, record)) in records(&text, delimiter).skip(1).enumerate() {
+    for (nth, record) in records(&text, delimiter).skip(1).enumerate() {
         ensure!(nth < ROWS_MAX, "it has over {ROWS_MAX} rows; split it");
+        let line = record.line;
         let mut read = || {
-            let id = record.get(columns.id).unwrap_or_default().to_owned();
+            ensure!(!record.joins_rows(delimiter, &check), OPEN_QUOTE);
+            let id = record.cells.get(columns.id).unwrap_or_default().to_owned();
             let key = key_of(&id)?;
             let first = *lines.entry(key.clone()).or_insert(line);
             ensure!(first == line, "line {first} has the same id, leading zeros aside");
@@ -58,7 +71,7 @@ pub(crate) fn read_rows(
                 let is_sent = folder.join(format!("{id}.0.request")).exists();
                 ensure!(!is_sent, "pay-csv has sent it, as {} shows", folder.display());
             }
-            Ok(Row { line, id, key, order: check(columns.order_in(&record)?)? })
+            Ok(Row { line, id, key, order: check(columns.order_in(&record.cells)?)? })
         };
         match read() {
             Ok(row) => rows.push(row),
@@ -87,18 +100,42 @@ fn read_text(path: &Path) -> anyhow::Result<String> {
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
-/// The records that have something in them, each after its line's number.
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
+/// The records that have something in them.
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Record> {
     let mut reader = ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-    let records = reader.from_reader(text.as_bytes()).into_records().map(|record| {
-        let record = record.expect("text in memory can be read, and rows may have any length");
-        let start = record.position().expect("a reader gives each record's position");
+    reader.delimiter(delimiter).has_headers(false).flexible(true);
+    let mut all = reader.from_reader(text.as_bytes()).into_records();
+    let records = iter::from_fn(move || {
+        let mut cells =
+            all.next()?.expect("text in memory can be read, and rows may have any length");
+        let start = cells.position().expect("a reader gives each record's position");
+        let source = &text[start.byte() as usize..all.reader().position().byte() as usize];
         // A record's position is before the empty lines that lead up to it.
-        let skipped = text.bytes().skip(start.byte() as usize).take_while(|it| *it == b'\n');
-        (start.line() + skipped.count() as u64, record)
+        let line = start.line() + source.bytes().take_while(|it| *it == b'\n').count() as u64;
+        // The reader has no strict mode, but a cell that it had to mend is not in the text as it would be written.
+        let is_mended =
+            |cell: &str| !source.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+        let is_misquoted = cells.iter().any(|cell| cell.contains('\n') && is_mended(cell));
+        cells.trim();
+        Some(Record { line, cells, is_misquoted })
     });
-    records.filter(|(_, record)| record.iter().any(|cell| !cell.is_empty()))
+    records.filter(|record| record.cells.iter().any(|cell| !cell.is_empty()))
+}
+
+impl Record {
+    /// Whether a quote that was left open has taken in the start of another row, or more. A second
+    /// stray quote can make that valid CSV, and then a payee and an amount inside the cell show it.
+    fn joins_rows(&self, delimiter: u8, check: impl Fn(Order) -> anyhow::Result<Order>) -> bool {
+        let has_payout = |cell: &str| {
+            let parts = || cell.split([char::from(delimiter), '\n']).map(str::trim);
+            let is_payee = |to: &str| {
+                let (to, amount) = (to.to_owned(), Amount::ONE_BTC.to_sat());
+                check(Order { to, amount, memo: None, fee_max: None, reference: None }).is_ok()
+            };
+            parts().any(|it| coins_in(it, delimiter).is_ok()) && parts().any(is_payee)
+        };
+        self.is_misquoted || self.cells.iter().any(|cell| cell.contains('\n') && has_payout(cell))
+    }
 }
 
 impl Columns {
@@ -138,16 +175,6 @@ impl Columns {
             !is_split && record.iter().skip(self.count).all(str::is_empty),
             "it has more cells than the first line; a cell with a comma in it needs quotes"
         );
-        // A quote that is never closed takes every later row into its cell. A row may lack its last cells.
-        let is_row = |line: &str| {
-            let cells = Vec::from_iter(line.split(char::from(self.delimiter)));
-            let is_amount = |cell: &str| coins_in(cell.trim(), self.delimiter).is_ok();
-            cells.len() >= self.count
-                || cells.len() > self.id.max(self.address).max(self.coins)
-                    && is_amount(cells[self.coins])
-        };
-        let has_rows = record.iter().any(|cell| cell.lines().skip(1).any(is_row));
-        ensure!(!has_rows, "a cell has other rows in it; close its quotes");
         let cell = |place| record.get(place).unwrap_or_default();
         let optional =
             |place: Option<_>| place.map(cell).filter(|it| !it.is_empty()).map(Into::into);

@@ -131,3 +131,46 @@ fn a_quote_takes_in_no_row_that_leaves_out_its_last_cells() {
     }
     assert_eq!(with("a,x,1,\"Ann\n1 High St, Leeds, UK\"\nb,y,2\n").unwrap().len(), 2);
 }
+
+/// The number of rows, where only x, y and z are payees.
+fn count(text: &str) -> Result<usize, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let rows = read_rows(file.path(), |order| {
+        anyhow::ensure!(["x", "y", "z"].contains(&&*order.to), "that is no address");
+        Ok(order)
+    });
+    rows.map(|it| it.len()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_quote_that_a_later_row_closes_joins_no_rows() {
+    let texts = [
+        "id,name,address,coins\na,\"Ann,x,1\nb,\"Bo\",y,2\n",
+        "id,name,address,coins\na,\"Ann,x,1\nb,Bo\",y,2\n",
+        "id,name,address,coins\na,\"Ann,mistyped,1\nb,\"Bo\",y,2\n",
+        "name,id,address,coins\n\"Ann,a,x,1\n\"Bo\",b,y,2\n",
+        "id,address,coins,name,memo\na,x,1,\"Ann\nb,y,\"2\",Bo\n",
+        "id,address,coins,name,memo,reference\na,x,1,\"Ann\n\"b\",\"y\",2\n",
+        "id,address,coins,name\na,x,1,\"Ann\nb,mistyped,2\n",
+        "id,address,coins,\"name\na,x,1,\"Ann\"\nb,y,2,Bo\n",
+    ];
+    let is_refused = |text: &&str| count(text).is_err_and(|it| it.contains("close its quotes"));
+    assert_eq!(Vec::from_iter(texts.into_iter().filter(|it| !is_refused(it))), [""; 0]);
+}
+
+#[test]
+fn a_cell_of_several_lines_that_is_quoted_rightly_is_read() {
+    for cell in [
+        "12 Main St\nSpringfield, IL, 62704",
+        "Flat 2\n3, High St, Headingley, Leeds, UK\n",
+        " \"\"Rose Cottage\"\"\r\n\nLeeds ",
+    ] {
+        for text in [
+            format!("id,address,coins,name,postal\na,x,1,\"Ann\" ,\"{cell}\"\nb,y,2,Bo,\"{cell}\""),
+            format!("\u{feff}\"postal\naddress\",id,address,coins\n\n\"{cell}\",a,x,1\n,b,y,2\n"),
+        ] {
+            assert_eq!(count(&text), Ok(2), "{text}");
+        }
+    }
+}
