@@ -321,3 +321,20 @@ async fn an_id_with_no_leading_zeros_finishes_the_payment_that_had_them() {
     alice.edit_memory(|memory| memory["named"][hash("007")] = memory["named"][hash("101")].clone());
     assert_eq!(alice.run("deposit 1 --no-wait --id 007").await["deposit"], again["deposit"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_from_a_released_file_gets_its_floor_from_any_command_that_sees_it() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    give(&town, &alice, 5).await;
+    let pay = format!("pay 1 {}", bob.keelchain_address());
+    let txid = txid_of(&alice.run(&format!("{pay} --id a")).await);
+    let behind = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+    for command in [format!("bump {txid}"), format!("{pay} --id a"), pay] {
+        alice.edit_memory(|it| _ = it.as_object_mut().unwrap().remove("keelchain_floors"));
+        alice.run(&command).await;
+        let cancel = format!("cancel {txid} --keelchain {}", behind.rpc_url());
+        let error = alice.fail(&cancel).await;
+        assert!(error.contains("node is behind"), "{command}: {error}");
+    }
+}

@@ -99,8 +99,9 @@ impl Session {
     }
 
     /// The standing of each open payment. One that spends the change of a version which has lost for
-    /// good has lost with it, though nothing will ever spend its own coins.
-    async fn standings(&self) -> anyhow::Result<BTreeMap<Txid, Standing>> {
+    /// good has lost with it, though nothing will ever spend its own coins. It raises the floors
+    /// of those whose coins this node has.
+    async fn standings(&mut self) -> anyhow::Result<BTreeMap<Txid, Standing>> {
         let (mut standings, mut winners) = (BTreeMap::new(), BTreeMap::new());
         for (versions, _) in self.open_payments() {
             let mut standing = self.standing(versions).await?;
@@ -114,6 +115,12 @@ impl Session {
                 winners.extend(versions.txids().filter(|it| *it != txid).map(|it| (it, txid)));
             }
             standings.insert(versions.id(), standing);
+        }
+        let known = standings.iter().filter(|it| *it.1 != Standing::Undone);
+        let known = Vec::from_iter(known.map(|it| *it.0));
+        if !known.is_empty() {
+            self.raise_floors(&known).await?;
+            self.save()?;
         }
         Ok(standings)
     }
@@ -205,8 +212,6 @@ impl Session {
     /// A line for each payment of which there is news. It forgets those that are settled.
     pub(super) async fn payment_lines(&mut self) -> anyhow::Result<Vec<Report>> {
         let (standings, mut lines) = (self.standings().await?, Vec::new());
-        let known = standings.iter().filter(|it| *it.1 != Standing::Undone);
-        self.raise_floors(&Vec::from_iter(known.map(|it| *it.0))).await?;
         for (versions, record) in self.open_payments() {
             if !record.is_some_and(|it| Running::is_marked(&self.path, it.began_ms)) {
                 let news = self.news(versions, standings[&versions.id()]).await?;
@@ -244,16 +249,16 @@ impl Session {
     }
 
     /// Whether the open payment `id` [leaves its `--id` open](leaves_id_open).
-    pub(super) async fn has_left_id_open(&self, id: Txid) -> anyhow::Result<bool> {
-        let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
+    pub(super) async fn has_left_id_open(&mut self, id: Txid) -> anyhow::Result<bool> {
+        let Some(versions) = &self.unburied().iter().find(|it| it.id() == id).cloned() else {
             return Ok(false);
         };
         Ok(leaves_id_open(versions, self.standings().await?[&id]))
     }
 
     /// What `status` says of the open payment `id`, unless a block or the mempool has it.
-    pub(super) async fn why_unmade(&self, id: Txid) -> anyhow::Result<Option<String>> {
-        let Some(versions) = self.unburied().iter().find(|it| it.id() == id) else {
+    pub(super) async fn why_unmade(&mut self, id: Txid) -> anyhow::Result<Option<String>> {
+        let Some(versions) = &self.unburied().iter().find(|it| it.id() == id).cloned() else {
             return Ok(None);
         };
         let standing = self.standings().await?[&id];
@@ -286,14 +291,14 @@ impl Session {
     }
 
     /// The payment that has a version `txid`, or else the only one that no block has settled.
-    pub(super) async fn payment_named(&self, txid: Option<Txid>) -> anyhow::Result<Versions> {
+    pub(super) async fn payment_named(&mut self, txid: Option<Txid>) -> anyhow::Result<Versions> {
+        let standings = self.standings().await?;
         let mut all = self.open_payments().map(|(versions, _)| versions);
         if let Some(txid) = txid {
             let found = all.find(|it| it.get(txid).is_some()).cloned();
             return found
                 .with_context(|| format!("{txid} is no unburied payment of this wallet's"));
         }
-        let standings = self.standings().await?;
         let is_mined = |it: &Versions| {
             matches!(
                 standings[&it.id()],
