@@ -4,10 +4,13 @@ use bitcoin::{
     Amount, TxOut,
     hashes::{Hash, sha256},
 };
-use harness::bridge::SEQUENCER;
+use harness::bridge::{OPERATOR, SEQUENCER};
 use serde_json::{Value, json};
 
-use crate::wallet::{states, units, user::Town};
+use crate::wallet::{
+    states, units,
+    user::{Town, User},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_with_again_that_is_run_again_as_its_error_says_pays_once() {
@@ -256,6 +259,54 @@ async fn an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word() {
     for id in ["kept", "released"] {
         assert_eq!(alice.run(&send(id)).await["resumed"], true);
     }
-    town.bridge.cluster.kill(&town.bridge.cluster.nodes_of(SEQUENCER));
+    let cluster = &town.bridge.cluster;
+    cluster.kill(&[cluster.nodes_of(SEQUENCER), cluster.nodes_of(OPERATOR)].concat());
     assert_eq!(alice.run(&send("kept")).await["resumed"], true);
+}
+
+async fn user_on_quay(town: &Town, name: &str) -> User {
+    let user = town.user(name).await;
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let gift = quay_state::Action::transfer(user.key().id(), Amount::ONE_BTC);
+    let signer = quay.signer(harness::bridge::Wallets::key(0));
+    quay.submit(signer.sign(quay.network().fee, gift)).await.unwrap();
+    user.until("balance", |it| units(&it["quay"]) > 0).await;
+    user
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_withdrawal_that_quay_has_lost_is_not_called_made() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (user_on_quay(&town, "alice").await, town.user("bob").await);
+    alice.interrupt("withdraw 0.1 --id kept", "unreported").await;
+
+    // The file gets what it would hold of two in lost blocks, whose number is now the first one's.
+    let hash = |id: &str| sha256::Hash::hash(id.as_bytes()).to_string();
+    alice.edit_memory(|memory| {
+        memory["named"][hash("lost")] = memory["named"][hash("kept")].clone();
+        let [mut keyed, mut plain] = [(); 2].map(|()| memory["unreported"][0].clone());
+        (keyed["asked"]["id"], keyed["began_ms"]) = (hash("lost").into(), 1.into());
+        plain["asked"]["id"].take();
+        plain["began_ms"] = (plain["began_ms"].as_u64().unwrap() - 1).into();
+        plain["payment"]["withdrawal"]["script"] = json!(bob.script());
+        memory["unreported"].as_array_mut().unwrap().extend([keyed, plain]);
+    });
+    let to_bob = format!("withdraw 0.1 {} --no-wait", bob.keelchain_address());
+    let answers = [
+        alice.attempt("withdraw 0.1 --no-wait --id lost", "").await,
+        alice.attempt(&to_bob, "").await,
+    ];
+    let is_lost = |it: &Value| it["error"].as_str().unwrap().contains("Quay no longer shows");
+    assert!(answers.iter().all(|it| it.as_ref().is_err_and(is_lost)), "{answers:?}");
+    assert_eq!(alice.run("withdraw 0.1 --no-wait --id kept").await["resumed"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_is_not_called_paid_while_every_node_answers_from_below_the_wallets_floor() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (user_on_quay(&town, "alice").await, town.user("bob").await);
+    let send = format!("send 0.1 {} --id a", bob.account());
+    alice.run(&send).await;
+    alice.edit_memory(|memory| memory["floor"] = 1_000_000.into());
+    assert!(alice.fail(&send).await.contains("can't check that --id's payment"));
 }

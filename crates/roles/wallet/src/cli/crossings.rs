@@ -299,6 +299,16 @@ impl Session {
             }
         };
         let first = first.context("Quay gave the withdrawal no number")?;
+        // A number that was given in lost blocks is given again.
+        if self.is_resumed
+            && let Some(row) = self.bridge.read_withdrawal(WithdrawalId(first)).await?
+        {
+            ensure!(
+                row.account == self.signer.id() && row.script == to.script_pubkey(),
+                "nothing was sent, and Quay no longer shows the withdrawal that an interrupted run of \
+                 this command made. It has forked or dropped blocks, so ask the payee what arrived"
+            );
+        }
         self.say_how_to_leave();
         let parts = self.bridge.settings().part_count(amount);
         if self.key.is_some() && self.is_resumed {

@@ -72,12 +72,18 @@ impl Session {
         payment: Payment,
         accepted: Option<Accepted>,
     ) -> anyhow::Result<Option<Made>> {
-        let Some(accepted) = accepted else { return self.resume(payment) };
-        let (made, id) = (Made::OnQuay(accepted.request, accepted.withdrawal), self.asked.id);
+        let id = self.asked.id;
+        let Some(accepted) = accepted else {
+            let named = id.map(|id| self.memory().named.get(id)).transpose()?.flatten();
+            ensure!(!named.is_some_and(|it| it.is_keyed_on_quay), IS_LOST);
+            return self.resume(payment);
+        };
+        let made = Made::OnQuay(accepted.request, accepted.withdrawal);
         let own = self.unreported().iter().find(|it| it.asked.id == id);
         ensure!(own.is_none_or(|it| !Running::is_marked(&self.path, it.began_ms)), IS_RUNNING);
         (self.began_ms, self.is_resumed) = (own.map(|it| it.began_ms), true);
-        self.is_key_paid = true;
+        self.memory().named.note_keyed(id);
+        self.save()?;
         eprintln!("{IS_PAID}");
         Ok(Some(made))
     }
@@ -96,8 +102,7 @@ impl Session {
         let (network, fee) = (self.bridge.quay.network().id, fee + self.fee_of_id());
         let keyed = action.clone().under(key);
         let request = self.keys.account.sign_until(network, (nonce, expiry_s), fee, keyed);
-        let (id, paid) = (request.id(), self.pay_on_quay(request).await);
-        self.is_key_paid = paid.as_ref().is_ok_and(|it| it.0 == id);
+        let paid = self.pay_on_quay(request).await;
         // Another copy of the wallet may have been quicker.
         if let Err(error) = &paid
             && let Some(Error::Quay(Rejected(Rejection::KeyUsed) | Undetermined(_))) =
@@ -110,16 +115,18 @@ impl Session {
         paid
     }
 
-    /// Fails if Quay proves that it lacks the `--id`'s key, which it has paid. While Quay gives no
-    /// answer, the payment's confirmation stands.
+    /// Fails unless Quay proves that it still has the `--id`'s key, which it has paid. Only while no
+    /// node answers at all does the payment's confirmation stand.
     pub(super) async fn check_key_is_kept(&self) -> anyhow::Result<()> {
-        let quay = &self.bridge.quay;
-        if let Some(key) = self.key
-            && quay.refresh_if_up().await.is_ok()
-            && let Ok(row) = quay.read(&key.row(self.signer.id())).await
-        {
-            ensure!(matches!(row.value, Some(KeyUse::Paid { .. })), IS_LOST);
-        }
+        const UNCHECKED: &str = "nothing was sent; can't check that --id's payment, since no node \
+                                 shows the blocks that this wallet has seen";
+        let (quay, Some(key)) = (&self.bridge.quay, self.key) else { return Ok(()) };
+        match quay.refresh_if_up().await {
+            Err(quay_client::Error::Unavailable(_)) => return Ok(()),
+            refreshed => refreshed.context(UNCHECKED)?,
+        };
+        let row = quay.read(&key.row(self.signer.id())).await.context(UNCHECKED)?;
+        ensure!(matches!(row.value, Some(KeyUse::Paid { .. })), IS_LOST);
         Ok(())
     }
 

@@ -44,6 +44,15 @@ impl NamedPayments {
         self.0.insert(id, text_of(named));
     }
 
+    /// Notes that Quay has paid the key of `id`. A record that is damaged stays as it is.
+    pub(super) fn note_keyed(&mut self, id: Option<sha256::Hash>) {
+        if let Some(id) = id
+            && let Ok(Some(named)) = self.get(id)
+        {
+            self.set(id, &Named { is_keyed_on_quay: true, ..named });
+        }
+    }
+
     /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
     pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
         let failure = Some(failure.to_owned());

@@ -169,13 +169,9 @@ impl Session {
             _ => None,
         };
         for id in [self.asked.id, record.asked.id].into_iter().flatten() {
-            let is_keyed_on_quay = self.is_key_paid && Some(id) == self.asked.id;
             let all = &mut self.memory().named;
             if let Some(named) = all.get(id)? {
-                all.set(
-                    id,
-                    &Named { result: Some(result.clone()), txid, is_keyed_on_quay, ..named },
-                );
+                all.set(id, &Named { result: Some(result.clone()), txid, ..named });
             }
         }
         self.keep_until_buried(record);
@@ -307,6 +303,9 @@ impl Session {
             memory.rejections.extend((!has_landed && !has_expired).then(|| request.clone()));
             let made = outcome.as_ref().map(|number| Made::OnQuay(request.id(), *number));
             let (began_ms, asked) = (memory.sent_ms, memory.asked_for(&request));
+            if outcome.is_ok() && request.action.key().is_some() {
+                memory.named.note_keyed(asked.id);
+            }
             let record = |made| Record::new(payment, Some(made), began_ms, asked);
             memory.unreported.extend(made.ok().map(record));
             memory.asked.retain(|(id, _)| memory.rejections.iter().any(|it| it.id() == *id));

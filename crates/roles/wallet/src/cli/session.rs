@@ -37,8 +37,6 @@ pub(super) struct Session {
     pub(super) asked: Asked,
     /// What Quay knows its `--id` by.
     pub(super) key: Option<PaymentKey>,
-    /// Whether Quay has shown that key as paid.
-    pub(super) is_key_paid: bool,
     /// The command, less whatever may differ between its runs, if it has an `--id`.
     pub(super) order: Option<String>,
     /// Whether an earlier run had made it.
@@ -70,7 +68,6 @@ impl Session {
             began_ms: None,
             asked: Asked::default(),
             key: None,
-            is_key_paid: false,
             order: None,
             is_resumed: false,
             warnings: Vec::new(),
