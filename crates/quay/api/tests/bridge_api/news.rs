@@ -188,3 +188,28 @@ async fn a_payment_is_proven_after_its_block_is_dropped() {
         quay_api::router_with(late, sink, &monitor, served.index.clone(), <_>::default());
     assert_eq!(Stream::open(&mut served, Some(&cursor)).await.all("payments", "proofs"), proofs);
 }
+
+#[tokio::test]
+async fn a_payment_that_the_node_cannot_prove_is_told_as_a_gap() {
+    let mut served = Served::new().indexed(Engine::Sqlite).await;
+    let cursor = Stream::open(&mut served, None).await.cursor;
+    (1..=2).for_each(|units| pay(&mut served, units));
+    let whole = Stream::open(&mut served, Some(&cursor)).await;
+    assert_eq!((whole.payments(), whole.all("gap", "of")), (vec![1, 2], vec![]));
+
+    // An index that has copied a block from another has its entries, and no proof.
+    let first = &whole.all("payments", "items")[0]["height"];
+    let forget = format!("DELETE FROM proofs WHERE height = {first}");
+    served.database.as_ref().unwrap().execute(&forget).await;
+    let (folder, network) = (tempfile::tempdir().unwrap(), served.replica.network().clone());
+    let late =
+        replica::Replica::open(folder.path(), &served.world.genesis, <_>::default()).unwrap();
+    let source = quay_client::Client::new(network, &[serve(served.router.clone())]).unwrap();
+    late.install(follower::download(&source).await.unwrap()).unwrap();
+    let (sink, monitor) = (Arc::new(Closed), node_runtime::Monitor::new("test"));
+    served.router =
+        quay_api::router_with(late, sink, &monitor, served.index.clone(), <_>::default());
+    let stream = Stream::open(&mut served, Some(&cursor)).await;
+    assert_eq!(stream.all("payments", "proofs"), whole.all("payments", "proofs")[1..]);
+    assert_eq!((stream.payments(), stream.all("gap", "of")), (vec![2], vec![json!("payments")]));
+}

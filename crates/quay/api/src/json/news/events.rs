@@ -27,7 +27,7 @@ pub(super) enum News {
     /// `payments`: transfers to and from the account, oldest first, as its history lists them.
     Payments {
         items: Vec<Item>,
-        /// Their outcomes, by block. For a block that the node has dropped, ask the history.
+        /// Their outcomes, by block. A payment that the node can't prove is left out, after a `gap`.
         #[schema(value_type = Vec<Object>)]
         proofs: Vec<ProvenOutcomes>,
     },

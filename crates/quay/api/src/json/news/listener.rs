@@ -16,7 +16,7 @@ use super::crossings::{Shown, ids_in, tell_archived};
 use super::cursor::{Cursor, Endings, end_of};
 use super::events::{CoinView, Events, News};
 use super::hub::{Hub, Topic};
-use super::proofs::proofs_of;
+use super::proofs::prove;
 use crate::error::ApiError;
 use crate::json::bridge::PAGE_MAX;
 use crate::json::history::lists_of;
@@ -233,16 +233,21 @@ impl Listener {
         let next = page.next_cursor.map(|it| it.position).filter(|it| *it < whole_to);
         let reached = next.unwrap_or(whole_to).max(after);
         let mut gaps = page.coverage.gaps.iter();
-        if gaps.any(|it| after < end_of(it.last_height) && it.first_height <= reached.height()) {
-            events.push(&News::Gap { of: "payments" });
-        }
+        let has_gap =
+            gaps.any(|it| after < end_of(it.last_height) && it.first_height <= reached.height());
         let mut items = page.items;
         items.retain(|it| it.cursor.position <= reached);
         items.shrink_to_fit();
-        if !items.is_empty() {
-            let size_bytes = items.len() * PAYMENT_BYTES + WAITING_EVENTS_BYTES;
+        let (count, mut proofs) = (items.len(), Vec::new());
+        if count > 0 {
+            let size_bytes = count * PAYMENT_BYTES + WAITING_EVENTS_BYTES;
             let _waiting = charge(self.caller.as_ref(), size_bytes).await?;
-            let proofs = proofs_of(&self.service, &items).await?;
+            proofs = prove(&self.service, &mut items).await?;
+        }
+        if has_gap || items.len() < count {
+            events.push(&News::Gap { of: "payments" });
+        }
+        if !items.is_empty() {
             events.push(&News::Payments { items, proofs });
         }
         let pause = if next.is_some() { Duration::ZERO } else { INDEX_GAP };

@@ -10,12 +10,13 @@ use crate::error::ApiError;
 use crate::service::Service;
 
 /// From the blocks that the replica keeps, and for older ones from the index. `items` are oldest first.
-pub(super) async fn proofs_of(
+/// Those that neither can prove are taken out.
+pub(super) async fn prove(
     service: &Service,
-    items: &[Item],
+    items: &mut Vec<Item>,
 ) -> Result<Vec<ProvenOutcomes>, ApiError> {
     let kept = service.outcomes(requests_of(items).collect()).await?;
-    let proven = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.outcomes).map(|it| it.id));
+    let proven = ids_in(&kept);
     // No client takes the word of sequencers that have retired.
     let believed_from = service.replica.succession().believed_from().0;
     let (blocks, mut proofs) =
@@ -33,7 +34,13 @@ pub(super) async fn proofs_of(
         proofs.push(ProvenOutcomes { ancestors, head, outcomes });
     }
     proofs.extend(kept);
+    let proven = ids_in(&proofs);
+    items.retain(|it| requests_of(std::slice::from_ref(it)).all(|id| proven.contains(&id)));
     Ok(proofs)
+}
+
+fn ids_in(proofs: &[ProvenOutcomes]) -> BTreeSet<RequestId> {
+    proofs.iter().flat_map(|it| &it.outcomes).map(|it| it.id).collect()
 }
 
 fn requests_of(items: &[Item]) -> impl Iterator<Item = RequestId> {
