@@ -17,4 +17,4 @@ It takes missing proofs from the index. The test was seen to fail without the fi
 
 ## Cost
 
-A block's outcomes are hashed for each old block that a stream tells of. A block that the index copied, or whose signers have retired, still has no proof.
+A block's outcomes are hashed for each old block that a stream tells of. A block that the index copied, or whose signers have retired, still has no proof. An independent check later found that as [TU1](TU1-a-streamed-payment-has-no-proof.md), and the stream now tells of a gap.

@@ -8,7 +8,7 @@ It showed 2 times of 2, and its control passed.
 
 **Cause.** TP2's fix let `status`, `bump` and `cancel` raise one floor for the whole wallet, by any node's height.
 
-**Fix.** Each payment has its own floor, which only a node that has its coins raises, and which goes with it. The test is the first case on real processes, and was seen to fail. Nobody else has tried to break the fix yet.
+**Fix.** Each payment has its own floor, which only a node that has its coins raises, and which goes with it. The test is the first case on real processes, and was seen to fail. An independent test then found that the fix caused [TX4](TX4-a-released-payment-has-no-floor.md).
 
 A longer copy of the same chain still raises a floor, since it has those coins. Nothing tells that from a node that is ahead.
 

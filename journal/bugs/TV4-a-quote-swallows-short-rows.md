@@ -9,4 +9,4 @@ An independent test had one row of four paid, with exit status 0. It showed 2 ti
 
 **Fix.** It also counts if it reaches the required columns, and has an amount under `coins`. Width alone would refuse a postal address of two lines.
 
-The test was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail. The first case passes. An independent test then broke the fix both ways: see [TX2](TX2-a-later-quote-joins-two-rows.md), whose fix replaces it.

@@ -9,6 +9,6 @@ An independent test added an account that had paid one already listed, and repla
 
 **Fix.** A transfer between two listed accounts comes as both. Receivers were already told never to credit the payer's copy, and to count a debit once for each request.
 
-The test was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+The test was seen to fail. The first case passes. An independent test then found that the fix caused [TX1](TX1-a-declined-copy-resets-the-pause.md).
 
 **Cost.** One more event for each such transfer.

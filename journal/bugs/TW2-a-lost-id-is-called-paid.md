@@ -10,6 +10,6 @@ An independent test restored every node from a backup, with the owners' consent,
 **Fix.** The file notes that Quay has the key, and a repeat fails if Quay proves otherwise. It doesn't pay again, since a withdrawal in lost blocks may have been paid on Keelchain. Payments by b1c5baa3 have no key, and are answered as before.
 While Quay gives no answer the first result is still printed, as a confirmed block is promised to stay.
 
-The test edits the file to hold what lost blocks leave, and was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+The test edits the file to hold what lost blocks leave, and was seen to fail. The first case passes. An independent test then found two ways past the fix: [TX3](TX3-an-interrupted-withdrawal-in-lost-blocks.md) and [TX7](TX7-a-floor-above-the-tip-passes-for-silence.md).
 
 **Cost.** A repeat asks Quay, and waits for it as other commands do if its nodes hang.
