@@ -12,7 +12,8 @@ The deed holds the signed funding, and the ceremony knew it only by its txid. Th
 
 ## Fix
 
-The funding and each top-up are now found by what spends their coins. A spender that pays the same is another version, and takes the first one's place in the deed. `accept` does the same, so a deed from before the replacement gives the same genesis.
+The funding and each top-up are now found by what spends their coins. A spender that pays the same is another version, and takes the first one's place in the deed. `accept` refuses a deed from before the replacement, and says what to do.
+We first had it follow too, but the whole suite showed that it then took a deed whose funding had been tampered with.
 
 We thought of marking the payment so that `bump` refuses it. But the organiser would then have no way to raise its fee, and any other wallet program could still replace it.
 

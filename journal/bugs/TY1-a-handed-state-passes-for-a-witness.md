@@ -21,3 +21,5 @@ The test was seen to fail, on the empty disk.
 ## Cost
 
 If every operator that answers had missed the last block, if only by a second, and any member is absent, the upgrade waits for [consent](TD1-operators-stopped-first.md).
+
+Both of the first cases pass on 459a22a6.

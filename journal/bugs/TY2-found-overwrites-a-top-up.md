@@ -8,3 +8,5 @@ An independent test of [TW5](TW5-a-bumped-funding-kills-the-deed.md)'s fix ran `
 TW5's fix caused it. We had asked what a second process would find on Keelchain, and not what it would find in the file.
 
 Each command now reads the deed again after its wait, and changes only its own part: `found` the funding, and `top-up` the rest. That cost nothing. The test edits `rescuers` during the wait, and was seen to fail.
+
+The first case now stops early, at the new refusal of a replaced funding.

@@ -8,3 +8,5 @@ An independent test of [TW5](TW5-a-bumped-funding-kills-the-deed.md)'s fix inter
 Only the genesis asked whether the funding was mined. Now every settlement refuses a funding whose coins another transaction has taken, and says to run `found` again. That is one more call to Keelchain.
 
 On the old program the test failed at [TY2](TY2-found-overwrites-a-top-up.md)'s assertion, which comes first, so this one was not seen to fail.
+
+The first case now stops early, at the new refusal of a replaced funding.

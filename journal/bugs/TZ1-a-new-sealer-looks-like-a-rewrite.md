@@ -16,3 +16,5 @@ So a node that stopped while a plan was being signed, such as the sealer that fa
 ## Fix
 
 The comparison leaves out the sealings. No Sweep or graph is derived from them, and a captured Quay could always choose them. The test was seen to fail.
+
+Its first case passes on 459a22a6, with a kill and with a pause: the sequencer installs a snapshot.

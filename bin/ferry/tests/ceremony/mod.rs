@@ -292,6 +292,8 @@ async fn a_funding_whose_fee_is_raised_still_founds_the_bridge() {
     assert_eq!(funding(&organiser.read("second.json")), paid);
     let party = &founders.sequencers[1];
     party.write("deed.json", &first);
+    assert!(party.fail(&founders.accept()).await.contains("`ceremony found` again"));
+    party.write("deed.json", &organiser.read("second.json"));
     party.run(&founders.accept()).await;
     assert_eq!(json(&party.read("network.json"))["network"]["id"], network);
 }

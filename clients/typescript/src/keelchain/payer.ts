@@ -259,6 +259,8 @@ export class Payer {
     this.#unburied.mark([sent, ...versions], {
       isGivenUp: true,
       isCancelled: true,
+      // Its payer was told of this very try, and now takes that back.
+      ...(standing.isPresent(sent) && { isKnownMade: false }),
       ...(draft && { cancellationFee: feeOf(draft) }),
     });
     return draft;

@@ -273,6 +273,19 @@ test("a payer that gave a try up as not made is told which transaction has made 
   }
 });
 
+test("a payer that repeated a try and then gave it up is told when another copy's version lands", async (context) => {
+  const { wallet, bare, chain } = await town(context);
+  const txid = (await wallet().pay(shop, 1e8, A)).slice(0, 64);
+  await wallet().pay(shop, 1e8, A);
+  await wallet().giveUp({ txid });
+  chain.mempool = [];
+  await bare().pay(shop, 1e8, A);
+  await bare().speedUp(txid);
+  chain.mine();
+  await assert.rejects(wallet().pay(shop, 1e8, B), { name: "MayHaveLandedError" });
+  assert.deepEqual(chain.paidTo(shop), [1e8]);
+});
+
 test("a payment is not called sent again when its key has paid another amount", async (context) => {
   const { wallet, bare, chain } = await town(context);
   await wallet().pay(shop, 1e8, A);

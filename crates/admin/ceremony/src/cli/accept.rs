@@ -100,7 +100,13 @@ pub(super) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         genesis
     } else {
+        let named = deed.funding.compute_txid();
         let burial = bury(&mut deed, &node).await?;
+        ensure!(
+            deed.funding.compute_txid() == named,
+            "Keelchain won't take the funding, since it has been replaced: the organiser runs \
+             `ceremony found` again, and sends everyone the deed"
+        );
         deed.genesis(burial)?
     };
     let quay_urls =
