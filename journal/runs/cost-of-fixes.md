@@ -38,3 +38,17 @@ The same again. All six runs passed, and no request was refused.
 | Time that the host kept the cores waiting, s | 2, 64, 2 | 1, 244, 182 |
 
 The median CPU is 6% higher, and above the release's range. The two worse runs had the busiest host, and the one quiet pair favours the fixes. So a cost is neither shown nor ruled out.
+
+## At c2455c87
+
+The same again. All six runs passed, and no request was refused.
+
+| | b1c5baa3 | c2455c87 |
+| --- | --- | --- |
+| CPU a crossing, ms | 14.4, 14.2, 14.2 | 14.5, **14.8**, 14.6 |
+| vbytes a crossing | 106.0, 106.1, 105.8 | 106.2, 106.1, 105.6 |
+| p99 wait of a deposit, and of a withdrawal, blocks | 7 and 2 | 7 and 2 |
+| p99 of Quay's confirmations, ms | 425, 425, 424 | 419, **431**, 428 |
+| Time that the host kept the cores waiting, s | 1, 4, 3 | 2, 2, 7 |
+
+The median CPU is 2.5% higher, and above the release's range. It was higher on every seed, by 0.4 to 4.2%, and the host was quiet in all six runs. That points to a small cost, but three pairs don't fix its size, and no fix was timed alone.
