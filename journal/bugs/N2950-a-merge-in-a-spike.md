@@ -37,3 +37,7 @@ Through lasting high fees, an operator with ample coins and small receipts is re
 - **Idle credit.** That is cashed, and not claimed.
 - **A change between the short run's commit and the long ones'.** None touched the choice of lots, or merging.
 - **That the Merges couldn't pay the storm's fees, and were mined after it.** Our first fix asked only for a Merge that could. We then sampled the going rate, which was far lower than we had assumed, and took that fix out.
+
+## With the fix
+
+In the whole suite at 459a22a6, `claim_storm` used 68 of its 200 blocks for draining. An independent test raised fees fifteenfold on real processes: the operator was repaid within 45 blocks of the spike, against about 90 before. Each is one run.

@@ -7,6 +7,6 @@ An independent check of the promises resumed a stream at an indexer that had cop
 
 **Cause.** Copied blocks come without their certified outcomes, and those of retired sequencers are not believed. [PC3](PC3-stream-payments-without-proofs.md)'s fix sent such payments anyway.
 
-**Fix.** The stream leaves them out, and sends a `gap`, which tells a wallet to ask for the list. Copying the outcomes too was not tried. The test deletes a block's proof from the index, and was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+**Fix.** The stream leaves them out, and sends a `gap`, which tells a wallet to ask for the list. Copying the outcomes too was not tried. The test deletes a block's proof from the index, and was seen to fail. The first case passes. An independent test then streamed 294 payments from healthy indexers, and none became a gap.
 
 **Cost.** The TypeScript client used to ask other indexers for the missing proof, and could then yield the payment. It now yields the gap.

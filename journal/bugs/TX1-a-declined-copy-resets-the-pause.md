@@ -7,6 +7,6 @@ An independent test of [TV6](TV6-an-added-accounts-debit-looks-seen.md)'s fix, w
 
 **Cause.** Each retry posts the payee's copy first, and any event that was taken reset the pause.
 
-**Fix.** Only an entry whose events were all taken resets it. The test was seen to fail: five tries took 0.8 seconds. The first case passes. Nobody else has tried to break the fix yet.
+**Fix.** Only an entry whose events were all taken resets it. The test was seen to fail: five tries took 0.8 seconds. The first case passes. An independent test then read the fix, and reran that case.
 
 A webhook's place is still kept by entry. So the payee's copy comes again with each retry, under its id, and by reading a replay after either id begins after both. They hold the same data.

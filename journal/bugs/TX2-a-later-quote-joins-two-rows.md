@@ -11,6 +11,6 @@ That fix also refused a valid cell that ends in the line `Springfield, IL, 62704
 **Fix.** That guess is gone. The CSV library has no strict mode, so a cell with a line break must be in the file's text just as RFC 4180 would write it. The header is checked too, since it could swallow the first row.
 Two stray quotes can make valid CSV, so such a cell is also refused if a valid payee and an amount are among its parts.
 
-Both tests were seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+Both tests were seen to fail. The first case passes. An independent test then paid a file with 250 cells of several lines, and broke nothing.
 
 **Cost.** A space after the closing quote of a cell of several lines is refused. So is a note of several lines that has an address and a number as whole parts. Valid CSV whose cell has swallowed only a mistyped address is read as it is written.

@@ -9,6 +9,6 @@ An independent test of [TW2](TW2-a-lost-id-is-called-paid.md)'s fix ended a `wit
 
 **Fix.** It is noted, in the same field, when Quay accepts the request. A resumed withdrawal, with an id or none, also fails if its number now has another account or script.
 
-The test edits the file to hold what lost blocks leave, and was seen to fail both with and without an id. The first case passes. Nobody else has tried to break the fix yet.
+The test edits the file to hold what lost blocks leave, and was seen to fail both with and without an id. The first case passes. An independent test then reran it, tried plain use around it, and broke nothing.
 
 Without a key, an interrupted `send` still goes by its confirmation, and so does a withdrawal whose number Quay doesn't show. No cure was tried for those.

@@ -13,6 +13,6 @@ The test's report proposed marking it when the call is repeated. That would have
 
 A sibling was found by reading: if the repeat returned another copy's payment and Keelchain then lost that, nothing was listed either. Now the try is.
 
-Both tests were seen to fail. The first case's script passes on real processes. Nobody else has tried to break the fix yet.
+Both tests were seen to fail. The first case's script passes on real processes. An independent test of this fix and TX6's found [UA1](UA1-a-repeat-silences-the-warning.md).
 
 **Cost.** Other payments wait until the try is given up, even if no node ever took it. `dropped()` asks Keelchain whenever a keyed try is kept.

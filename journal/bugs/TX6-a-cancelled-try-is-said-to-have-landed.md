@@ -11,6 +11,6 @@ An independent test handled [TT1](TT1-send-again-leaves-a-try-alive.md)'s case a
 
 The warning stays for a payer that calls `giveUp` without having been told, since it may be about to pay anew. It now names the transaction that landed.
 
-Both tests were seen to fail, the first also with only the note's check taken out. The first case's script passes on real processes. Nobody else has tried to break the fix yet.
+Both tests were seen to fail, the first also with only the note's check taken out. The first case's script passes on real processes. An independent test then found that it had caused [UA1](UA1-a-repeat-silences-the-warning.md).
 
 **Cost.** One optional field in the client's storage.

@@ -7,6 +7,6 @@ An independent test of [TW2](TW2-a-lost-id-is-called-paid.md)'s fix restored an 
 
 **Cause.** Every error in reading the key counted as Quay giving no answer, when the confirmation stands.
 
-**Fix.** It stands only if no node answers at all. Any other error fails the command, which sends nothing. The test raises the floor in the file, and was seen to fail. The first case passes. Nobody else has tried to break the fix yet.
+**Fix.** It stands only if no node that is ready answers. Any other error fails the command, which sends nothing. The test raises the floor in the file, and was seen to fail. The first case passes. An independent test then reran it. By its reading, nodes that answer but aren't ready count as silent, so a repeat still prints its first result while restored sequencers wait for consent.
 
 **Cost.** While the only nodes that answer are behind the wallet, a repeat fails after half a minute, though the payment was made.

@@ -9,4 +9,4 @@ An independent test ran b1c5baa3's `exchange.py`, and then the new one in the sa
 
 **Fix.** Each entry's request goes in a new table, so `postings` is as it was and nothing needs converting. A debit that the old example had already posted to nobody stays so, and `close` stops at it.
 
-The test was seen to fail. The first case's script passes on real processes. Nobody else has tried to break the fix yet.
+The test was seen to fail. The first case's script passes on real processes. An independent test has only read the fix.

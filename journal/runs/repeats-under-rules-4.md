@@ -49,3 +49,8 @@ The 115 scripts that first showed b1c5baa3's bugs ran once each, and 103 passed.
 - QC3's showed its bug once, at a sequencer that did not serve the block, and then passed.
 - Eleven failed in their set-up, which is no pass: CN7, EX4, EX5, EX10, OT3, OT10, PR3, QC8, QC10, R9 and ST8.
 - Seven of the 103 were run twice, since they were first given the wrong earlier release.
+
+## At 459a22a6
+
+The whole suite ran on 28 cores, with compilers on the other four. **One of its 2,800 Rust tests failed**, and rightly: [TW5](../bugs/TW5-a-bumped-funding-kills-the-deed.md)'s fix let a founder accept a tampered deed. That is mended.
+`bad_week` had a p99 of 9 blocks, and 10 on slow disks, against a limit of 12.

@@ -48,10 +48,23 @@ The cures of what they found have not been attacked.
 | Attacked, and broke | TV6 (TX1), TV4 (TX2), TW2 (TX3, TX7), TT2 (TX4), TT1 (TX5, TX6), TV2 (TX8), TW4 (TY1, TY5), TW5 (TY2, TY3, TY6), N2801 (TZ1) |
 | Only the first case was rerun | TV1, TV3, TV5, TW1, TW3 |
 | Only read | TV7, N2900, N2901 |
-| No result on record | TT3, N2701, N2800, N2802, N2950, and the partial cures of U28 and N2102 |
+| Only read, by a third test | TT3, N2701, and the partial cure of N2102 |
+| Attacked by it, and held | N2802, U28's late donations and stored formats, and N2800 under load, though it forced no split view |
 
 The scripts that first showed TV1 to TV6 and TW1 to TW5 all passed at 40797c81.
 All four sequencers were killed together 34 times, and were never held back falsely. Those runs had deposits, payouts, claims, migrations, a replacement, reorgs, strangers' stamped payments and an upgrade.
+
+## The fixes of those finds
+
+One more independent test had about 20 minutes, at 459a22a6 and c2455c87.
+
+| how far | fixes |
+| --- | --- |
+| Attacked, and held | TX2, TX3, TX4, TX7, TU1, TY1, N2950 |
+| Attacked, and broke | TX6 ([UA1](../bugs/UA1-a-repeat-silences-the-warning.md)) |
+| Only the first case was rerun | TX1, TX5, TY2, TY3, TZ1 |
+| Only read | TX8 |
+| Not reached | UA1's own fix, which that test proposed, and `accept`'s refusal of a replaced funding |
 
 ## Leads
 
@@ -75,6 +88,7 @@ These come from the tests of f72f98c4 and of the fixes after it. By reading:
 - A webhook's `skip`, or a replay after the payee's id, passes over the payer's copy. TV6 may also remain for a lender's copy.
 - An id `007` that b1c5baa3 paid is paid again if it is repeated as `7`.
 - `operator send` keeps its note of what it has paid in `data_dir`, so after a lost disk it pays again.
+- When N2801 replaces a sealer of a plan that isn't wholly rescued, its other rounds begin again under the same names. A late call could use up the new nonces, and get an honest signer accused.
 - No command puts a later state into a deed that is already funded.
 
 Seen, and not traced:
