@@ -46,6 +46,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A fifteenth check of the promises](promise-check-2027-01-o.md) | January 2027: all 141 rows at a9c05e2b, of which 34 were not checked. It found TG1 |
 | [A sixteenth check of the promises](promise-check-2027-01-p.md) | January 2027: all 141 rows at 71af2dfb, of which 11 were not checked. It found TM1 |
 | [A seventeenth check of the promises](promise-check-2027-01-q.md) | January 2027: all 141 rows at f72f98c4, of which 48 were not checked. It found TU1 |
+| [An eighteenth check of the promises](promise-check-2027-01-r.md) | January 2027: all 141 rows at 7656f566, after the last fixes. 7 broke, and 23 were not checked |
 | [Scenarios under rules 4](scenarios-under-rules-4.md) | January 2027: the smaller ones of `scenarios/check`, and how many withdrawals they excuse |
 | [Repeats and long runs](repeats-under-rules-4.md) | January 2027: the tests that have failed by chance, and 10,000 seeds, of which 44 failed |
 | [A review of changed tests](review-of-changed-tests-2027-01.md) | January 2027: the tests that changed after 59dbfd79, and the bugs that ended with no fix |
