@@ -72,7 +72,7 @@ In it, a watcher that was 3, 4 or 5 behind kept the alarm up throughout, one tha
 | P29 | held | 0 of 1,712 |  |
 | P30 | held in part | 0 of 374 | One lender |
 | P31 | held | 0 of 2,891 |  |
-| P32 | broke | 135 of 3,407 | In 716, withdrawals were turned away at no cost while a leader that couldn't reach Keelchain kept its turn |
+| P32 | broke | 135 of 3,407 | In 716, withdrawals were turned away while a leader that couldn't reach Keelchain kept its turn |
 | P33 | held | 0 of 3,206 |  |
 | P34 | held | 0 of 7 | 713 had 7 escape transactions, through a reorg, with every operator dead |
 | P35 | held in part |  | Operators were killed with Payouts out, and reclaims were followed by Voids. Nobody cheated |
