@@ -874,7 +874,7 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 **N2801.** `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need` is no longer expected to fail, and gains an assertion. The simulation's coordinator waits for the same signers as the real one, and begins again when Quay replaces a sealer. An independent review found the test stricter, and the simulation's checks unchanged.
 
-**TX7.** The last step of `an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word` kills the operators as well as the sequencers. It is about a Quay that gives no answer, and an operator that was a block behind the wallet would now make the repeat fail. Nobody else has checked this change yet.
+**TX7.** The last step of `an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word` kills the operators as well as the sequencers. It is about a Quay that gives no answer, and an operator that was a block behind the wallet would now make the repeat fail. An independent review found the same assertions, but a last step that covers less: no repeat is now tried with only an operator up. It tried that by hand, and it passed.
 
 ## Changes that had no row
 
