@@ -54,3 +54,10 @@ The 115 scripts that first showed b1c5baa3's bugs ran once each, and 103 passed.
 
 The whole suite ran on 28 cores, with compilers on the other four. **One of its 2,800 Rust tests failed**, and rightly: [TW5](../bugs/TW5-a-bumped-funding-kills-the-deed.md)'s fix let a founder accept a tampered deed. That is mended.
 `bad_week` had a p99 of 9 blocks, and 10 on slow disks, against a limit of 12.
+
+## At 7656f566
+
+The whole suite passed on a quiet machine: 2,807 Rust tests, in 1,514 s. `bad_week` had a p99 of 9, and 10 on slow disks. Three more runs of it, on 8 cores beside other load, had 11, 10, 9, and 3 of them passed.
+
+Of the 115 scripts, 104 passed and none showed its bug. Eleven failed in their set-up, which is no pass: CN7, EX2, EX4, EX5, EX10, OT3, OT10, PR3, QC8, R9 and ST8. Mended copies of all but EX2's passed at f72f98c4.
+EX2's passed at 1a486c68. It now expected a payout over the daily limit to be `failed`, and found it still `pending` after 20 s. That was not traced.

@@ -100,3 +100,4 @@ Seen, and not traced:
 - In three starved runs, a restarted sequencer's `history_lost` cleared by itself.
 - Once, a sequencer that came back from a cut accused 20 sound operators.
 - In TZ1's case, the sequencer whose replica had stopped showed no alarm for 45 s. TZ1's fix doesn't change that.
+- Once, a leader that was cut off from Keelchain kept its whole 30 s turn. Quay's view stood still for 15 test blocks, and withdrawals were refused.
