@@ -62,7 +62,7 @@ pub async fn seat_a_newcomer(crew: &Crew, index: usize) {
 async fn deposit(crew: &Crew, name: u8, roster: RosterId, value: Amount) -> OutPoint {
     let (key, state) = (AccountKey::from_seed([name; 32]), now(crew).await);
     let refund_key = cosigner::keypair(&Secret::generate()).x_only_public_key().0;
-    let terms = DepositTerms { account: key.id().0, refund_key };
+    let terms = DepositTerms::new(key.id().0, refund_key);
     let open = BridgeAction::OpenAddress { roster, refund_key, fast: false };
     crew.quay.submit(crew.quay.signer(key).sign(Amount::ZERO, open.into())).await.unwrap();
     let script_pubkey =

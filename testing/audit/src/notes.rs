@@ -170,7 +170,7 @@ impl Draft {
             }
             match request.action {
                 Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, .. }) => {
-                    let terms = DepositTerms { account: request.account.0, refund_key };
+                    let terms = DepositTerms::new(request.account.0, refund_key);
                     self.addresses.insert((roster, terms));
                 }
                 Action::Bridge(BridgeAction::Advance(_)) => self.advances_landed.push(request.id()),

@@ -61,7 +61,7 @@ impl SimulationStage {
     fn note_migration_fee_address(&mut self, id: OperatorId, roster: RosterId) {
         let (me, state) = (Member::Operator(id), self.quay.state());
         let refund_key = self.keypair(me).x_only_public_key().0;
-        let terms = DepositTerms { account: account(me.into()).0, refund_key };
+        let terms = DepositTerms::new(account(me.into()).0, refund_key);
         if let Ok(context) = state.context(roster) {
             self.migration_fee_scripts
                 .insert(DepositOutput::new(context, &terms).script_pubkey().into(), id);

@@ -107,7 +107,7 @@ impl Cast {
 
     /// The terms of the user's deposit address for an account.
     pub fn terms(&self, account: [u8; 32]) -> DepositTerms {
-        DepositTerms { account, refund_key: self.user.x_only_public_key().0 }
+        DepositTerms::new(account, self.user.x_only_public_key().0)
     }
 
     /// The operators' and the sequencers' keys.

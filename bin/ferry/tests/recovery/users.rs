@@ -75,8 +75,7 @@ impl Users {
 
     pub async fn address(&self, rank: usize) -> DepositAddress {
         let (signer, refund_key) = (&self.signers[rank], Wallets::refund_key(rank));
-        let terms =
-            DepositTerms { account: signer.id().0, refund_key: refund_key.x_only_public_key().0 };
+        let terms = DepositTerms::new(signer.id().0, refund_key.x_only_public_key().0);
         self.client.open_address(signer, terms).await.unwrap()
     }
 

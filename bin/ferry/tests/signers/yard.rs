@@ -69,8 +69,7 @@ impl Yard {
         let public = bridge.public.clone();
         let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
         let (signer, refund_key) = (quay.signer(Wallets::key(0)), Wallets::refund_key(0));
-        let terms =
-            DepositTerms { account: signer.id().0, refund_key: refund_key.x_only_public_key().0 };
+        let terms = DepositTerms::new(signer.id().0, refund_key.x_only_public_key().0);
         let user = wallet::Bridge::with_client(public, quay.clone());
         let address = user.open_address(&signer, terms).await.unwrap();
         Self { bridge, quay, address, _folder: folder }

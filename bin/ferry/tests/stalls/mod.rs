@@ -327,8 +327,7 @@ async fn buys_stake_outputs(has_stream: bool) {
     let monitor = node_runtime::Monitor::new("stranger");
     tokio::spawn(follower::follow(replica.clone(), yard.quay.clone(), &monitor));
     let (signer, refund_key) = (yard.quay.signer(Wallets::key(0)), Wallets::refund_key(0));
-    let terms =
-        DepositTerms { account: signer.id().0, refund_key: refund_key.x_only_public_key().0 };
+    let terms = DepositTerms::new(signer.id().0, refund_key.x_only_public_key().0);
     let user = wallet::Bridge::with_client(bridge.public.clone(), yard.quay.clone());
     let script_pubkey = user.open_address(&signer, terms).await.unwrap().script;
 

@@ -41,6 +41,7 @@ mod seal;
 mod seal_checks;
 mod stake_tree;
 mod taproot;
+mod terms;
 mod transaction;
 
 pub use claim_graph::{ClaimGraph, ClaimSignatures};
@@ -55,13 +56,14 @@ pub use input::{Coin, Input};
 pub use leaf::Leaf;
 pub use lot::Lot;
 pub use lot_graph::{GraphSignatures, LotGraph, LotPlan};
-pub use output::{DepositTerms, EscapeKind, EscapeScript};
+pub use output::{EscapeKind, EscapeScript};
 pub use roster::{Claimant, Roster};
 pub use roster_announcement::RosterAnnouncement;
 pub use seal::{InputSeal, Seal, SealShare, Sealer};
 pub use seal_checks::SealChecks;
 pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
+pub use terms::{DepositTerms, FeeCap, UnknownFeeCap};
 pub use transaction::{
     Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, Redeem, Refund,
     Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,

@@ -4,3 +4,4 @@
 mod descriptions;
 mod on_keelchain;
 mod sizes;
+mod terms;

@@ -302,7 +302,7 @@ fn a_double_spend_stops_it_even_if_the_reorg_takes_a_whole_block_of_other_deposi
     let (owners, refund_key) = ([By::Operator(0), By::Operator(1)], world.terms().refund_key);
     let mut drop = Vec::new();
     for by in owners {
-        let terms = DepositTerms { account: by.key().id().0, refund_key };
+        let terms = DepositTerms::new(by.key().id().0, refund_key);
         let decoy = DepositOutput::new(&world.cast.context, &terms).holding(coins(1) / 1_000);
         drop.extend(world.keelchain.faucet(&vec![decoy; 8_192]).unwrap().iter().map(|it| it.txid));
     }

@@ -65,7 +65,7 @@ fn pay(world: &mut World, output: TxOut) -> Coin {
 }
 
 fn terms(world: &World) -> DepositTerms {
-    DepositTerms { account: ME.key().id().0, refund_key: world.key(0) }
+    DepositTerms::new(ME.key().id().0, world.key(0))
 }
 
 fn pay_migration_fee(world: &mut World) -> Coin {

@@ -56,7 +56,7 @@ impl Customers {
     /// Unless `index` is below [`Self::INDEX_END`].
     pub fn terms(&self, index: u32) -> DepositTerms {
         let refund_key = self.descriptor.key_at(index).expect("the index is below 2^31");
-        DepositTerms { account: self.account.0, refund_key }
+        DepositTerms::new(self.account.0, refund_key)
     }
 
     /// A Refund for the descriptor's wallet to sign, which finds the customer's key by its path.

@@ -50,7 +50,7 @@ impl DepositAddress {
 
     /// The same for any signer, which leaves that as it is.
     pub(crate) fn renewal(&self) -> Action {
-        let Self { roster, terms: DepositTerms { account, refund_key }, .. } = *self;
+        let Self { roster, terms: DepositTerms { account, refund_key, .. }, .. } = *self;
         BridgeAction::OpenAddressFor { account: AccountId(account), roster, refund_key }.into()
     }
 

@@ -78,7 +78,7 @@ impl Keys {
 
     /// What this user's deposit addresses commit to.
     pub fn terms(&self) -> DepositTerms {
-        DepositTerms { account: self.account.id().0, refund_key: self.descriptor.key() }
+        DepositTerms::new(self.account.id().0, self.descriptor.key())
     }
 
     /// The user's plain Keelchain output.

@@ -184,7 +184,7 @@ impl Books<'_> {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
             BridgeAction::Cancel { withdrawal } => self.cancel(index, withdrawal),
             BridgeAction::OpenAddress { refund_key, fast: true, .. } => {
-                self.fast.insert(DepositTerms { account: from.0, refund_key });
+                self.fast.insert(DepositTerms::new(from.0, refund_key));
             }
             BridgeAction::ReportClaim { operator } => _ = self.reporters.insert(operator, from),
             BridgeAction::Release { lot, .. } => {

@@ -19,7 +19,7 @@ const SMALL: Amount = Amount::from_sat(20_000);
 /// A draft that is built at all must be one whose sums, size and messages can be asked for.
 pub fn drafts() -> Target {
     let Cast { context, user, .. } = Cast::new(2, 4, 0).unwrap();
-    let terms = DepositTerms { account: [1; 32], refund_key: user.x_only_public_key().0 };
+    let terms = DepositTerms::new([1; 32], user.x_only_public_key().0);
     let Coin { outpoint, value } = coin(0);
     let plan = LotPlan {
         lot: Lot { number: 1, outpoint, value, planned_at: Hash::all_zeros() },

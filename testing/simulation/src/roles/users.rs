@@ -129,7 +129,7 @@ impl Users {
 
 impl Paid {
     fn new(stage: &SimulationStage, state: &State, plan: Deposit, purse: Coin) -> Self {
-        let terms = DepositTerms { account: user_account(plan.user).0, refund_key: key(stage) };
+        let terms = DepositTerms::new(user_account(plan.user).0, key(stage));
         let roster = state.roster_id();
         // With too few operators left for a new roster, a user can still pay an old address.
         let roster = if state.context(roster).is_ok() { roster } else { RosterId::default() };

@@ -19,10 +19,7 @@ pub const RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
 
 impl World {
     pub fn terms(&self) -> DepositTerms {
-        DepositTerms {
-            account: By::User.key().id().0,
-            refund_key: self.cast.user.x_only_public_key().0,
-        }
+        DepositTerms::new(By::User.key().id().0, self.cast.user.x_only_public_key().0)
     }
 
     pub fn user_script(&self) -> ScriptBuf {

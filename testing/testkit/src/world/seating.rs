@@ -129,7 +129,7 @@ impl World {
             By::Operator(operator),
             BridgeAction::OpenAddress { roster, refund_key, fast: false },
         );
-        let terms = DepositTerms { account: By::Operator(operator).key().id().0, refund_key };
+        let terms = DepositTerms::new(By::Operator(operator).key().id().0, refund_key);
         let address = DepositOutput::new(self.state.latest_context(), &terms);
         self.fund(address.script_pubkey().into(), MIGRATION_FEE)
     }

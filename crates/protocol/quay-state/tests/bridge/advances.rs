@@ -318,7 +318,7 @@ fn a_free_opening_that_outlives_its_owners_later_choice_cannot_undo_it() {
         let action = BridgeAction::OpenAddressFor { roster, account, refund_key };
         world.request(By::User, Amount::ZERO, action.into());
     }
-    let terms = tx_graph::DepositTerms { account: by.key().id().0, refund_key };
+    let terms = tx_graph::DepositTerms::new(by.key().id().0, refund_key);
     assert!(!world.state.addresses.contains(&AddressId::of(roster, &terms)));
     assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
     assert_eq!(world.state.admit(&until(expiry + 86_401, on)), Ok(()));
@@ -489,8 +489,7 @@ fn the_lender_gets_the_mint_of_what_an_unsweep_returns_and_the_depositor_is_paid
             let opening =
                 BridgeAction::OpenAddress { roster: RosterId(0), refund_key, fast: false };
             world.ask(By::Operator(0), opening).unwrap();
-            let terms =
-                tx_graph::DepositTerms { account: By::Operator(0).key().id().0, refund_key };
+            let terms = tx_graph::DepositTerms::new(By::Operator(0).key().id().0, refund_key);
             let address = DepositOutput::new(&world.cast.context, &terms);
             let other = world.fund(address.script_pubkey().into(), coins(1));
             world.sweep(other);

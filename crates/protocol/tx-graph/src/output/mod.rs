@@ -13,8 +13,8 @@ mod sealed;
 mod take_connector;
 
 pub(crate) use claimant_paths::ClaimantPaths;
+pub use deposit::DepositOutput;
 pub(crate) use deposit::OwnPaths;
-pub use deposit::{DepositOutput, DepositTerms};
 pub use escape_connector::EscapeConnector;
 pub use key::KeyOutput;
 pub use lot::LotOutput;

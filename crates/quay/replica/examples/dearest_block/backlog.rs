@@ -53,7 +53,7 @@ pub fn world(scale: usize) -> World {
 
 /// A payment to the stranger's address, or to the one that takes an operator's migration fees.
 pub fn deposit(world: &World, to: By, value: Amount) -> TxOut {
-    let terms = DepositTerms { account: to.key().id().0, refund_key: world.key(0) };
+    let terms = DepositTerms::new(to.key().id().0, world.key(0));
     DepositOutput::new(world.state.latest_context(), &terms).holding(value)
 }
 

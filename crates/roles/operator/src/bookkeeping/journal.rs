@@ -271,7 +271,7 @@ mod tests {
         let (coin, context) = (world.operator_coin(0), world.state.latest_context());
         let wallet = context.wallet(id).unwrap();
         let refund_key = world.cast.operators[0].x_only_public_key().0;
-        let terms = DepositTerms { account: By::Operator(0).key().id().0, refund_key };
+        let terms = DepositTerms::new(By::Operator(0).key().id().0, refund_key);
         let outputs = vec![DepositOutput::new(context, &terms).holding(coins(1) / 100)];
         let fee = Payment { funding: vec![coin], outputs, fee_rate: RATE }.draft(wallet).unwrap();
         let (deposit, destination) = (fee.coin(0).unwrap(), wallet.script_pubkey().into());

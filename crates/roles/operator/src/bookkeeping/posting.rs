@@ -107,7 +107,7 @@ impl Rules {
     pub fn new(state: &State, id: OperatorId) -> anyhow::Result<Self> {
         let key = state.latest_roster_version().operators_so_far().find(|it| it.0 == id);
         let (key, me) = key.map(|it| it.1).zip(state.operators.get(&id)).context("no such seat")?;
-        let terms = DepositTerms { account: me.account.0, refund_key: key };
+        let terms = DepositTerms::new(me.account.0, key);
         let own = [
             (KeyOutput::wallet(key), Item::Wallet),
             (KeyOutput::stake_output(key), Item::StakeOutputs),

@@ -68,7 +68,7 @@ impl OperatorClient {
         &self,
         account: AccountId,
     ) -> anyhow::Result<(Vec<(Amount, Input)>, bool)> {
-        let terms = DepositTerms { account: account.0, refund_key: self.key() };
+        let terms = DepositTerms::new(account.0, self.key());
         let RosterId(newest) = self.row(&keys::roster_id(&())).await?;
         let mut contexts = BTreeMap::<ScriptBuf, _>::new();
         for id in (0..=newest).map(RosterId) {

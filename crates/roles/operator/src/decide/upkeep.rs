@@ -131,7 +131,7 @@ fn migration_fees(turn: &mut DecisionTurn) -> Vec<TxOut> {
     else {
         return Vec::new();
     };
-    let terms = DepositTerms { account: me.account.0, refund_key };
+    let terms = DepositTerms::new(me.account.0, refund_key);
     if !state.addresses.contains(&AddressId::of(roster, &terms)) {
         let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
         if !turn.observation.pending.contains(&opening) {

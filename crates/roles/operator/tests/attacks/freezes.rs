@@ -18,7 +18,7 @@ fn lots_with_false_graphs(world: &mut World, count: u64) -> Vec<LotId> {
     let own = coins_of_stranger(world, value + units(2_000), 1);
     let (roster, refund_key) = (world.state.roster_id(), world.key(CHEAT));
     world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
-    let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Stranger.key().id().0, refund_key);
     let mut payment = spend(&own, &[], 0);
     payment.output = vec![DepositOutput::new(world.state.latest_context(), &terms).holding(value)];
     world.send(&payment);

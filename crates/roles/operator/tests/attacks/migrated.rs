@@ -98,7 +98,7 @@ fn an_honest_operators_old_release_freezes_none_of_its_credit() {
     world
         .ask(By::Operator(CHEAT), BridgeAction::OpenAddress { roster, refund_key, fast: false })
         .unwrap();
-    let terms = DepositTerms { account: By::Operator(CHEAT).key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Operator(CHEAT).key().id().0, refund_key);
     let mut migration_fee = spend(&own, &[], 0);
     migration_fee.output =
         vec![DepositOutput::new(world.state.latest_context(), &terms).holding(MIGRATION_FEE)];

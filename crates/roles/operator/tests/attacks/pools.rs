@@ -66,7 +66,7 @@ fn is_minted_in(world: &mut World, deposit: Coin, blocks: u32) -> bool {
 fn deposits_that_are_nearly_timed_out_leave_no_other_in_a_stuck_sweep() {
     let mut world = production_world(vec![coins(100)]);
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
-    let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Stranger.key().id().0, refund_key);
     let least = world.state.settings().deposit_min;
     let payment = DepositOutput::new(&world.cast.context, &terms).holding(least);
     world.keelchain.faucet(&vec![payment; 100]).unwrap();

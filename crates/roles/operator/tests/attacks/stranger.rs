@@ -26,7 +26,7 @@ pub fn pay_each_unopened(
     let key = |nth| testkit::keypair(&format!("{name} {nth}")).x_only_public_key().0;
     let keys: Vec<_> = (0..count).map(key).collect();
     let output = |refund_key: &XOnlyPublicKey| {
-        let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key: *refund_key };
+        let terms = DepositTerms::new(By::Stranger.key().id().0, *refund_key);
         DepositOutput::new(world.state.latest_context(), &terms).holding(each)
     };
     let outputs: Vec<TxOut> = keys.iter().map(output).collect();

@@ -100,7 +100,7 @@ fn withhold_a_migration(world: &mut World, roster: RosterId) {
     world
         .ask(By::Operator(1), BridgeAction::OpenAddress { roster, refund_key, fast: false })
         .unwrap();
-    let terms = DepositTerms { account: By::Operator(1).key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Operator(1).key().id().0, refund_key);
     let address = DepositOutput::new(world.state.context(roster).unwrap(), &terms);
     let migration_fee = world.fund(address.script_pubkey().into(), MIGRATION_FEE);
     world.sign_plan(world.plan_of(migration_fee));

@@ -31,7 +31,7 @@ pub fn stranger_deposits(world: &mut World, value: Amount) {
     let (roster, refund_key) = (world.state.roster_id(), world.terms().refund_key);
     let _open_already =
         world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false });
-    let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Stranger.key().id().0, refund_key);
     let script = DepositOutput::new(world.state.latest_context(), &terms).script_pubkey().into();
     world.fund(script, value);
 }

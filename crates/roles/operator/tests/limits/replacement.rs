@@ -28,7 +28,7 @@ fn second_replacement_in(mut world: World, payment: Payment) -> Result<(), Commi
     let own = coins_of_stranger(&mut world, value + units(2_000), 1);
     let roster = world.state.roster_id();
     world.ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
-    let terms = DepositTerms { account: By::Stranger.key().id().0, refund_key };
+    let terms = DepositTerms::new(By::Stranger.key().id().0, refund_key);
     let mut deposit = spend(&own, &[], 0);
     deposit.output = vec![DepositOutput::new(world.state.latest_context(), &terms).holding(value)];
     world.send(&deposit);

@@ -342,10 +342,7 @@ fn taken_by_sequencers_alone(is_forged: bool, has_quay_stalled: bool, is_reorged
     (public.must_be_solvent, public.checks_invariants) = (false, false);
     public.open().unwrap();
     let thief = public.cast.sequencers[0];
-    let terms = DepositTerms {
-        account: By::Sequencer(0).key().id().0,
-        refund_key: thief.x_only_public_key().0,
-    };
+    let terms = DepositTerms::new(By::Sequencer(0).key().id().0, thief.x_only_public_key().0);
     let (roster, refund_key) = (public.state.roster_id(), terms.refund_key);
     public
         .ask(By::Sequencer(0), BridgeAction::OpenAddress { roster, refund_key, fast: false })
@@ -494,10 +491,7 @@ fn taken_in_two_hops(is_forged: bool) -> Amount {
     (public.must_be_solvent, public.checks_invariants) = (false, false);
     public.open().unwrap();
     let thief = public.cast.sequencers[0];
-    let terms = DepositTerms {
-        account: By::Sequencer(0).key().id().0,
-        refund_key: thief.x_only_public_key().0,
-    };
+    let terms = DepositTerms::new(By::Sequencer(0).key().id().0, thief.x_only_public_key().0);
     let (roster, refund_key) = (public.state.roster_id(), terms.refund_key);
     public
         .ask(By::Sequencer(0), BridgeAction::OpenAddress { roster, refund_key, fast: false })

@@ -59,7 +59,7 @@ pub(in crate::bench) fn deposit_scripts(
     move |rank| {
         [false, true].map(|fast| {
             let refund_key = refund_key(rank, fast).x_only_public_key().0;
-            let terms = DepositTerms { account: accounts[rank].0, refund_key };
+            let terms = DepositTerms::new(accounts[rank].0, refund_key);
             DepositAddress::new(roster, context(&version), terms).script
         })
     }
@@ -80,7 +80,7 @@ impl Users {
         };
 
         let refund_key = refund_key(rank, fast).x_only_public_key().0;
-        let terms = DepositTerms { account: self.account(rank).0, refund_key };
+        let terms = DepositTerms::new(self.account(rank).0, refund_key);
         let address = DepositAddress::new(roster, context(&roster_version), terms);
         let mut open = Open {
             intent,

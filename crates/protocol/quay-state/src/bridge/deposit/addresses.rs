@@ -46,7 +46,7 @@ impl State {
         expiry: Expiry,
     ) -> Result<Amount, BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
-        let id = AddressId::of(roster, &DepositTerms { account: account.0, refund_key });
+        let id = AddressId::of(roster, &DepositTerms::new(account.0, refund_key));
         let opened = self.next_numbers().addresses;
         let may_be_replay =
             fast == Some(true) && self.fast_openings.get(&id).is_some_and(|last| expiry <= *last);
@@ -71,8 +71,7 @@ impl State {
         if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, fast: true }) =
             request.action
             && request.is_free_to_strangers()
-            && let id =
-                AddressId::of(roster, &DepositTerms { account: request.account.0, refund_key })
+            && let id = AddressId::of(roster, &DepositTerms::new(request.account.0, refund_key))
             && self.addresses.contains(&id)
         {
             self.fast_openings.upsert(id, |last| *last = request.expiry_s.max(*last));
@@ -97,7 +96,7 @@ impl Step<'_> {
         refund_key: XOnlyPublicKey,
         fast: Option<bool>,
     ) -> Result<(), BridgeRefusal> {
-        let terms = DepositTerms { account: account.0, refund_key };
+        let terms = DepositTerms::new(account.0, refund_key);
         let id = AddressId::of(roster, &terms);
         if let Some(key) = self.addresses.get(&id).map(|address| address.key) {
             let fast = fast.unwrap_or_else(|| self.is_fast(key));

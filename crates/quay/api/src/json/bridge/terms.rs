@@ -152,7 +152,7 @@ pub(super) async fn address(
     let refund_key = XOnlyPublicKey::from_slice(&by.refund_key.0).map_err(rejected)?;
     let roster = head.state().roster_id();
     let context = head.state().context(roster).map_err(rejected)?;
-    let output = DepositOutput::new(context, &DepositTerms { account: account.0, refund_key });
+    let output = DepositOutput::new(context, &DepositTerms::new(account.0, refund_key));
     let address = Address::from_script(output.script_pubkey(), ADDRESSES).map_err(rejected)?;
     Ok(Json(DepositAddress { address: address.to_string(), script: address.into(), roster }))
 }
