@@ -1,7 +1,7 @@
 # N830: A sequencer forgot that damage had taken its votes, and ignored its owner's consent
 
 Status: fixed
-Tests: `a_folder_that_turns_out_to_lack_votes_is_no_original_until_its_owner_consents`
+Tests: `a_folder_that_turns_out_to_lack_votes_is_no_original_until_its_owner_consents`, `damage_still_shows_after_a_crash_that_follows_the_cut`
 
 ## How it showed
 
@@ -20,4 +20,7 @@ There were two owners of "this disk lacks votes". The folder's keeper looked onl
 ## Fix
 
 The voter only reports the loss, and its task is gone. The keeper removes the mark, and then does as it does for a new folder.
-A crash in the moment between the journal's cut and the mark's removal still hides the loss.
+
+That left a crash between the journal's cut and the mark's removal. [U18](U18-lost-votes-pass-as-original.md) covered it only as far as the mark's name was up to date, which a power cut doesn't ensure.
+The mark can't be removed first, since the library cuts the journal while it finds the damage. Removing it before every opening would turn each crash during a start into a lost disk.
+So the journal's size is saved before it is opened, and is kept until the journal has proved whole or the node has caught up. A start after such a crash measures the same cut again. It costs two syncs a start.

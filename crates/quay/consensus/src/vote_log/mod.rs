@@ -8,6 +8,7 @@
 //! See `journal/syncs-in-a-row.md`.
 
 mod files;
+mod found_size;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use commonware_runtime::{Blob, Metrics, ReadOptions, Storage};
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
+use self::found_size::FoundSize;
 use crate::rejoin::{LogEnd, Memory};
 use crate::scheme::UnsavedVote;
 use crate::stores::{BUFFER_BYTES, PAGE_BYTES, Stores};
@@ -54,6 +56,8 @@ struct Log<E: Storage + Metrics> {
     unsaved: BTreeSet<Bytes>,
     unsaved_vote: UnsavedVote,
     memory: Memory,
+    /// Kept while the log is known to have lost votes, so that a restart finds that out again.
+    damaged_from: Option<FoundSize<E>>,
 }
 
 impl<E: Storage + Metrics> VoteLog<E> {
@@ -68,7 +72,8 @@ impl<E: Storage + Metrics> VoteLog<E> {
         memory: Memory,
     ) -> Result<Self, Error> {
         let [partition, released_partition] = stores.vote_logs(epoch);
-        let found_bytes = size_bytes(&context, &partition).await?;
+        let now_bytes = size_bytes(&context, &partition).await?;
+        let found = FoundSize::note(context.child("found"), &partition, now_bytes).await?;
         let config = Config {
             partition,
             compression: None,
@@ -93,19 +98,24 @@ impl<E: Storage + Metrics> VoteLog<E> {
         }
         let page_holds_bytes = u64::from(stores.page_cache.page_size().get());
         let pages: u64 = section_ends.values().map(|end| end.div_ceil(page_holds_bytes)).sum();
-        let cut_bytes = found_bytes.saturating_sub(pages * u64::from(PAGE_BYTES));
+        let cut_bytes = found.bytes.saturating_sub(pages * u64::from(PAGE_BYTES));
 
         let journal = replay.finish()?;
         let (end, saved) = (end_of(&journal, epoch)?, memory.watch().borrow().saved);
+        let mut damaged_from = None;
         if cut_bytes > torn_bytes_max(stores.sequencers) || (saved.epoch == epoch && end < saved) {
             tracing::warn!(
                 "its log of votes is damaged, so it waits for peers that have kept theirs"
             );
             memory.lose();
+            damaged_from = Some(found);
+        } else {
+            found.forget().await?;
         }
 
         let (journal, unsaved) = (Some(journal), BTreeSet::new());
-        let mut log = Log { epoch, journal, files, sections, unsaved, unsaved_vote, memory };
+        let mut log =
+            Log { epoch, journal, files, sections, unsaved, unsaved_vote, memory, damaged_from };
         log.take_over(&context, &released_partition).await?;
         Ok(Self(Arc::new(log.into())))
     }
@@ -174,6 +184,9 @@ impl<E: Storage + Metrics> Log<E> {
 
     /// Makes every change durable, with one sync.
     async fn save(&mut self) -> Result<(), Error> {
+        if let Some(found) = self.damaged_from.take_if(|_| self.memory.is_intact()) {
+            found.forget().await?;
+        }
         let mut journal = self.journal.take().ok_or(commonware_runtime::Error::WriteFailed)?;
         let newest = journal.newest_section().unwrap_or(0);
         let section = newest + u64::from(journal.size(newest)? >= SECTION_BYTES);

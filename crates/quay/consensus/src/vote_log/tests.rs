@@ -137,6 +137,30 @@ fn damage_that_takes_saved_votes_is_told_from_a_torn_write() {
     }
 }
 
+/// Each start is given an intact memory, as if a crash had kept the folder's mark from being removed.
+#[test]
+fn damage_still_shows_after_a_crash_that_follows_the_cut() {
+    deterministic::Runner::default().start(async |context| {
+        let run = Run::start(&context).await;
+        for view in 0..40 {
+            run.vote(view, 1).await;
+        }
+        drop(run);
+        let (file, size_bytes) = context.open(&partitions()[0], &[0; 8]).await.unwrap();
+        file.write_at(size_bytes / 2, vec![0xEE; 8], WriteOptions::SYNC).await.unwrap();
+        drop(file);
+        assert!(!Run::start(&context).await.is_whole);
+
+        let memory = Memory::new(true);
+        let run = Run::start_with(&context, &memory).await;
+        assert!(!run.is_whole, "the cut log passes for a whole one");
+        memory.restore();
+        run.vote(40, 1).await;
+        drop(run);
+        assert!(Run::start(&context).await.is_whole, "it has caught up since");
+    });
+}
+
 #[test]
 fn the_last_releases_votes_are_moved_in() {
     deterministic::Runner::default().start(async |context| {
