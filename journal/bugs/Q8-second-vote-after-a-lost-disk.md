@@ -1,7 +1,7 @@
 # Q8: A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 
-Status: open
-Tests: `a_sequencer_that_says_it_lost_its_disk_is_not_accused_of_skipping_a_view_that_it_finalized`, and `a_sequencer_that_lost_its_disk_signs_no_second_vote`, which is expected to fail
+Status: fixed
+Tests: `a_sequencer_that_lost_a_vote_with_its_disk_is_not_accused_of_equivocation`
 
 ## How it shows
 
@@ -35,7 +35,7 @@ so the view ends only by a skip, which needs R. So R skips in the first world to
 
 So the claim is for Simplex's two rounds, and a node that has lost all its memory.
 
-## What to try
+## What would prevent the vote
 
 An independent review, which read the code and ran nothing, refuted the claim that nothing can fix this. The two worlds are alike only because R may vote to finalize before anyone else has saved the notarization.
 Recovery without a disk usually mends that by writing to a quorum before acting, which is the table's fifth row. That is a cost, and it needs no consensus protocol of our own.
@@ -49,11 +49,12 @@ Recovery without a disk usually mends that by writing to a quorum before acting,
 
 ## Fix
 
-The vote forks nothing, and both ways to end it cost more than it does. The wrong answer was the accusation, and that is what is fixed. **The two votes can still be signed.**
+The vote forks nothing inside the first trust row, and both ways to prevent it cost more than it does. The wrong answer was the accusation, and that is what is fixed. **The two votes can still be signed**, which is a limit of the design.
 
-A sequencer [now knows](../original-folders.md) when its disk is new or a copy, and says so in each rejoin message, on its authenticated link. Peers note their view at that moment.
-A vote to finalize and one to skip, at most one view beyond that, are kept with `follows_lost_disk`, and the alarm says that an honest node may sign them. No other pair is ever explained so.
+A vote to finalize and a vote to skip are the only conflicting pair that the rejoin rule lets an honest sequencer sign. Peers now report that pair as `vote_forgotten`: "forgot a vote, or cheats".
+`equivocation` is kept for votes on two different blocks. Each kind has its own four places in the evidence.
 
-The alarm still rises, since a cheat can claim a lost disk, and such pairs have their own four places in the evidence. A node that came back on an image of its whole disk says nothing, and is named as before.
+## What failed
 
-It is open because the votes are still signed. The first of the two ways above has not been tried: it needs two new messages between sequencers, a store of what each has vouched for, and a new rule for rejoining.
+The first fix had a sequencer tell its peers when its disk was new or a copy, and they excused only the pairs from before that notice. A node on an image of its whole disk doesn't know that it lacks votes, so it was still accused.
+And a cheat could send the notice too, so the notice proved nothing. It is deleted, with the field `follows_lost_disk` of the evidence.

@@ -27,10 +27,6 @@ pub struct Evidence {
     pub view: u64,
     /// The votes.
     pub votes: [SignedVote; 2],
-    /// Whether they are a vote to finalize and one to skip, from before the sequencer last said that
-    /// its disk was empty or a copy. An honest one can sign that pair, if Quay needs its vote to skip.
-    #[serde(default)]
-    pub follows_lost_disk: bool,
 }
 
 /// One side of a piece of [`Evidence`].
@@ -81,6 +77,14 @@ fn finalize(Finalize { proposal, attestation }: Finalize<Scheme, Digest>) -> Sid
 }
 
 impl Evidence {
+    /// Whether the votes are for two different blocks, which no honest sequencer signs.
+    ///
+    /// The only other pair is a vote to finalize and a vote to skip. An honest sequencer signs that
+    /// pair if it lost the first vote with its disk, and Quay can't go on without the second.
+    pub fn is_equivocation(&self) -> bool {
+        self.votes.iter().all(|vote| vote.ballot != Ballot::Nullify)
+    }
+
     /// The evidence in a conflict that the engine reported. Its signatures are not checked here.
     pub(crate) fn from_conflict(committee: &Committee, conflict: &Activity) -> Option<Self> {
         // The engine keeps the two votes private, and encodes them one after the other.
@@ -111,7 +115,6 @@ impl Evidence {
             epoch: committee.epoch(),
             view: conflict.view().get(),
             votes: [signed(&first)?, signed(&second)?],
-            follows_lost_disk: false,
         })
     }
 }

@@ -17,7 +17,7 @@ use crate::certificate_gossip::CertificateGossip;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
 use crate::pace::{EnginePace, Pacer, Sounding};
-use crate::rejoin::{Guard, LostDisks, RejoinStanding};
+use crate::rejoin::{Guard, RejoinStanding};
 use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status};
 
 /// The most pieces of evidence that are kept against one sequencer. One is enough to convict, and a
@@ -40,7 +40,6 @@ pub(crate) struct Observer<R> {
     fetch_pace: EnginePace,
     guard: Guard,
     standing: Arc<Mutex<RejoinStanding>>,
-    lost_disks: LostDisks,
     status: watch::Sender<Status>,
 }
 
@@ -50,7 +49,6 @@ impl<R: Runtime> Observer<R> {
         epoch_context: EpochContext,
         base_height: u64,
         standing: Arc<Mutex<RejoinStanding>>,
-        lost_disks: LostDisks,
         mut peers: impl LimitedSender<PublicKey = PublicKey>,
         status: watch::Sender<Status>,
     ) -> Self {
@@ -75,7 +73,6 @@ impl<R: Runtime> Observer<R> {
             fetch_pace,
             guard,
             standing,
-            lost_disks,
             status,
         }
     }
@@ -204,13 +201,11 @@ impl<R: Runtime> Observer<R> {
     /// Keeps a conflict as evidence, if it is new and its signatures are valid. The engine checks
     /// signatures only when it needs them, so a conflict may be a forgery.
     fn keep(&mut self, conflict: &Activity) {
-        let Some(mut new) = Evidence::from_conflict(&self.committee, conflict) else { return };
-        new.follows_lost_disk = matches!(conflict, Activity::NullifyFinalize(_))
-            && self.lost_disks.may_have_forgotten(new.sequencer, conflict.view());
+        let Some(new) = Evidence::from_conflict(&self.committee, conflict) else { return };
         let wanted = {
             let status = self.status.borrow();
-            // Pairs that a lost disk explains must leave room for those that nothing does.
-            let kind = |it: &Evidence| (it.epoch, it.sequencer, it.follows_lost_disk);
+            // Pairs that a lost disk could explain must leave room for equivocations.
+            let kind = |pair: &Evidence| (pair.epoch, pair.sequencer, pair.is_equivocation());
             let is_same = |kept: &&Evidence| kind(kept) == kind(&new);
             let mut same = status.evidence.iter().filter(is_same);
             same.clone().count() < EVIDENCE_A_SEQUENCER_MAX

@@ -26,7 +26,7 @@ use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{EnginePace, Paced, measure_round_trips};
 use crate::rejoin::{
-    Answers, Doubt, Exchange, Guard, Inquiry, LostDisks, Memory, Primed, RejoinStanding, Witnesses,
+    Answers, Doubt, Exchange, Guard, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
 };
 use crate::scheme::UnsavedVote;
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
@@ -63,7 +63,6 @@ struct Rejoined {
     proven: RejoinStanding,
     /// What later answers prove, if these don't make up for this node's disk.
     from_intact_peers: Option<oneshot::Receiver<RejoinStanding>>,
-    lost_disks: LostDisks,
     serving: Handle<()>,
 }
 
@@ -97,7 +96,7 @@ impl Voter {
             standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
         }
         let standing = Arc::new(Mutex::new(standing));
-        let Some(Rejoined { proven, from_intact_peers, lost_disks, serving }) =
+        let Some(Rejoined { proven, from_intact_peers, serving }) =
             self.rejoin(&mut context, &standing, rejoin).await
         else {
             return Ok(());
@@ -129,7 +128,6 @@ impl Voter {
             epoch_context,
             self.base_height,
             standing,
-            lost_disks,
             votes.0.clone(),
             self.status,
         );
@@ -193,12 +191,11 @@ impl Voter {
     ) -> Option<Rejoined> {
         let (committee, memory) = (self.member.committee.clone(), self.memory.clone());
         let mut answers = Answers::new(context, own.lock().clone());
-        let (own, lost_disks) = (own.clone(), LostDisks::default());
+        let own = own.clone();
         let mut exchange = Exchange {
             committee: committee.clone(),
             own,
             memory: memory.clone(),
-            lost_disks: lost_disks.clone(),
             sender,
             receiver,
         };
@@ -215,7 +212,7 @@ impl Voter {
                 exchange.serve().await;
             }
         });
-        Some(Rejoined { proven, from_intact_peers, lost_disks, serving })
+        Some(Rejoined { proven, from_intact_peers, serving })
     }
 
     /// The guard on the key, which a task loosens step by step. `logged` is what the disk showed.

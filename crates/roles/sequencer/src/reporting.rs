@@ -90,7 +90,7 @@ pub(crate) async fn show(
             monitor.show("leader", leader.map(|seat| seat.0));
         }
         if std::mem::replace(&mut evidence_shown, now.evidence.len()) != now.evidence.len() {
-            monitor.raise(Alarm::Equivocation, describe(&now.evidence));
+            report(&monitor, &now.evidence);
             if let Err(error) = file.save(&now.evidence) {
                 monitor.raise(Alarm::EvidenceNotSaved, format!("{error:#}"));
             }
@@ -101,18 +101,23 @@ pub(crate) async fn show(
     }
 }
 
-/// Says who has signed conflicting votes, and accuses none whose lost disk can explain them.
-fn describe(evidence: &[Evidence]) -> String {
+/// Names the sequencers that have signed conflicting votes, under the alarm that each pair deserves.
+fn report(monitor: &Monitor, evidence: &[Evidence]) {
     let findings = [
-        (false, "signed conflicting votes"),
-        (true, "came back without their disks and repeated a view, as honest ones may"),
+        (true, Alarm::Equivocation, "voted for two different blocks in one view"),
+        (
+            false,
+            Alarm::VoteForgotten,
+            "voted both to finalize a view and to skip it, so each forgot a vote, or cheats",
+        ),
     ];
-    let named = findings.into_iter().filter_map(|(follows_lost_disk, finding)| {
-        let pairs = evidence.iter().filter(|it| it.follows_lost_disk == follows_lost_disk);
-        let seats = BTreeSet::from_iter(pairs.map(|it| it.sequencer.0));
-        (!seats.is_empty()).then(|| format!("sequencers {seats:?} {finding}"))
-    });
-    format!("{}: see {ROUTE}", Vec::from_iter(named).join("; "))
+    for (is_equivocation, alarm, finding) in findings {
+        let pairs = evidence.iter().filter(|pair| pair.is_equivocation() == is_equivocation);
+        let seats = BTreeSet::from_iter(pairs.map(|pair| pair.sequencer.0));
+        if !seats.is_empty() {
+            monitor.raise(alarm, format!("sequencers {seats:?} {finding}: see {ROUTE}"));
+        }
+    }
 }
 
 /// Tells the owner what the node has long been waiting for, and what to do about it.

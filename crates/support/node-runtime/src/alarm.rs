@@ -24,7 +24,7 @@ pub enum Alarm {
     DiskFailed,
     /// A duty keeps failing, though it is tried again.
     DutyFailing,
-    /// A sequencer signed two votes that contradict each other.
+    /// A sequencer voted for two different blocks in one view.
     Equivocation,
     /// The proof of that can't be written.
     EvidenceNotSaved,
@@ -66,6 +66,8 @@ pub enum Alarm {
     UnknownRules,
     /// Quay has agreed when they will be.
     UpgradeDue,
+    /// A sequencer voted both to finalize a view and to skip it: it lost a vote with its disk, or cheats.
+    VoteForgotten,
     /// An operator is waiting for a scan of its coins, and can spend none meanwhile.
     WalletBehind,
     /// A watcher is so far behind Keelchain that it may not see a claim in time.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
-use super::{LostDisks, Memory, RejoinStanding};
+use super::{Memory, RejoinStanding};
 use crate::{Certificate, Committee, Scheme, Timing};
 
 /// A finalization, and the certificate that led into the current view.
@@ -28,7 +28,7 @@ pub struct Message {
     pub nonce: [u8; 16],
     /// The newest that the answering peer holds.
     pub certificates: Option<Vec<Certificate>>,
-    /// Whether the sender's [`Memory`] is intact.
+    /// In an answer, whether the sender's [`Memory`] is intact. In a question it means nothing.
     pub is_intact: bool,
 }
 
@@ -91,7 +91,6 @@ pub(crate) struct Exchange<S, R> {
     pub committee: Committee,
     pub own: Arc<Mutex<RejoinStanding>>,
     pub memory: Memory,
-    pub lost_disks: LostDisks,
     pub sender: S,
     pub receiver: R,
 }
@@ -105,8 +104,8 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
         answers: &mut Answers,
         is_enough: impl Fn(&Answers) -> bool,
     ) -> Option<()> {
-        let (nonce, is_intact) = (answers.nonce, self.memory.is_intact());
-        let question = Message { nonce, certificates: None, is_intact }.encode();
+        let nonce = answers.nonce;
+        let question = Message { nonce, certificates: None, is_intact: false }.encode();
         let scheme = Scheme::verifier(&self.committee);
         let mut ask_at = context.current();
         while !is_enough(answers) {
@@ -147,13 +146,7 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
     async fn next_answer(&mut self) -> Option<(PublicKey, Message)> {
         loop {
             let (peer, bytes) = self.receiver.recv().await.ok()?;
-            let message = Message::decode_cfg(bytes, &self.committee.seats().len());
-            if let (Ok(Message { is_intact: false, .. }), Some(seat)) =
-                (&message, self.committee.seat(&peer))
-            {
-                self.lost_disks.note(seat, self.own.lock().view());
-            }
-            match message {
+            match Message::decode_cfg(bytes, &self.committee.seats().len()) {
                 Ok(Message { nonce, certificates: None, .. }) => {
                     // Read first, so that it never vouches for certificates from before it was true.
                     let is_intact = self.memory.is_intact();

@@ -1,13 +1,8 @@
 //! Whether a sequencer's disk holds all that it has signed, and how many such disks are enough.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use commonware_consensus::types::View;
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Committee, Seat};
+use crate::Committee;
 
 /// Where a log of votes ends. It only grows, unless the disk loses some of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,22 +57,6 @@ impl Memory {
     /// The node has caught up, or its owner answers for what it lacks.
     pub fn restore(&self) {
         self.0.send_modify(|disk| disk.is_intact = true);
-    }
-}
-
-/// The peers that have said in this epoch that their disks are not intact, each with the view that
-/// this node was in when it last did. Clones share it.
-#[derive(Clone, Default)]
-pub(crate) struct LostDisks(Arc<Mutex<BTreeMap<Seat, View>>>);
-
-impl LostDisks {
-    pub fn note(&self, seat: Seat, now: View) {
-        self.0.lock().insert(seat, now);
-    }
-
-    /// Whether `seat` may have forgotten a vote in `view`. It can have been one view ahead of this node.
-    pub fn may_have_forgotten(&self, seat: Seat, view: View) -> bool {
-        self.0.lock().get(&seat).is_some_and(|noted| view <= noted.next())
     }
 }
 

@@ -26,7 +26,6 @@ mod witnesses;
 pub use exchange::Message;
 pub(crate) use exchange::{Answers, Exchange, Primed};
 pub(crate) use guard::{Doubt, Guard};
-pub(crate) use memory::LostDisks;
 pub use memory::{Disk, LogEnd, Memory};
 pub(crate) use standing::RejoinStanding;
 pub(crate) use witnesses::Inquiry;
