@@ -134,8 +134,7 @@ impl Run {
         let requests = (0..).zip(actions).map(sign).collect();
         let body = Body { facts: facts.map(|facts| codec::encode(&facts).into()), requests };
         let proposer = SequencerIndex((self.height % u64::from(SEQUENCERS)) as u8);
-        let slot =
-            Slot { height: quay_state::QuayHeight(self.height), time_ms: self.time_ms, proposer };
+        let slot = Slot::new(quay_state::QuayHeight(self.height), self.time_ms, proposer);
         self.state = Execution::run(&self.state, slot, &body)?.state;
         Ok(())
     }

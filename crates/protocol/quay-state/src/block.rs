@@ -23,6 +23,13 @@ pub struct Slot {
     pub proposer: SequencerIndex,
 }
 
+impl Slot {
+    /// The slot of a block that is executed outside any chain of headers, as in a test or a benchmark.
+    pub const fn new(height: QuayHeight, time_ms: u64, proposer: SequencerIndex) -> Self {
+        Self { height, time_ms, proposer }
+    }
+}
+
 /// What sequencers vote on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {

@@ -34,7 +34,7 @@ impl Ledger {
     }
 
     pub fn block_ms(&mut self, time_ms: u64, requests: &[Request]) -> Result<(), Rejection> {
-        let slot = Slot { height: QuayHeight(1), time_ms, proposer: SequencerIndex(0) };
+        let slot = Slot::new(QuayHeight(1), time_ms, SequencerIndex(0));
         match Execution::run(&self.state, slot, &Body { facts: None, requests: requests.into() }) {
             Ok(effects) => self.state = effects.state,
             Err(InvalidBody::Inadmissible { reason, .. }) => return Err(reason),

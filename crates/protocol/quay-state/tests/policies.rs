@@ -165,11 +165,7 @@ fn a_thief_with_the_hot_key_cant_use_nonces_to_keep_it_from_being_replaced() {
 /// Has `hot` begin runs of nonces from `from` until it may begin no more, and counts them.
 fn fill_runs(ledger: &mut Ledger, hot: u8, from: u64, (now_s, expiry_s): (u32, u32)) -> usize {
     let model = Request { expiry_s: Expiry(expiry_s), ..pay(&[hot], 0, 0) };
-    let slot = Slot {
-        height: QuayHeight(1),
-        time_ms: Expiry(now_s).time_ms(),
-        proposer: SequencerIndex(0),
-    };
+    let slot = Slot::new(QuayHeight(1), Expiry(now_s).time_ms(), SequencerIndex(0));
     let mut block = Execution::begin(&ledger.state, slot, None).unwrap();
     let requests = (from..).step_by(2).map(|it| Request { nonce: Nonce(it), ..model.clone() });
     let count = requests.take_while(|request| block.apply(request).is_ok()).count();

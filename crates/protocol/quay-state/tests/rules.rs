@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use quay_state::*;
 
 const NETWORK: NetworkId = NetworkId([7; 32]);
-const SLOT: Slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+const SLOT: Slot = Slot::new(QuayHeight(1), 0, SequencerIndex(0));
 const FEE: Amount = Amount::from_sat(2);
 const SEQUENCER: u8 = 9;
 

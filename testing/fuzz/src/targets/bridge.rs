@@ -174,7 +174,7 @@ impl Fork {
 
     fn begin(&self, facts: Option<&Blob>) -> Option<Execution> {
         let time_ms = self.histories[0].world.time_ms;
-        let slot = Slot { height: QuayHeight(self.nonce), time_ms, proposer: SequencerIndex(0) };
+        let slot = Slot::new(QuayHeight(self.nonce), time_ms, SequencerIndex(0));
         Execution::begin(&self.state, slot, facts).ok()
     }
 

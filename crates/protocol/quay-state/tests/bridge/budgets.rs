@@ -187,7 +187,7 @@ fn dear_requests_fill_a_blocks_budget_and_keep_no_transfer_out() {
 }
 
 fn next_block(world: &World) -> Execution {
-    let slot = Slot { height: quay_state::QuayHeight(1), time_ms: 0, proposer: world.proposer };
+    let slot = Slot::new(quay_state::QuayHeight(1), 0, world.proposer);
     Execution::begin(&world.state, slot, None).unwrap()
 }
 

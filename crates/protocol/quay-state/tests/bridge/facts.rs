@@ -18,7 +18,7 @@ fn facts_that_no_chain_could_give_make_a_block_invalid() {
     let verdict = |change: &dyn Fn(&mut Facts)| {
         let mut facts = truth.clone();
         change(&mut facts);
-        let slot = Slot { height: quay_state::QuayHeight(1), time_ms: 0, proposer: world.proposer };
+        let slot = Slot::new(quay_state::QuayHeight(1), 0, world.proposer);
         Execution::begin(&world.state, slot, Some(&codec::encode(&facts).into())).err()
     };
     assert_eq!(verdict(&|it| it.arrivals.push(arrival)), None);

@@ -132,7 +132,7 @@ fn news(view: &View, state: &State) -> Option<quay_state::Blob> {
 }
 
 fn slot(world: &World) -> Slot {
-    Slot { height: QuayHeight(1), time_ms: world.time_ms, proposer: SequencerIndex(0) }
+    Slot::new(QuayHeight(1), world.time_ms, SequencerIndex(0))
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {

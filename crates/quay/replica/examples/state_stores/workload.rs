@@ -55,8 +55,7 @@ pub fn make(
             nonces[from] += 1;
             Request { account: ids[from], nonce: Nonce(nonces[from]), action, ..signed.clone() }
         }));
-        let slot =
-            Slot { height: QuayHeight(height), time_ms: height, proposer: SequencerIndex(0) };
+        let slot = Slot::new(QuayHeight(height), height, SequencerIndex(0));
         let effects = Execution::run(&state, slot, &Body { facts: None, requests })?;
         let mut rows = Rows::new();
         let prefix = keys::accounts(&ids[0]).bytes()[0];

@@ -538,11 +538,7 @@ fn true_facts_move_the_checked_state_on_and_a_false_one_freezes_it() {
             });
         }
         assert!(facts.spends.iter().any(|spend| spend.by.height == facts.buried.height));
-        let slot = Slot {
-            height: quay_state::QuayHeight(1),
-            time_ms: world.time_ms,
-            proposer: SequencerIndex(0),
-        };
+        let slot = Slot::new(quay_state::QuayHeight(1), world.time_ms, SequencerIndex(0));
         let body = Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() };
         world.state = Execution::run(&world.state, slot, &body).unwrap().state;
         fact_checker.hear(facts);
@@ -624,11 +620,7 @@ fn slander(world: &mut World, txid: Txid, height: KeelHeight) -> Result<(), Inva
     let mut facts = world.view.news(&world.state).unwrap().unwrap();
     facts.false_claims.push(FalseClaim { operator: OperatorId(0), lot: LOT, txid, height });
     let body = Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() };
-    let slot = Slot {
-        height: quay_state::QuayHeight(1),
-        time_ms: world.time_ms,
-        proposer: world.proposer,
-    };
+    let slot = Slot::new(quay_state::QuayHeight(1), world.time_ms, world.proposer);
     Execution::run(&world.state, slot, &body)?;
     world.execute(body);
     Ok(())

@@ -123,7 +123,7 @@ impl Door {
         self.now += BLOCK_GAP;
         let mut block = self.select();
         block.retain(|request| {
-            let slot = Slot { height, time_ms: 0, proposer: SequencerIndex(0) };
+            let slot = Slot::new(height, 0, SequencerIndex(0));
             let body = Body { facts: None, requests: vec![request.clone()] };
             Execution::run(&self.state, slot, &body).map(|it| self.state = it.state).is_ok()
         });

@@ -199,7 +199,7 @@ fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
 
 /// The state after a block that holds just `requests`.
 fn after_a_block_of(requests: &[Request], parent: &State) -> State {
-    let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let slot = Slot::new(QuayHeight(1), 0, SequencerIndex(0));
     let mut execution = Execution::begin(parent, slot, None).unwrap();
     requests.iter().for_each(|request| execution.apply(request).unwrap());
     execution.finish().state
@@ -257,7 +257,7 @@ fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
         let _may_refuse = pool.insert((Seat(0), NOW), request, state);
     }
     let block = pool.select(state, Budget { requests: 4_096, bytes: 1 << 20 });
-    let slot = Slot { height: QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let slot = Slot::new(QuayHeight(1), 0, SequencerIndex(0));
     let mut execution = Execution::begin(state, slot, None).unwrap();
     assert!(block.iter().all(|it| execution.apply(it).is_err()), "a block carries it for nothing");
 }
