@@ -1,5 +1,7 @@
 # Keys for payments on Keelchain
 
+**Payments on Keelchain take no key.** Release 2212981f had keys for them, and [the last section](#taking-the-keys-off) says why they went. The sections before it describe that release.
+
 **The problem.** [Quay keeps the keys](payment-keys.md) of transfers and withdrawals. For `pay` and `deposit` a wallet's file was the only record, so a wallet restored from its words paid them again ([U4](bugs/U4-restored-wallet-pays-an-id-again.md), [U26](bugs/U26-no-storage-pays-twice.md)).
 A second try needs two things. It must find a first that Keelchain has, and it must conflict with a first that Keelchain has dropped and some miner has kept.
 
@@ -42,5 +44,26 @@ Each language now has one function that asks Keelchain what became of a payment:
 
 A keyed payment burns 330 units, has 43 more vbytes, often has one more input, and leaves an output in every node's UTXO set for good. It makes three or four more scans.
 
-A try is exposed only if no record of it is left, Keelchain has dropped it, and the oldest free coin has changed too: a reorg undid that coin, or another unburied payment of the wallet took or freed one. That is [U27](bugs/U27-a-payee-paid-twice.md).
+A try is exposed only if no record of it is left, Keelchain has dropped it, and the oldest free coin has changed too: a reorg undid that coin, or another unburied payment of the wallet took or freed one. That was [U27](bugs/U27-a-payee-paid-twice.md).
 The ledgers' keys are separate, and a Keelchain key belongs to one wallet's coins, so a rotated hot key has its own.
+
+## Taking the keys off
+
+The promise was that a key is paid once from any copy of the wallet. [U27](bugs/U27-a-payee-paid-twice.md) broke it under default settings, and a program that believes the promise repeats its call with no further check.
+
+| Option | Result |
+| --- | --- |
+| Bind each key to one buried outpoint in a row on Quay, and have every try spend that | Safe on paper. Each payment needs a buried coin of its own, a balance on Quay and a running Quay. A first depositor has none of those, and anyone who has them can make a keyed withdrawal. It adds a request and a table to Quay's rules. Not built. |
+| Keep `--id`, recorded only in the wallet's file | That is [U4](bugs/U4-restored-wallet-pays-an-id-again.md) again, and programs that rely on the old promise would pay twice with no sign. |
+| Keep keys for deposits only, where a repeat costs only fees | It keeps all of the code, for a promise with an exception. |
+| **Refuse a key on `pay` and `deposit`** | Chosen. A program that relied on one stops before it pays. `withdraw` with a key pays a Keelchain address once, on Quay's guarantee. |
+| Also let `pay` spend only buried coins | It would let every dropped payment be cancelled, at an hour's wait for every coin received. Not built: without it the wallet still makes no second payment unless its user accepts the risk. |
+
+A payment that had a key is now 43 vbytes and 330 units cheaper, needs no extra input, and leaves nothing in the UTXO set.
+
+**What stays of markers.** Files and storage of 2212981f may hold marked payments that are not buried, and another copy may have paid the same key. So both wallets still read a marker: they leave it out of what is paid, keep it in a version with a higher fee, and look for it before sending such a payment again.
+On the command line, an `--id` that the file already has still finishes or reports its payment, so a script that is resumed across the upgrade pays nothing twice. A cancellation has no marker, since no later try needs the key closed.
+
+**A wrong guess** was that an old marker could be treated as one more payee, with no code for it. An old cancellation would then have counted as another payment, and a payment of all the coins could not have had its fee raised.
+
+**Members' commands** have the same limit as `pay`. `ferryd operator send`, `operator withdraw` and `lender send` keep their note in the data folder, and `ceremony found` and `top-up` in the deed. None takes a name, so after the loss of that file a second run is a second order, as it is in any Bitcoin wallet.

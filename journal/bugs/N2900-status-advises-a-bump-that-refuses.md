@@ -1,7 +1,7 @@
 # N2900: `status` advises a `bump` that refuses
 
 Status: fixed
-Tests: `a_payment_with_an_id_that_lacks_a_coin_is_not_offered_a_bump_that_would_refuse`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test noted it as a lead. A reorg undid one of a keyed payment's coins, and `status` said to send it again with `bump`, which signs no keyed payment from fewer coins.
 

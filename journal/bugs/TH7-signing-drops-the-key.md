@@ -1,7 +1,7 @@
 # TH7: TypeScript's `signWithdrawal` drops its key
 
 Status: fixed
-Tests: `a withdrawal is signed with the key that it is given`, `a withdrawal that is signed now and sent later uses its key`, `the fee and the most that are shown for a key are what it pays`
+Tests: `a withdrawal is signed with the key that it is given`, `a withdrawal that is signed now and sent later uses its key`
 
 ## How it showed
 

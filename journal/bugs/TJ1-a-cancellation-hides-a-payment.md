@@ -1,7 +1,7 @@
 # TJ1: The cancellation of one try hides another's payment
 
 Status: fixed
-Tests: `a key's payment counts before any cancellation of another try`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 ## How it showed
 

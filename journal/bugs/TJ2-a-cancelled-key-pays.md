@@ -1,7 +1,7 @@
 # TJ2: A key pays after its displaced payment was cancelled
 
 Status: fixed
-Tests: `giving up a displaced payment closes its key`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+Tests: `a_marked_payment_is_not_sent_beside_another_copys_payment_of_its_id`
 
 ## How it showed
 

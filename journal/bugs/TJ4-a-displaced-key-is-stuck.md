@@ -1,7 +1,7 @@
 # TJ4: A displaced key can never be paid
 
 Status: fixed
-Tests: `a displaced key pays once its rival is buried, and can still be quoted then`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 ## How it showed
 

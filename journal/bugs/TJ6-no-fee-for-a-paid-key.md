@@ -1,7 +1,7 @@
 # TJ6: `paymentFee` throws for a key that is paid
 
 Status: fixed
-Tests: `a displaced key pays once its rival is buried, and can still be quoted then`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 ## How it showed
 

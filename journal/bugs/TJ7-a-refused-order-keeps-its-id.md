@@ -1,7 +1,7 @@
 # TJ7: A refused order keeps its id
 
 Status: fixed
-Tests: `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+Tests: `an_id_that_quay_has_rejected_is_free_for_another_order`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # TN10: An id that another copy paid with another amount is called paid in full
 
 Status: fixed
-Tests: `an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it`, `a key that another copy has paid with another amount doesn't make this payment`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test on real processes found it. The payee had 0.1 of 1.
 

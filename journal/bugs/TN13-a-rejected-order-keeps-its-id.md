@@ -1,7 +1,7 @@
 # TN13: A `send` that was rejected keeps its id
 
 Status: fixed
-Tests: `an_id_belongs_to_the_order_that_a_ledger_has_paid_under_it`
+Tests: `an_id_that_quay_has_rejected_is_free_for_another_order`
 
 An independent test on real processes found it. After a mistyped amount, the right one failed until some other payment was made.
 

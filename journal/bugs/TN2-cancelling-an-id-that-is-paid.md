@@ -1,7 +1,7 @@
 # TN2: An id that another copy has paid is cancelled, and called never made
 
 Status: fixed
-Tests: `a key that another copy has paid is never called given up`, `two_copies_that_cross_call_no_paid_id_closed_and_no_open_one_cancelled`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test on real processes found it. Whoever then paid anew under another id paid twice.
 

@@ -1,7 +1,7 @@
 # TN3: An id whose cancellation was dropped and displaced is called closed
 
 Status: fixed
-Tests: `an_id_whose_cancellation_was_displaced_is_not_called_closed`, `a key is not called given up until its marker is buried`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test on real processes found it. The wallet advised another id, and the old one paid too.
 

@@ -1,7 +1,7 @@
 # TN6: Two commands under one id leave the wrong order in the file
 
 Status: fixed
-Tests: `of_two_deposits_under_one_id_the_file_keeps_the_one_that_pays`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test on real processes found it. `deposit 2 --id x` was then called paid, though one coin was.
 

@@ -1,7 +1,7 @@
 # TP1: After a reorg, `bump` signs a keyed payment from fewer coins
 
 Status: fixed
-Tests: `a_payment_with_an_id_is_not_signed_again_from_fewer_coins`
+Tests: `a_marked_payment_is_not_signed_again_from_fewer_coins`
 
 An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.md) found it. The new version and another copy's try were both mined.
 

@@ -1,7 +1,7 @@
 # TP8: A key that TypeScript has closed is paid afterwards
 
 Status: fixed
-Tests: `a key is closed from the coin that another copy's try would spend`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test of the cure that was tried for [U27](U27-a-payee-paid-twice.md) found it. Another copy's dropped try was mined beside the closing.
 

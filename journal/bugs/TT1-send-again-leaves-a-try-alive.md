@@ -1,7 +1,7 @@
 # TT1: `sendAgain` forgets a dropped try that can still be mined
 
 Status: fixed
-Tests: `a try stays dropped until it is given up, though another copy has paid its key`, `a try is dropped again when Keelchain loses the one that took its place`, `a payment is not called sent again when its key has paid another amount`
+Tests: `a marked payment is not sent beside another copy's payment of its key`
 
 An independent test dropped a keyed Keelchain payment, and had another copy of the wallet pay that key from other coins, as [U27](U27-a-payee-paid-twice.md) allows. TypeScript's `sendAgain` then succeeded, and took the first try off `dropped()` without cancelling it.
 When a node offered that try again, the payee was paid twice. It showed 2 times of 2, and its control passed.

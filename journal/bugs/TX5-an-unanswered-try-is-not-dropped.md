@@ -1,7 +1,7 @@
 # TX5: A try that had no answer is not listed as dropped, and its key pays twice
 
 Status: fixed
-Tests: `a try that had no answer is dropped once another copy has used its key`, `a try that had no answer is dropped when Keelchain loses the payment that its repeat returned`
+Tests: `a marked payment is not sent beside another copy's payment of its key`
 
 An independent test of the fix of [TT1](TT1-send-again-leaves-a-try-alive.md) lost the answer to a keyed Keelchain payment, and then the mempool. Another copy of the wallet paid that key from another coin.
 The first program's repeat returned that payment, and its `dropped()` was empty. A node then passed the first try on, and the shop had two payments. It showed 3 times of 3.

@@ -1,7 +1,7 @@
 # TX6: After `giveUp`, every payment says that the cancelled try has landed
 
 Status: fixed
-Tests: `a try that is given up holds up no payment, if its payer knew that another had made it`, `a payer that gave a try up as not made is told which transaction has made it`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test handled [TT1](TT1-send-again-leaves-a-try-alive.md)'s case as the guide says: `sendAgain` threw, and `giveUp` cancelled the try. Each later payment then threw a `MayHaveLandedError` until it was dismissed, and named a txid that could never be mined. It showed 2 times of 2.
 

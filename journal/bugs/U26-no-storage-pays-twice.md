@@ -1,7 +1,7 @@
 # U26: With no storage, a retry after a crash pays twice
 
 Status: fixed
-Tests: `programs that share no storage pay a key once, and are all told of that payment`, `a Keelchain payment that is tried again with no storage is made once`, `a try with no storage conflicts with a dropped one, whatever has come since`
+Tests: `programs that share no storage pay a key once, and are all told of that payment`
 
 ## How it showed
 

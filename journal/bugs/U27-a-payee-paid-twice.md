@@ -1,7 +1,7 @@
 # U27: A payee is paid twice by a mended amount, at a second address, or when a coin returns
 
-Status: open
-Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `a key whose coin was undone is not paid beside its successor`, `expected to fail: with no storage, a payment from an undone coin is not mined beside its successor`
+Status: fixed
+Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `nothing is paid on Keelchain under a key`, `nothing_is_paid_on_keelchain_under_a_new_id`, and the rest of `markers.rs` and `markers.test.ts`
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Two cases are fixed, and their tests were seen to fail. A payment that could sta
 The same rule for a Keelchain payment that merely had no answer was dropped on paper: each lost answer would make the next payee's payment fail with `MayHaveLandedError`. So that one is guarded only at its own address.
 If a payment's only coin was a stranger's and a reorg undid it, nothing can conflict with it. The wallet refuses once and says so. Spending only buried coins would close that, at an hour's wait on every coin received, and was not built.
 
-A payment with [a key](../keelchain-keys.md) now also spends the wallet's oldest coin, so a reorg of a newer one leaves it exposed no longer. If all of its coins are undone, no dismissal lets that key be signed again. Its test failed before that.
+In release 2212981f a payment with [a key](../keelchain-keys.md) also spent the wallet's oldest coin, so a reorg of a newer one no longer left it exposed. Its test failed before that.
 
 ## A whole cure, built and undone
 
@@ -44,12 +44,12 @@ TP3 and TP4 were mended, by leaving others' unburied coins alone and asking for 
 We had every TypeScript payment spend the oldest coin, as keyed ones do. A wallet with an older coin could then cancel a payment whose newer coin was undone, and its payee was paid once. One with only the undone coin still paid twice.
 But a payment then took two coins, so a second one in the same block failed for want of any, and four existing tests failed. That is plain use, so it was undone. The wallet refuses once in this case, and pays again only on its user's word.
 
-## What is left open
+## Fix
 
-A keyed payment can be mined beside its second try if three things hold: every record of it is lost, Keelchain has dropped it, and the wallet's oldest free coin is another by then. The command line shares this.
-A copy that has the record, and whose try has lost all of its coins for good, never signs that key again.
+A keyed payment could be mined beside its second try if every record of it was lost, Keelchain had dropped it, and the wallet's oldest free coin was another by then.
+No wallet without a record can know of a dropped try, so [`pay` and `deposit` no longer take a key](../keelchain-keys.md#taking-the-keys-off). Both wallets refuse one before anything is signed. A payment that must be made once is a keyed withdrawal.
 
-What is left to try is a ticket for each key, buried before the payment spends it. That touches no other coin, at an hour's wait and a second transaction for every payment.
+One limit stays, as in any Bitcoin wallet. If a reorg has undone all of a payment's coins, nothing can conflict with that payment. The wallet refuses to pay that payee again, says why, and goes on only on its user's word.
 
 ## Cost
 

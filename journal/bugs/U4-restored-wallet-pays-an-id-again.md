@@ -1,7 +1,7 @@
 # U4: A restored wallet pays a used `--id` again
 
 Status: fixed
-Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`, `a_restored_wallet_pays_no_id_on_keelchain_again`, `a_restored_wallet_finds_each_id_in_the_mempool_and_in_blocks`, `a_restored_wallets_payment_conflicts_with_a_dropped_one_that_it_never_saw`, `every_copy_of_a_wallet_gives_an_id_the_same_ending`
+Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`, `nothing_is_paid_on_keelchain_under_a_new_id`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # UA1: After a repeated call, a payment that was given up lands with no warning
 
 Status: fixed
-Tests: `a payer that repeated a try and then gave it up is told when another copy's version lands`
+Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 
 An independent test of [TX6](TX6-a-cancelled-try-is-said-to-have-landed.md)'s fix repeated a keyed Keelchain payment in TypeScript, and gave it up while it waited. The cancellation was lost, and another copy's version was mined.
 The next payment to that payee threw no `MayHaveLandedError`, so it was paid twice. It showed 3 times of 3, and the earlier client warned.

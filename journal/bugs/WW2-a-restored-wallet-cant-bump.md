@@ -1,7 +1,7 @@
 # WW2: A restored wallet cant bump
 
 Status: fixed
-Tests: `a restored wallet speeds up a payment that waits`, `a_restored_wallet_raises_the_fee_of_a_payment_that_waits`
+Tests: `a restored wallet speeds up a payment that waits`, `a_payment_that_another_copy_has_lowered_is_made`
 
 A restored wallet can't speed up a stuck deposit.
 

@@ -14,7 +14,6 @@ import {
 import { type Holdings, holdingsOf } from "./keelchain/balance.ts";
 import type { StartWorker } from "./keelchain/bulk.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
-import { markerOf } from "./keelchain/markers.ts";
 import { Payer, type Raising } from "./keelchain/payer.ts";
 import {
   Deposits,
@@ -77,9 +76,8 @@ export interface Paying {
 
 export interface Keyed {
   /**
-   * Your own name for the payment, such as its invoice. Each ledger keeps its keys, so the same call
-   * can be made again after any failure, from anywhere. It costs Quay's least fee once more, or on
-   * Keelchain one more output of 330 units.
+   * Your own name for a transfer or a withdrawal, such as its invoice. Quay pays each key once, so the
+   * same call can be made again after any failure, from anywhere. It costs Quay's least fee once more.
    */
   key?: string;
 }
@@ -219,25 +217,12 @@ export class Wallet {
   /**
    * Pays an address from the user's Keelchain coins, and returns the payment's outpoint. It conflicts
    * with any payment to that address that failed or was given up, so only one of them can be mined.
-   * If its `key` is paid already, it returns that payment.
+   * Only this wallet's storage knows of those. To pay once from anywhere, {@link withdraw} with a key.
    */
-  pay(address: string, amount: number, paying: Paying & Keyed = {}): Promise<string> {
-    return this.#pay(address, amount, paying);
-  }
-
-  /** `aliases` are the payee's other scripts. */
-  #pay(
-    address: string,
-    amount: number,
-    { feeMax, key }: Paying & Keyed,
-    aliases: Hex[] = [],
-  ): Promise<string> {
+  async pay(address: string, amount: number, paying: Paying = {}): Promise<string> {
+    refuseKey(paying);
     return this.#payer.inTurn(async (payer) => {
-      const marker = this.#markerOf(key);
-      if (!marker)
-        return `${await payer.signAndSend(await payer.draft(address, amount, feeMax))}:0`;
-      const payees = [scriptHexOf(address), ...aliases];
-      return `${await payer.payOnce(marker, { address, amount, payees, feeMax })}:0`;
+      return `${await payer.signAndSend(await payer.draft(address, amount, paying.feeMax))}:0`;
     });
   }
 
@@ -246,18 +231,12 @@ export class Wallet {
     return this.#payer.inTurn((payer) => payer.listed());
   }
 
-  /**
-   * The payments that Keelchain took and has lost, and the tries that could be mined beside what has
-   * used their key. No other is made until each is sent or given up.
-   */
+  /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
   dropped(): Promise<SentPayment[]> {
     return this.#payer.inTurn((payer) => payer.dropped());
   }
 
-  /**
-   * Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. It
-   * throws if another try has used its key and leaves this one to be given up.
-   */
+  /** Sends a dropped payment again, unchanged. If its fee is now too low, give it up and pay anew. */
   sendAgain(payment: SentPayment): Promise<void> {
     return this.#payer.inTurn((payer) => payer.sendAgain(payment));
   }
@@ -311,30 +290,19 @@ export class Wallet {
   }
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
-  async paymentFee(address: string, amount: number, { key }: Keyed = {}): Promise<number> {
-    const marker = this.#markerOf(key);
-    if (marker && (await this.#payer.marked(marker))) return 0;
-    return feeOf(
-      await this.#payer.inTurn((payer) => payer.draft(address, amount, Infinity, marker)),
-    );
+  async paymentFee(address: string, amount: number): Promise<number> {
+    return feeOf(await this.#payer.inTurn((payer) => payer.draft(address, amount)));
   }
 
   /** The most that {@link pay} could pay now. It leaves coins that are worth less than their fee. */
-  paymentMax(address: string, { key }: Keyed = {}): Promise<number> {
-    return this.#payer.inTurn((payer) => payer.max(address, this.#markerOf(key)));
+  paymentMax(address: string): Promise<number> {
+    return this.#payer.inTurn((payer) => payer.max(address));
   }
 
   /** What {@link pay} would send, for an outside wallet to sign. */
-  async paymentPsbt(
-    address: string,
-    amount: number,
-    { feeMax, ...rest }: Paying = {},
-  ): Promise<Unsigned> {
-    if ((rest as Keyed).key !== undefined)
-      throw new FerryError(
-        "a PSBT takes no key: keep it, since it is mined once however often it is sent",
-      );
-    const draft = await this.#payer.inTurn((payer) => payer.draft(address, amount, feeMax));
+  async paymentPsbt(address: string, amount: number, paying: Paying = {}): Promise<Unsigned> {
+    refuseKey(paying);
+    const draft = await this.#payer.inTurn((payer) => payer.draft(address, amount, paying.feeMax));
     return exported(this.keys, draft);
   }
 
@@ -357,17 +325,10 @@ export class Wallet {
   }
 
   /** Pays the deposit address, unless the amount is one that would not be minted. */
-  async deposit(amount: number, choice: Paying & Keyed & { fast?: boolean } = {}): Promise<string> {
+  async deposit(amount: number, choice: Paying & { fast?: boolean } = {}): Promise<string> {
+    refuseKey(choice);
     await this.bridge.quoteDeposit(amount);
-    const address = await this.depositAddress(choice);
-    // An earlier try of its key may have paid the address of an earlier roster.
-    const earlier = choice.key === undefined ? [] : this.bridge.rosters.announcements;
-    return this.#pay(
-      address,
-      amount,
-      choice,
-      earlier.map((it) => hex.encode(this.#outputOf(it).script)),
-    );
+    return this.pay(await this.depositAddress(choice), amount, choice);
   }
 
   /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
@@ -637,10 +598,6 @@ export class Wallet {
     if (!this.#isAbandoned) this.#pending.handOver(request);
   }
 
-  #markerOf(key: string | undefined): Hex | undefined {
-    return key === undefined ? key : markerOf(this.keys.refundKey, this.#keyOf(key).digest);
-  }
-
   #keyOf(name: string): PaymentKey {
     return new PaymentKey(this.bridge.quay, this.keys.accountKey, name);
   }
@@ -760,6 +717,15 @@ const MISDATED =
 const STILL_OPEN =
   "an earlier request to that payee could still land beside this one, so nothing was signed. " +
   "Try again once it has expired";
+
+/** A program in plain JavaScript that gives a key must not believe that its call is safe to repeat. */
+function refuseKey(options: Paying & Keyed): void {
+  if (options.key !== undefined)
+    throw new FerryError(
+      "nothing was sent: a payment on Keelchain takes no key, since Keelchain can't keep a key " +
+        "from being paid twice. To pay an address once, use withdraw with a key",
+    );
+}
 
 async function signedAs(txid: Hex, psbt: string | Uint8Array, start?: StartWorker) {
   const { transaction } = await finalized(psbt, start);

@@ -8,7 +8,7 @@ export interface Order {
   mnemonic: string;
   folder: string;
   clockLeadMs: number;
-  kind: "send" | "withdraw" | "pay";
+  kind: "send" | "withdraw";
   payee: string;
   amount: number;
   key: string;
@@ -24,5 +24,4 @@ const wallet = bridge.wallet(Keys.fromMnemonic(mnemonic));
 console.log("ready");
 if (kind === "send") await wallet.send(payee, amount, "", { key });
 if (kind === "withdraw") await wallet.withdraw({ address: payee, amount, feeMax: 1e5, key });
-if (kind === "pay") await wallet.pay(payee, amount, { key });
 process.exit(0);

@@ -66,17 +66,6 @@ async fn a_wallet_that_is_restored_from_its_words_pays_no_id_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_wallet_pays_no_id_on_keelchain_again() {
-    let town = crate::wallet::user::Town::with_no_blocks().await;
-    let (alice, command) =
-        (town.funded_user("alice").await, format!("pay 1 {ADDRESS} --no-wait --id a"));
-    let first = alice.run(&command).await;
-    town.bridge.controls.mine(1).await.unwrap();
-    let again = town.restore("restored", &alice).await.run(&command).await;
-    assert!(again["txid"] == first["txid"], "the restored wallet paid again");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases() {
     let firm = Firm::start().await;
     let first = Server::start(&firm.user, "").await;

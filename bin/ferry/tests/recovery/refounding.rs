@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use futures::future::join_all;
 use harness::bridge::{OPERATOR, PUBLIC_FILE, SEQUENCER};
@@ -183,9 +184,18 @@ impl<'a> Members<'a> {
         }
 
         // A wallet that follows to the new bridge doesn't pay an invoice a second time.
-        let pay = format!("wallet pay 1 {address} --id invoice --yes --no-wait --network");
-        desk.run(&format!("{pay} old.json")).await;
-        let again = desk.fail(&format!("{pay} {}/network.json", members[0])).await;
+        desk.run(&format!("wallet pay 1 {address} --yes --network old.json")).await;
+        // The old Quay has stopped, so the file is given what a payment there would have left in it.
+        let file = desk.folder.join("wallet.json");
+        let mut wallet = json(std::fs::read_to_string(&file).unwrap());
+        let named = &mut wallet["networks"][bridge.public.network.id.to_string()]["named"];
+        named[sha256::Hash::hash(b"invoice").to_string()] = serde_json::json!({
+            "order": format!("withdraw 1 {address}"),
+            "result": { "text": "Withdrawal 0: paid.", "json": {} },
+        });
+        std::fs::write(&file, wallet.to_string()).unwrap();
+        let withdraw = format!("wallet withdraw 1 {address} --id invoice --yes --network");
+        let again = desk.fail(&format!("{withdraw} {}/network.json", members[0])).await;
         assert!(again.contains("on another network"), "{again}");
 
         let status = format!("status --vault --network {}/network.json", members[0]);

@@ -8,6 +8,7 @@ use harness::{bridge::KEELCHAIN_NODE, cluster::Disk};
 use serde_json::{Value, json};
 
 use crate::wallet::{
+    markers::pay_as_released,
     states, units,
     user::{PATIENCE, Town, User},
 };
@@ -120,6 +121,7 @@ async fn an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled() {
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let controls = &town.bridge.controls;
     let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
+    pay_as_released(&town, &alice, &bob, "first").await;
     let txid = txid_of(&alice.run(&pay("first")).await);
     lose_the_mempool(&town).await;
     assert!(alice.fail(&pay("first")).await.contains(&format!("bump {txid}")));
@@ -133,7 +135,7 @@ async fn an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled() {
     assert_eq!(news(&alice).await, ["never_made"]);
     assert!(alice.fail(&pay("first")).await.contains("never be made"));
 
-    alice.run(&pay("second")).await;
+    pay_as_released(&town, &alice, &bob, "second").await;
     alice.run("bump --fee-rate 50").await;
     controls.mine(6).await.unwrap();
     assert_eq!(news(&alice).await, [""; 0]);

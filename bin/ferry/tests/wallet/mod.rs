@@ -1,6 +1,7 @@
 //! `ferry wallet` and `ferry devnet`, run as a user would, against real processes.
 
 mod advances;
+mod copies;
 mod crowded_out;
 mod custody;
 mod custody_under_load;

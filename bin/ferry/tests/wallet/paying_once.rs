@@ -163,12 +163,9 @@ async fn a_payment_that_again_has_passed_over_is_still_finished_by_its_own_comma
 async fn an_id_pays_once_however_many_programs_repeat_its_command() {
     let town = Town::start().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
-    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
-    town.bridge.controls.fund(&vec![gift; 6]).await.unwrap();
+    alice.run("deposit 2").await;
     let (to, account) = (bob.keelchain_address(), bob.account());
     for (nth, (command, field)) in [
-        ("deposit 2 --no-wait".into(), "deposit"),
-        (format!("pay 1 {to}"), "txid"),
         (format!("send 0.5 {account}"), "request"),
         (format!("withdraw 0.25 {to} --no-wait"), "withdrawals"),
     ]
@@ -181,57 +178,51 @@ async fn an_id_pays_once_however_many_programs_repeat_its_command() {
         let last = alice.run(&command).await;
         assert_eq!(last["resumed"], true);
         assert!(ran.iter().flatten().all(|it| it[field] == last[field]), "{ran:?}");
-        alice.until("balance", |it| units(&it["quay"]) > 0).await;
     }
-    assert!(alice.fail(&format!("pay 2 {to} --id order-1")).await.contains("another payment"));
-    alice.run(&format!("pay 1 {to} --id order-4")).await;
-    bob.until("balance", |it| units(&it["keelchain"]) >= 225_000_000).await;
+    let other = format!("withdraw 0.5 {to} --no-wait --id order-1");
+    assert!(alice.fail(&other).await.contains("another payment"));
+    alice.run(&format!("withdraw 0.25 {to} --no-wait --id order-2")).await;
+    bob.until("balance", |it| units(&it["keelchain"]) >= 50_000_000).await;
     let (balance, status) = (bob.run("balance").await, alice.run("status").await);
-    assert_eq!([units(&balance["keelchain"]), units(&balance["quay"])], [225_000_000, 50_000_000]);
-    assert_eq!([&status["deposits"], &status["withdrawals"]].map(|it| states(it).len()), [1, 1]);
+    assert_eq!([units(&balance["keelchain"]), units(&balance["quay"])], [50_000_000, 50_000_000]);
+    assert_eq!([&status["deposits"], &status["withdrawals"]].map(|it| states(it).len()), [1, 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later() {
     let town = Town::with_no_blocks().await;
-    let alice = town.funded_user("alice").await;
-    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
-    town.bridge.controls.fund(&[gift]).await.unwrap();
-    alice.interrupt("deposit 2 --id first", "unreported").await;
+    let alice = user_on_quay(&town, "alice").await;
+    alice.interrupt("withdraw 0.1 --id first", "unreported").await;
     alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
-    let second = alice.run("deposit 2 --no-wait --id second").await;
-    let first = alice.run("deposit 2 --no-wait --id first").await;
+    let second = alice.run("withdraw 0.1 --no-wait --id second").await;
+    let first = alice.run("withdraw 0.1 --no-wait --id first").await;
     assert_eq!([&first["resumed"], &second["resumed"]], [&json!(true), &json!(null)]);
-    assert_ne!(first["deposit"], second["deposit"]);
+    assert_ne!(first["withdrawals"][0]["withdrawal"], second["withdrawals"][0]["withdrawal"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn again_makes_no_id_pay_twice() {
     let town = Town::with_no_blocks().await;
-    let alice = town.funded_user("alice").await;
-    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
-    town.bridge.controls.fund(&vec![gift; 4]).await.unwrap();
-    alice.interrupt("deposit 2 --id first", "unreported").await;
-    assert_eq!(alice.run("deposit 2 --no-wait --id first --again").await["resumed"], true);
+    let alice = user_on_quay(&town, "alice").await;
+    alice.interrupt("withdraw 0.1 --id first", "unreported").await;
+    assert_eq!(alice.run("withdraw 0.1 --no-wait --id first --again").await["resumed"], true);
 
-    alice.interrupt("deposit 2 --id second", "unreported").await;
+    alice.interrupt("withdraw 0.1 --id second", "unreported").await;
     alice.edit_memory(|memory| memory["unreported"][0]["began_ms"] = 1.into());
-    assert!(alice.fail("deposit 2 --no-wait").await.contains("over a day ago"));
-    assert!(alice.run("deposit 2 --no-wait --again").await["resumed"].is_null());
-    assert_eq!(alice.run("deposit 2 --no-wait --id second").await["resumed"], true);
-    assert_eq!(states(&alice.run("status").await["deposits"]).len(), 3);
+    assert!(alice.fail("withdraw 0.1 --no-wait").await.contains("over a day ago"));
+    assert!(alice.run("withdraw 0.1 --no-wait --again").await["resumed"].is_null());
+    assert_eq!(alice.run("withdraw 0.1 --no-wait --id second").await["resumed"], true);
+    assert_eq!(states(&alice.run("status").await["withdrawals"]).len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_id_does_not_take_an_interrupted_payment_that_had_none() {
     let town = Town::with_no_blocks().await;
-    let alice = town.funded_user("alice").await;
-    let gift = TxOut { value: Amount::from_int_btc(5), script_pubkey: alice.script() };
-    town.bridge.controls.fund(&[gift]).await.unwrap();
-    alice.interrupt("deposit 2", "unreported").await;
-    assert!(alice.fail("deposit 2 --no-wait --id new").await.contains("with no --id"));
-    assert!(alice.run("deposit 2 --no-wait --id new --again").await["resumed"].is_null());
-    assert_eq!(alice.run("deposit 2 --no-wait").await["resumed"], true);
+    let alice = user_on_quay(&town, "alice").await;
+    alice.interrupt("withdraw 0.1", "unreported").await;
+    assert!(alice.fail("withdraw 0.1 --no-wait --id new").await.contains("with no --id"));
+    assert!(alice.run("withdraw 0.1 --no-wait --id new --again").await["resumed"].is_null());
+    assert_eq!(alice.run("withdraw 0.1 --no-wait").await["resumed"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -309,4 +300,31 @@ async fn an_id_is_not_called_paid_while_every_node_answers_from_below_the_wallet
     alice.run(&send).await;
     alice.edit_memory(|memory| memory["floor"] = 1_000_000.into());
     assert!(alice.fail(&send).await.contains("can't check that --id's payment"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_that_quay_has_rejected_is_free_for_another_order() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (user_on_quay(&town, "alice").await, town.user("bob").await);
+    let send = |coins| format!("send {coins} {} --id a", bob.account());
+    alice.fail(&send(10.0)).await;
+    alice.run(&send(0.1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_with_no_leading_zeros_finishes_the_payment_that_had_them() {
+    let town = Town::with_no_blocks().await;
+    let alice = user_on_quay(&town, "alice").await;
+    alice.interrupt("withdraw 0.1 --id 00101", "unreported").await;
+    let again = alice.run("withdraw 0.1 --no-wait --id 101").await;
+    assert_eq!(again["resumed"], true);
+
+    // Release b1c5baa3 kept an id as it was typed, and no ledger has those.
+    let hash = |id: &str| sha256::Hash::hash(id.as_bytes()).to_string();
+    alice.edit_memory(|memory| {
+        memory["named"][hash("007")] = memory["named"][hash("101")].clone();
+        memory["named"][hash("007")].as_object_mut().unwrap().remove("is_keyed_on_quay");
+    });
+    assert_eq!(alice.run("withdraw 0.1 --no-wait --id 007").await, again);
+    assert_eq!(states(&alice.run("status").await["withdrawals"]).len(), 1);
 }

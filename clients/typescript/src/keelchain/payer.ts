@@ -3,20 +3,14 @@
 import { hex } from "@scure/base";
 import { RawTx, type Transaction } from "@scure/btc-signer";
 import { checkUnits, formatCoins } from "../amounts.ts";
-import {
-  DroppedError,
-  FeeRoseError,
-  FerryError,
-  KeyUsedError,
-  MayHaveLandedError,
-} from "../errors.ts";
+import { DroppedError, FeeRoseError, FerryError, MayHaveLandedError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
 import type { Hex, Network, Params } from "../types.ts";
 import type { StartWorker } from "./bulk.ts";
 import type { Keelchain } from "./client.ts";
-import { byAge, findMarked, type Marked, markerOutputs } from "./markers.ts";
+import { findMarked, markerOutputs } from "./markers.ts";
 import { scriptOf } from "./scripts.ts";
 import {
   type Coin,
@@ -29,7 +23,6 @@ import {
   outpointOf,
   payment,
   paymentMax,
-  returning,
   signed,
   total,
   txidOf,
@@ -127,78 +120,22 @@ export class Payer {
     return this.#send(sent);
   }
 
-  /**
-   * Pays `address`, unless Keelchain has `marker`, and returns the txid that has it. `payees` are the
-   * scripts that an earlier try may have paid.
-   */
-  async payOnce(
-    marker: Hex,
-    order: { address: string; amount: number; payees: Hex[]; feeMax?: number },
-  ): Promise<Hex> {
-    const earlier = await this.#madeUnder(marker, order);
-    if (earlier) return earlier;
-    const [draft] = await Promise.allSettled([
-      this.draft(order.address, order.amount, order.feeMax, marker),
-    ]);
-    // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
-    const twin = await this.#madeUnder(marker, order);
-    if (twin) return twin;
-    if (draft.status === "rejected") throw draft.reason;
-    const txid = await this.signAndSend(draft.value);
-    this.#unburied.prefer(marker, txid);
-    return txid;
-  }
-
-  /** What has used a key. */
-  marked(marker: Hex): Promise<Marked | null> {
-    return findMarked(this.bridge.keelchain, this.#script, marker);
-  }
-
-  async #madeUnder(marker: Hex, order: { amount: number; payees: Hex[] }): Promise<Hex | null> {
-    const found = await this.marked(marker);
-    if (!found) return null;
-    const { txid, payee, amount, confirmations } = found;
-    const isLowered = async () => {
-      const standing = await this.#unburied.look();
-      return standing.payments.some(
-        (it) =>
-          (it.firstAmount ?? it.amount) === order.amount && standing.madeBy(it)?.txid === txid,
-      );
-    };
-    if (order.payees.includes(payee) && (amount === order.amount || (await isLowered()))) {
-      await this.#unburied.accept(marker, txid);
-      return txid;
-    }
-    if (payee !== hex.encode(this.#script))
-      throw new KeyUsedError(
-        `that key has made another payment, of ${formatCoins(amount)} in ${txid}`,
-      );
-    if (confirmations >= this.bridge.params.burial_blocks)
-      throw new KeyUsedError(`that key was closed unpaid, by ${txid}`);
-    throw new MayHaveLandedError(
-      () => {},
-      `${txid} cancels that key's payment, and is not buried yet`,
-    );
-  }
-
-  async draft(address: string, amount: number, feeMax = Infinity, marker?: Hex): Promise<Draft> {
+  async draft(address: string, amount: number, feeMax = Infinity): Promise<Draft> {
     const output = { script: scriptOf(address), value: checkUnits(amount) };
     const least = dustOf(output.script);
     if (amount < least)
       throw new FerryError(
         `the least that this address can be paid is ${formatCoins(least)} coins`,
       );
-    const { funds, standing } = await this.#fundsFor(output.script, marker);
-    const draft = payment(funds, [output, ...markerOutputs(marker)], feeMax);
+    const { funds, standing } = await this.#fundsFor(output.script);
+    const draft = payment(funds, [output], feeMax);
     if (!draft) throw await this.#shortfall(funds, amount);
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
   }
 
-  async max(address: string, marker?: Hex): Promise<number> {
-    const found = marker && (await this.marked(marker));
-    if (found) return found.amount;
+  async max(address: string): Promise<number> {
     const script = scriptOf(address);
-    return paymentMax((await this.#fundsFor(script, marker)).funds, script, markerOutputs(marker));
+    return paymentMax((await this.#fundsFor(script)).funds, script);
   }
 
   async dropped(): Promise<SentPayment[]> {
@@ -236,17 +173,13 @@ export class Payer {
   }
 
   async sendAgain(sent: SentPayment): Promise<void> {
-    const found = sent.marker && (await this.marked(sent.marker));
-    if (!found) return this.#broadcast(sent);
-    const standing = await this.#unburied.look();
-    const kept = standing.payments.find((it) => it.txid === sent.txid);
-    const isMade = kept ? standing.madeBy(kept) : found.payee === sent.payee;
-    if (!isMade) throw new FerryError(`${found.txid} has used that payment's key, so give it up`);
-    await this.#unburied.accept(sent.marker!, found.txid);
-    if (kept && standing.isLost(kept))
-      throw new FerryError(
-        `${found.txid} has made that payment. This try could make it again, so give it up`,
-      );
+    const isPayment = sent.payee !== hex.encode(this.#script);
+    const { keelchain } = this.bridge;
+    const user =
+      isPayment && sent.marker && (await findMarked(keelchain, this.#script, sent.marker));
+    if (user && user !== sent.txid)
+      throw new FerryError(`${user} has used that payment's key, so give it up`);
+    await this.#broadcast(sent);
   }
 
   /** Returns the {@link cancellation}, which is yet to be sent. */
@@ -259,8 +192,6 @@ export class Payer {
     this.#unburied.mark([sent, ...versions], {
       isGivenUp: true,
       isCancelled: true,
-      // Its payer was told of this very try, and now takes that back.
-      ...(standing.isPresent(sent) && { isKnownMade: false }),
       ...(draft && { cancellationFee: feeOf(draft) }),
     });
     return draft;
@@ -276,7 +207,7 @@ export class Payer {
   }
 
   async #cancellation(sent: SentPayment, standing: Standing, feeMax = Infinity) {
-    const make = (funds: Funds) => returning(funds, markerOutputs(sent.marker), feeMax);
+    const make = (funds: Funds) => payment(funds, [], feeMax);
     if (standing.unspents.some((it) => it.spender === sent.txid))
       return this.#outbid(sent, standing, feeMax, make);
     if (standing.isPresent(sent))
@@ -286,12 +217,8 @@ export class Payer {
     const coin = isReplaced ? null : await this.#firstFree(line);
     if ((coin ? [outpointOf(coin)] : sent.coins).some((it) => reserved.has(it)))
       throw new FerryError(ADVANCED);
-    // A rival with no marker leaves the key open, so a cancellation must close it from other coins.
-    const closes = isReplaced && sent.marker && !(await this.marked(sent.marker));
-    if (!coin && !closes) return null;
-    const funds = coin
-      ? await this.#funds(standing, [coin], reserved)
-      : (await this.#fundsFor(this.#script, sent.marker)).funds;
+    if (!coin) return null;
+    const funds = await this.#funds(standing, [coin], reserved);
     const draft = make(funds);
     if (!draft) throw new FerryError("its coins are too small to pay for cancelling it");
     return withNewTxid(withinFee(draft, funds, feeMax), standing);
@@ -304,7 +231,7 @@ export class Payer {
     feeMax: number,
     make: (funds: Funds) => Draft | null,
   ): Promise<Draft> {
-    const required = standing.unspents.filter((it) => it.spender === sent.txid).sort(byAge);
+    const required = standing.unspents.filter((it) => it.spender === sent.txid);
     const hasChild = standing.payments.some((it) =>
       it.coins.some((it) => it.startsWith(sent.txid)),
     );
@@ -358,25 +285,13 @@ export class Payer {
    * Throws unless `payee` may be paid. Returns the earlier payments that the new one must
    * conflict with, and the coins that it may not spend.
    */
-  async #check(payee: Hex, marker?: Hex) {
+  async #check(payee: Hex) {
     const standing = await this.#unburied.look();
     const reserved = await this.#reserved(standing, () => false);
     const isOpen = (sent: SentPayment) => !sent.coins.some((it) => reserved.has(it));
-    const tries = standing.payments.filter((it) => marker && it.marker === marker);
-    const advanced = tries.find((it) => !isOpen(it));
-    if (advanced) throw new DroppedError(advanced.txid);
-    if (tries.length > 0) {
-      // Other dropped payments keep their coins, so that their own calls can be made again too.
-      const own = tries.flatMap((it) => standing.excluding(it));
-      for (const coin of standing.dropped.flatMap((it) => it.coins))
-        if (!own.includes(coin)) reserved.add(coin);
-      return { standing, reserved, replaced: tries };
-    }
     const dropped = standing.dropped.find(isOpen);
     if (dropped) throw new DroppedError(dropped.txid);
-    const earlier = standing.payments.filter(
-      (it) => it.payee === payee && (it.isCancelled || !marker || !it.marker),
-    );
+    const earlier = standing.payments.filter((it) => it.payee === payee);
     const landed = earlier.filter((it) => standing.isRevived(it));
     if (landed.length > 0) {
       throw new MayHaveLandedError(
@@ -400,24 +315,17 @@ export class Payer {
     return { standing, reserved, replaced };
   }
 
-  async #fundsFor(script: Uint8Array, marker?: Hex) {
-    const { standing, reserved, replaced } = await this.#check(hex.encode(script), marker);
+  async #fundsFor(script: Uint8Array) {
+    const { standing, reserved, replaced } = await this.#check(hex.encode(script));
     const required: Coin[] = [];
     for (const sent of replaced) {
       const coins = standing.excluding(sent).filter((it) => !reserved.has(it));
       if (required.some((it) => coins.includes(outpointOf(it)))) continue;
       const coin = await this.#firstFree(coins);
       if (coin) required.push(coin);
-      else if (sent.marker && (await this.#unburied.isAnyBuried(standing.rivalsOf(sent)))) continue;
-      else if (!sent.isExcused || (marker && sent.marker === marker))
-        throw this.#noConflict(sent, standing);
+      else if (!sent.isExcused) throw this.#noConflict(sent, standing);
     }
-    const funds = await this.#funds(standing, required, reserved);
-    // Every try of a key spends the oldest coin, so it conflicts with one that no storage has kept.
-    const oldest = marker && funds.others[0];
-    if (oldest)
-      funds.required = [oldest, ...required.filter((it) => outpointOf(it) !== outpointOf(oldest))];
-    return { standing, funds };
+    return { standing, funds: await this.#funds(standing, required, reserved) };
   }
 
   #noConflict(sent: SentPayment, standing: Standing): FerryError {
@@ -435,9 +343,7 @@ export class Payer {
   }
 
   async #funds({ unspents }: Standing, required: Coin[], reserved: Set<string>): Promise<Funds> {
-    const others = unspents
-      .filter((it) => !it.spender && !reserved.has(outpointOf(it)))
-      .sort(byAge);
+    const others = unspents.filter((it) => !it.spender && !reserved.has(outpointOf(it)));
     const feeRate = await this.bridge.keelchain.feeRate(this.bridge.params);
     return { script: this.#script, required, others, feeRate };
   }

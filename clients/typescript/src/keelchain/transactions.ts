@@ -227,13 +227,6 @@ export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Dra
   return null;
 }
 
-/** Moves as few coins as it can back to the payer, and pays `after` behind that. */
-export function returning(funds: Funds, after: Output[], feeMax: number): Draft | null {
-  const draft = payment(funds, after, feeMax);
-  const change = draft?.outputs[after.length];
-  return change ? { ...draft, outputs: [change, ...after] } : null;
-}
-
 /** The most that a {@link payment} can pay to `to`, if it also pays `others`. */
 export function paymentMax(
   funds: Funds,

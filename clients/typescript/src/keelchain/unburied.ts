@@ -19,7 +19,7 @@ export interface SentPayment {
   /** The outpoints that it spends. */
   coins: string[];
   transaction: Hex;
-  /** The script that marks its key, if it has one. */
+  /** The script that marks its key, if an earlier release made it with one. */
   marker?: Hex;
   /** What its first version paid, if a higher fee has come out of that. */
   firstAmount?: number;
@@ -31,8 +31,6 @@ export interface SentPayment {
   isExcused?: boolean;
   /** Whether its payer gave it up, and so may be paying its payee anew, at any address. */
   isCancelled?: boolean;
-  /** Whether its payer has been told that a try of its key makes it, and that has held since. */
-  isKnownMade?: boolean;
   /** What its cancellation pays miners. */
   cancellationFee?: number;
 }
@@ -61,7 +59,7 @@ export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "ca
   state: "waiting" | "mined" | "buried" | "dropped" | "giving_up" | "given_up";
 }
 
-/** Another transaction that has a payment's key, or that spends its coins and makes it. */
+/** Another transaction that has a payment's marker, or that spends its coins and makes it. */
 interface Other extends Spender {
   /** What it pays the payee, if it is a version of that payment. */
   amount?: number;
@@ -102,7 +100,7 @@ export class Standing {
     /** Parents come before their children. */
     readonly payments: SentPayment[],
     private readonly spenders: Map<string, Spender | undefined>,
-    /** By each absent payment's txid, what another program has sent that makes it, or has its key. */
+    /** By each absent payment's txid, what another program has sent that makes it, or has its marker. */
     private readonly elsewhere: Map<Hex, Other>,
     /** The txids of the payer's newest buried payments. */
     readonly buried: Hex[],
@@ -148,13 +146,12 @@ export class Standing {
   isRevived(sent: SentPayment): boolean {
     const made = sent.isGivenUp && this.madeBy(sent);
     if (!made || made.txid === sent.txid) return !!made;
-    const isOwn = this.payments.some((it) => it.txid === made.txid);
-    return !isOwn && !sent.isKnownMade && (!!sent.isCancelled || !sent.marker);
+    return !this.payments.some((it) => it.txid === made.txid);
   }
 
   /**
-   * Whether it can be mined beside what has used its key, and its payer hasn't given it up. No repeat
-   * of its call will conflict with it, so it is dropped even if no node was seen to take it.
+   * Whether it can be mined beside another transaction with its marker, and its payer hasn't given it
+   * up. It then counts as dropped even if no node was seen to take it, so that it gets cancelled.
    */
   #isStray(sent: SentPayment): boolean {
     const isLive = !sent.isCancelled && sent.payee !== this.payer && this.isLost(sent);
@@ -167,8 +164,7 @@ export class Standing {
       const rivals = this.rivalsOf(sent);
       const kept = this.payments.filter((it) => rivals.some(({ txid }) => txid === it.txid));
       if (sent.payee !== this.payer) return kept.some((it) => termsOf(it) === termsOf(sent));
-      // Any spend of its coins does a cancellation's work, but only a marker closes a key.
-      if (sent.marker) return this.elsewhere.has(sent.txid);
+      // Any spend of its coins does a cancellation's work.
       const isDirect = sent.coins.some((it) => this.spenders.get(it));
       return isDirect || kept.some((it) => it.payee === this.payer);
     };
@@ -197,9 +193,7 @@ export class Standing {
   settlersOf(sent: SentPayment): Spender[][] {
     if (this.isPresent(sent)) return [[this.spenders.get(sent.coins[0]!)!]];
     const [found, rivals] = [this.elsewhere.get(sent.txid), this.rivalsOf(sent)];
-    // A rival with no marker leaves its key open.
-    const needsOther = found?.amount !== undefined || (sent.marker && sent.isCancelled);
-    return needsOther ? [rivals, found ? [found] : []] : [rivals];
+    return found?.amount === undefined ? [rivals] : [rivals, [found]];
   }
 
   /** The outpoints that it and its kept ancestors spend, its own first. */
@@ -284,44 +278,12 @@ export class Unburied {
 
   mark(
     payments: SentPayment[],
-    change: Pick<
-      SentPayment,
-      "isGivenUp" | "isExcused" | "isCancelled" | "isKnownMade" | "cancellationFee"
-    >,
+    change: Pick<SentPayment, "isGivenUp" | "isExcused" | "isCancelled" | "cancellationFee">,
   ): void {
     const txids = payments.map((it) => it.txid);
     this.#kept.set(
       this.#kept.get().map((it) => (txids.includes(it.txid) ? { ...it, ...change } : it)),
     );
-  }
-
-  /** Takes `txid` as the try of its key that is made, and gives up the others but the `spared`. */
-  prefer(marker: Hex, txid: Hex, spared: Hex[] = []): void {
-    if (!this.has((it) => it.marker === marker)) return;
-    const judge = (it: SentPayment) =>
-      it.marker === marker && !spared.includes(it.txid)
-        ? { ...it, isGivenUp: it.txid !== txid }
-        : it;
-    this.#kept.set(this.#kept.get().map(judge));
-  }
-
-  /**
-   * As {@link prefer}, for a try that was found on Keelchain, and so may conflict with no other. One
-   * that can be mined stays dropped, and one that it makes is dropped again if Keelchain loses it.
-   */
-  async accept(marker: Hex, txid: Hex): Promise<void> {
-    if (!this.has((it) => it.marker === marker)) return;
-    const standing = await this.look();
-    const spared = standing.payments.filter((it) => standing.isLost(it) || standing.madeBy(it));
-    this.prefer(
-      marker,
-      txid,
-      spared.map((it) => it.txid).filter((it) => it !== txid),
-    );
-    const made = spared.filter((it) => !it.isCancelled && standing.madeBy(it)?.txid === txid);
-    // Another copy's try isn't kept here, so only these can show that Keelchain has lost it.
-    const isOwn = made.some((it) => it.txid === txid);
-    this.mark(made, { isKnownMade: true, ...(!isOwn && { isGivenUp: false }) });
   }
 
   /** A kept payment in the version that counts, or one that another copy of the wallet has left in the mempool. */
@@ -366,9 +328,9 @@ export class Unburied {
       // An earlier payment of the payer's is no version of this one, however equal.
       for (const txid of [...buried, ...asked.map((it) => it.txid)]) rivals.delete(txid);
       const marked = sent.marker && (await findMarked(this.keelchain, this.script, sent.marker));
-      for (const txid of marked ? [marked.txid] : sent.marker ? [] : rivals) {
+      for (const txid of marked ? [marked, ...rivals] : rivals) {
         const other = await this.#compare(txid, sent);
-        if (marked || other.amount !== undefined) elsewhere.set(sent.txid, other);
+        if (txid === marked || other.amount !== undefined) elsewhere.set(sent.txid, other);
       }
     }
 
@@ -377,15 +339,14 @@ export class Unburied {
       ...asked.filter((it) => standing.isRevived(it)),
       ...standing.dropped.filter((it) => it.coins.some((coin) => spenders.get(coin))),
     ];
-    const judged = new Map<Hex, Pick<SentPayment, "spentBy" | "isKnownMade"> | null>();
+    const judged = new Map<Hex, Pick<SentPayment, "spentBy"> | null>();
     for (const sent of asked) {
       const mined = standing.settlersOf(sent).map((all) => all.filter((it) => it.isMined));
       const spentBy = mined.every((all) => all.length > 0) ? (sent.spentBy ?? height) : undefined;
       let hasEnded =
         height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
-      for (const all of mined) hasEnded &&= await this.isAnyBuried(all);
-      const isKnownMade = standing.madeBy(sent) ? sent.isKnownMade : undefined;
-      judged.set(sent.txid, hasEnded ? null : { spentBy, isKnownMade });
+      for (const all of mined) hasEnded &&= await this.#isAnyBuried(all);
+      judged.set(sent.txid, hasEnded ? null : { spentBy });
     }
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)
@@ -407,23 +368,24 @@ export class Unburied {
   }
 
   /** Whether any of these is deeper than a reorg can reach, at the present tip. */
-  async isAnyBuried(spenders: Spender[]): Promise<boolean> {
+  async #isAnyBuried(spenders: Spender[]): Promise<boolean> {
     for (const txid of new Set(spenders.map((it) => it.txid)))
       if ((await this.keelchain.transaction(txid)).confirmations > this.burialBlocks) return true;
     return false;
   }
 
   /**
-   * A version of a payment has its key or none, and pays as much. If the fee has come out of the amount,
+   * A version of a payment has its marker or none, and pays as much. If the fee has come out of the amount,
    * it spends the same coins and leaves no change.
    */
   async #compare(txid: Hex, sent: SentPayment): Promise<Other> {
     const { inputs, outputs, confirmations } = await this.keelchain.transaction(txid);
     const coins = new Set(inputs.map((it) => `${hex.encode(it.txid)}:${it.index}`));
+    const marker = markerIn(outputs);
     const mayBeLess =
-      outputs.length === (sent.marker ? 2 : 1) && sent.coins.every((it) => coins.has(it));
+      outputs.length === (marker ? 2 : 1) && sent.coins.every((it) => coins.has(it));
     const amount = outputs
-      .filter((it) => hex.encode(it.script) === sent.payee && markerIn(outputs) === sent.marker)
+      .filter((it) => hex.encode(it.script) === sent.payee && (!marker || marker === sent.marker))
       .map((it) => Number(it.amount))
       .find(
         (it) => [sent.amount, sent.firstAmount].includes(it) || (mayBeLess && it < sent.amount),

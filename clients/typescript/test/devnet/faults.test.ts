@@ -2,7 +2,7 @@
 // and starts on old copies of their storage. `PAY_ONCE_SEED` and `PAY_ONCE_STEPS` choose another run.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { cpSync, mkdirSync, mkdtempSync, rmSync } from "node:fs";
@@ -10,7 +10,7 @@ import { tmpdir } from "node:os";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Bridge, parseCoins, scriptOf } from "../../src/index.ts";
+import { parseCoins } from "../../src/index.ts";
 import { bridge, depositor, published, stranger, strangersAccount, until } from "../devnet.ts";
 import type { Order } from "../pay-once.ts";
 
@@ -25,11 +25,10 @@ after(() => rmSync(home, { recursive: true }));
 let throws = 0;
 const dice = (sides: number) =>
   createHash("sha256").update(`${PAY_ONCE_SEED} ${throws++}`).digest().readUInt32LE() % sides;
-const hasCoins = () => until("the change", () => wallet.keelchainBalance());
 
 test("each key is paid once, through kills, pauses, old storages and wrong clocks", async () => {
   const orders = Array.from({ length: KEYS }, (_, nth) => {
-    const kind = (["send", "withdraw", "pay"] as const)[nth % 3]!;
+    const kind = (["send", "withdraw"] as const)[nth % 2]!;
     const payee = kind === "send" ? strangersAccount() : stranger().address;
     return { kind, payee, amount: UNITS, key: `k${nth}` };
   });
@@ -42,7 +41,6 @@ test("each key is paid once, through kills, pauses, old storages and wrong clock
     return { ...orders[nth]!, published, mnemonic, folder, clockLeadMs };
   };
   const start = async (order: Order) => {
-    await hasCoins();
     const child = spawn(process.execPath, [PROGRAM, JSON.stringify(order)], {
       stdio: ["ignore", "pipe", "inherit"],
     });
@@ -72,37 +70,16 @@ test("each key is paid once, through kills, pauses, old storages and wrong clock
     await paused.ended;
   }
 
-  await hasCoins();
   await bridge.quay.refresh();
   const { items } = await until("a whole list", async () => {
     const page = await wallet.withdrawals();
-    return page.has_archive && page.items.length >= KEYS / 3 ? page : null;
+    return page.has_archive && page.items.length >= KEYS / 2 ? page : null;
   });
   for (const { kind, payee, key } of orders) {
     const times = {
       send: async () => (await bridge.balance(payee)) / UNITS,
       withdraw: async () => items.filter((it) => it.address === payee).length,
-      pay: async () => (await bridge.keelchain.scan([scriptOf(payee)])).unspents.length,
     };
     assert.equal(await times[kind](), 1, `${kind} under ${key}`);
   }
-});
-
-test("the command line and this client know each other's keys on Keelchain", async () => {
-  const ferry = (...words: string[]) => {
-    const all = ["wallet", "--wallet", `${home}/wallet`, "--json", "--yes", "--no-wait", ...words];
-    const input = words[0] === "restore" ? mnemonic : undefined;
-    return JSON.parse(execFileSync("ferry", all, { input, encoding: "utf8" }));
-  };
-  const [anew, shop] = [
-    new Bridge(published, { timeoutMs: 60_000 }).wallet(wallet.keys),
-    stranger().address,
-  ];
-  await hasCoins();
-  const outpoint = await anew.deposit(parseCoins("0.01"), { key: "007" });
-  ferry("restore", "--no-passphrase");
-  assert.equal(ferry("deposit", "0.01", "--id", "7").deposit, outpoint);
-  await hasCoins();
-  const { txid } = ferry("pay", "0.01", shop, "--id", "rent");
-  assert.equal(await anew.pay(shop, parseCoins("0.01"), { key: "rent" }), `${txid}:0`);
 });

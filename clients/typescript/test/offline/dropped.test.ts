@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Bridge, FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
+import { FerryError, MayHaveLandedError, Quay, type Wallet } from "../../src/index.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
 import { announcementOf, depositOutput } from "../../src/keelchain/scripts.ts";
 import { type Chain, keys, node, params, shop, signedElsewhere } from "../keelchain.ts";
@@ -147,20 +147,6 @@ test("a payment is not called buried until it is, wherever a reorg has moved it"
     states.push((await wallet().sent())[0]!.state);
   }
   assert.deepEqual(states, ["mined", "mined", "buried"]);
-});
-
-// Known issue U27.
-test("expected to fail: with no storage, a payment from an undone coin is not mined beside its successor", async (context) => {
-  const { bridge, chain } = await node(context, []);
-  const pay = () => new Bridge(bridge().published).wallet(keys).pay(shop, 1e8, { key: "a" });
-  const gift = chain.give([9e8]);
-  await pay();
-  chain.reorg(1);
-  chain.give([8e8]);
-  await pay();
-  chain.blocks.push([gift]);
-  chain.mineKept(chain.seen);
-  assert.throws(() => assert.deepEqual(chain.paidTo(shop), [1e8]), { actual: [1e8, 1e8] });
 });
 
 test("giving a payment up spends its coin back to the payer, for the fee that was shown", async (context) => {

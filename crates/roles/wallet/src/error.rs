@@ -37,9 +37,9 @@ pub enum Error {
         "the balance changed at each reading, since another program is paying from this wallet"
     )]
     BalanceChanging,
-    /// A payment was replaced or undone while its key was being looked up.
+    /// A payment was replaced or undone while it was being looked up.
     #[error("Keelchain changed while it was being read; try again")]
-    KeyChanging,
+    ChainChanging,
     #[error(
         "it would cost {}, and only {} is left of the {} that was agreed; run the command again to agree to more",
         coins(*fee), coins(*left), coins(*limit)

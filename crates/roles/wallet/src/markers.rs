@@ -1,27 +1,16 @@
-//! Keelchain's record of a payment's key. See `journal/keelchain-keys.md`.
+//! Reads the markers of payments that release 2212981f made with an `--id`.
 //!
-//! Every version of a keyed payment, and its cancellation, has a marker as its second output. Nobody
-//! can spend that, so a scan finds it for good. `markers.ts` in the TypeScript client is the same.
+//! A marker is an unspendable second output whose script is derived from the id. No new payment gets
+//! one (see `journal/keelchain-keys.md`), but a wallet's file may still hold a marked payment that is
+//! not buried. Another copy of the wallet may have paid the same id, and only the marker shows that.
 
-use bitcoin::{
-    Amount, Script, ScriptBuf, Transaction, TxOut, opcodes::all::OP_RETURN, script::Builder,
-};
+use bitcoin::{Amount, Script, ScriptBuf, Transaction, TxOut};
 use keel_client::{Client, Located};
-use quay_state::PaymentKey;
 
-use crate::{Error, Keys};
+use crate::Error;
 
 /// The least that nodes relay to a P2WSH output.
 const VALUE: Amount = Amount::from_sat(330);
-
-/// The marker of one of this wallet's keys.
-pub(crate) fn of(keys: &Keys, key: PaymentKey) -> TxOut {
-    let unspendable = Builder::new()
-        .push_opcode(OP_RETURN)
-        .push_x_only_key(&keys.descriptor.key())
-        .push_slice(key.0);
-    TxOut { value: VALUE, script_pubkey: unspendable.as_script().to_p2wsh() }
-}
 
 /// The marker that a transaction of the wallet's carries.
 pub(crate) fn carried_by(transaction: &Transaction) -> Option<&TxOut> {
@@ -45,14 +34,14 @@ pub(crate) async fn find(
     let mut cancellation = None;
     for outpoint in Vec::from_iter(outpoints.filter(|it| it.vout == 1)) {
         // One that has gone may have been replaced by another version, which was not listed.
-        let found = keelchain.transaction(outpoint.txid).await?.ok_or(Error::KeyChanging)?;
+        let found = keelchain.transaction(outpoint.txid).await?.ok_or(Error::ChainChanging)?;
         let Some(coin) = found.transaction.input.first().map(|it| it.previous_output) else {
             continue;
         };
         if coin.is_null() {
             continue;
         }
-        let parent = keelchain.transaction(coin.txid).await?.ok_or(Error::KeyChanging)?.transaction;
+        let parent = keelchain.transaction(coin.txid).await?.ok_or(Error::ChainChanging)?.transaction;
         if parent.output.get(coin.vout as usize).is_some_and(|it| it.script_pubkey == *own) {
             if found.transaction.output.first().is_some_and(|it| it.script_pubkey != *own) {
                 return Ok(Some(found));

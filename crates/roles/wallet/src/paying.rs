@@ -62,16 +62,10 @@ pub(crate) async fn spenders(
     Ok(spenders)
 }
 
+/// The confirmed coins that nothing spends, largest first.
 pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
-    let mut coins = coins_by_age(keelchain, keys).await?;
-    coins.sort_by_key(|coin| Reverse(coin.value));
-    Ok(coins)
-}
-
-/// The confirmed coins that nothing spends, oldest first. The TypeScript client has the same order.
-pub(crate) async fn coins_by_age(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
     let mut found = keelchain.scan(&[keys.script()]).await?.unspents;
-    found.sort_by_cached_key(|it| (it.height, Reverse(it.output.value), it.outpoint.to_string()));
+    found.sort_by_key(|coin| (Reverse(coin.output.value), coin.height, coin.outpoint));
     let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
     let spenders = spenders(keelchain, &outpoints).await?;
     let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
@@ -140,7 +134,7 @@ pub(crate) struct Order<'a> {
     /// Those that it may add, largest first. It adds none that costs as much as it holds.
     pub(crate) spare: Vec<Coin>,
     pub(crate) outputs: Outputs<'a>,
-    /// Its second output, if it has a key.
+    /// The [marker](crate::markers) of the payment that it replaces, which is its second output.
     pub(crate) marker: Option<TxOut>,
     pub(crate) fee_rate: FeeRate,
     /// The txids that it must not have, since Keelchain may refuse one for good.

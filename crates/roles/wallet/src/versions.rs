@@ -33,9 +33,9 @@ pub(crate) enum Standing {
 pub(crate) enum Effect {
     /// It makes the payment, whichever program signed it.
     Pays,
-    /// It sends the coins back to the wallet, and closes the payment's `--id`.
+    /// It sends the coins back to the wallet.
     Cancels,
-    /// It is something else, and leaves the `--id` as it was.
+    /// It is another payment.
     Displaces,
 }
 
@@ -63,7 +63,7 @@ impl Versions {
         self.0[0].compute_txid()
     }
 
-    /// The marker of its `--id`, which every version carries.
+    /// The payment's [marker](markers), if an earlier release made it with an `--id`.
     pub(crate) fn marker(&self) -> Option<&TxOut> {
         markers::carried_by(&self.0[0])
     }
@@ -168,7 +168,7 @@ impl Versions {
                         self.effect_of(&it.transaction, own)
                     }
                     (None, Some(_)) => Effect::Displaces,
-                    (None, None) => return Err(Error::KeyChanging),
+                    (None, None) => return Err(Error::ChainChanging),
                 };
                 Standing::Spent {
                     txid,
@@ -197,11 +197,8 @@ impl Versions {
     /// What a transaction does to it, given that it spends one of its coins or has its marker.
     fn effect_of(&self, other: &Transaction, own: &Script) -> Effect {
         let is_own = self.get(other.compute_txid()).is_some();
-        let has_same_id = match self.marker() {
-            Some(marker) => other.output.contains(marker),
-            None => markers::carried_by(other).is_none(),
-        };
-        if !is_own && !has_same_id {
+        let other_marker = markers::carried_by(other);
+        if other_marker.is_some_and(|marker| Some(marker) != self.marker()) && !is_own {
             return Effect::Displaces;
         }
         // An outside wallet that raises a fee may put the outputs in any order.
@@ -211,7 +208,7 @@ impl Versions {
             });
         // Or the fee may have come out of the amount, where no change was left for it.
         let coins = BTreeSet::from_iter(coins_of(other));
-        let outputs = Vec::from_iter(other.output.iter().filter(|it| Some(*it) != self.marker()));
+        let outputs = Vec::from_iter(other.output.iter().filter(|it| Some(*it) != other_marker));
         let pays_less = self.shared().iter().all(|it| coins.contains(it))
             && matches!((&outputs[..], &self.payments(own)[..]),
                 ([rest], [asked]) if rest.value < asked.value);

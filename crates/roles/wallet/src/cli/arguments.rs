@@ -38,8 +38,8 @@ pub struct Arguments<C: Subcommand = Command> {
     /// run had --again too, give it once more than that run did.
     #[arg(long, global = true, action = clap::ArgAction::Count)]
     pub again: u8,
-    /// A name of your own for this payment, such as an invoice's number. However often the command
-    /// is run with it, it pays once and prints the same result.
+    /// A name of your own for a `send` or a `withdraw`, such as an invoice's number. However often
+    /// the command is run with that name, from any copy of the wallet, it pays once.
     #[arg(long, global = true, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub id: Option<String>,
     /// For an account with several owners.
@@ -184,7 +184,7 @@ impl Command {
                 psbt: false,
                 ..
             }) => Ok(format!("deposit {size}")),
-            _ => bail!("--id goes with a `pay`, `send`, `deposit` or `withdraw` that pays"),
+            _ => bail!("--id goes with a `send` or a `withdraw` that pays"),
         }
     }
 }

@@ -46,8 +46,7 @@ impl Session {
             return Ok(invitation);
         };
         let payment = |amount| Payment::Deposit { amount };
-        let own = Vec::from_iter(self.addresses().await?.into_iter().map(|it| it.script));
-        let size = if asked.psbt { size } else { self.size_under_id(size, &own, payment).await? };
+        let size = if asked.psbt { size } else { self.size_to_finish(size, payment) };
         let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
         let (output, draft) = self.draft(size, &address.script, fee_rate).await?;
         self.check_deposit(output.value)?;

@@ -9,7 +9,6 @@ mod customers;
 mod estimates;
 mod file;
 mod keyed;
-mod marked;
 mod memory;
 mod named;
 mod old_requests;
@@ -103,7 +102,8 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
             let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
             (session.asked.again, session.asks_first) = (again, !yes);
             if let Some(id) = id {
-                session.name_payment(&id, command.order()?)?;
+                let is_on_quay = !matches!(command, Command::Pay { .. } | Command::Deposit(_));
+                session.name_payment(&id, command.order()?, is_on_quay)?;
             }
             let mut report = match session.earlier_result().await? {
                 Some(report) => report,

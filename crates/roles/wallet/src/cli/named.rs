@@ -16,7 +16,8 @@ pub(super) struct Named {
     pub(super) order: String,
     /// What it printed once the payment was made.
     pub(super) result: Option<Report>,
-    /// Its `Versions::id`, if it is on Keelchain, where it can fail after that was printed.
+    /// Its `Versions::id`, if an earlier release made it on Keelchain, where it can fail after the
+    /// result was printed.
     pub(super) txid: Option<Txid>,
     /// Whether Quay has shown its key as paid. Payments by b1c5baa3 have no key.
     #[serde(default)]
@@ -55,21 +56,11 @@ impl NamedPayments {
 
     /// Keeps a payment's `failure` for its `--id`, which outlasts the payment in the file.
     pub(super) fn note_failure(&mut self, txid: Txid, failure: &str) {
-        let failure = Some(failure.to_owned());
-        self.change(txid, |named| Named { failure: failure.clone(), ..named });
-    }
-
-    /// Lets the `--id` of a payment be paid anew.
-    pub(super) fn reopen(&mut self, txid: Txid) {
-        self.change(txid, |Named { order, .. }| Named { order, ..<_>::default() });
-    }
-
-    fn change(&mut self, txid: Txid, change: impl Fn(Named) -> Named) {
         for text in self.0.values_mut() {
             if let Ok(named) = serde_json::from_str::<Named>(text.get())
                 && named.txid == Some(txid)
             {
-                *text = text_of(&change(named));
+                *text = text_of(&Named { failure: Some(failure.into()), ..named });
             }
         }
     }

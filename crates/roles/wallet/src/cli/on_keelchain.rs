@@ -1,7 +1,5 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
-use std::slice;
-
 use anyhow::{Context, bail, ensure};
 use bitcoin::{FeeRate, Script, TxOut, Txid};
 use serde_json::json;
@@ -20,8 +18,6 @@ use crate::{
 };
 
 const MAY_BE_SENT: &str = "it may have been sent; run the same command again";
-const IS_OVERTAKEN: &str = "nothing was sent: another copy of this wallet has just used that --id; run the \
-                            same command again";
 pub(super) const IS_RESERVED: &str = "nothing was sent, and each payment that is not buried keeps its own coins; \
                            see `ferry wallet status`";
 
@@ -31,10 +27,7 @@ impl Session {
         let to = to.context("name the address to pay, after the amount")?;
         let script = to.script_pubkey();
         let payment = |amount| Payment::OnKeelchain { script: script.clone(), amount };
-        let size = match as_psbt {
-            true => size,
-            false => self.size_under_id(size, slice::from_ref(&script), payment).await?,
-        };
+        let size = if as_psbt { size } else { self.size_to_finish(size, payment) };
         let (output, draft) = self.draft(size, &script, None).await?;
         let is_begun = !as_psbt && self.resume(payment(output.value))?.is_some();
         let (txid, amount) = if is_begun {
@@ -62,17 +55,6 @@ impl Session {
         Ok(coins)
     }
 
-    /// The coin that a payment with an `--id` spends, whichever copy of the wallet signs it. So it
-    /// conflicts with an earlier try that this node has dropped, or has yet to see.
-    async fn coin_of_id(&self) -> Result<Option<Coin>, Error> {
-        if self.key.is_none() {
-            return Ok(None);
-        }
-        let coins = paying::coins_by_age(&self.bridge.keelchain, &self.keys).await?;
-        let reserved = self.reserved_coins();
-        Ok(coins.into_iter().find(|coin| !reserved.contains(&coin.outpoint)))
-    }
-
     /// The output that pays `to`, and the unsigned payment. The payment's error is returned
     /// separately, since the coins may be missing only because an earlier run has made this
     /// payment.
@@ -82,16 +64,14 @@ impl Session {
         to: &Script,
         fee_rate: Option<FeeRate>,
     ) -> anyhow::Result<(TxOut, anyhow::Result<Draft>)> {
-        let (mut coins, fee_rate) = (
+        let (coins, fee_rate) = (
             self.free_coins().await?,
             paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
         );
         let count = coins.len();
-        let (required, marker) = (Vec::from_iter(self.coin_of_id().await?), self.marker());
-        coins.retain(|coin| !required.contains(coin));
         let earlier = self.memories().flat_map(|it| &it.buried).copied().collect();
         let draft = |outputs: Outputs| {
-            let order = Order { required, marker, earlier, ..Order::new(coins, outputs, fee_rate) };
+            let order = Order { earlier, ..Order::new(coins, outputs, fee_rate) };
             match order.draft(&self.keys) {
                 Err(error) if self.open_payments().next().is_some() => {
                     Err(error).context(IS_RESERVED)
@@ -120,8 +100,6 @@ impl Session {
 
     /// Signs this command's payment, saves it, and sends it.
     pub(super) async fn send_first(&mut self, draft: Draft) -> anyhow::Result<Txid> {
-        // This look comes after the coins were chosen, so a twin is either seen or spends the same one.
-        ensure!(self.found_under_id().await?.is_none(), IS_OVERTAKEN);
         self.raise_floors(&[draft.txid()]).await?;
         let signed = draft.sign(self.keys.keypair()?)?.finish()?;
         let (payment, began_ms) = (self.payment.clone().context("it is begun")?, now_ms());

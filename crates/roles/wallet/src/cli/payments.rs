@@ -48,6 +48,10 @@ const LONG_AGO: &str = "nothing was sent, because a run of this command made the
                         came of it, and one more --again makes another";
 const HAD_NO_ID: &str = "nothing was sent, because a command with no --id made the same payment and was \
                          interrupted; run that one again to finish it, or add one more --again to make another";
+const NO_ID_ON_KEELCHAIN: &str = "nothing was sent: `pay` and `deposit` take no --id, since Keelchain \
+                                  can't keep a name from being paid twice. To pay an address once, use \
+                                  `withdraw --id`. If another copy of this wallet used that --id with an \
+                                  earlier release, check with its payee before you pay anew";
 /// After this long, an equal command is as likely to mean a new payment as the old one.
 const RESUMED_WITHIN_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -185,13 +189,20 @@ impl Session {
         }
     }
 
-    pub(super) fn name_payment(&mut self, id: &str, order: String) -> anyhow::Result<()> {
+    /// Gives this command its `--id`. For a payment that is not on Quay, the id can only finish or
+    /// report what an earlier release began in this wallet's file.
+    pub(super) fn name_payment(
+        &mut self,
+        id: &str,
+        order: String,
+        is_on_quay: bool,
+    ) -> anyhow::Result<()> {
         // Spellings of one key are one id, but files of b1c5baa3 have ids as they were typed.
         let [typed, canonical] =
             [id, PaymentKey::canonical(id)].map(|it| sha256::Hash::hash(it.as_bytes()));
         let is_kept_as_typed = self.memories().any(|it| it.named.has(typed));
         let hash = *self.asked.id.insert(if is_kept_as_typed { typed } else { canonical });
-        self.key = Some(PaymentKey::named(self.signer.id(), id));
+        self.key = is_on_quay.then(|| PaymentKey::named(self.signer.id(), id));
         ensure!(
             self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),
             "nothing was sent: this wallet has used that --id on another network, such as one that \
@@ -205,7 +216,7 @@ impl Session {
     /// another command may tie it to another, so call this each time that the file is taken again.
     pub(super) fn tie_id(&mut self) -> anyhow::Result<()> {
         let Some((hash, order)) = self.asked.id.zip(self.order.clone()) else { return Ok(()) };
-        let memory = self.memory();
+        let (is_on_quay, memory) = (self.key.is_some(), self.memory());
         // A rejected request ties nothing. Should it land after all, Quay has its key.
         let pending = memory.pending.as_ref().map(|it| memory.asked_for(it));
         let mut begun = memory.unreported.iter().map(|it| it.asked).chain(pending);
@@ -216,7 +227,8 @@ impl Session {
                 first == order,
                 "nothing was sent: that --id belongs to another payment, `{first}`"
             ),
-            None => all.set(hash, &Named { order, ..<_>::default() }),
+            None if is_on_quay => all.set(hash, &Named { order, ..<_>::default() }),
+            None => bail!(NO_ID_ON_KEELCHAIN),
         }
         self.save()
     }
@@ -234,17 +246,6 @@ impl Session {
             failure = self.why_unmade(txid).await.context("can't check that --id's payment")?;
         }
         if let Some(failure) = failure {
-            if let Some(txid) = txid {
-                let goes_on = match self.found_under_id().await? {
-                    // Another copy of the wallet may have paid it since.
-                    Some(found) => !self.is_cancellation(&found.transaction),
-                    None => self.has_left_id_open(txid).await?,
-                };
-                if goes_on {
-                    self.memory().named.reopen(txid);
-                    return self.save().map(|()| None);
-                }
-            }
             bail!("nothing was sent, and Keelchain doesn't show that --id as paid. {failure}");
         }
         if is_keyed_on_quay {

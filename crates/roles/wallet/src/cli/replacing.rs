@@ -10,7 +10,7 @@ use super::{
     Replace, Report, Session, arguments::Target, coins, record::Made, unburied::NODE_BEHIND,
 };
 use crate::{
-    Error,
+    Error, markers,
     paying::{self, Order, Outputs},
     versions::{Depth, Effect, Standing, Versions, payments_of},
 };
@@ -127,9 +127,6 @@ impl Session {
                 let is_under = paying::is_under(keelchain, txid, rate).await?;
                 Ok(if is_under { Resent::Wanting(Some(txid)) } else { Resent::Done(txid) })
             }
-            (Effect::Displaces, _) if !wants_paid && versions.marker().is_some() => bail!(
-                "nothing was cancelled: {txid} has taken its coins, and its --id stays open unless that has used it. To pay anew, use that same --id"
-            ),
             (Effect::Displaces, _) if !wants_paid => bail!(
                 "nothing was cancelled: {txid} is another payment, and has taken its coins; see `ferry wallet status`"
             ),
@@ -137,6 +134,20 @@ impl Session {
             (Effect::Pays, _) => bail!("it is too late: the payment is mined, as {txid}"),
             _ => bail!("{txid} is mined, and spends the same coins"),
         }
+    }
+
+    /// Fails if the payment has a marker, and another copy of the wallet has used that marker's id
+    /// in a transaction that the payment could be mined beside.
+    async fn check_id_is_unused(&self, versions: &Versions) -> anyhow::Result<()> {
+        if let Some(marker) = versions.marker()
+            && let Some(found) =
+                markers::find(&self.bridge.keelchain, &self.keys.script(), marker).await?
+            && !versions.conflicts_with(&found.transaction)
+        {
+            let (txid, id) = (found.transaction.compute_txid(), versions.id());
+            bail!("nothing was sent: {txid} has used its --id. Run `ferry wallet cancel {id}`");
+        }
+        Ok(())
     }
 
     /// A version that conflicts with all the others, has a txid of its own, and outbids `rival`.
@@ -152,9 +163,9 @@ impl Session {
         let (payments, required) =
             (versions.payments(&own), versions.funding(keelchain, &own).await?);
         ensure!(!required.is_empty(), "a reorg has undone its coins; see `ferry wallet status`");
-        let marker = versions.marker().cloned();
+        let marker = versions.marker().filter(|_| aim != Aim::Cancel).cloned();
         ensure!(
-            aim == Aim::Cancel || marker.is_none() || !versions.lacks_a_coin(keelchain).await?,
+            marker.is_none() || !versions.lacks_a_coin(keelchain).await?,
             "a reorg has undone some of its coins, and without those its --id could be paid twice. Run \
              this again once they are back, or `ferry wallet cancel` it"
         );
@@ -177,7 +188,7 @@ impl Session {
         };
         let rival = match rival {
             Some(txid) => {
-                let found = keelchain.transaction(txid).await?.ok_or(Error::KeyChanging)?;
+                let found = keelchain.transaction(txid).await?.ok_or(Error::ChainChanging)?;
                 ensure!(
                     versions.conflicts_with(&found.transaction),
                     "another copy of the wallet has paid its --id from other coins, so name {txid}"
@@ -262,9 +273,7 @@ impl Session {
             self.name_of(versions)
         ))?;
         let text = "It is forgotten, and not cancelled. It can be mined if its coins return.";
-        self.memory()
-            .named
-            .note_failure(versions.id(), &format!("{text} Another --id could pay twice."));
+        self.memory().named.note_failure(versions.id(), text);
         let memory = self.memory();
         memory.unburied.retain(|it| it != versions);
         memory

@@ -25,8 +25,6 @@ use crate::{
 enum News {
     FeeTooLow,
     Dropped,
-    /// It is dropped, has an `--id`, and can't be sent until an undone coin is back.
-    LacksACoin,
     /// A lender has paid for this dropped deposit.
     Advanced,
     Undone,
@@ -36,27 +34,12 @@ enum News {
     Contested(Txid),
     /// That is buried.
     NeverMade(Txid),
-    /// A spend of its coins is buried that leaves its `--id` open.
-    Displaced(Txid),
     /// This version got ahead of its cancellation.
     MadeAnyway(Txid),
 }
 
 pub(super) const NODE_BEHIND: &str = "this Keelchain node is behind, and can't say what became of it. \
     Wait for it, or name another with --keelchain.";
-
-/// Whether a payment with a marker has lost its coins for good, to something with none. Any other copy
-/// of the wallet would go by the marker alone, so this one must not ask for another id.
-fn leaves_id_open(versions: &Versions, standing: Standing) -> bool {
-    matches!(standing, Standing::Spent { effect: Effect::Displaces, depth: Depth::Buried, .. })
-        && versions.marker().is_some()
-}
-
-/// The transaction by which another copy of the wallet has paid its `--id`.
-fn other_try(versions: &Versions, standing: Standing) -> Option<Txid> {
-    let Standing::Spent { txid, effect: Effect::Pays, .. } = standing else { return None };
-    (versions.marker().is_some() && versions.get(txid).is_none()).then_some(txid)
-}
 
 impl Session {
     /// Every payment that could still be mined or undone, with its record if its command isn't over.
@@ -133,19 +116,9 @@ impl Session {
             {
                 News::Advanced
             }
-            Standing::Dropped
-                if !is_cancelled
-                    && versions.marker().is_some()
-                    && versions.lacks_a_coin(&self.bridge.keelchain).await? =>
-            {
-                News::LacksACoin
-            }
             Standing::Dropped => News::Dropped,
             Standing::Undone if self.is_node_behind(versions).await? => News::NodeBehind,
             Standing::Undone => News::Undone,
-            Standing::Spent { txid, .. } if leaves_id_open(versions, standing) => {
-                News::Displaced(txid)
-            }
             Standing::Spent { txid, effect, depth } if effect != Effect::Pays => match depth {
                 Depth::Buried => News::NeverMade(txid),
                 Depth::Waiting | Depth::Mined => News::Contested(txid),
@@ -175,11 +148,11 @@ impl Session {
             let has_payee =
                 versions.payments(&own).iter().any(|it| payees.contains(&it.script_pubkey));
             let holds_up = match news {
-                News::Dropped | News::LacksACoin => true,
+                News::Dropped => true,
                 News::Undone | News::NodeBehind | News::Contested(_) | News::MadeAnyway(_) => {
                     has_payee
                 }
-                News::FeeTooLow | News::Advanced | News::NeverMade(_) | News::Displaced(_) => false,
+                News::FeeTooLow | News::Advanced | News::NeverMade(_) => false,
             };
             let line = self.line_of(versions, news).text;
             if holds_up {
@@ -228,32 +201,15 @@ impl Session {
         }
         for versions in Vec::from_iter(self.memory().unburied.extract_if(.., |it| is_settled(it))) {
             self.memory().note_buried(&versions);
-            let standing = standings[&versions.id()];
-            if leaves_id_open(&versions, standing) || other_try(&versions, standing).is_some() {
-                self.memory().named.reopen(versions.id());
-            } else if let Standing::Spent {
-                txid,
-                effect: Effect::Cancels | Effect::Displaces,
-                ..
-            } = standing
+            if let Standing::Spent { txid, effect: Effect::Cancels | Effect::Displaces, .. } =
+                standings[&versions.id()]
             {
                 let line = self.line_of(&versions, News::NeverMade(txid));
-                self.memory().named.note_failure(
-                    versions.id(),
-                    &format!("{} To pay anew, use another --id.", line.text),
-                );
+                self.memory().named.note_failure(versions.id(), &line.text);
             }
         }
         self.save()?;
         Ok(lines)
-    }
-
-    /// Whether the open payment `id` [leaves its `--id` open](leaves_id_open).
-    pub(super) async fn has_left_id_open(&mut self, id: Txid) -> anyhow::Result<bool> {
-        let Some(versions) = &self.unburied().iter().find(|it| it.id() == id).cloned() else {
-            return Ok(false);
-        };
-        Ok(leaves_id_open(versions, self.standings().await?[&id]))
     }
 
     /// What `status` says of the open payment `id`, unless a block or the mempool has it.
@@ -263,7 +219,7 @@ impl Session {
         };
         let standing = self.standings().await?[&id];
         if matches!(standing, Standing::Spent { effect: Effect::Pays, .. }) {
-            return Ok(other_try(versions, standing).map(|txid| format!("{txid} took its place.")));
+            return Ok(None);
         }
         Ok(self.news(versions, standing).await?.map(|news| self.line_of(versions, news).text))
     }
@@ -344,13 +300,6 @@ impl Session {
                     "Keelchain has dropped it, but any node that kept it can mine it. Send it again with {bump}, or stop it with {cancel}."
                 ),
             ),
-            News::LacksACoin => (
-                "dropped",
-                None,
-                format!(
-                    "a reorg has undone some of its coins, and it can be mined if they return. Stop it with {cancel}. Once they are back, {bump} can send it again instead."
-                ),
-            ),
             News::Advanced => (
                 "advanced",
                 None,
@@ -377,13 +326,6 @@ impl Session {
                 "never_made",
                 Some(txid),
                 format!("it will never be made, since {txid} is buried."),
-            ),
-            News::Displaced(txid) => (
-                "never_made",
-                Some(txid),
-                format!(
-                    "it will never be made, since {txid} is buried. That cancels no --id, so to pay anew, use the same one."
-                ),
             ),
             News::MadeAnyway(txid) => (
                 "made_anyway",
