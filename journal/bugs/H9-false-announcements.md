@@ -1,7 +1,7 @@
 # H9: Burning 10 coins on false announcements ends deposits for wallets behind a relay
 
 Status: fixed
-Tests: `nor_does_burning_ten`, `a_large_scan_comes_whole_in_pages_with_only_its_first_dust`
+Tests: `nor_does_burning_ten`, `a_large_scan_comes_whole_in_pages_unless_a_least_amount_is_asked_for`
 
 ## How it showed
 

@@ -118,4 +118,3 @@ async fn a_payment_from_a_released_file_gets_its_floor_from_any_command_that_see
         assert!(error.contains("node is behind"), "{command}: {error}");
     }
 }
-

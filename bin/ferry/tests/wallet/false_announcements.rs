@@ -72,3 +72,25 @@ async fn nor_does_a_gift_of_five_thousand_small_coins() {
     let balance = carol.run(&format!("balance {by_relay}")).await;
     assert_eq!(balance["keelchain"], 500_000_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_hides_no_small_coin_from_a_balance_a_payment_or_a_refund() {
+    let town = Town::with_no_blocks().await;
+    let (carol, controls) = (town.user("carol").await, &town.bridge.controls);
+    let bridge = wallet::Bridge::new(town.bridge.public.clone()).unwrap();
+    let deposits = bridge.address(RosterId(0), carol.keys().terms()).await.unwrap().script;
+    for script_pubkey in [carol.script(), deposits] {
+        let gift = TxOut { value: Amount::from_sat(90_000), script_pubkey };
+        controls.fund(&vec![gift; 1_200]).await.unwrap();
+    }
+    controls.mine(48).await.unwrap();
+
+    let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let by_relay = format!("--keelchain http://{}/keelchain", listener.local_addr().unwrap());
+    let relay = web::keelchain(&town.bridge.public.keelchain_url);
+    tokio::spawn(node_runtime::serve(listener, relay, node_runtime::Shutdown::new()));
+    assert_eq!(carol.run(&format!("balance {by_relay}")).await["keelchain"], 108_000_000);
+    carol.run(&format!("pay 1 {} {by_relay}", carol.keelchain_address())).await;
+    let refunds = carol.run(&format!("refund {by_relay}")).await["refunds"].take();
+    assert_eq!(refunds.as_array().unwrap().len(), 1_200);
+}

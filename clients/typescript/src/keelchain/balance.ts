@@ -12,6 +12,8 @@ export interface Holdings {
   balance: number;
   /** What the mempool adds, change included. */
   arriving: number;
+  /** False if the mempool couldn't be read, so that more may be arriving. */
+  isWhole: boolean;
 }
 
 const free = (coins: Unspent[]) => coins.filter((it) => it.spender === null);
@@ -19,14 +21,16 @@ const free = (coins: Unspent[]) => coins.filter((it) => it.spender === null);
 /** Reads again until the mempool and the tip were the same on both sides of the scan. */
 export async function holdingsOf(keelchain: Keelchain, script: Uint8Array): Promise<Holdings> {
   // Anyone can flood a script's mempool past what a relay passes on, and that mustn't hide the rest.
-  const waiting = async () => free(await keelchain.unconfirmed([script]).catch(() => []));
-  const listed = (coins: Unspent[]) => coins.map(outpointOf).sort().join();
+  const waiting = () => keelchain.unconfirmed([script]).then(free, () => null);
+  const listed = (coins: Unspent[] | null) => coins?.map(outpointOf).sort().join();
   for (let [before, readings] = [await waiting(), 1]; ; readings++) {
     const { height, unspents } = await keelchain.scan([script]);
     const after = await waiting();
     const isSteady = listed(before) === listed(after) && (await keelchain.height()) === height;
-    if (isSteady || readings === READINGS_MAX)
-      return { height, balance: total(free(unspents)), arriving: total(after) };
+    if (isSteady || readings === READINGS_MAX) {
+      const [balance, arriving] = [total(free(unspents)), total(after ?? [])];
+      return { height, balance, arriving, isWhole: after !== null };
+    }
     before = after;
   }
 }

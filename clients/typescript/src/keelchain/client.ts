@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import { RawTx } from "@scure/btc-signer";
 import * as v from "valibot";
+import { UNITS_PER_COIN } from "../amounts.ts";
 import { jsonOf } from "../answers.ts";
 import { KeelchainError } from "../errors.ts";
 import type { Hex, Params } from "../types.ts";
@@ -147,7 +148,7 @@ export class Keelchain {
     scripts: Uint8Array[],
     valueMin = 0,
   ): Promise<{ height: number; unspents: Unspent[] }> {
-    const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part));
+    const scans = await inParts(descriptors(scripts), (part) => this.#scanPages(part, valueMin));
     const found = scans.flatMap((scan) => scan.unspents).filter((it) => it.amount >= valueMin);
     const spenders = await this.spenders(found.map(outpointOf));
     const unspents = found.map(({ txid, vout, amount, height, scriptPubKey }, position) => {
@@ -178,12 +179,13 @@ export class Keelchain {
   }
 
   /** A relay answers a large scan in pages. Outputs that were mined after the first are left out. */
-  async #scanPages(part: string[]) {
+  async #scanPages(part: string[], valueMin: number) {
+    const least = valueMin > 0 && { amount_min: valueMin / UNITS_PER_COIN };
     let page = await this.#scanPage(["start", part]);
     const { height, unspents } = page;
     for (let pages = 1; page.next_after; pages++) {
       if (pages === SCAN_PAGES_MAX) throw new KeelchainError("A scan has too many pages");
-      page = await this.#scanPage(["start", part, page.next_after]);
+      page = await this.#scanPage(["start", part, { ...page.next_after, ...least }]);
       for (const found of page.unspents) if (found.height <= height) unspents.push(found);
     }
     const [asked, outpoints] = [new Set(part), new Set(unspents.map(outpointOf))];

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Keelchain } from "../../src/keelchain/client.ts";
+import { node } from "../keelchain.ts";
 
 /** A relay with one output on each page. A block comes between pages, and holds the third. */
 function relayWith(pages: number): Keelchain {
@@ -30,4 +31,22 @@ test("a scan reads every page, as of the first one's tip", async () => {
 
 test("a relay can't keep a scan going for ever", async () => {
   await assert.rejects(relayWith(Infinity).scan([Uint8Array.of(0x51)]), /too many pages/);
+});
+
+test("a relay is asked to leave small outputs out only by a scan that wants none", async (context) => {
+  for (const [valueMin, amount_min] of [[0], [100_000, 0.001]]) {
+    const relay = relayWith(2);
+    const { mock } = context.mock.method(relay, "call");
+    await relay.scan([Uint8Array.of(0x51)], valueMin);
+    assert.equal((mock.calls[1]!.arguments[1] as any[])[2].amount_min, amount_min);
+  }
+});
+
+test("holdings say so if the mempool couldn't be read", async (context) => {
+  const { wallet, chain } = await node(context);
+  assert.equal((await wallet().keelchainHoldings()).isWhole, true);
+  chain.meddle = (method) =>
+    method === "getdescriptoractivity" ? { status: 502, json: {} } : undefined;
+  const { balance, isWhole } = await wallet().keelchainHoldings();
+  assert.deepEqual([balance, isWhole], [5e8, false]);
 });

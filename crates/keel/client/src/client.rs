@@ -245,10 +245,20 @@ impl Client {
     /// The confirmed coins of these scripts. A relay answers a large scan in pages, and a coin that is
     /// spent before its page is read is then left out.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
+        self.scan_from(scripts, Amount::ZERO).await
+    }
+
+    /// As [`Client::scan`], but a relay may leave out coins under `value_min`.
+    async fn scan_from(&self, scripts: &[ScriptBuf], value_min: Amount) -> Result<Scan, Error> {
         let asked = descriptors(scripts);
         let ScanPage { mut scan, mut next_after } = self.scan_page(json!(["start", asked])).await?;
         for _ in 0..SCAN_PAGES_MAX {
-            let Some(after) = next_after else { return check_scan(&scan, scripts).map(|()| scan) };
+            let Some(mut after) = next_after else {
+                return check_scan(&scan, scripts).map(|()| scan);
+            };
+            if value_min > Amount::ZERO {
+                after.insert("amount_min".into(), value_min.to_btc().into());
+            }
             let page = self.scan_page(json!(["start", asked, after])).await?;
             let tip_height = scan.tip.height;
             scan.unspents
@@ -286,7 +296,7 @@ impl Client {
         script: ScriptBuf,
         value_min: Amount,
     ) -> Result<Vec<(u32, ScriptBuf)>, Error> {
-        let found = self.scan(&[script]).await?.unspents;
+        let found = self.scan_from(&[script], value_min).await?.unspents;
         let mut makers = BTreeMap::<_, Vec<_>>::new();
         for paid in found.iter().filter(|it| it.output.value >= value_min) {
             let next = paid.outpoint.vout as usize + 1;
@@ -326,7 +336,7 @@ struct ScanPage {
     #[serde(flatten)]
     scan: Scan,
     /// What to ask a relay for next. A node never gives it.
-    next_after: Option<Value>,
+    next_after: Option<serde_json::Map<String, Value>>,
 }
 
 /// A coin that is another's, or is listed twice, would count towards a balance.

@@ -41,7 +41,8 @@ pub(crate) async fn find(
         if coin.is_null() {
             continue;
         }
-        let parent = keelchain.transaction(coin.txid).await?.ok_or(Error::ChainChanging)?.transaction;
+        let parent =
+            keelchain.transaction(coin.txid).await?.ok_or(Error::ChainChanging)?.transaction;
         if parent.output.get(coin.vout as usize).is_some_and(|it| it.script_pubkey == *own) {
             if found.transaction.output.first().is_some_and(|it| it.script_pubkey != *own) {
                 return Ok(Some(found));

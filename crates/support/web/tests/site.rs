@@ -265,7 +265,7 @@ async fn a_relay_whose_keelchain_node_is_down_raises_an_alarm() {
 }
 
 #[tokio::test]
-async fn a_large_scan_comes_whole_in_pages_with_only_its_first_dust() {
+async fn a_large_scan_comes_whole_in_pages_unless_a_least_amount_is_asked_for() {
     let script = format!("5120{}", "11".repeat(32));
     let output = |nth: u32| {
         json!({
@@ -289,8 +289,14 @@ async fn a_large_scan_comes_whole_in_pages_with_only_its_first_dust() {
     let found = keel_client::Client::new(&relay).patient(4).scan(&asked).await.unwrap().unspents;
     let mut found = Vec::from_iter(found.iter().map(|it| it.outpoint.vout));
     found.sort_unstable();
-    let kept = (0..24_000u32).filter(|nth| *nth < 1_000 || nth.is_multiple_of(2));
-    assert!(found.into_iter().eq(kept));
+    assert!(found.into_iter().eq(0..24_000));
+
+    let after = json!({ "txid": "00".repeat(32), "vout": 0, "amount_min": 0.001 });
+    let params = json!(["start", [format!("raw({script})")], after]);
+    let call = json!({ "id": 0, "method": "scantxoutset", "params": params });
+    let reply: Value = http().post(relay).json(&call).send().await.unwrap().json().await.unwrap();
+    let page = reply["result"]["unspents"].as_array().unwrap();
+    assert_eq!(page.iter().filter(|output| output["amount"] == 0.001).count(), 4_000);
 }
 
 #[tokio::test]

@@ -116,6 +116,8 @@ impl Session {
             posted?;
             let due = failed.len();
             ensure!(due == 0, "no deposit was refunded, of {due} that have timed out");
+        } else if let Err(unread) = posted {
+            eprintln!("Warning: {unread:#}");
         }
         let if_none = match next {
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{Address, BlockHash, OutPoint, ScriptBuf, Txid};
+use bitcoin::{Address, BlockHash, ScriptBuf, Txid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::indexed::Scan;
+use super::paging::Cursor;
 
 /// A wallet's largest payment has 100,000 vbytes, which take 364 KiB in hexadecimal.
 const BODY_BYTES_MAX: usize = 384 << 10;
@@ -43,8 +44,8 @@ pub(super) struct Checked {
     pub(super) json: Vec<u8>,
     pub(super) has_scan: bool,
     pub(super) is_batch: bool,
-    /// Where a lone scan's page begins. That is its third parameter here, which Core doesn't have.
-    pub(super) after: Option<OutPoint>,
+    /// Where a lone scan's page begins.
+    pub(super) after: Option<Cursor>,
     /// The same call, if an index of coins could answer it.
     pub(super) scan: Option<Scan>,
 }
@@ -97,8 +98,7 @@ pub(super) fn read(body: &[u8]) -> anyhow::Result<Checked> {
         [Call { method, params: Some(params), .. }]
             if !is_batch && method == SCAN && params.len() == 3 =>
         {
-            let Prevout { txid, vout } = serde_json::from_value(params.remove(2))?;
-            Some(OutPoint { txid, vout })
+            Some(serde_json::from_value(params.remove(2))?)
         }
         _ => None,
     };

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf};
+use bitcoin::{Amount, ScriptBuf};
 use coin_index::{Coin, Coins};
 use serde_json::{Value, json};
 
-use super::sifting::Page;
+use super::paging::{Cursor, Page};
 
 /// A lone `scantxoutset` whose descriptors are all plain scripts.
 pub(super) struct Scan {
@@ -17,7 +17,7 @@ pub(super) struct Scan {
 
 impl Scan {
     /// The page of the reply that follows `after`.
-    pub(super) fn reply(&self, coins: &Coins, after: Option<OutPoint>) -> Option<Value> {
+    pub(super) fn reply(&self, coins: &Coins, after: Option<Cursor>) -> Option<Value> {
         let (tip, mut page, mut total) = (coins.tip()?, Page::after(after), Amount::ZERO);
         for named in &self.scripts {
             for coin in coins.of(named.0) {

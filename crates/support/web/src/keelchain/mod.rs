@@ -3,7 +3,7 @@
 
 mod calls;
 mod indexed;
-mod sifting;
+mod paging;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,7 +104,7 @@ impl Passage {
         let status = answer.status();
         anyhow::ensure!(status != StatusCode::UNAUTHORIZED, "it refuses this node's login");
         let reply = if has_scan && !is_batch {
-            sifting::sift(answer, after).await?
+            paging::page_of(answer, after).await?
         } else {
             whole(answer).await?
         };

@@ -1,48 +1,54 @@
-//! Cutting the reply to a UTXO scan into pages, and filtering out its dust, as it arrives.
+//! Cutting the reply to a UTXO scan into pages, as it arrives.
 //!
 //! Anyone can pay the announcement script, or a user's address, and Core's scan has neither pages
-//! nor a least value. Unsifted, a few thousand outputs make a reply too large to pass on.
+//! nor a least value. A few thousand outputs make a reply too large to pass on whole.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, BufReader, Read};
 
-use bitcoin::{Amount, OutPoint, Txid};
+use bitcoin::{OutPoint, Txid};
 use bytes::{Buf, Bytes};
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value, json};
 use tokio::runtime::Handle;
-use tx_graph::RosterAnnouncement;
 
-/// A scan's first outputs are passed on whatever they hold.
-const UNSIFTED: usize = 1_000;
-/// Later ones are dust below this, which is also the least deposit that is swept by default.
-const SIFTED_VALUE_MIN: Amount = RosterAnnouncement::PRICE;
 /// The outputs in one reply. Each takes up to about 450 bytes of its 2 MiB.
 const PAGE: usize = 4_000;
 
-/// The node's reply to one `scantxoutset`, of any length, with no more than the first of its dust. It
-/// keeps the lowest outpoints above `after`. If there are more, `next_after` says where they begin.
-pub(super) async fn sift(
+/// A scan's third parameter, which asks for a later page. Core doesn't have it.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Cursor {
+    txid: Txid,
+    vout: u32,
+    /// Outputs of fewer coins are left out, so that a flood of dust needn't be read to its end.
+    #[serde(default)]
+    amount_min: f64,
+}
+
+/// One page of the node's reply to a `scantxoutset` of any length: the lowest outpoints above `after`.
+/// If there are more, `next_after` says where they begin.
+pub(super) async fn page_of(
     answer: reqwest::Response,
-    after: Option<OutPoint>,
+    after: Option<Cursor>,
 ) -> anyhow::Result<Vec<u8>> {
     let arriving = Arriving { answer, runtime: Handle::current(), chunk: Bytes::new() };
     let work = move || {
         let mut reply = serde_json::Deserializer::from_reader(BufReader::new(arriving));
-        Ok(serde_json::to_vec(&Sieve { after }.deserialize(&mut reply)?)?)
+        Ok(serde_json::to_vec(&Pager { after }.deserialize(&mut reply)?)?)
     };
     tokio::task::spawn_blocking(work).await?
 }
 
 /// Reads the reply, or the result in it, and passes on all of it but the list of outputs.
 #[derive(Clone, Copy)]
-struct Sieve {
-    after: Option<OutPoint>,
+struct Pager {
+    after: Option<Cursor>,
 }
 
-impl<'de> DeserializeSeed<'de> for Sieve {
+impl<'de> DeserializeSeed<'de> for Pager {
     type Value = Value;
 
     fn deserialize<D: Deserializer<'de>>(self, object: D) -> Result<Value, D::Error> {
@@ -50,7 +56,7 @@ impl<'de> DeserializeSeed<'de> for Sieve {
     }
 }
 
-impl<'de> Visitor<'de> for Sieve {
+impl<'de> Visitor<'de> for Pager {
     type Value = Value;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -82,26 +88,26 @@ impl<'de> Visitor<'de> for Sieve {
 
 /// The lowest outpoints above `after`, of all the outputs that it is offered.
 pub(super) struct Page<T> {
-    after: Option<OutPoint>,
+    after: Option<Cursor>,
     /// Up to one output more than a page, which shows that another page follows.
     kept: BTreeMap<OutPoint, T>,
-    seen: usize,
 }
 
 impl<T> Page<T> {
-    pub(super) fn after(after: Option<OutPoint>) -> Self {
-        Self { after, kept: BTreeMap::new(), seen: 0 }
+    pub(super) fn after(after: Option<Cursor>) -> Self {
+        Self { after, kept: BTreeMap::new() }
     }
 
     pub(super) fn offer(&mut self, outpoint: OutPoint, coins: f64, output: T) {
-        let is_dust = coins < SIFTED_VALUE_MIN.to_btc();
-        if Some(outpoint) > self.after && (self.seen < UNSIFTED || !is_dust) {
+        let is_wanted = |Cursor { txid, vout, amount_min }| {
+            outpoint > OutPoint { txid, vout } && coins >= amount_min
+        };
+        if self.after.is_none_or(is_wanted) {
             self.kept.insert(outpoint, output);
         }
         if self.kept.len() > PAGE + 1 {
             self.kept.pop_last();
         }
-        self.seen += 1;
     }
 
     /// The outputs, and the reply's `next_after` if there are more.
