@@ -174,6 +174,11 @@ export class Wallet {
     return depositOutput(announcement, this.bridge.params, this.keys).address;
   }
 
+  /** Whether this is the wallet's deposit address under any roster that the client has learnt. */
+  isDepositAddress(address: string): boolean {
+    return this.bridge.rosters.announcements.some((it) => this.#outputOf(it).address === address);
+  }
+
   /** Whether lenders may advance deposits to {@link depositAddress}. */
   async isFast(): Promise<boolean> {
     const { roster } = await this.bridge.rosters.toPay(

@@ -53,7 +53,7 @@ pub struct Arguments<C: Subcommand = Command> {
 /// What a wallet can do. Amounts are in coins, such as 0.25, or `all`.
 #[derive(Debug, Subcommand)]
 pub enum Command {
-    /// Make a wallet, and show the twelve words that restore it.
+    /// Make a wallet, and show the words that restore it.
     New(Making),
     /// Make a wallet from its words, read from standard input. They may be on several lines, and
     /// numbered.
