@@ -31,7 +31,7 @@ import {
 } from "./keelchain/scripts.ts";
 import { finalized } from "./keelchain/psbts.ts";
 import { exported, feeOf, refund, total, type Unsigned } from "./keelchain/transactions.ts";
-import type { ListedPayment, SentPayment } from "./keelchain/unburied.ts";
+import type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
@@ -237,7 +237,7 @@ export class Wallet {
   }
 
   /** The payments that Keelchain took and has lost. No other is made until each is sent or given up. */
-  dropped(): Promise<SentPayment[]> {
+  dropped(): Promise<DroppedPayment[]> {
     return this.#payer.inTurn((payer) => payer.dropped());
   }
 
@@ -248,7 +248,8 @@ export class Wallet {
 
   /**
    * Cancels a dropped or waiting payment, by spending its coin back to the user. Returns the
-   * cancellation's txid, or null if no coin was left to spend. It refuses an advanced deposit.
+   * cancellation's txid, or null if no coin was left to spend. It refuses an advanced deposit. A
+   * second call raises the fee of a cancellation that is stuck.
    */
   giveUp({ txid }: Pick<SentPayment, "txid">, { feeMax }: Paying = {}): Promise<Hex | null> {
     return this.#payer.inTurn(async (payer) => {
@@ -281,7 +282,7 @@ export class Wallet {
 
   /** The whole fee of what {@link speedUp} would send now. */
   async speedUpFee(txid: Hex, { amountMin }: Raising = {}): Promise<number> {
-    return feeOf(await this.#payer.inTurn((payer) => payer.replacement(txid, { amountMin })));
+    return this.#payer.inTurn((payer) => payer.replacementFee(txid, { amountMin }));
   }
 
   /** What {@link speedUp} would send, for an outside wallet to sign and this one to broadcast. */

@@ -132,9 +132,16 @@ export class Chain {
       return { hex: tx.raw, confirmations: height ? this.blocks.length - height + 1 : undefined };
     },
     getmempoolentry: (txid) => {
-      const tx = this.mempool.find((it) => it.txid === txid)!;
-      const ancestorsize = Transaction.fromRaw(hex.decode(tx.raw)).vsize;
-      return { ancestorsize, fees: { ancestor: this.feeOf(tx) / 1e8 } };
+      const family = new Set(this.mempool.filter((it) => it.txid === txid));
+      if (family.size === 0) throw new Error("Transaction not in mempool");
+      let [ancestorsize, fee] = [0, 0];
+      for (const tx of family) {
+        ancestorsize += Transaction.fromRaw(hex.decode(tx.raw)).vsize;
+        fee += this.feeOf(tx);
+        for (const parent of this.mempool)
+          if (tx.coins.some((coin) => coin.startsWith(parent.txid))) family.add(parent);
+      }
+      return { ancestorsize, fees: { ancestor: fee / 1e8 } };
     },
     sendrawtransaction: (raw) => {
       const { inputs, outputs } = RawTx.decode(hex.decode(raw));

@@ -129,6 +129,15 @@ export class Keelchain {
     return (1_000 * fees.ancestor) / ancestorsize;
   }
 
+  /** What a transaction and its unmined ancestors lack of `feeRate`, in units. A mined one lacks none. */
+  async feeLacking(txid: Hex, feeRate: number): Promise<number> {
+    const entry = await this.#ask("getmempoolentry", [txid]).catch((error: Error) => {
+      if (!/not in mempool/i.test(error.message)) throw error;
+    });
+    if (!entry) return 0;
+    return Math.max(0, Math.ceil((feeRate * entry.ancestorsize) / 1_000) - entry.fees.ancestor);
+  }
+
   async send(transaction: Hex): Promise<void> {
     await this.#ask("sendrawtransaction", [transaction]);
   }

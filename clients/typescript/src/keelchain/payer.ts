@@ -1,9 +1,15 @@
 // Paying from the user's own Keelchain coins, so that no payment is ever made twice.
 
 import { hex } from "@scure/base";
-import { RawTx, type Transaction } from "@scure/btc-signer";
+import { RawTx, Transaction } from "@scure/btc-signer";
 import { checkUnits, formatCoins } from "../amounts.ts";
-import { DroppedError, FeeRoseError, FerryError, MayHaveLandedError } from "../errors.ts";
+import {
+  DroppedError,
+  FeeRoseError,
+  FerryError,
+  MayHaveLandedError,
+  UnreachableError,
+} from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import type { Storage } from "../storage.ts";
 import { inTurn } from "../turns.ts";
@@ -18,6 +24,7 @@ import {
   dustOf,
   feeAt,
   feeOf,
+  feeOwed,
   type Funds,
   INPUTS_MAX,
   outpointOf,
@@ -29,6 +36,8 @@ import {
 } from "./transactions.ts";
 import {
   areVersions,
+  type DroppedPayment,
+  isCancellation,
   type ListedPayment,
   newestOf,
   type SentPayment,
@@ -138,14 +147,40 @@ export class Payer {
     return paymentMax((await this.#fundsFor(script)).funds, script);
   }
 
-  async dropped(): Promise<SentPayment[]> {
-    return this.#unburied.has((it) => !it.isGivenUp || !!it.marker)
-      ? newestOf((await this.#unburied.look()).dropped)
-      : [];
+  async dropped(): Promise<DroppedPayment[]> {
+    if (!this.#unburied.has((it) => !it.isGivenUp || !!it.marker)) return [];
+    const standing = await this.#unburied.look();
+    const described = newestOf(standing.dropped).map(async (sent) => {
+      const txid = standing.rivalsOf(sent)[0]?.txid;
+      if (txid) {
+        const transaction = hex.encode(RawTx.encode(await this.bridge.keelchain.transaction(txid)));
+        const payer = hex.encode(this.#script);
+        return { ...sent, rival: { txid, isCancellation: isCancellation({ transaction }, payer) } };
+      }
+      if (!(await this.owner.isAdvanced(sent).catch(() => false))) return sent;
+      const coins = standing.unspents.filter((coin) => sent.coins.includes(outpointOf(coin)));
+      return { ...sent, reservedValue: total(coins.filter((coin) => coin.height !== null)) };
+    });
+    return Promise.all(described);
   }
 
-  listed(): Promise<ListedPayment[]> {
-    return this.#unburied.list();
+  /** The payments that are open or have lately ended, newest first. */
+  async listed(): Promise<ListedPayment[]> {
+    const standing = this.#unburied.has(() => true) ? await this.#unburied.look() : null;
+    const open = (standing?.listed ?? []).map(async (sent) => {
+      const line = standing!.lineFor(sent);
+      const txid =
+        line.state === "waiting" ? line.txid : standing!.waitingCancellationOf(sent)?.txid;
+      if (!txid) return line;
+      // A child pays for its ancestors, so only the child can be stuck.
+      return { ...line, isFeeTooLow: !standing!.hasChild(txid) && (await this.#isStuck(txid)) };
+    });
+    return [...this.#unburied.ended, ...(await Promise.all(open))].reverse();
+  }
+
+  async #isStuck(txid: Hex): Promise<boolean> {
+    const { keelchain, params } = this.bridge;
+    return (await keelchain.feeLacking(txid, await keelchain.feeRate(params))) > 0;
   }
 
   async givenUp(): Promise<SentPayment[]> {
@@ -156,12 +191,25 @@ export class Payer {
   }
 
   /** A payment that waits in the mempool, from the same coins and at the going rate. */
-  async replacement(
-    txid: Hex,
-    { feeMax = Infinity, amountMin = Infinity }: Raising,
-  ): Promise<Draft> {
+  async replacement(txid: Hex, raising: Raising): Promise<Draft> {
     const standing = await this.#unburied.look();
     const sent = await this.#unburied.named(txid, standing);
+    await this.#checkNotAdvanced(sent);
+    return this.#replacement(sent, standing, raising);
+  }
+
+  /** The fee of that {@link replacement}. It makes no call to Quay. */
+  async replacementFee(txid: Hex, raising: Raising): Promise<number> {
+    const standing = await this.#unburied.look();
+    const sent = await this.#unburied.named(txid, standing);
+    return feeOf(await this.#replacement(sent, standing, raising));
+  }
+
+  #replacement(
+    sent: SentPayment,
+    standing: Standing,
+    { feeMax = Infinity, amountMin = Infinity }: Raising,
+  ): Promise<Draft> {
     const [script, marker] = [hex.decode(sent.payee), markerOutputs(sent.marker)];
     return this.#outbid(sent, standing, feeMax, (funds) => {
       const whole = payment(funds, [{ script, value: sent.amount }, ...marker], feeMax);
@@ -179,6 +227,9 @@ export class Payer {
       isPayment && sent.marker && (await findMarked(keelchain, this.#script, sent.marker));
     if (user && user !== sent.txid)
       throw new FerryError(`${user} has used that payment's key, so give it up`);
+    const spenders = await keelchain.spenders(sent.coins);
+    const rival = spenders.find((spender) => spender && spender.txid !== sent.txid);
+    if (rival) throw new FerryError(`${rival.txid} has spent that payment's coins, so give it up`);
     await this.#broadcast(sent);
   }
 
@@ -186,6 +237,8 @@ export class Payer {
   async giveUp(txid: Hex, feeMax?: number): Promise<Draft | null> {
     const standing = await this.#unburied.look();
     const sent = await this.#unburied.named(txid, standing);
+    if (standing.unspents.some((coin) => coin.spender === sent.txid))
+      await this.#checkNotAdvanced(sent);
     const draft = await this.#cancellation(sent, standing, feeMax);
     if (!standing.payments.includes(sent)) this.#unburied.put(sent);
     const versions = standing.payments.filter((it) => !it.isGivenUp && areVersions(it, sent));
@@ -198,8 +251,8 @@ export class Payer {
   }
 
   /**
-   * What spends a payment's coin back to the payer. It is null if a rival does so already, or if a
-   * reorg has undone all of its coins.
+   * What spends a payment's coin back to the payer. It replaces a cancellation that is stuck. It is
+   * null if any other rival spends that coin already, or if a reorg has undone all of its coins.
    */
   async cancellation(txid: Hex, feeMax = Infinity): Promise<Draft | null> {
     const standing = await this.#unburied.look();
@@ -212,6 +265,9 @@ export class Payer {
       return this.#outbid(sent, standing, feeMax, make);
     if (standing.isPresent(sent))
       throw new FerryError("that payment is no longer dropped, so it can't be given up");
+    const earlier = sent.isGivenUp && standing.waitingCancellationOf(sent);
+    if (earlier && !standing.hasChild(earlier.txid) && (await this.#isStuck(earlier.txid)))
+      return this.#outbid(earlier, standing, feeMax, make);
     const reserved = await this.#reserved(standing, (error) => Promise.reject(error));
     const [isReplaced, line] = [standing.rivalsOf(sent).length > 0, standing.lineOf(sent)];
     const coin = isReplaced ? null : await this.#firstFree(line);
@@ -232,31 +288,40 @@ export class Payer {
     make: (funds: Funds) => Draft | null,
   ): Promise<Draft> {
     const required = standing.unspents.filter((it) => it.spender === sent.txid);
-    const hasChild = standing.payments.some((it) =>
-      it.coins.some((it) => it.startsWith(sent.txid)),
-    );
-    if (required.length < sent.coins.length || hasChild)
-      throw new FerryError("only a payment that waits by itself in the mempool can be replaced");
-    if (await this.owner.isAdvanced(sent)) throw new FerryError(ADVANCED);
-    const funds = await this.#funds(
-      standing,
-      required,
-      await this.#reserved(standing, () => false),
-    );
+    if (required.length < sent.coins.length)
+      throw new FerryError("only a payment that waits in the mempool can be replaced");
+    if (standing.hasChild(sent.txid))
+      throw new FerryError("a later payment spends this one's change, so speed that one up");
+    let funds = await this.#funds(standing, required, await this.#reserved(standing, () => false));
     // Nodes take a replacement that pays a unit a vbyte more than the original, by rate and in all.
-    const paid = await this.bridge.keelchain.feeRatePaidBy(sent.txid);
-    funds.feeRate = Math.max(funds.feeRate, paid + 1_000);
-    let draft = make(funds);
+    const old = Transaction.fromRaw(hex.decode(sent.transaction), {
+      allowUnknownInputs: true,
+      allowUnknownOutputs: true,
+    });
     const { outputs } = RawTx.decode(hex.decode(sent.transaction));
-    if (draft && draft.outputs.length < outputs.length) {
-      const fee = total(required) - total(outputs.map((it) => ({ value: Number(it.amount) })));
-      funds.feeRate = Math.max(funds.feeRate, (1_000 * fee) / feeAt(1_000, draft) + 1_000);
+    const paid = total(required) - total(outputs.map((it) => ({ value: Number(it.amount) })));
+    const outbidding = (draft: Draft) =>
+      (1_000 * paid) / Math.min(old.vsize, feeAt(1_000, draft)) + 1_000;
+    let draft = make(funds);
+    while (draft && feeOwed(funds, draft) < feeAt(outbidding(draft), draft)) {
+      funds = { ...funds, feeRate: outbidding(draft), ancestorsFee: 0 };
       draft = make(funds);
     }
     if (!draft) throw new FerryError("the wallet has nothing left on Keelchain for a higher fee");
     const dearer = withNewTxid(withinFee(draft, funds, feeMax), standing);
     this.#replacements.set(txidOf(dearer), sent);
     return dearer;
+  }
+
+  /**
+   * Throws if a lender has paid for a deposit that waits in the mempool, where a reorg has put it back.
+   * A lender pays only for a mined deposit, so one that was never seen mined doesn't wait for Quay.
+   */
+  async #checkNotAdvanced(sent: SentPayment): Promise<void> {
+    const isAdvanced = await this.owner.isAdvanced(sent).catch((error) => {
+      if (sent.wasMined || !(error instanceof UnreachableError)) throw error;
+    });
+    if (isAdvanced) throw new FerryError(ADVANCED);
   }
 
   /** A node may have taken a transaction though it said no, or said nothing. */
@@ -266,6 +331,7 @@ export class Payer {
     this.#unburied.put({
       ...sent,
       ...(firstAmount !== sent.amount && { firstAmount }),
+      signedMs: old?.signedMs ?? Date.now(),
       isGivenUp: true,
     });
     await this.#broadcast(sent);
@@ -343,9 +409,15 @@ export class Payer {
   }
 
   async #funds({ unspents }: Standing, required: Coin[], reserved: Set<string>): Promise<Funds> {
-    const others = unspents.filter((it) => !it.spender && !reserved.has(outpointOf(it)));
-    const feeRate = await this.bridge.keelchain.feeRate(this.bridge.params);
-    return { script: this.#script, required, others, feeRate };
+    const { keelchain, params } = this.bridge;
+    const mined = unspents.filter((coin) => coin.height !== null);
+    const others = mined.filter((coin) => !coin.spender && !reserved.has(outpointOf(coin)));
+    const feeRate = await keelchain.feeRate(params);
+    const parents = new Set(required.map((coin) => coin.txid));
+    for (const coin of mined) parents.delete(coin.txid);
+    let ancestorsFee = 0;
+    for (const parent of parents) ancestorsFee += await keelchain.feeLacking(parent, feeRate);
+    return { script: this.#script, required, others, feeRate, ancestorsFee };
   }
 
   /** The first of these that is the payer's and unspent, in a block or in the mempool. */
@@ -375,11 +447,16 @@ export class Payer {
       );
     }
     const waiting = await this.bridge.keelchain.unconfirmed([this.#script]).catch(() => []);
-    const arriving = total(waiting.filter((it) => !it.spender && !coins.has(outpointOf(it))));
+    const arriving = waiting.filter((it) => !it.spender && !coins.has(outpointOf(it)));
+    const largest = arriving.toSorted((one, other) => other.value - one.value)[0];
+    const advice = !largest
+      ? ""
+      : (await this.#isStuck(largest.txid))
+        ? `. Another ${formatCoins(total(arriving))} waits behind a payment whose fee is too low`
+        : `. Wait for the next block, which brings ${formatCoins(total(arriving))}`;
     return new FerryError(
       `the wallet can spend ${formatCoins(held)} on Keelchain now, ` +
-        `too little for ${formatCoins(amount)} and the fee` +
-        (arriving > 0 ? `. Wait for the next block, which brings ${formatCoins(arriving)}` : ""),
+        `too little for ${formatCoins(amount)} and the fee${advice}`,
     );
   }
 }
@@ -395,8 +472,8 @@ function excludes(sent: SentPayment, earlier: SentPayment, standing: Standing): 
   return standing.excluding(earlier).some((it) => sent.coins.includes(it));
 }
 
-function withinFee(draft: Draft, { feeRate }: Funds, feeMax: number): Draft {
-  const [fee, going] = [feeOf(draft), feeAt(feeRate, draft)];
+function withinFee(draft: Draft, funds: Funds, feeMax: number): Draft {
+  const [fee, going] = [feeOf(draft), feeOwed(funds, draft)];
   if (fee <= feeMax && going <= FEE_RISE_MAX * feeMax) return draft;
   throw new FeeRoseError(Math.max(fee, going));
 }

@@ -189,6 +189,13 @@ export interface Funds {
   others: Coin[];
   /** In units for 1,000 vbytes. */
   feeRate: number;
+  /** What the unmined ancestors of the required coins lack of that rate. The payment pays it (CPFP). */
+  ancestorsFee?: number;
+}
+
+/** What a draft from these funds must pay to be mined in the next block. */
+export function feeOwed({ feeRate, ancestorsFee = 0 }: Funds, draft: Draft): number {
+  return feeAt(feeRate, draft) + ancestorsFee;
 }
 
 /** The required coins, and then from the largest down those that are worth more than their fee. */
@@ -205,11 +212,11 @@ function worthSpending({ required, others, feeRate }: Funds): Coin[] {
  * makes the fee exceed `feeMax`.
  */
 export function payment(funds: Funds, outputs: Output[], feeMax = Infinity): Draft | null {
-  const { script, required, feeRate } = funds;
+  const { script, required, feeRate, ancestorsFee = 0 } = funds;
   const from: Spending = { coins: [], script, sequence: REPLACEABLE };
   const feeWith = (outputs: Output[]) => {
     const fee = feeByCoins(feeRate, { from, outputs });
-    return () => Math.min(fee(from.coins.length), feeMax);
+    return () => Math.min(fee(from.coins.length) + ancestorsFee, feeMax);
   };
   const [feeWithChange, feeWithout] = [
     feeWith([...outputs, { script, value: 0 }]),
@@ -236,7 +243,7 @@ export function paymentMax(
 ): number {
   const from = { coins: worthSpending(funds), script: funds.script, sequence: REPLACEABLE };
   if (from.coins.length === 0) return 0;
-  const fee = feeAt(funds.feeRate, { from, outputs: [{ script: to, value: 0 }, ...others] });
+  const fee = feeOwed(funds, { from, outputs: [{ script: to, value: 0 }, ...others] });
   const most = total(from.coins) - total(others) - Math.min(fee, feeMax);
   return most < dustOf(to) ? 0 : most;
 }

@@ -25,6 +25,10 @@ export interface SentPayment {
   firstAmount?: number;
   /** A height by which a block had settled it. A reorg may have moved that since. */
   spentBy?: number;
+  /** Whether a look has found it in a block, even one that a reorg has undone since. */
+  wasMined?: boolean;
+  /** When it was signed, in milliseconds of Unix time. */
+  signedMs?: number;
   /** Whether its payer takes it as not made: it was given up, or no node was seen to take it. */
   isGivenUp?: boolean;
   /** Whether its payer has been told that nothing can conflict with it. */
@@ -54,9 +58,24 @@ export function sentPaymentOf(signed: Transaction): SentPayment {
 }
 
 /** A Keelchain payment, in whichever version counts. Only `buried` and `given_up` are final. */
-export interface ListedPayment extends Pick<SentPayment, "txid" | "amount" | "cancellationFee"> {
+export interface ListedPayment extends Pick<
+  SentPayment,
+  "txid" | "amount" | "cancellationFee" | "signedMs"
+> {
   address: string;
   state: "waiting" | "mined" | "buried" | "dropped" | "giving_up" | "given_up";
+  /**
+   * Set while the payment, or its cancellation, waits in the mempool. If true, call `speedUp` for a
+   * payment that is `waiting`, and `giveUp` again for one that is `giving_up`.
+   */
+  isFeeTooLow?: boolean;
+}
+
+export interface DroppedPayment extends SentPayment {
+  /** Another transaction that has spent its coins, so that it can only be given up. */
+  rival?: { txid: Hex; isCancellation: boolean };
+  /** If a lender has advanced it: what its coins hold, which no other payment may spend. */
+  reservedValue?: number;
 }
 
 /** Another transaction that has a payment's marker, or that spends its coins and makes it. */
@@ -85,6 +104,12 @@ export function areVersions(one: SentPayment, other: SentPayment): boolean {
   return termsOf(one) === termsOf(other) && one.coins.some((it) => other.coins.includes(it));
 }
 
+/** Whether a transaction only sends coins back to the `payer`, with a marker or without. */
+export function isCancellation({ transaction }: Pick<SentPayment, "transaction">, payer: Hex) {
+  const { outputs } = RawTx.decode(hex.decode(transaction));
+  return outputs.length === (markerIn(outputs) ? 2 : 1) && hex.encode(outputs[0]!.script) === payer;
+}
+
 /** Each payment once, in its newest version. */
 export function newestOf(all: SentPayment[]): SentPayment[] {
   return all.filter((sent, at) => !all.slice(at + 1).some((it) => areVersions(it, sent)));
@@ -95,7 +120,7 @@ export class Standing {
   constructor(
     /** The payer's script. */
     private readonly payer: Hex,
-    /** The payer's mined outputs. */
+    /** The payer's outputs that no block has spent, those in the mempool included. */
     readonly unspents: Unspent[],
     /** Parents come before their children. */
     readonly payments: SentPayment[],
@@ -117,6 +142,18 @@ export class Standing {
   rivalsOf(sent: SentPayment): Spender[] {
     const family = this.#familyOf(sent).filter((it) => !this.isPresent(it));
     return family.flatMap(({ coins }) => coins.flatMap((it) => this.spenders.get(it) ?? []));
+  }
+
+  /** The kept cancellation that waits in the mempool in a payment's place. */
+  waitingCancellationOf(sent: SentPayment): SentPayment | undefined {
+    const rivals = this.rivalsOf(sent).filter((rival) => !rival.isMined);
+    const isRival = ({ txid }: SentPayment) => rivals.some((rival) => rival.txid === txid);
+    return this.payments.find((kept) => isRival(kept) && isCancellation(kept, this.payer));
+  }
+
+  /** Whether a block or the mempool has a spend of the payer's outputs of `txid`. */
+  hasChild(txid: Hex): boolean {
+    return this.unspents.some((coin) => coin.txid === txid && coin.spender !== null);
   }
 
   /** Those that are neither present nor replaced. */
@@ -186,7 +223,7 @@ export class Standing {
     const cancellationFee = made ? undefined : sent.cancellationFee;
     const unmade = sent.isGivenUp && !this.#isStray(sent) ? "giving_up" : "dropped";
     const state = !made ? unmade : made.isMined ? "mined" : "waiting";
-    return { txid, amount, address, cancellationFee, state };
+    return { txid, amount, address, cancellationFee, state, signedMs: sent.signedMs };
   }
 
   /** A payment has ended for good once some transaction in each of these lists is buried. */
@@ -258,11 +295,9 @@ export class Unburied {
     if (entries.length > 0) doubted.set({});
   }
 
-  /** The payments that are open or have lately ended, newest first. */
-  async list(): Promise<ListedPayment[]> {
-    const standing = this.has(() => true) ? await this.look() : null;
-    const open = standing?.listed.map((it) => standing.lineFor(it)) ?? [];
-    return [...this.#ended.get(), ...open].reverse();
+  /** The payments that have lately ended, oldest first. */
+  get ended(): ListedPayment[] {
+    return this.#ended.get();
   }
 
   has(isWanted: (sent: SentPayment) => boolean): boolean {
@@ -315,8 +350,14 @@ export class Unburied {
 
   /** Looks at Keelchain, and forgets the payments that are settled for good. */
   async look(): Promise<Standing> {
-    const { height, unspents } = await this.keelchain.scan([this.script]);
     const asked = this.#kept.get();
+    // The mempool is read first, so that an output which is mined meanwhile is not missed by both.
+    // Anyone can flood it past what a relay passes on, and that mustn't stop payments.
+    const waiting = await this.keelchain.unconfirmed([this.script]).catch(() => []);
+    const { height, unspents: mined } = await this.keelchain.scan([this.script]);
+    const unspents = [
+      ...new Map([...waiting, ...mined].map((it) => [outpointOf(it), it])).values(),
+    ];
     const coins = [...new Set(asked.flatMap((it) => it.coins))];
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
@@ -339,14 +380,17 @@ export class Unburied {
       ...asked.filter((it) => standing.isRevived(it)),
       ...standing.dropped.filter((it) => it.coins.some((coin) => spenders.get(coin))),
     ];
-    const judged = new Map<Hex, Pick<SentPayment, "spentBy"> | null>();
+    const judged = new Map<Hex, Pick<SentPayment, "spentBy" | "wasMined"> | null>();
     for (const sent of asked) {
-      const mined = standing.settlersOf(sent).map((all) => all.filter((it) => it.isMined));
-      const spentBy = mined.every((all) => all.length > 0) ? (sent.spentBy ?? height) : undefined;
+      const settlers = standing.settlersOf(sent).map((all) => all.filter((it) => it.isMined));
+      const spentBy = settlers.every((all) => all.length > 0)
+        ? (sent.spentBy ?? height)
+        : undefined;
       let hasEnded =
         height - (spentBy ?? height) >= this.burialBlocks && !unexpected.includes(sent);
-      for (const all of mined) hasEnded &&= await this.#isAnyBuried(all);
-      judged.set(sent.txid, hasEnded ? null : { spentBy });
+      for (const all of settlers) hasEnded &&= await this.#isAnyBuried(all);
+      const wasMined = sent.wasMined || standing.madeBy(sent)?.isMined || undefined;
+      judged.set(sent.txid, hasEnded ? null : { spentBy, wasMined });
     }
     const made = asked.filter((it) => judged.get(it.txid) === null && standing.isPresent(it));
     if (made.length > 0)

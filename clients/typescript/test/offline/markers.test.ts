@@ -27,7 +27,10 @@ async function town(context: TestContext, coins?: number[]) {
   }
 
   const store = (...payments: SentPayment[]) =>
-    made.storage.setItem(`${network.id}/unburied/${keys.refundKey}`, JSON.stringify(payments));
+    made.storage.setItem(
+      `ferrybridge/${network.id}/unburied/${keys.refundKey}`,
+      JSON.stringify(payments),
+    );
 
   /** The states that `sent()` gives, once all that waits is buried. */
   async function endings() {
