@@ -8,7 +8,6 @@ use harness::{bridge::KEELCHAIN_NODE, cluster::Disk};
 use serde_json::{Value, json};
 
 use crate::wallet::{
-    markers::pay_as_released,
     states, units,
     user::{PATIENCE, Town, User},
 };
@@ -41,7 +40,7 @@ pub async fn give(town: &Town, user: &User, coins: u64) {
 }
 
 /// What `status` says of each payment on Keelchain.
-async fn news(user: &User) -> Vec<String> {
+pub async fn news(user: &User) -> Vec<String> {
     let payments = user.run("status").await["payments"].take();
     let lines = payments.as_array().into_iter().flatten();
     lines.map(|it| it["state"].as_str().unwrap().into()).collect()
@@ -113,34 +112,6 @@ async fn a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it() {
         controls.mine(1).await.unwrap();
         assert_eq!(coins_of(&bob).await, total);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled() {
-    let town = Town::with_no_blocks().await;
-    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
-    let controls = &town.bridge.controls;
-    let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
-    pay_as_released(&town, &alice, &bob, "first").await;
-    let txid = txid_of(&alice.run(&pay("first")).await);
-    lose_the_mempool(&town).await;
-    assert!(alice.fail(&pay("first")).await.contains(&format!("bump {txid}")));
-    alice.run("bump").await;
-    assert_eq!(txid_of(&alice.run(&pay("first")).await), txid);
-
-    alice.run("cancel").await;
-    assert!(alice.fail(&pay("first")).await.contains("can still be mined"));
-    controls.mine(6).await.unwrap();
-    assert!(alice.fail(&pay("first")).await.contains("never be made"));
-    assert_eq!(news(&alice).await, ["never_made"]);
-    assert!(alice.fail(&pay("first")).await.contains("never be made"));
-
-    pay_as_released(&town, &alice, &bob, "second").await;
-    alice.run("bump --fee-rate 50").await;
-    controls.mine(6).await.unwrap();
-    assert_eq!(news(&alice).await, [""; 0]);
-    assert_eq!(alice.run(&pay("second")).await["resumed"], true);
-    assert_eq!(coins_of(&bob).await, 1.0);
 }
 
 /// A larger coin comes, the cancellations are dropped too, a PSBT was exported beforehand, and two are

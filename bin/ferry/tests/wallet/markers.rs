@@ -7,7 +7,7 @@ use bitcoin::{
 use serde_json::json;
 
 use crate::wallet::{
-    dropped::{coins_of, give, lose_the_mempool, sent, txid_of},
+    dropped::{coins_of, give, lose_the_mempool, news, sent, txid_of},
     user::{Town, User},
 };
 
@@ -24,7 +24,7 @@ async fn marked(town: &Town, payer: &User, payee: &User, id: &str) -> Transactio
 
 /// Leaves Keelchain and the payer's file as release 2212981f did after `pay 1 PAYEE --id ID`, and
 /// returns that command.
-pub async fn pay_as_released(town: &Town, payer: &User, payee: &User, id: &str) -> String {
+async fn pay_as_released(town: &Town, payer: &User, payee: &User, id: &str) -> String {
     let payment = marked(town, payer, payee, id).await;
     let txid = town.bridge.keelchain.send(&payment).await.unwrap();
     let order = format!("pay 1 {}", payee.keelchain_address());
@@ -140,4 +140,32 @@ async fn a_marked_payment_is_not_signed_again_from_fewer_coins() {
     give(&town, &alice, 5).await;
     assert!(alice.fail("bump").await.contains("could be paid twice"));
     alice.run("cancel").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled() {
+    let town = Town::with_no_blocks().await;
+    let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
+    let controls = &town.bridge.controls;
+    let pay = |id| format!("pay 1 {} --id {id}", bob.keelchain_address());
+    pay_as_released(&town, &alice, &bob, "first").await;
+    let txid = txid_of(&alice.run(&pay("first")).await);
+    lose_the_mempool(&town).await;
+    assert!(alice.fail(&pay("first")).await.contains(&format!("bump {txid}")));
+    alice.run("bump").await;
+    assert_eq!(txid_of(&alice.run(&pay("first")).await), txid);
+
+    alice.run("cancel").await;
+    assert!(alice.fail(&pay("first")).await.contains("can still be mined"));
+    controls.mine(6).await.unwrap();
+    assert!(alice.fail(&pay("first")).await.contains("never be made"));
+    assert_eq!(news(&alice).await, ["never_made"]);
+    assert!(alice.fail(&pay("first")).await.contains("never be made"));
+
+    pay_as_released(&town, &alice, &bob, "second").await;
+    alice.run("bump --fee-rate 50").await;
+    controls.mine(6).await.unwrap();
+    assert_eq!(news(&alice).await, [""; 0]);
+    assert_eq!(alice.run(&pay("second")).await["resumed"], true);
+    assert_eq!(coins_of(&bob).await, 1.0);
 }
