@@ -26,12 +26,16 @@ const [carol, dave] = mnemonics.map((words) => bridge.wallet(Keys.fromMnemonic(w
 if (step === "new") {
   const [account, second_account, keelchain_address] = [carol.account, dave.account, carol.keys.address];
   const deposit_address = await carol.depositAddress();
-  write("keys.json", { mnemonics, account, second_account, keelchain_address, deposit_address });
+  const fast_deposit_address = await dave.depositAddress({ fast: true });
+  const addresses = { keelchain_address, cold_address: dave.keys.address, deposit_address, fast_deposit_address };
+  write("keys.json", { mnemonics, account, second_account, ...addresses });
 } else if (step === "use") {
   await carol.deposit(60_000_000);
   await carol.send(payee, 5_000_000, "order 42");
-  await carol.send(dave.account, 20_000_000);
+  await carol.send(dave.account, 20_000_000, "", { key: "capital-of-dave" });
   await carol.withdraw({ address: carol.keys.address, amount: 10_000_000, feeMax: 1_000_000 });
+} else if (step === "buried" || step === "unmined") {
+  write(`${step}.json`, { key: step, address: payee, amount: 22_000_000, outpoint: await carol.pay(payee, 22_000_000, { key: step }) });
 } else if (step === "land-unheard") {
   diesWhenPending = true;
   await dave.send(payee, 3_000_000, "landed, unheard");

@@ -30,7 +30,7 @@ TOWN = Path(tempfile.mkdtemp()) / "bridge"
 HOST = "127.77.0.1"
 COIN = 100_000_000
 SEQUENCERS, OPERATORS = ["s0", "s1", "s2", "s3"], ["o0", "o1", "o2"]
-USERS = ["alice", "bob", "exchange", "till"]
+USERS = ["alice", "bob", "erin", "fred", "exchange", "till"]
 TERMS = (
     "--turn-ms 500 --quay-seeds 40 --set lanes=3 --set release_blocks=12 --set take_blocks=36"
     " --set bond=100000000 --set lot_max=200000000"
@@ -50,6 +50,8 @@ nodes: dict[str, subprocess.Popen[bytes]] = {}
 addresses: dict[str, str] = {}
 webhooks: list[Any] = []
 payouts: dict[str, dict[str, Any]] = {}
+deposit_addresses: dict[str, str] = {}
+keelchain_payments: dict[str, Any] = {}
 
 
 def address(name: str) -> str:
@@ -135,8 +137,21 @@ def field(text: str, label: str) -> str:
     return next(line for line in text.splitlines() if line.startswith(label)).split()[-1]
 
 
-def pay(to: str, coins: int) -> None:
-    control("faucet", payments=[{"address": to, "units": coins * COIN}], confirm=True)
+def pay(to: str, coins: float, is_mined: bool = True) -> None:
+    control("faucet", payments=[{"address": to, "units": round(coins * COIN)}], confirm=is_mined)
+
+
+def open_address(party: str, speed: str) -> None:
+    words = run(party, f"wallet deposit --{speed}").split()
+    deposit_addresses[party] = next(word for word in words if word.startswith("bcrt1")).strip(".,:")
+
+
+def pay_on_keelchain(key: str) -> None:
+    """Has each kind of wallet pay the same key."""
+    cold = json.loads((TOWN / "carol/keys.json").read_text())["cold_address"]
+    line = f"wallet pay 0.21 {cold} --id {key} --yes --json"
+    keelchain_payments[key] = {"line": line, "answer": json.loads(run("alice", line))}
+    typescript(key, cold)
 
 
 def typescript(step: str, to: str) -> None:
@@ -188,23 +203,25 @@ def found() -> dict[str, Any]:
         "relay": f'genesis_file = "genesis"\napi_listen = "{address("relay")}"\nupstream = {quay}\nindex = true\n'
         f'[[webhooks]]\nname = "shop"\nurl = "{url("shop")}"\nsecret_file = "shop.secret"\n'
         f'accounts = ["{users["bob"]["account"]}"]\n',
+        "relay2": f'genesis_file = "genesis"\napi_listen = "{address("relay2")}"\nupstream = {quay}\nindex = true\n',
         "lender": f'key_file = "key"\ngenesis_file = "genesis"\nlisten = "{address("lender")}"\n'
         f'quay_urls = {quay}\n',
         "watcher": f'key_file = "key"\nnetwork_file = "network.json"\nlisten = "{address("watcher")}"\n'
         f"quay_urls = {quay}\n",
     }
     (folder("relay") / "shop.secret").write_text("whsec_" + "A" * 43 + "=\n")
-    for role, config in configs.items():
-        (folder(role) / f"{role}.toml").write_text(f'data_dir = "data"\n{keelchain}\n{config}')
+    for party, config in configs.items():
+        role = party.rstrip("2")
+        (folder(party) / f"{role}.toml").write_text(f'data_dir = "data"\n{keelchain}\n{config}')
         if role != "watcher":
-            shutil.copy(TOWN / "s0/genesis", folder(role))
+            shutil.copy(TOWN / "s0/genesis", folder(party))
         if role != "relay":
             run(role, "keys new key")
     shop = HTTPServer((HOST, int(address("shop").split(":")[1])), Shop)
     threading.Thread(target=shop.serve_forever, daemon=True).start()
     for party in SEQUENCERS + OPERATORS + list(configs):
         start_node(party)
-    for party in SEQUENCERS + ["relay"]:
+    for party in SEQUENCERS + ["relay", "relay2"]:
         until(partial(fetch, party, "/health"))
     return users
 
@@ -231,13 +248,44 @@ def order(party: str, key: str, wait_s: int, **terms: Any) -> None:
     payouts.setdefault(party, {})[key] = {"order": terms, "answer": answer["payouts"][0]}
 
 
+def sign_as_owners(file: str) -> None:
+    for owner in ["wallet", "ben"]:
+        run("exchange", f"wallet --wallet {owner}.json sign {file} --yes")
+
+
+def leave_a_withdrawal_unpaid() -> None:
+    """Has the till reclaim a payout while the operators are away."""
+    until(lambda: all(it["state"] == "paid" for it in items("withdrawal")))
+    for party in OPERATORS:
+        stop(party)
+    cold = json.loads((TOWN / "carol/keys.json").read_text())["cold_address"]
+    order("till", "returned", 20, to=cold, amount=12_000_000, fee_max=1_000_000)
+    time.sleep(13)
+    run("till", "wallet reclaim --yes")
+    until(lambda: service("till", "/v1/payouts/returned")["state"] == "returned")
+    payouts["till"]["returned"]["answer"] = service("till", "/v1/payouts/returned")
+    for party in OPERATORS:
+        start_node(party)
+        until(partial(is_ready, party))
+
+
+def save_documents(accounts: dict[str, str]) -> None:
+    """Writes what users keep as evidence, and a request that is signed and never submitted."""
+    for party in ["bob", "exchange"]:
+        (folder(party) / "statement.json").write_text(run(party, "wallet statement --json"))
+    run("bob", "wallet reserves reserves.json --challenge audit")
+    run("exchange", f"wallet send 0.9 {accounts['bob']} --unsigned large.json --yes")
+    sign_as_owners("large.json")
+
+
 def do_business(accounts: dict[str, str]) -> None:
     """Gives the exchange a policy and customers, and each service payouts that are final."""
     exchange, bob = accounts["exchange"], accounts["bob"]
     for party in ["exchange", "till"]:
         run("alice", f"wallet send --yes 1 {accounts[party]} --id capital-of-{party}")
     new = f"new --account {exchange} --json"
-    ben, hot = (json.loads(run("exchange", f"wallet --wallet {it}.json {new}"))["key"] for it in ["ben", "hot"])
+    made = (json.loads(run("exchange", f"wallet --wallet {it}.json {new}")) for it in ["ben", "hot", "next"])
+    ben, hot, next_hot = (it["key"] for it in made)
     owners = f"--owner {run('exchange', 'wallet key').strip()} --owner {ben}"
     run("exchange", f"wallet policy set --yes --threshold 2 {owners} --hot-key {hot} --daily-limit 0.8")
     (folder("exchange") / "rows.csv").write_text(f"id,address,coins\nrow-a,{bob},0.011\nrow-b,{bob},0.012\n")
@@ -245,9 +293,23 @@ def do_business(accounts: dict[str, str]) -> None:
     serve("exchange", "hot.json")
     serve("till", "wallet.json")
     customers = service("exchange", "/v1/addresses", {"references": ["ann", "ben"]})
-    pay(customers["addresses"][0], 1)
+    deposit_addresses.update(zip(["ann", "ben"], customers["addresses"], strict=True))
+    pay(deposit_addresses["ann"], 1)
     cold = json.loads((TOWN / "carol/keys.json").read_text())["keelchain_address"]
-    order("exchange", "paid", 20, to=bob, amount=1_300_000, memo="paid")
+    order("exchange", "paid", 20, to=bob, amount=1_300_000, memo="paid", reference="ann")
+
+    stop("exchange")
+    run("exchange", f"wallet rotate {next_hot} --old {hot} --unsigned rotation.json --yes")
+    sign_as_owners("rotation.json")
+    run("exchange", "wallet submit rotation.json")
+    (folder("exchange") / "hot.json").rename(folder("exchange") / "replaced.json")
+    (folder("exchange") / "next.json").rename(folder("exchange") / "hot.json")
+    (folder("exchange") / "large.csv").write_text(f"id,address,coins\nrow-c,{bob},0.019\nrow-stopped,{bob},0.79\n")
+    stopping = command("wallet --wallet hot.json pay-batch large.csv --yes")
+    subprocess.run(stopping, cwd=folder("exchange"), env=ENV, check=False, timeout=120)
+    run("exchange", f"wallet --wallet hot.json send --yes 0.017 {bob} --id by-hand")
+    serve("exchange", "hot.json")
+    deposit_addresses["cy"] = service("exchange", "/v1/addresses", {"references": ["cy"]})["addresses"][0]
     order("exchange", "withdrawn", 20, to=cold, amount=10_000_000, fee_max=1_000_000)
     order("exchange", "over-the-limit", 20, to=bob, amount=79_000_000)
     order("till", "paid", 20, to=bob, amount=1_400_000)
@@ -288,7 +350,13 @@ def use(accounts: dict[str, str]) -> None:
     run("alice", f"wallet send --yes 1 {carol['account']}")
     typescript("use", bob)
     run("bob", "wallet withdraw 0.5 --yes --id rent")
+    open_address("erin", "fast")
+    open_address("fred", "slow")
+    pay(deposit_addresses["fred"], 0.0005)
+    pay_on_keelchain("buried")
     do_business(accounts)
+    until(lambda: all(it["state"] == "minted" for it in items("deposit") if it["value"] > 50_000))
+    leave_a_withdrawal_unpaid()
     run("alice", "wallet deposit 0.5 --fast --yes")
     time.sleep(15)
 
@@ -300,13 +368,22 @@ def use(accounts: dict[str, str]) -> None:
         mine(1)
     run("alice", "wallet deposit 1.5 --slow --yes --no-wait")
     run("bob", "wallet withdraw 0.3 --yes --no-wait")
-    mine(2)
+    pay(deposit_addresses["erin"], 0.4, is_mined=False)
+    pay(deposit_addresses["ben"], 0.45, is_mined=False)
+    mine(1)
+    # This indexer misses the last few Keelchain blocks.
+    stop("relay2")
+    # Quay has too few stake outputs for this one, so it waits while operators donate more.
+    pay(deposit_addresses["fred"], 260, is_mined=False)
+    mine(1)
     run("alice", "wallet deposit 0.7 --yes --no-wait")
     mine(1)
+    save_documents(accounts)
     # These two are away at the halt, and miss the last blocks.
     stop("s3")
     stop("o2")
     run("alice", "wallet withdraw 0.4 --yes --no-wait")
+    order("exchange", "accepted", 20, to=carol["cold_address"], amount=11_000_000, fee_max=1_000_000)
     typescript("land-unheard", bob)
     # With no quorum the request waits, and it lands once its sender is dead.
     nodes["s2"].send_signal(signal.SIGSTOP)
@@ -325,7 +402,8 @@ def halt(accounts: dict[str, str]) -> None:
     start("send", "alice", f"wallet send --yes 0.07 {accounts['bob']} --memo unfinished --id unfinished")
     typescript("never-land", accounts["bob"])
     order("exchange", "never-landed", 4, to=accounts["bob"], amount=1_600_000, memo="pending")
-    feed = service("exchange", "/v1/feed")
+    feed, states = service("exchange", "/v1/feed"), ["pending", "accepted", "paid", "failed", "stopped"]
+    listed = {state: service("exchange", f"/v1/payouts?state={state}")["payouts"] for state in states}
     stop("send", signal.SIGKILL)
     holders = ["relay", "o0", "o1", "s0", "s1"]
     for party in ["exchange", *holders]:
@@ -345,11 +423,17 @@ def halt(accounts: dict[str, str]) -> None:
         paths += [f"/v1/bridge/accounts/{account}/{it}" for it in ["deposits", "withdrawals"]]
     answers = {"accounts": accounts, "addresses": addresses, "webhooks": webhooks}
     answers["answers"] = {path: get(path) for path in paths}
-    answers |= {"payouts": payouts, "feed": feed, "policy": json.loads(run("exchange", "wallet policy show --json"))}
+    answers |= {"payouts": payouts, "listed_payouts": listed, "feed": feed}
+    answers["policy"] = json.loads(run("exchange", "wallet policy show --json"))
 
+    # The halting block plans these, and nobody signs their Sweep.
+    for party, coins in [("erin", 0.35), ("cy", 0.25), ("erin", 0.0006)]:
+        pay(deposit_addresses[party], coins, is_mined=False)
     mine(1)
     until(lambda: all("unknown_rules" in health(it)["alarms"] for it in ["s0", "s1", "s2", "o0", "o1", "relay"]))
     answers["health"] = {it: health(it) for it in ["s0", "s1", "o0", "o1"]}
+    pay_on_keelchain("unmined")
+    answers |= {"deposit_addresses": deposit_addresses, "keelchain_payments": keelchain_payments}
     (TOWN / "answers.json").write_text(json.dumps(answers, indent=1))
 
 

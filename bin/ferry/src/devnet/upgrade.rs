@@ -24,8 +24,6 @@ pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
     let (cluster, mut nodes) = (&bridge.cluster, bridge.cluster.nodes());
     nodes.retain(|it| it.role != KEELCHAIN);
     let config = |id| cluster.folder_of(id).join(CONFIG_FILE);
-    // An earlier run may have stopped half way.
-    nodes.iter().try_for_each(|id| upgrade::undo(config(*id)))?;
     bridge.start_nodes().await?;
     // An index that missed a block could never get it.
     let relays = cluster.nodes_of(RELAY);
@@ -49,7 +47,6 @@ pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
         upgrade::run(Arguments {
             config: config(id),
             from: Some(from.clone()),
-            undo: false,
             has_stopped_all: true,
         })
         .await?;

@@ -1,9 +1,9 @@
 //! The same words give the same account and addresses as they did under bb0feab3.
 
 use bitcoin::{Address, Network};
+use converter::FinalState;
 use quay_proof::Succession;
 use quay_state::Genesis;
-use replica::FinalState;
 use tx_graph::output::DepositOutput;
 use wallet::Keys;
 

@@ -65,7 +65,7 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     town.until("relay", "/v1/head", |it| it["header"]["height"].as_u64() > Some(last)).await;
     check_what_was_there(&town).await;
 
-    let refusal = town.upgrade("s0", "--undo").await.unwrap_err();
+    let refusal = town.upgrade("s0", "").await.unwrap_err();
     assert!(refusal.contains("its node is running"), "{refusal}");
 
     for name in AWAY {
@@ -97,11 +97,7 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
         );
     }
 
-    for name in ["lender", "o1"] {
-        nodes[1 + AT_THE_HALT.iter().position(|it| *it == name).unwrap()].kill().await.unwrap();
-    }
-    let refusal = town.upgrade("o1", "--undo").await.unwrap_err();
-    assert!(refusal.contains("no going back"), "{refusal}");
+    nodes[1 + AT_THE_HALT.iter().position(|name| *name == "lender").unwrap()].kill().await.unwrap();
     // A node that has only the old genesis and configuration.
     std::fs::remove_dir_all(town.party("lender").folder.join("data")).unwrap();
     nodes.push(town.start("lender"));
@@ -116,7 +112,8 @@ async fn end_open_work(town: &Town) {
         .unwrap();
     let ends = [("deposit", "minted"), ("withdrawal", "paid"), ("claim", "taken")];
     for (kind, end) in ends {
-        let before = items(&old[&history_of(kind)]);
+        let mut before = items(&old[&history_of(kind)]).to_vec();
+        before.retain(|item| item["state"] != "unsweepable" && item["state"] != "reclaimed");
         assert!(before.iter().any(|it| it["state"] != end), "no {kind} was open");
         let has_ended = |page: &Value, was: &Value| {
             items(page).iter().any(|it| it["cursor"] == was["cursor"] && it["state"] == end)
@@ -178,10 +175,13 @@ async fn check_what_was_there(town: &Town) {
     for kind in ["transfer", "deposit", "withdrawal", "claim"] {
         let now = town.get("relay", &history_of(kind)).await;
         let (mut listed, before) = (gist(&now), gist(&old[&history_of(kind)]));
-        // Operators may have begun more claims, which are listed first.
-        if kind == "claim" {
+        // The halting block may have brought deposits, and operators may have begun more claims.
+        // Those are listed first.
+        if kind == "claim" || kind == "deposit" {
             let is_new = |it: &&Value| it["height"].as_u64().unwrap() > last;
             listed.drain(..items(&now).iter().take_while(is_new).count());
+        }
+        if kind == "claim" {
             let txids = BTreeSet::from_iter(items(&now).iter().map(|it| it["txid"].as_str()));
             assert_eq!(txids.len(), items(&now).len(), "{now}");
         }

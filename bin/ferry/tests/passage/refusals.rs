@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, path::PathBuf};
 
-use replica::{FinalState, Replica, StoreError, conversion::OLD_FILES_FOLDER};
+use converter::FinalState;
 
 use super::town::{Town, start_line, with_a_final_state};
 
@@ -13,7 +13,7 @@ pub fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_on_an_unconverted_folder_says_what_to_run() {
-    for town in ["bb0feab3", "b1c5baa3"].map(Town::stored_by) {
+    for town in ["bb0feab3", "b1c5baa3", "2212981f"].map(Town::stored_by) {
         for name in ["s0", "o0", "relay", "lender"] {
             let party = town.party(name);
             let refusal = party.fail(&start_line(name)).await;
@@ -27,11 +27,11 @@ async fn a_node_on_an_unconverted_folder_says_what_to_run() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn that_refusal_names_both_versions_and_touches_no_file() {
-    let town = Town::stored_by("b1c5baa3");
+    let town = Town::stored_by("2212981f");
     let (party, data) = (town.party("o0"), town.party("o0").folder.join("data"));
     let before = files_in(&data);
     let refusal = party.fail(&start_line("o0")).await;
-    assert!(refusal.contains("version 3 or older, and this release has version 4"), "{refusal}");
+    assert!(refusal.contains("of version 2, and this release has version 3"), "{refusal}");
     let after = files_in(&data);
     let is_same = before.iter().all(|(path, bytes)| after.get(path) == Some(bytes));
     assert!(is_same, "the refusal has rewritten its files");
@@ -44,10 +44,8 @@ async fn a_folder_that_the_node_never_used_is_not_called_ready() {
     for name in ["s0", "o0"] {
         let data = town.party(name).folder.join("data");
         fs::rename(&data, data.with_extension("elsewhere")).unwrap();
-        for flags in ["", "--undo"] {
-            let refusal = town.upgrade(name, flags).await.unwrap_err();
-            assert!(refusal.contains("holds no copy of Quay"), "{refusal}");
-        }
+        let refusal = town.upgrade(name, "").await.unwrap_err();
+        assert!(refusal.contains("holds no copy of Quay"), "{refusal}");
     }
     assert!(town.upgrade("watcher", "").await.unwrap().contains("needs no converting"));
 }
@@ -76,35 +74,6 @@ async fn a_false_state_and_a_running_node_are_refused() {
     let refusal = town.upgrade("o0", &format!("--from {}", file.display())).await.unwrap_err();
     assert!(refusal.contains("its node is running"), "{refusal}");
     assert!(files_in(&data).keys().eq(before.keys()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_conversion_that_was_cut_short_is_run_again_and_can_be_undone() {
-    let (town, file) = with_a_final_state().await;
-    let (data, from) = (town.party("o0").folder.join("data"), format!("--from {}", file.display()));
-    let before = files_in(&data);
-    let report = town.upgrade("o0", &from).await.unwrap();
-    let genesis = follower::read_genesis(&data.with_file_name("genesis")).unwrap();
-    // Each is what a crash leaves one step earlier than the last.
-    let old_files = ["blocks.v1.redb", "checkpoint.v1.redb", "checkpoint-copy.v1.redb"];
-    for steps in 0..=old_files.len() + 1 {
-        fs::create_dir(data.join("converting")).unwrap();
-        for name in ["blocks.v2.redb", "final-state"].iter().take(steps + 1) {
-            fs::rename(data.join(name), data.join("converting").join(name)).unwrap();
-        }
-        for name in old_files.iter().take(steps) {
-            fs::rename(data.join(OLD_FILES_FOLDER).join(name), data.join(name)).unwrap();
-        }
-        if steps > old_files.len() {
-            fs::write(data.join("converting/blocks.v2.redb"), "torn").unwrap();
-        }
-        let refusal = Replica::open(&data, &genesis, Default::default()).err().unwrap();
-        assert!(matches!(refusal, StoreError::Unconverted), "{refusal}");
-        assert_eq!(town.upgrade("o0", &from).await.unwrap(), report);
-    }
-    assert!(town.upgrade("o0", &from).await.unwrap().contains("needs no converting"));
-    town.upgrade("o0", "--undo").await.unwrap();
-    assert!(files_in(&data) == before);
 }
 
 #[tokio::test(flavor = "multi_thread")]

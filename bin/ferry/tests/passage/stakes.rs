@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bitcoin::{Amount, SignedAmount};
+use converter::FinalState;
 use futures::future::join_all;
 use keel_client::{Client, Controls, MiningPace};
 use node_runtime::{Passphrase, Secret};
 use quay_proof::Succession;
-use quay_state::{Genesis, State};
-use replica::FinalState;
+use quay_state::State;
 use tx_graph::{Claimant, Draft, EscapeKind};
 
 use super::{
@@ -19,7 +19,7 @@ use crate::ceremony::party::PATIENCE;
 
 fn converted_state(town: &Town) -> State {
     let folder = town.party("s1").folder;
-    let genesis = Genesis::from_file(&std::fs::read(folder.join("genesis")).unwrap()).unwrap();
+    let genesis = follower::read_genesis(&folder.join("genesis")).unwrap();
     let last = FinalState::read(&folder.join("data/replica/final-state")).unwrap().unwrap();
     last.convert(&mut Succession::new(genesis.network())).unwrap().state().clone()
 }

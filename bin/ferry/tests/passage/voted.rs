@@ -1,4 +1,4 @@
-//! The bridge that release b1c5baa3 stored, which its members had halted by the vote.
+//! The bridges that releases b1c5baa3 and 2212981f stored, which their members had halted by the vote.
 
 use std::{collections::BTreeSet, fs};
 
@@ -13,8 +13,16 @@ use crate::ceremony::party::field;
 const FROM_S0: &str = "--from ../s0/data/replica/final-state";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole() {
-    let town = Town::stored_by("b1c5baa3");
+async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole_from_rules_3() {
+    go_on_whole(&Town::stored_by("b1c5baa3")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole_from_rules_4() {
+    go_on_whole(&Town::stored_by("2212981f")).await;
+}
+
+async fn go_on_whole(town: &Town) {
     let old = &town.stored["answers"];
     let reports = join_all(AT_THE_HALT.map(|name| town.upgrade(name, ""))).await;
     let reports = Vec::from_iter(reports.into_iter().map(Result::unwrap));
@@ -27,7 +35,7 @@ async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole() {
     for name in AT_THE_HALT {
         town.until(name, "/health", |it| it["ready"] == true && it["rules"] == RULES_VERSION).await;
     }
-    super::check_what_was_there(&town).await;
+    super::check_what_was_there(town).await;
     let policy = town.party("exchange").run("wallet policy show --json").await;
     let policy: serde_json::Value = serde_json::from_str(&policy).unwrap();
     for path in ["/owners", "/threshold", "/hot_key/key", "/hot_key/daily_limit"] {
@@ -39,7 +47,7 @@ async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole() {
         town.upgrade(name, FROM_S0).await.unwrap();
         nodes.push(town.start(name));
     }
-    super::end_open_work(&town).await;
+    super::end_open_work(town).await;
 
     // The first was made before the halt, and Alice was killed while she made the second.
     let (alice, [till, bob]) = (town.party("alice"), ["till", "bob"].map(|it| town.account(it)));
@@ -52,36 +60,36 @@ async fn each_node_converts_its_own_folder_and_the_bridge_goes_on_whole() {
     for name in AT_THE_HALT.iter().chain(&AWAY) {
         town.until(name, "/health", is_well).await;
     }
-    super::check_statements(&town).await;
+    super::check_statements(town).await;
     for name in ["o0", "o1"] {
         assert!(!town.party(name).read("log").contains("quay_untrusted"), "{name}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_conversion_is_undone_to_the_byte_and_a_backup_poured_over_it_is_refused() {
-    let town = Town::stored_by("b1c5baa3");
-    let data = town.party("o0").folder.join("data");
-    let before = files_in(&data);
-    let report = town.upgrade("o0", "").await.unwrap();
+async fn a_backup_poured_over_a_converted_folder_is_refused() {
+    let town = Town::stored_by("2212981f");
+    let before = files_in(&town.party("o0").folder.join("data"));
+    town.upgrade("o0", "").await.unwrap();
     assert!(town.upgrade("o0", "").await.unwrap().contains("needs no converting"));
-    town.upgrade("o0", "--undo").await.unwrap();
-    assert!(files_in(&data) == before);
-
-    assert_eq!(town.upgrade("o0", "").await.unwrap(), report);
     before.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     assert!(town.upgrade("o0", "").await.unwrap_err().contains("into an empty folder"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_state_at_which_the_vote_has_not_halted_quay_converts_nothing() {
-    let town = Town::stored_by("b1c5baa3");
+    for (release, rules) in [("b1c5baa3", 3), ("2212981f", 4)] {
+        refuse_a_stalled_state(Town::stored_by(release), rules).await;
+    }
+}
+
+async fn refuse_a_stalled_state(town: Town, rules: u32) {
     town.upgrade("s0", "").await.unwrap();
     let file = town.party("s0").folder.join("data/replica/final-state");
-    let mut stalled = replica::FinalState::read(&file).unwrap().unwrap();
+    let mut stalled = converter::FinalState::read(&file).unwrap().unwrap();
     let key = quay_state::keys::upgrades(&());
     let row = stalled.entries.iter_mut().find(|it| it.key == *key.bytes()).unwrap();
-    row.value = quay_state::codec::encode(&Upgrades::at(RULES_VERSION - 1)).into();
+    row.value = quay_state::codec::encode(&Upgrades::at(rules)).into();
     fs::write(file, stalled.to_file()).unwrap();
     let refusal = town.upgrade("s3", FROM_S0).await.unwrap_err();
     assert!(refusal.contains("the vote has not halted Quay"), "{refusal}");
@@ -95,7 +103,7 @@ async fn a_state_at_which_the_vote_has_not_halted_quay_converts_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
-    let town = Town::stored_by("b1c5baa3");
+    let town = Town::stored_by("2212981f");
     let state_at = async |name, role| {
         let line =
             format!("ceremony state --old-network network.json --config {role}.toml --out last");
@@ -117,28 +125,21 @@ async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_the_old_release_has_only_begun_stops_no_conversion() {
-    let town = Town::stored_by("b1c5baa3");
-    let begin_a_log = |name| {
-        let replica = town.party(name).folder.join("data/replica");
-        let _may_be_aside = fs::remove_file(replica.join("checkpoint.v2.redb"));
-        fs::remove_file(replica.join("blocks.v2.redb")).unwrap();
-        drop(store::Store::open(&replica.join("blocks.v2.redb")).unwrap());
-        replica
-    };
-    // Its unit started it after a crash in the middle of the conversion.
+    let town = Town::stored_by("2212981f");
     let report = town.upgrade("s0", "").await.unwrap();
-    fs::create_dir(begin_a_log("s0").join("converting")).unwrap();
-    assert_eq!(town.upgrade("s0", "").await.unwrap(), report);
-
     // A young sequencer has yet to flush a block.
-    begin_a_log("s1");
+    let replica = town.party("s1").folder.join("data/replica");
+    for name in ["checkpoint.v2.redb", "blocks.v2.redb"] {
+        fs::remove_file(replica.join(name)).unwrap();
+    }
+    drop(store::Store::open(&replica.join("blocks.v2.redb")).unwrap());
     let young = town.upgrade("s1", FROM_S0).await.unwrap();
     assert_eq!(field(&young, "New root"), field(&report, "New root"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sequencer_that_lost_its_disk_during_the_halt_makes_up_the_quorum() {
-    let town = Town::stored_by("b1c5baa3");
+    let town = Town::stored_by("2212981f");
     for name in ["s0", "s1", "o0"] {
         town.upgrade(name, "").await.unwrap();
     }
@@ -154,7 +155,7 @@ async fn a_sequencer_that_lost_its_disk_during_the_halt_makes_up_the_quorum() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_that_was_handed_the_final_state_is_no_witness_that_nothing_followed() {
     for (name, has_lost_its_disk) in [("o1", true), ("o2", false)] {
-        let town = Town::stored_by("b1c5baa3");
+        let town = Town::stored_by("2212981f");
         for name in ["s0", "s1", "s2"] {
             town.upgrade(name, "").await.unwrap();
         }
@@ -171,16 +172,4 @@ async fn an_operator_that_was_handed_the_final_state_is_no_witness_that_nothing_
         let health = town.until("s0", "/health", has_decided).await;
         assert_eq!(health["ready"], false, "{name} passed for a witness");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "this release's files are left")] // Known issue TY5.
-async fn undoing_the_conversion_of_an_empty_folder_leaves_it_empty() {
-    let town = Town::stored_by("b1c5baa3");
-    town.upgrade("s0", "").await.unwrap();
-    let data = town.party("s2").folder.join("data");
-    fs::remove_dir_all(&data).unwrap();
-    town.upgrade("s2", FROM_S0).await.unwrap();
-    town.upgrade("s2", "--undo").await.unwrap();
-    assert!(!data.join("replica/blocks.v2.redb").exists(), "this release's files are left");
 }

@@ -154,7 +154,7 @@ async fn sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copi
     for (&operator, &sequencer) in operators.iter().zip(&sequencers) {
         let replica = data(sequencer).join("replica");
         std::fs::create_dir_all(&replica).unwrap();
-        for file in ["blocks.v2.redb", "checkpoint.v2.redb"] {
+        for file in ["blocks.v3.redb", "checkpoint.v3.redb"] {
             std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
         }
     }
@@ -189,7 +189,7 @@ async fn sequencers_go_on_from_a_checkpoint_alone() {
 
     let data = |id| cluster.folder_of(id).join(DATA_FOLDER);
     sequencers.iter().for_each(|&id| std::fs::remove_dir_all(data(id)).unwrap());
-    let (replica, file) = (data(sequencers[0]).join("replica"), "checkpoint.v2.redb");
+    let (replica, file) = (data(sequencers[0]).join("replica"), "checkpoint.v3.redb");
     std::fs::create_dir_all(&replica).unwrap();
     std::fs::copy(data(operator).join(file), replica.join(file)).unwrap();
     cluster.start(&sequencers, Disk::Kept).unwrap();

@@ -35,7 +35,7 @@ async fn assert_a_plain_restart_keeps_the_alarm(captors: &Captors, words: &str) 
 
 /// It keeps its mirror and its signing log, so it still guards its lots.
 async fn sync_again(captors: &mut Captors) {
-    restart(captors, &["blocks.v2.redb", "checkpoint.v2.redb"]).await;
+    restart(captors, &["blocks.v3.redb", "checkpoint.v3.redb"]).await;
     captors.assert_claim_is_vetoed().await;
 }
 
@@ -223,7 +223,7 @@ async fn with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operato
 /// Its copy of Quay is then back at the genesis, like an empty disk's, but its standing is not.
 #[tokio::test(flavor = "multi_thread")]
 async fn and_those_of_a_log_that_it_lost_before_its_first_checkpoint() {
-    gets_its_blocks_from_another_operator(&["blocks.v2.redb"]).await;
+    gets_its_blocks_from_another_operator(&["blocks.v3.redb"]).await;
 }
 
 /// The sequencers have lost the blocks that it missed, and the other operator has not. It comes back

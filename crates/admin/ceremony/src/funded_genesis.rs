@@ -90,13 +90,13 @@ impl FundedGenesis {
             lots: Vec::new(),
         });
         founded.context("no bridge can be founded on these terms")?;
-        if terms.rules_version != RULES_VERSION {
-            builder.name_last_rules();
-        }
         let sequencers = self.genesis_spec.sequencers().map(|(party, _)| party.account).collect();
         let mut rules =
             Rules { sequencers, turn_ms: terms.turn_ms, fee: terms.quay_fee, devnet: false };
         inherit(&mut builder, &mut rules);
-        Ok(Genesis::new(rules, builder.state()))
+        Ok(match terms.rules_version {
+            RULES_VERSION => Genesis::new(rules, builder.state()),
+            earlier => converter::genesis(builder.finish_under(earlier, rules))?,
+        })
     }
 }

@@ -6,7 +6,6 @@ use anyhow::{Context as _, ensure};
 use bitcoin::{Amount, OutPoint, TxOut};
 use params::PeerAddress;
 use quay_state::bridge::{RULES_VERSION, Settings};
-use quay_state::earlier_rules::LAST_RULES;
 use serde::{Deserialize, Serialize};
 use tx_graph::{Claimant, Context, OperatorId, Roster, StakeTree};
 
@@ -60,7 +59,7 @@ impl GenesisSpec {
             "there must be 2 to {LANES_MAX} lanes"
         );
         ensure!(
-            (LAST_RULES..=RULES_VERSION).contains(&self.terms.rules_version),
+            (3..=RULES_VERSION).contains(&self.terms.rules_version),
             "the deed is for version {} of the rules, and this release has version {RULES_VERSION}: \
              accept it with the organiser's release, or copy another founder's genesis",
             self.terms.rules_version

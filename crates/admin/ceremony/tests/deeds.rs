@@ -46,18 +46,25 @@ fn no_genesis_is_made_from_a_deed_for_other_rules() {
     };
     let genesis = genesis_under(RULES_VERSION).unwrap();
     assert_eq!(genesis.state().unwrap().upgrades().version, RULES_VERSION);
-    assert!(genesis_under(RULES_VERSION - 2).is_err() && genesis_under(RULES_VERSION + 1).is_err());
+    assert!(genesis_under(2).is_err() && genesis_under(RULES_VERSION + 1).is_err());
 }
 
 #[test]
-fn the_last_releases_deed_gives_the_genesis_that_it_gave_then() {
-    let stored = |name: &str| {
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../stored/b1c5baa3.tar.xz");
-        std::process::Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout
-    };
-    let (deed, file) = (stored("./alice/deed.json"), stored("./o0/genesis"));
-    let state = quay_state::Genesis::from_file(&file).unwrap().state().unwrap();
-    let burial = Burial { buried: state.keelchain().buried, tip: state.keelchain().tip };
-    let deed: FundedGenesis = serde_json::from_slice(&deed).unwrap();
-    assert!(deed.genesis(burial).unwrap().to_file() == file);
+fn an_earlier_releases_deed_gives_the_genesis_that_it_gave_then() {
+    for release in ["b1c5baa3", "2212981f"] {
+        let archive = format!("{}/../../../stored/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let stored = |name: &str| {
+            std::process::Command::new("tar")
+                .args(["-xOf", &archive, name])
+                .output()
+                .unwrap()
+                .stdout
+        };
+        let (deed, file) = (stored("./alice/deed.json"), stored("./o0/genesis"));
+        let genesis = converter::genesis(quay_state::Genesis::from_file(&file).unwrap()).unwrap();
+        let state = genesis.state().unwrap();
+        let burial = Burial { buried: state.keelchain().buried, tip: state.keelchain().tip };
+        let deed: FundedGenesis = serde_json::from_slice(&deed).unwrap();
+        assert!(deed.genesis(burial).unwrap().to_file() == file, "{release}");
+    }
 }

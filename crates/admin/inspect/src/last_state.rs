@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use converter::FinalState;
 use futures::future::join_all;
 use quay_client::{Client, SnapshotDownload};
 use quay_proof::Succession;
 use quay_state::{Network, QuayHeight};
-use replica::{FinalState, conversion};
 use tokio::time::timeout;
 
 use crate::doctor::subject::{Role, Subject};
@@ -27,8 +27,8 @@ pub fn from_folder(config: PathBuf, network: Network) -> anyhow::Result<FinalSta
     let folder = node.replica_folder();
     let genesis = follower::read_genesis(&node.genesis_file.context("a watcher keeps no state")?)?;
     let read = || {
-        let last = conversion::last_state(&folder, &genesis)?;
-        if node.role == Role::Sequencer && (last.is_some() || !genesis.is_converted()) {
+        let last = converter::last_state(&folder, &genesis)?;
+        if node.role == Role::Sequencer && (last.is_some() || genesis.earlier_version().is_none()) {
             let saved = last.as_ref().map_or(QuayHeight::GENESIS, |it| it.head.header.height);
             check_is_level_with_the_engine(&node.data_dir, saved)?;
         }

@@ -3,11 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use converter::{Converted, FINAL_STATE_FILE, FinalState, Folder, OLD_FILES_FOLDER, OldFormat};
 use futures::future::join_all;
 use quay_client::Client;
-use quay_state::{QuayHeight, bridge::RULES_VERSION, earlier_rules::LAST_RULES, keys};
-use replica::conversion::{self, ConversionError, Converted, OLD_FILES_FOLDER, Release};
-use replica::{FINAL_STATE_FILE, FinalState, Replica};
+use quay_state::{Genesis, QuayHeight, bridge::RULES_VERSION, keys};
 use tokio::time::timeout;
 
 use crate::doctor::subject::{Role, Subject};
@@ -27,44 +26,38 @@ pub struct Arguments {
     /// and not from its own folder or its peers. It is checked.
     #[arg(long, value_name = "FILE")]
     pub from: Option<PathBuf>,
-    /// Give the folder back to the earlier release, unless Quay has gone on under the new rules.
-    #[arg(long, conflicts_with = "from")]
-    pub undo: bool,
     /// The caller runs every node itself, and has stopped them all. So it needs no vote.
     #[arg(skip)]
     pub has_stopped_all: bool,
 }
 
-/// Converts one node's folder, or undoes that, and says what it did.
+/// Converts one node's folder, and says what it did.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config, from, undo: is_undoing, has_stopped_all } = arguments;
-    let node = Subject::of_file(config.clone())?;
+    let Arguments { config, from, has_stopped_all } = arguments;
+    let node = Subject::of_file(config)?;
     let folder = node.replica_folder();
     let (shown, old_files) = (folder.display(), folder.join(OLD_FILES_FOLDER));
-    if is_undoing {
-        undo(config)?;
-        println!("{shown} holds nothing of this release's.");
-        return Ok(());
-    }
     let failure = || format!("can't convert {shown}");
     let genesis = node.genesis_file.as_deref().map(follower::read_genesis).transpose()?;
-    // No peer offers a state until Quay has a new block, which may need this very node.
-    if let Some(genesis) = &genesis
-        && from.as_ref().is_some_and(|it| it.exists())
-        && let Err(ConversionError::Empty) = conversion::written_by(&folder)
-    {
-        Replica::open(&folder, genesis, Default::default()).with_context(failure)?;
-    }
-    let written_by = genesis.as_ref().map(|_| conversion::written_by(&folder));
-    let written_by = written_by.transpose().with_context(failure)?.flatten();
-    let Some((genesis, release)) = genesis.filter(|it| it.is_converted()).zip(written_by) else {
+    let found = genesis.as_ref().map(|_| Folder::of(&folder)).transpose().with_context(failure)?;
+    // No peer offers a state until Quay has a new block, which may need this very node. So `--from`
+    // fills an empty folder too.
+    anyhow::ensure!(
+        found != Some(Folder::Missing) || from.is_some(),
+        "{}: it holds no copy of Quay. If a service runs this node with another `data_dir`, name \
+         that, as docs/operating/upgrading.md says. If its disk was lost, give --from",
+        failure()
+    );
+    let is_due =
+        |genesis: &Genesis| genesis.earlier_version().is_some() && found != Some(Folder::Current);
+    let Some(genesis) = genesis.filter(is_due) else {
         println!("{shown} needs no converting. Start the node.");
         return Ok(());
     };
     let last = if let Some(file) = from {
         FinalState::read(&file)?.with_context(|| format!("there is no {}", file.display()))?
-    } else if release == Release::Rules3
-        && let Some(own) = conversion::last_state(&folder, &genesis).with_context(failure)?
+    } else if found == Some(Folder::Old(OldFormat::Version2))
+        && let Some(own) = converter::last_state(&folder, &genesis).with_context(failure)?
     {
         own
     } else {
@@ -72,7 +65,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format!("{shown} holds no state at which the vote halted Quay, so its peers were asked")
         })?
     };
-    if !has_stopped_all && last.next_rules() == LAST_RULES {
+    // Rules 2 had no vote.
+    if !has_stopped_all && (3..RULES_VERSION).contains(&last.rules()) && !last.is_halted_by_vote() {
         let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
         anyhow::bail!(
             "the vote has not halted Quay at block {}, so it can go on from there under the old \
@@ -81,7 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     let Converted { head, held } =
-        conversion::convert(&folder, &genesis, &last).with_context(failure)?;
+        converter::convert(&folder, &genesis, &last).with_context(failure)?;
     let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
 
     println!("Last block: {} {}", head.height(), head.executed.digest());
@@ -101,18 +95,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Gives the folder of the node in `config` back to the earlier release.
-pub fn undo(config: PathBuf) -> anyhow::Result<()> {
-    let node = Subject::of_file(config)?;
-    if node.role == Role::Watcher {
-        return Ok(());
-    }
-    let folder = node.replica_folder();
-    conversion::undo(&folder).with_context(|| format!("can't give {} back", folder.display()))?;
-    let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
-    Ok(())
-}
-
 /// Fetches the final state for the node in `config`, and returns its file.
 pub async fn fetch_only(config: PathBuf) -> anyhow::Result<PathBuf> {
     let node = Subject::of_file(config)?;
@@ -124,10 +106,9 @@ pub async fn fetch_only(config: PathBuf) -> anyhow::Result<PathBuf> {
 async fn has_gone_on(client: &Client) -> bool {
     let read = async {
         client.refresh_if_up().await.ok()?;
-        client.read(&keys::upgrades(&())).await.ok()?.value
+        client.read(&keys::rules_began(&RULES_VERSION)).await.ok()?.value
     };
-    let upgrades = timeout(crate::PATIENCE, read).await.ok().flatten();
-    upgrades.is_some_and(|it| it.version >= RULES_VERSION)
+    timeout(crate::PATIENCE, read).await.is_ok_and(|began| began.is_some())
 }
 
 /// Release bb0feab3 marked no sequencer's folder as the original. One is marked here, while so many
@@ -138,8 +119,8 @@ async fn mark_during_the_halt(
     client: &Client,
     height: QuayHeight,
 ) -> anyhow::Result<()> {
-    let written_by = conversion::written_by(&node.replica_folder());
-    if node.role != Role::Sequencer || !matches!(written_by, Ok(Some(Release::Rules2))) {
+    let found = Folder::of(&node.replica_folder());
+    if node.role != Role::Sequencer || !matches!(found, Ok(Folder::Old(OldFormat::Version1))) {
         return Ok(());
     }
     // A converted node offers no state until it has a later block.

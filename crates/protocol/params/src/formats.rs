@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 /// The blocks and the checkpoint of a copy of Quay.
-pub const REPLICA: Format = Format { name: "the copy of Quay", version: 2, if_older: RUN_UPGRADE };
+pub const REPLICA: Format = Format { name: "the copy of Quay", version: 3, if_older: RUN_UPGRADE };
 /// The remedy for a copy of Quay that an earlier release wrote.
 pub const RUN_UPGRADE: &str = "run `ferryd upgrade --config FILE` with the node's configuration, or \
     `ferry devnet upgrade` for a kept devnet. docs/operating/upgrading.md has the steps";
@@ -28,8 +28,9 @@ pub const SIGNING_LOG: Format =
 /// What an operator has checked of Quay.
 pub const STANDING: Format =
     Format { name: "the operator's standing", version: 1, if_older: KEEP_AND_GO_BACK };
-/// Quay's first state. Version 1 is read too, since its hash is the network's id.
-pub const GENESIS: Format = Format { name: "the genesis", version: 2, if_older: KEEP_AND_GO_BACK };
+/// Quay's first state. Older versions are converted as they are read, since a file's hash is its
+/// network's id.
+pub const GENESIS: Format = Format { name: "the genesis", version: 3, if_older: KEEP_AND_GO_BACK };
 /// `network.json`.
 pub const NETWORK_FILE: Format = Format {
     name: "the network file",
@@ -43,7 +44,7 @@ pub const WALLET_FILE: Format = Format {
     if_older: "keep it, and use `ferry wallet restore` with another file",
 };
 /// The messages on the sequencers' links. It is in their handshake, so others only fail to connect.
-pub const LINKS_VERSION: u32 = 3;
+pub const LINKS_VERSION: u32 = 4;
 /// Every HTTP call. It is the `/v1/` of each route.
 pub const WIRE: Format = Format {
     name: "the node's wire format",

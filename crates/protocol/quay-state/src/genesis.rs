@@ -11,8 +11,8 @@ use tx_graph::GraphSignatures;
 use crate::{
     AccountId, Blob, Block, Body, Digest, EntryError, Header, NetworkId, QuayHeight,
     SequencerIndex, State,
-    bridge::{BridgeRefusal, Founding, LotId, Upgrades},
-    codec, earlier_rules,
+    bridge::{BridgeRefusal, Founding, LotId, RULES_VERSION, Upgrades},
+    codec,
     rules::Rules,
 };
 
@@ -89,17 +89,24 @@ pub struct Genesis {
     rules: Rules,
     /// Each [`crate::Entry`]'s encoding, end to end: a quarter of the memory of a list of them.
     entries: Blob,
-    /// Whether those are rows of [`crate::version_1`]. They stay so, since the network's id is their hash.
     #[serde(skip)]
-    is_version_1: bool,
+    earlier: Option<Earlier>,
+}
+
+/// What is known of a genesis that an earlier release wrote. Its entries stay in that release's
+/// encoding, since the network's id is their hash.
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Earlier {
+    /// The version of its file.
+    version: u32,
+    /// The same entries in today's encoding, once the `converter` crate has made them.
+    converted: Option<Blob>,
 }
 
 impl Genesis {
     /// A genesis with all of `state`'s rows.
     pub fn new(rules: Rules, state: &State) -> Self {
-        let mut entries = Vec::new();
-        state.entries().for_each(|entry| entries.append(&mut codec::encode(&entry)));
-        Self { rules, entries: entries.into(), is_version_1: false }
+        Self { rules, entries: entries_of(state), earlier: None }
     }
 
     /// A genesis with nothing but funded accounts.
@@ -112,7 +119,7 @@ impl Genesis {
     /// The contents of its file.
     pub fn to_file(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
-        codec::append(&mut bytes, &(if self.is_version_1 { 1 } else { GENESIS.version }, self));
+        codec::append(&mut bytes, &(self.version(), self));
         bytes
     }
 
@@ -126,17 +133,29 @@ impl Genesis {
         let bytes = bytes::Bytes::from(bytes);
         let marked = bytes.strip_prefix(MAGIC).ok_or(GenesisError::NotAGenesis)?;
         let (version, rest) = codec::decode_prefix(marked)?;
-        let is_version_1 = version == 1;
-        if !is_version_1 {
+        let earlier = (1..GENESIS.version).contains(&version);
+        if !earlier {
             GENESIS.check(version)?;
         }
         let (rules, entries) = codec::decode(rest)?;
-        Ok(Self { rules, entries: Blob(bytes.slice_ref(entries)), is_version_1 })
+        let earlier = earlier.then_some(Earlier { version, converted: None });
+        Ok(Self { rules, entries: Blob(bytes.slice_ref(entries)), earlier })
     }
 
-    /// Whether the network was founded under earlier rules, so that its first blocks may be too.
-    pub fn is_converted(&self) -> bool {
-        self.is_version_1 || earlier_rules::named_by(self.rows()) == Some(earlier_rules::LAST_RULES)
+    fn version(&self) -> u32 {
+        self.earlier_version().unwrap_or(GENESIS.version)
+    }
+
+    /// The version of its file, if an earlier release founded the network. Its first blocks may then
+    /// be under earlier rules.
+    pub fn earlier_version(&self) -> Option<u32> {
+        self.earlier.as_ref().map(|earlier| earlier.version)
+    }
+
+    /// The same genesis of an earlier release, with `state` as its rows in today's encoding.
+    pub fn with_converted(self, state: &State) -> Self {
+        let earlier = Earlier { version: self.version(), converted: Some(entries_of(state)) };
+        Self { earlier: Some(earlier), ..self }
     }
 
     /// The network that starts here. This hashes the whole genesis, so keep the result.
@@ -147,10 +166,18 @@ impl Genesis {
         Network { id, sequencers, turn_ms, fee, devnet }
     }
 
-    /// Its stored keys and values, for a reader that has no need of a whole state.
+    /// Its keys and values, for a reader that has no need of a whole state.
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
-        let mut rest = &*self.entries;
-        std::iter::from_fn(move || next_row(&mut rest))
+        rows_in(self.converted().unwrap_or(&self.entries))
+    }
+
+    /// Its keys and values as its file has them, in the encoding of the release that wrote it.
+    pub fn stored_rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
+        rows_in(&self.entries)
+    }
+
+    fn converted(&self) -> Option<&Blob> {
+        self.earlier.as_ref()?.converted.as_ref()
     }
 
     /// Checks the genesis and builds its state.
@@ -161,10 +188,10 @@ impl Genesis {
             return Err(GenesisError::Sequencers);
         }
         let (mut state, mut rest) = (State::default(), &*self.entries);
-        match self.is_converted() {
-            true => state = earlier_rules::state(self.rows(), 0)?,
-            false => state.restore_more(self.rows())?,
+        if self.converted().is_none() {
+            GENESIS.check(self.version())?;
         }
+        state.restore_more(self.rows())?;
         while next_row(&mut rest).is_some() {}
         if !rest.is_empty() {
             return Err(EntryError::Malformed(codec::DecodeError::Trailing(rest.len())).into());
@@ -198,6 +225,7 @@ impl GenesisBuilder {
 
     /// Adds a bridge. Each of its lots then needs [`GenesisBuilder::add_graph`].
     pub fn found_bridge(&mut self, founding: Founding) -> Result<(), BridgeRefusal> {
+        self.0.rules_began.insert(RULES_VERSION, QuayHeight::GENESIS.next());
         self.0.found_bridge(founding)
     }
 
@@ -222,9 +250,13 @@ impl GenesisBuilder {
         self.0.hot_spending = earlier.hot_spending.clone();
     }
 
-    /// Has the bridge start under the last release's rules, whose founding rows were as today's.
-    pub fn name_last_rules(&mut self) {
-        self.0.upgrades.insert((), Upgrades::at(earlier_rules::LAST_RULES));
+    /// The genesis that a release with rules 3 or 4 made for the same founding, so that a member can
+    /// make it again from the deed. Those releases' founding rows were otherwise as today's.
+    pub fn finish_under(mut self, version: u32, rules: Rules) -> Genesis {
+        self.0.upgrades.insert((), Upgrades::at(version));
+        self.0.rules_began.remove(&RULES_VERSION);
+        let earlier = Some(Earlier { version: 2, converted: None });
+        Genesis { earlier, ..Genesis::new(rules, &self.0) }
     }
 
     /// Sets how much of the vault is owed to nobody.
@@ -236,6 +268,16 @@ impl GenesisBuilder {
     pub fn add_graph(&mut self, lot: LotId, signatures: GraphSignatures) {
         self.0.graphs.insert(lot, signatures.into());
     }
+}
+
+fn entries_of(state: &State) -> Blob {
+    let mut entries = Vec::new();
+    state.entries().for_each(|entry| codec::append(&mut entries, &entry));
+    entries.into()
+}
+
+fn rows_in(mut entries: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
+    std::iter::from_fn(move || next_row(&mut entries))
 }
 
 fn next_row<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {

@@ -118,20 +118,6 @@ fn a_block_deletes_a_bounded_number_and_reads_nothing_while_none_is_due() {
     assert_eq!(left, [2_952, 904, 0]);
 }
 
-#[test]
-fn an_account_that_the_last_release_kept_empty_goes_too() {
-    let mut ledger = Ledger::new();
-    let (rules, account) = (keys::rules(&()), keys::accounts(&ledger.model.account));
-    let rows = [codec::encode(ledger.state.rules()), codec::encode(&(0u64, vec![(5u64, 0u64)]))];
-    let entries = [(&**rules.bytes(), &*rows[0]), (&**account.bytes(), &*rows[1])];
-    ledger.state = version_1::state(entries, u64::from(START_S) * 1_000).unwrap();
-    ledger.block(START_S + MONTH_S, &[]).unwrap();
-    assert!(ledger.has_payer());
-    ledger.block(LATER_S, &[]).unwrap();
-    assert!(!ledger.has_payer());
-    assert_eq!(ledger.fate(&ledger.request(5, 0)), Fate::Forgotten);
-}
-
 proptest! {
     /// Each step lets days pass, may refill the account, signs a request, and sends it or an earlier one.
     #[test]

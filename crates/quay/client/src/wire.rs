@@ -112,7 +112,7 @@ pub struct Follow {
 
 impl Call for Follow {
     /// It names the rules, since an operator that judged a block by other rules would blame Quay.
-    const PATH: &'static str = "/v1/binary/follow-rules-4";
+    const PATH: &'static str = "/v1/binary/follow-rules-5";
     const MAX_FRAME_BYTES: usize = quay_proof::MAX_RUN_BYTES;
     type Frame = Run;
 }

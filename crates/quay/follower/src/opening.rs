@@ -19,5 +19,6 @@ pub fn open_replica(
 /// Reads a genesis file.
 pub fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
     let unusable = || format!("can't use the genesis {}", file.display());
-    Genesis::from_owned_file(std::fs::read(file).with_context(unusable)?).with_context(unusable)
+    let read = || anyhow::Ok(converter::genesis(Genesis::from_owned_file(std::fs::read(file)?)?)?);
+    read().with_context(unusable)
 }

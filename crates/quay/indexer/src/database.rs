@@ -26,6 +26,7 @@ const MIGRATIONS: [(&str, &str); crate::SCHEMA_VERSION] = [
     ("second copies", include_str!("../migrations/5_second_copies.sql")),
     ("proofs", include_str!("../migrations/6_proofs.sql")),
     ("rules 4", include_str!("../migrations/7_rules_4.sql")),
+    ("rules 5", include_str!("../migrations/8_rules_5.sql")),
 ];
 const READERS: u32 = 4;
 /// How long a call waits for a connection.

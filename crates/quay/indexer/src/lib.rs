@@ -58,7 +58,7 @@ pub enum Error {
     FalseLeaves,
 }
 
-const SCHEMA_VERSION: usize = 7;
+const SCHEMA_VERSION: usize = 8;
 
 /// Says which version an index that can't be migrated is of, and what to do.
 fn other_version(error: &MigrateError) -> String {

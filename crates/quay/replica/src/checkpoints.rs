@@ -12,7 +12,7 @@ use store::Store;
 
 pub(crate) use crate::saved_state::{copy_rows, discard, handovers, whole_header};
 use crate::{
-    Executed, Head, Options, StoreError,
+    Head, Options, StoreError,
     saved_state::{self, REFRESHED_ONE_IN, Written},
 };
 
@@ -50,10 +50,8 @@ impl Checkpoints {
         succession: &Succession,
         options: &Options,
     ) -> Result<(Self, Option<Head>), StoreError> {
-        let head = saved_state::load(&store, succession)?.map(|(head, state)| {
-            let executed = Arc::new(Executed::loaded(head.header, state, None));
-            Head { executed, certificate: Some(head.certificate) }
-        });
+        let head =
+            saved_state::load(&store, succession)?.map(|(head, state)| Head::saved(head, state));
         let random = options.background_checkpoints.then(|| RandomState::new().hash_one(()));
         let checkpoints = Self {
             store,

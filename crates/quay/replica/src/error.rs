@@ -3,8 +3,7 @@
 #![allow(missing_docs, reason = "each variant's message describes it and its fields")]
 
 use quay_proof::ProofError;
-use quay_state::bridge::{RULES_VERSION, UnknownRules};
-use quay_state::earlier_rules::LAST_RULES;
+use quay_state::bridge::UnknownRules;
 use quay_state::{Digest, EntryError, GenesisError, InvalidBody, QuayHeight, codec::DecodeError};
 
 /// Why a block is not a valid child of its parent.
@@ -38,14 +37,10 @@ pub enum StoreError {
     Damaged(String),
     #[error("its blocks are intact, but too new: {0}")]
     TooNew(#[from] UnknownRules),
-    #[error(
-        "the copy of Quay is under an earlier release's rules, version {LAST_RULES} or older, and \
-         this release has version {RULES_VERSION}: {}",
-        params::formats::RUN_UPGRADE
-    )]
-    Unconverted,
-    #[error("can't use the final state {}: {reason}", file.display())]
-    FinalState { file: std::path::PathBuf, reason: String },
+    #[error("its node is running: stop it, and run this again")]
+    Running,
+    #[error(transparent)]
+    Io(std::sync::Arc<std::io::Error>),
     #[error("only a devnet's node may set `pretend_rules`")]
     Pretending,
     #[error(transparent)]
@@ -55,6 +50,12 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn damaged(reason: impl ToString) -> Self {
         Self::Damaged(reason.to_string())
+    }
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Io(error.into())
     }
 }
 

@@ -23,8 +23,8 @@ pub(crate) struct Record {
     pub(crate) applied: Arc<Applied>,
     /// Missing if the block is final only through a descendant.
     pub(crate) certificate: Option<Certificate>,
-    /// Whether it was carried over from the earlier release's log. It is then never served or
-    /// executed, and one of rules 2 has lost its requests.
+    /// Whether it was carried over from an earlier release's log. It has then lost its requests,
+    /// and is never served or executed.
     pub(crate) is_carried: bool,
 }
 
@@ -104,14 +104,13 @@ impl Log {
         Ok(self.0.get(RULES, &[])?.map_or(Ok(1), |row| codec::decode(&row))?)
     }
 
-    /// The rules that the log in `file` names, if that can be told without changing it.
-    pub(crate) fn rules_in(file: &std::path::Path) -> Option<u32> {
-        codec::decode(&Store::peek(file, RULES, &[]).ok()??).ok()
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.rows(BLOCKS, &[]).next().is_none()
     }
 
     /// Whether it has ever held a block, as far as it can tell.
     pub(crate) fn has_been_written(&self) -> Result<bool, StoreError> {
-        Ok(self.0.get(RULES, &[])?.is_some() || self.0.rows(BLOCKS, &[]).next().is_some())
+        Ok(self.0.get(RULES, &[])?.is_some() || !self.is_empty())
     }
 
     pub(crate) fn handovers(&self) -> Result<Vec<CertifiedHeader>, StoreError> {

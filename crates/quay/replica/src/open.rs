@@ -1,20 +1,17 @@
-//! Starting up: the checkpoint, or else a final state or the genesis, then the log replayed on top.
+//! Starting up: the checkpoint, or else the genesis, then the log replayed on top.
 
 use std::{borrow::Borrow, path::Path, sync::Arc, thread};
 
 use params::formats;
 use parking_lot::Mutex;
-use quay_proof::{Certificate, Committees, Succession};
-use quay_state::{
-    Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades,
-    earlier_rules::LAST_RULES,
-};
+use quay_proof::Certificate;
+use quay_state::{Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades};
 use redb::StorageBackend;
 use store::Store;
 use tokio::sync::{broadcast, watch};
 
 use crate::{
-    Executed, FINAL_STATE_FILE, FinalState, Head, Options, Replica, SnapshotError, StoreError,
+    Executed, Head, Options, Replica, StoreError,
     checkpoints::{self, Checkpoints},
     handle::Shared,
     hash_pool,
@@ -24,9 +21,6 @@ use crate::{
     saved_state,
     writer::Writer,
 };
-
-/// It is in a replica's folder from the start of a conversion, or of its undoing, to the end.
-pub(crate) const DRAFTS_FOLDER: &str = "converting";
 
 /// How far a subscriber can fall behind before it is told that it lagged.
 const SUBSCRIPTION_BLOCKS: usize = 256;
@@ -45,19 +39,12 @@ impl Files {
     /// Each file is read whole and checked, so that is done side by side. The log comes before the
     /// checkpoints, since it shows whether the folder is another process's or another release's.
     fn open(folder: &Path, genesis: &Genesis, has_copy: bool) -> Result<Self, StoreError> {
-        if folder.join(DRAFTS_FOLDER).exists() || has_last_rules(folder, genesis) {
-            return Err(StoreError::Unconverted);
-        }
         let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
         let copy = || has_copy.then(|| open("checkpoint-copy")).transpose();
         let stores = || open("blocks").map(|log| (log, side_by_side(|| open("checkpoint"), copy)));
         let (stores, network) = side_by_side(stores, || genesis.network());
         let (log, (checkpoint, copy)) = stores?;
-        let log = Log(log);
-        if log.rules()? == LAST_RULES {
-            return Err(StoreError::Unconverted);
-        }
-        Ok(Self { log, checkpoint: checkpoint?, copy: copy?, network })
+        Ok(Self { log: Log(log), checkpoint: checkpoint?, copy: copy?, network })
     }
 
     /// Puts the copy in the checkpoint's place, if that is damaged or too old for the log and the
@@ -173,17 +160,10 @@ impl Replica {
             let (mut checkpoints, saved) =
                 Checkpoints::open(checkpoint.clone(), &succession, &options)?;
             checkpoints.copy = copy.clone();
-            let base = saved.map_or_else(|| first_head(folder, genesis, &mut succession), Ok)?;
-            // The log says so too, unless it is lost.
-            if base.state().upgrades().version == LAST_RULES {
-                return Err(StoreError::Unconverted);
-            }
+            let base = saved.map_or_else(|| Head::of_genesis(genesis, &network), Ok)?;
             log.write_handovers(succession.since(logged_epoch))?;
             let next = base.height().next();
-            let is_final_state_damaged = folder
-                .is_some_and(|it| it.join(FINAL_STATE_FILE).exists())
-                && log.get(next)?.is_some_and(|it| it.is_carried);
-            if log.begins_above(next)? || is_final_state_damaged {
+            if log.begins_above(next)? || log.get(next)?.is_some_and(|record| record.is_carried) {
                 tracing::warn!(
                     "the checkpoint is missing or old, so the state will be fetched again"
                 );
@@ -246,15 +226,6 @@ impl Replica {
     }
 }
 
-/// Opening a store writes to it, so a folder that may be the last release's is only looked at first.
-/// That reads its log twice, which a newer bridge and a converted folder are spared.
-fn has_last_rules(folder: &Path, genesis: &Genesis) -> bool {
-    let log = || store::locate(folder, "blocks", ".redb", formats::REPLICA).ok();
-    !folder.join(FINAL_STATE_FILE).exists()
-        && genesis.is_converted()
-        && log().and_then(|it| Log::rules_in(&it)) == Some(LAST_RULES)
-}
-
 /// Runs `other` on a thread of its own, or after `own` if the process can have no more.
 fn side_by_side<A, B: Send>(own: impl FnOnce() -> A, other: impl Fn() -> B + Sync) -> (A, B) {
     thread::scope(|scope| {
@@ -263,30 +234,6 @@ fn side_by_side<A, B: Send>(own: impl FnOnce() -> A, other: impl Fn() -> B + Syn
         let joined = started.map_or_else(|_| Ok(other()), |thread| thread.join());
         (own, joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     })
-}
-
-/// The final state of the earlier release, if the folder was converted, or else the genesis.
-pub(crate) fn first_head(
-    folder: Option<&Path>,
-    genesis: &Genesis,
-    succession: &mut Succession,
-) -> Result<Head, StoreError> {
-    if let Some(file) = folder.map(|it| it.join(FINAL_STATE_FILE)) {
-        let unusable = |error: SnapshotError| StoreError::FinalState {
-            file: file.clone(),
-            reason: error.to_string(),
-        };
-        let last = FinalState::read(&file).transpose();
-        match last.map(|last| last?.convert(succession).map_err(unusable)) {
-            Some(Ok(head)) => return Ok(head),
-            Some(Err(error)) => tracing::warn!(%error, "the state will be fetched again"),
-            None => {}
-        }
-    }
-    let state = genesis.state()?;
-    let executed = Executed::loaded(succession.network().genesis_block().header, state, None)
-        .converted(genesis.is_converted());
-    Ok(Head { executed: Arc::new(executed), certificate: None })
 }
 
 /// What memory holds of `log`, unless that is empty.
@@ -332,9 +279,6 @@ impl Replay {
         let block = &record.applied.block;
         if block.header.parent != self.header.digest() {
             return Err(unlinked(block.header.height));
-        }
-        if record.is_carried {
-            return Err(StoreError::damaged("the file `final-state` is missing"));
         }
         let effects = Execution::run_without_writes(&self.state, block.header.slot(), &block.body);
         (self.state, self.header) =

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use quay_proof::{CertifiedHeader, Succession};
-use quay_state::{Block, Entry, Header, LayerLoader, LayerName, State, codec};
+use quay_state::{Block, Header, LayerLoader, LayerName, State, codec};
 use store::{Batch, Fault, Store, Table};
 
-use crate::{FinalState, StoreError, hash_pool};
+use crate::{StoreError, hash_pool};
 
 /// The certified header, and the parts of the state.
 const PARTS: Table = Table(1);
@@ -51,10 +51,14 @@ pub(crate) fn discard(store: &Store) -> Result<(), StoreError> {
     })?)
 }
 
+/// The certified header in `store`, whether or not its state is whole.
+pub(crate) fn head(store: &Store) -> Result<Option<CertifiedHeader>, StoreError> {
+    Ok(store.get(PARTS, &HEADER)?.and_then(|row| codec::decode(&row).ok()))
+}
+
 /// The header of the state in `store`, unless it holds none or damage has taken any of it.
 pub(crate) fn whole_header(store: &Store) -> Result<Option<Header>, StoreError> {
-    let row = store.get(PARTS, &HEADER)?;
-    let head = row.and_then(|row| codec::decode::<CertifiedHeader>(&row).ok());
+    let head = head(store)?;
     Ok(if store.is_whole()? { head.map(|it| it.header) } else { None })
 }
 
@@ -179,24 +183,6 @@ pub(crate) fn load(
         return Err(StoreError::damaged("the checkpoint has lost rows"));
     }
     Ok(Some((head, state)))
-}
-
-/// The saved state's rows as the release that wrote them encoded them, unless damage has taken any.
-pub(crate) fn as_stored(store: &Store) -> Result<Option<FinalState>, StoreError> {
-    let (Some(head), true) = (store.get(PARTS, &HEADER)?, store.is_whole()?) else {
-        return Ok(None);
-    };
-    let head: CertifiedHeader = codec::decode(&head)?;
-    let mut entries = Vec::from_iter(load_wallets(store, &head.header)?.entries());
-    visit_other_rows(store, |rows| {
-        let entry = |(key, value): StoredRow| Entry {
-            key: key.to_vec().into(),
-            value: value.to_vec().into(),
-        };
-        entries.extend(rows.into_iter().map(entry));
-        Ok(())
-    })?;
-    Ok(Some(FinalState { handovers: handovers(store)?, head, entries }))
 }
 
 fn load_wallets(store: &Store, header: &Header) -> Result<State, StoreError> {

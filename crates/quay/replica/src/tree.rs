@@ -177,12 +177,6 @@ impl TreeBuilder {
         }
     }
 
-    /// The root of the entries. Of two with one key, only one counts.
-    pub(crate) fn root(self) -> Digest {
-        let count = self.0.iter().map(Vec::len).sum();
-        self.finish_with(WalletRows::default(), count).root()
-    }
-
     /// The trie of the entries and of `wallets`, which are `count` rows in all.
     fn finish_with(self, wallets: WalletRows, count: usize) -> Tree {
         let mut jobs: [_; SHARDS] = std::array::from_fn(|number| (Shard::default(), number));

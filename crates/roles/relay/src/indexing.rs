@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use converter::{FINAL_STATE_FILE, FinalState};
 use follower::{Sources, keep_whole, read_genesis};
 use indexer::Index;
 use node_runtime::{Alarm, Certificate, Monitor, Shutdown, check_writable};
 use quay_client::Client;
 use quay_proof::Succession;
 use quay_state::Network;
-use replica::{FINAL_STATE_FILE, FinalState, Replica};
+use replica::Replica;
 
 use crate::{challenges, config::Config, webhooks};
 

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use converter::FinalState;
 use inspect::last_state;
 use quay_proof::Succession;
-use quay_state::{AccountAddress, AccountId, Digest, NetworkId, earlier_rules::LAST_RULES};
-use replica::FinalState;
+use quay_state::{AccountAddress, AccountId, Digest, NetworkId};
 use wallet::Public;
 
 use super::files;
@@ -73,10 +73,7 @@ impl OldFiles {
         let read = |file: &PathBuf| {
             let last = FinalState::read(file)?.context("there is no such file")?;
             let head = last.convert(&mut Succession::new(network.clone()))?;
-            anyhow::ensure!(
-                last.next_rules() >= LAST_RULES,
-                "it is under an earlier release's rules"
-            );
+            anyhow::ensure!(last.rules() > 2, "it is under the rules of release 0.1.0");
             anyhow::Ok((head.state().clone(), last.head.header.digest()))
         };
         let all = self

@@ -65,13 +65,7 @@ pub(super) fn disk(subject: &Subject) -> Finding {
         Finding::failure(found, MAKE_ROOM)
     } else if let Err(error) = node_runtime::check_writable(folder) {
         Finding::failure(format!("{error:#}"), ALLOW)
-    } else if let Ok(Some(_)) = replica::conversion::written_by(&subject.replica_folder())
-        && subject
-            .genesis_file
-            .iter()
-            .flat_map(|it| follower::read_genesis(it))
-            .any(|it| it.is_converted())
-    {
+    } else if converter::Folder::is_old(&subject.replica_folder()) {
         Finding::failure(
             format!("{shown} holds an earlier release's copy of Quay"),
             "Run `ferryd upgrade`, as docs/operating/upgrading.md says.",
@@ -94,7 +88,7 @@ fn is_another_bridges(subject: &Subject) -> bool {
     match subject.role {
         _ if !folder.exists() => false,
         Role::Watcher => watcher::Mirror::is_of_another_network(&folder, network.id),
-        _ => replica::conversion::is_of_another_network(&folder, network).unwrap_or(false),
+        _ => replica::stopped::is_of_another_network(&folder, network).unwrap_or(false),
     }
 }
 

@@ -329,7 +329,7 @@ async fn a_stranger_keeps_no_old_state_on_offer() {
 fn a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_memory() {
     let (chain, folder) = (Chain::started(), tempfile::tempdir().unwrap());
     chain.turn_over();
-    let obstacle = folder.path().join("blocks.v2.new");
+    let obstacle = folder.path().join("blocks.v3.new");
     std::fs::create_dir(&obstacle).unwrap();
     let options = replica::Options {
         checkpoint_bytes: 2_000,

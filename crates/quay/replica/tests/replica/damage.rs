@@ -19,7 +19,7 @@ fn flip_signatures(folder: &Path, runs: &[Run]) {
         };
         signature.0
     }));
-    let path = folder.join("blocks.v2.redb");
+    let path = folder.join("blocks.v3.redb");
     let (bytes, file) =
         (std::fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let is_signature = |bytes: &[u8]| signatures.iter().any(|it| it[0] == bytes[0] && it == bytes);
@@ -63,7 +63,7 @@ fn a_running_replica_serves_no_damaged_block_and_writes_its_files_again() {
 #[test]
 fn no_block_is_dropped_for_a_checkpoint_that_is_only_in_memory() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    std::fs::create_dir(folder.path().join("checkpoint.v2.new")).unwrap();
+    std::fs::create_dir(folder.path().join("checkpoint.v3.new")).unwrap();
     let open = || Replica::open(folder.path(), &chain.genesis, forgetful()).unwrap();
     let follower = open();
     (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
@@ -80,7 +80,7 @@ fn a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost() {
     runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
     assert!(follower.oldest() > QuayHeight(1));
     drop(follower);
-    std::fs::remove_file(folder.path().join("checkpoint.v2.redb")).unwrap();
+    std::fs::remove_file(folder.path().join("checkpoint.v3.redb")).unwrap();
 
     open().confirm(runs).unwrap();
     assert_same_head(&open(), &chain.leader);
@@ -97,7 +97,7 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
         runs.iter().for_each(|run| follower.confirm(vec![run.clone()]).unwrap());
         follower.oldest()
     };
-    let path = folder.path().join("checkpoint.v2.redb");
+    let path = folder.path().join("checkpoint.v3.redb");
     confirm(&runs[..15]);
     let old = std::fs::read(&path).unwrap();
     assert!(confirm(&runs[15..]) > QuayHeight(16));
@@ -108,7 +108,7 @@ fn a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that() {
     assert_same_head(&open(), &chain.leader);
 }
 
-const CHECKPOINTS: [&str; 2] = ["checkpoint.v2.redb", "checkpoint-copy.v2.redb"];
+const CHECKPOINTS: [&str; 2] = ["checkpoint.v3.redb", "checkpoint-copy.v3.redb"];
 
 fn open_with_copy(chain: &Chain, folder: &Path) -> Replica {
     Replica::open_with_copy(folder, &chain.genesis, forgetful()).unwrap()
@@ -170,7 +170,7 @@ fn either_file_of_a_checkpoint_is_made_again_from_the_other() {
 #[test]
 fn no_block_is_dropped_that_the_copy_on_the_disk_needs() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    let obstacle = folder.path().join("checkpoint-copy.v2.new");
+    let obstacle = folder.path().join("checkpoint-copy.v3.new");
     std::fs::create_dir(&obstacle).unwrap();
     let follower = open_with_copy(&chain, folder.path());
     (0..20).for_each(|_| follower.confirm(vec![chain.grow(1, 5)]).unwrap());
@@ -192,7 +192,7 @@ fn the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged() 
         let path = |name| folder.path().join(name);
         follow(&chain, open_with_copy(&chain, folder.path()));
         if is_moved_away {
-            for name in ["blocks.v2.redb", CHECKPOINTS[0]] {
+            for name in ["blocks.v3.redb", CHECKPOINTS[0]] {
                 std::fs::remove_file(path(name)).unwrap();
             }
         } else {
@@ -266,7 +266,7 @@ fn but_the_blocks_that_a_snapshot_skipped_stay_missing() {
 fn blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
     let runs = Vec::from_iter((0..20).map(|_| chain.grow(1, 5)));
-    let obstacle = folder.path().join("old-blocks.v2");
+    let obstacle = folder.path().join("old-blocks.v3");
     std::fs::write(&obstacle, "in the way").unwrap();
     let replica = open_as_operator(&chain, folder.path());
     confirm_each(&replica, &runs[..10]);
@@ -282,18 +282,18 @@ fn blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later() {
 
 #[test]
 fn reading_the_last_state_changes_no_file_and_gives_no_older_state() {
-    for damaged in [CHECKPOINTS[0], "blocks.v2.redb"] {
+    for damaged in [CHECKPOINTS[0], "blocks.v3.redb"] {
         let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
         follow(&chain, open_with_copy(&chain, folder.path()));
         std::fs::write(folder.path().join(damaged), [7; 4096]).unwrap();
         let files = || {
-            [CHECKPOINTS[0], "blocks.v2.redb"]
+            [CHECKPOINTS[0], "blocks.v3.redb"]
                 .map(|it| std::fs::read(folder.path().join(it)).unwrap())
         };
         let before = files();
-        let last = replica::conversion::last_state(folder.path(), &chain.genesis);
+        let last = replica::stopped::head(folder.path(), &chain.genesis);
         assert!(files() == before, "it has changed the folder");
-        let height = last.ok().map(|it| it.unwrap().head.header.height);
+        let height = last.ok().map(|(head, _)| head.height());
         assert_eq!(height, (damaged == CHECKPOINTS[0]).then(|| chain.leader.head().height()));
     }
 }

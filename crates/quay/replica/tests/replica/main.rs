@@ -5,9 +5,9 @@
 mod blocks;
 mod chain;
 mod checkpoints;
-mod conversion;
 mod crashes;
 mod damage;
+mod folders;
 mod proofs;
 mod pruning;
 mod rules;

@@ -105,7 +105,7 @@ fn blocks_that_left_the_log_are_served_after_a_restart_but_not_to_an_empty_disk(
 fn old_blocks_keep_to_their_limit_and_go_once_nobody_needs_them() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
     let options = Options { old_blocks_bytes: 50_000, ..forgetful() };
-    let (keeper, old) = (keeper(&chain, folder.path(), options, &[]), "old-blocks.v2");
+    let (keeper, old) = (keeper(&chain, folder.path(), options, &[]), "old-blocks.v3");
     for height in 1..=200 {
         keeper.confirm(vec![chain.grow(1, 5)]).unwrap();
         assert!(height < 50 || folder_bytes(&folder.path().join(old)) <= 50_000);
@@ -121,7 +121,7 @@ fn old_blocks_that_are_damaged_or_from_before_a_fresh_sync_are_not_served() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
     let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
     let (first, old) =
-        (keeper(&chain, folder.path(), forgetful(), &runs), folder.path().join("old-blocks.v2"));
+        (keeper(&chain, folder.path(), forgetful(), &runs), folder.path().join("old-blocks.v3"));
     assert!(!is_pruned_after(&first, 1));
     for file in old.read_dir().unwrap().map(|file| file.unwrap().path()) {
         let mut bytes = std::fs::read(&file).unwrap();
@@ -130,7 +130,7 @@ fn old_blocks_that_are_damaged_or_from_before_a_fresh_sync_are_not_served() {
     }
     assert!(is_pruned_after(&first, 1));
     drop(first);
-    for file in ["blocks.v2.redb", "checkpoint.v2.redb"] {
+    for file in ["blocks.v3.redb", "checkpoint.v3.redb"] {
         std::fs::remove_file(folder.path().join(file)).unwrap();
     }
     keeper(&chain, folder.path(), forgetful(), &[]);
@@ -140,7 +140,7 @@ fn old_blocks_that_are_damaged_or_from_before_a_fresh_sync_are_not_served() {
 #[test]
 fn a_disk_that_refuses_old_blocks_stops_no_replica() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
-    std::fs::write(folder.path().join("old-blocks.v2"), "in the way").unwrap();
+    std::fs::write(folder.path().join("old-blocks.v3"), "in the way").unwrap();
     let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
     let keeper = keeper(&chain, folder.path(), forgetful(), &runs);
     assert_same_head(&keeper, &chain.leader);
@@ -164,7 +164,7 @@ fn old_blocks_outlast_a_lost_checkpoint() {
     let (chain, folder) = (Chain::new(10), tempfile::tempdir().unwrap());
     let runs = Vec::from_iter((0..50).map(|_| chain.grow(1, 5)));
     let oldest = keeper(&chain, folder.path(), forgetful(), &runs).oldest().0 as usize;
-    std::fs::remove_file(folder.path().join("checkpoint.v2.redb")).unwrap();
+    std::fs::remove_file(folder.path().join("checkpoint.v3.redb")).unwrap();
     assert_eq!(keeper(&chain, folder.path(), forgetful(), &[]).head().height().0, 0);
     // The first start has emptied the log.
     let keeper = keeper(&chain, folder.path(), forgetful(), &[]);

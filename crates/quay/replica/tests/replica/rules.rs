@@ -55,6 +55,6 @@ fn it_leaves_its_last_state_in_the_checkpoint_as_it_stops_for_them() {
     replica.confirm(vec![chain.grow(2, 3)]).unwrap();
     assert!(replica.heed(Upgrades::at(replica.known_rules() + 1)).is_err());
     drop(replica);
-    std::fs::remove_file(folder.path().join("blocks.v2.redb")).unwrap();
+    std::fs::remove_file(folder.path().join("blocks.v3.redb")).unwrap();
     assert_same_head(&open(), &chain.leader);
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use quay_state::{Expiry, NetworkId, version_1};
+use quay_state::{Expiry, NetworkId, Request};
 use serde::Deserialize;
 
 use super::memory::Memory;
@@ -39,7 +39,8 @@ pub(super) fn rename(
         let requests = memory.pending.iter().chain(&memory.rejections);
         let salted = requests.zip(salts.pending.into_iter().chain(salts.rejections));
         for (request, Salt { salt }) in salted.filter(|(it, _)| it.expiry_s == Expiry(0)) {
-            let old_id = version_1::id_with_salt(request, salt);
+            let Request { account, nonce, fee, action, .. } = request;
+            let old_id = Request::salted_id(account, nonce.0, *fee, action, salt);
             memory.asked.iter_mut().filter(|it| it.0 == old_id).for_each(|it| it.0 = request.id());
         }
     }

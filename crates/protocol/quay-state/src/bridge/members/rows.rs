@@ -10,7 +10,7 @@ use tx_graph::{OperatorId, RosterId};
 use crate::{AccountId, SequencerIndex, bridge::LotId};
 
 /// The one version of the rules that this build executes.
-pub const RULES_VERSION: u32 = 4;
+pub const RULES_VERSION: u32 = 5;
 
 /// The length of a first suspension: longer than a restart, shorter than a deposit's wait.
 const FIRST_SUSPENSION_BLOCKS: u32 = 2;

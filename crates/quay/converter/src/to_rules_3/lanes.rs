@@ -6,7 +6,7 @@ use bitcoin::Amount;
 use params::KeelHeight;
 use tx_graph::OperatorId;
 
-use crate::codec::{self, DecodeError};
+use quay_state::codec::{self, DecodeError};
 
 /// The prefixes of those tables.
 pub(super) const BACKLOG: u8 = 62;
