@@ -82,6 +82,8 @@ fn regions_must_hold_every_node_and_all_be_linked() {
     assert_refused(&TWO_REGIONS.replace("link =", "#"), "no [[link]]");
     assert_refused(&TWO_REGIONS.replace("['west'", "['north'"), "north");
     assert_refused(&TWO_REGIONS.replace("= 80", "= 80, mbit_s = 0"), "mbit_s");
+    assert_refused(&TWO_REGIONS.replace("= 80", "= 80, loss_percent = 101"), "loss_percent");
+    assert_refused(&TWO_REGIONS.replace("= 80", "= 80, congestion_control = 'x'"), "cubic");
     let fault = |keys| TWO_REGIONS.to_owned() + &with_fault(keys);
     assert_refused(&fault("do = 'cut'; region = 'south'"), "south");
     assert_refused(&fault("do = 'kill'; region = 'west'; role = 'operator'"), "no node");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use keel_client::BestChainTimes;
 
 use crate::bridge::{KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
-use crate::cluster::{Cluster, Links, MachineUse, NodeId, Usage};
+use crate::cluster::{Cluster, Links, MachineUse, NodeId, PacketCounts, Usage};
 use crate::quay::RELAY;
 
 /// The roles whose time counts as the bridge's.
@@ -32,6 +32,8 @@ pub(super) struct Reading {
     pub disk_bytes: u64,
     /// The most of the bridge's processes that were alive at once.
     pub processes: usize,
+    /// What the links between regions carried, since the cluster was founded.
+    pub packets: PacketCounts,
     /// By name, if the run has several.
     machines: BTreeMap<String, MachineUse>,
     /// The nodes whose hosts were started again.
@@ -97,6 +99,7 @@ impl Meter {
             usage,
             disk_bytes: growths[growths.len() / 2],
             processes: self.processes,
+            packets: cluster.links().map(Links::packets).unwrap_or_default(),
             machines: cluster.machines_since(self.began),
             restarted,
         }

@@ -27,7 +27,7 @@ pub use run::Run;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::bridge::Override;
-use crate::cluster::HostList;
+use crate::cluster::{HostList, enter_own_network};
 use crate::scenario::Scenario;
 
 const UNUSABLE_FILE: u8 = 2;
@@ -103,6 +103,9 @@ impl Bench {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         let name = self.scenario.file_stem().unwrap_or_default();
         let folder = self.out.clone().unwrap_or_else(|| Path::new(".ferry/bench").join(name));
+        if !scenario.regions.is_empty() && self.hosts.is_none() {
+            enter_own_network()?;
+        }
         let run = Run::new(scenario, &self.set)?.keeping_disks(self.keep_disks);
         let run = run.keeping_timeline(self.timeline).putting_users_first(self.users_first);
         let run = if self.fail_fast { run.giving_up_early() } else { run };

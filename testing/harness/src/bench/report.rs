@@ -188,6 +188,10 @@ fn own_numbers(
         ("requests_unfunded", measured.unfunded as f64),
         ("drain_blocks_used", measured.drained_blocks.into()),
         ("load", scenario.load),
+        ("link_packets", reading.packets.offered as f64),
+        ("link_packets_lost", reading.packets.lost as f64),
+        ("link_packets_overflowed", reading.packets.overflowed as f64),
+        ("link_packets_late", reading.packets.late as f64),
     ];
     let by_role = [SEQUENCER, OPERATOR, WATCHER, LENDER, RELAY, KEELCHAIN, HARNESS]
         .into_iter()

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::Context;
 
+use super::links::FIRST_SUBNET;
+
 /// Ports below Linux's ephemeral range, which no outgoing connection is given.
 const PORTS: std::ops::Range<u16> = 12_000..32_768;
 
@@ -20,7 +22,7 @@ impl Addresses {
         // Starting from the process id keeps a new cluster away from the one that just ended.
         let [_, _, high, low] = std::process::id().to_be_bytes();
         (1..=254)
-            .map(|last| Ipv4Addr::new(127, high.max(1), low, last))
+            .map(|last| Ipv4Addr::new(127, (high % FIRST_SUBNET).max(1), low, last))
             .find_map(|host| Self::resume(SocketAddrV4::new(host, PORTS.start + 1)).ok())
             .context("no loopback address is free")
     }

@@ -24,7 +24,10 @@ use anyhow::Context;
 pub use disk::Disk;
 use hosts::HostCoordinator;
 pub use hosts::{Host, HostList, MachineUse};
-pub use links::{Geography, LinkFault, Links, ProxyProcess, ROUTES_PER_PROCESS, RegionPair, Trunk};
+pub use links::{
+    CongestionControl, Geography, LinkFault, Links, PacketCounts, ProxyProcess, ROUTES_PER_PROCESS,
+    RegionPair, Trunk, enter_own_network,
+};
 use member::Member;
 pub use member::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, NodeId};
 use node_runtime::Secret;
@@ -84,7 +87,8 @@ impl Cluster {
         Ok(self)
     }
 
-    /// As [`Cluster::with_links`], but only for the routes to and from `nodes`, and between regions.
+    /// As [`Cluster::with_links`], but only for the routes to and from `nodes`. Routes between
+    /// regions take trunks, which need [`enter_own_network`].
     pub fn with_links_of(
         mut self,
         nodes: BTreeSet<NodeId>,
@@ -169,10 +173,14 @@ impl Cluster {
         to: NodeId,
         target: SocketAddr,
     ) -> anyhow::Result<SocketAddr> {
-        let can_fail =
-            self.proxied.as_ref().is_none_or(|it| it.contains(&from) || it.contains(&to));
-        let needs_proxy = |links: &&Links| can_fail || links.are_apart(from, to);
-        let Some(links) = self.links.as_ref().filter(needs_proxy) else { return Ok(target) };
+        let Some(links) = &self.links else { return Ok(target) };
+        if let Some(entry) = links.route_over_trunk(from, to, target)? {
+            return Ok(entry);
+        }
+        if self.proxied.as_ref().is_some_and(|nodes| !nodes.contains(&from) && !nodes.contains(&to))
+        {
+            return Ok(target);
+        }
         // Every proxy is on this machine, which a caller on another must be able to reach.
         let entry = match self
             .host_coordinator

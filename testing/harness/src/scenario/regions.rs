@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::fault::Role;
 use super::ranges::within;
-use crate::cluster::{RegionPair, Trunk};
+use crate::cluster::{CongestionControl, RegionPair, Trunk};
 
 /// A place whose nodes reach each other at once. Each role's nodes fill the regions in order.
 #[derive(Debug, Clone, Deserialize)]
@@ -32,6 +32,10 @@ pub struct Link {
     between: [String; 2],
     round_trip_ms: u32,
     mbit_s: Option<f64>,
+    #[serde(default)]
+    loss_percent: f64,
+    #[serde(default)]
+    congestion_control: CongestionControl,
 }
 
 impl Region {
@@ -60,13 +64,17 @@ pub(super) fn trunks(
     links: &[Link],
 ) -> anyhow::Result<BTreeMap<RegionPair, Trunk>> {
     let mut trunks = BTreeMap::new();
-    for Link { between: [one, other], round_trip_ms, mbit_s } in links {
+    for link in links {
+        let Link { between: [one, other], round_trip_ms, mbit_s, loss_percent, .. } = link;
         ensure!(one != other, "a [[link]] joins `{one}` to itself");
         within("round_trip_ms", *round_trip_ms, 0, 60_000)?;
         within("mbit_s", mbit_s.unwrap_or(1.0), 0.01, 1_000_000.0)?;
+        within("loss_percent", *loss_percent, 0.0, 100.0)?;
         let trunk = Trunk {
             delay: Duration::from_millis((*round_trip_ms).into()) / 2,
             bits_per_second: mbit_s.map(|rate| rate * 1e6),
+            loss: loss_percent / 100.0,
+            congestion_control: link.congestion_control,
         };
         let ends = (find(regions, one)?, find(regions, other)?);
         let earlier = trunks.insert((ends.0.min(ends.1), ends.0.max(ends.1)), trunk);

@@ -6,21 +6,17 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::Context;
 
-use super::geography::Trunk;
 use super::proxies::{Change, Proxies};
 use crate::cluster::Usage;
 
 /// Run some of a test cluster's proxies, until standard input closes.
 #[derive(clap::Args)]
-pub struct ProxyProcess {
-    /// The delay and bandwidth of all their routes, as JSON
-    trunk: String,
-}
+pub struct ProxyProcess;
 
 impl ProxyProcess {
     /// Runs the command.
     pub fn main(self) -> anyhow::Result<()> {
-        let proxies = Proxies::new(serde_json::from_str(&self.trunk)?)?;
+        let proxies = Proxies::new()?;
         for line in std::io::stdin().lock().lines() {
             proxies.apply(serde_json::from_str(&line?)?)?;
             writeln!(std::io::stdout())?;
@@ -33,9 +29,9 @@ impl ProxyProcess {
 pub(super) struct ChildProxies(Child);
 
 impl ChildProxies {
-    pub fn start(program: &Path, trunk: Trunk) -> anyhow::Result<Self> {
+    pub fn start(program: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(program);
-        command.arg("proxies").arg(serde_json::to_string(&trunk)?);
+        command.arg("proxies");
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         Ok(Self(child.context("can't start a process for proxies")?))
     }

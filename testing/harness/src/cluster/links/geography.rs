@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::cluster::member::NodeId;
 
@@ -11,12 +11,28 @@ use crate::cluster::member::NodeId;
 pub type RegionPair = (usize, usize);
 
 /// What carries all traffic between two regions. It is the same in both directions.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Trunk {
-    /// How long a byte travels one way.
+    /// How long a packet travels one way.
     pub delay: Duration,
     /// The bandwidth that all of its connections share, if it is limited.
     pub bits_per_second: Option<f64>,
+    /// The share of packets that are lost at random, from 0 to 1.
+    pub loss: f64,
+    /// What the nodes' kernels use for connections across it.
+    pub congestion_control: CongestionControl,
+}
+
+/// One of Linux's TCP congestion control algorithms.
+#[derive(Clone, Copy, Debug, Default, Deserialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum CongestionControl {
+    /// Linux's default, which takes every loss for congestion.
+    #[default]
+    Cubic,
+    /// Paces by the measured bandwidth, and ignores light loss.
+    Bbr,
 }
 
 /// The regions of a cluster.

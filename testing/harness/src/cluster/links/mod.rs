@@ -1,28 +1,37 @@
-//! TCP proxies between nodes, which can cut and delay their links.
+//! Links between nodes that can be cut and delayed.
 //!
-//! A cut holds bytes back and closes nothing, as a real partition does: nodes must notice the
-//! silence themselves, and what was held arrives late when the cut ends.
+//! A link between two regions carries packets ([`trunk`]). Any other that must be able to fail goes
+//! through a TCP proxy, which needs no network namespace.
+//!
+//! A cut closes nothing, as a real partition doesn't: nodes must notice the silence themselves. A
+//! proxy holds bytes back until the cut ends, and a trunk drops packets for TCP to send again.
 
 mod child;
 mod geography;
+mod own_network;
 mod proxies;
 mod rules;
-mod wire;
+mod trunk;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use child::ChildProxies;
 pub use child::ProxyProcess;
-pub use geography::{Geography, RegionPair, Trunk};
+pub use geography::{CongestionControl, Geography, RegionPair, Trunk};
+pub use own_network::enter_own_network;
 use parking_lot::Mutex;
 use proxies::{Change, Proxies};
 pub use rules::LinkFault;
 use rules::{End, Rule};
+pub(super) use trunk::FIRST_SUBNET;
+use trunk::OpenTrunk;
+pub use trunk::PacketCounts;
 
 use super::{NodeId, Usage};
 
@@ -30,29 +39,22 @@ use super::{NodeId, Usage};
 /// nodes have 12,000 routes, so they are shared out among processes of at most this many.
 pub const ROUTES_PER_PROCESS: usize = 2_000;
 
-/// The proxies of one cluster.
+/// The proxies and trunks of one cluster.
 pub struct Links {
     program: PathBuf,
     geography: Geography,
-    /// The first routes that take no trunk.
+    /// The first [`ROUTES_PER_PROCESS`] proxies.
     here: Proxies,
+    packets: Arc<Mutex<PacketCounts>>,
     state: Mutex<State>,
-}
-
-/// The routes that one child process carries.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Share {
-    /// All that take one trunk, since they share its bandwidth.
-    Trunk(RegionPair),
-    /// The nth [`ROUTES_PER_PROCESS`] of the others.
-    Batch(usize),
 }
 
 #[derive(Default)]
 struct State {
-    children: BTreeMap<Share, ChildProxies>,
-    /// How many take no trunk.
-    routes: usize,
+    /// By their batch of [`ROUTES_PER_PROCESS`] proxies.
+    children: BTreeMap<usize, ChildProxies>,
+    proxies: usize,
+    trunks: BTreeMap<RegionPair, OpenTrunk>,
     ends: BTreeMap<NodeId, End>,
     /// For a child that starts later.
     in_force: BTreeMap<LinkFault, Rule>,
@@ -61,8 +63,8 @@ struct State {
 
 impl Links {
     pub(super) fn new(program: PathBuf, geography: Geography) -> io::Result<Self> {
-        let here = Proxies::new(Trunk::default())?;
-        Ok(Self { program, geography, here, state: Mutex::default() })
+        let (here, packets) = (Proxies::new()?, Arc::default());
+        Ok(Self { program, geography, here, packets, state: Mutex::default() })
     }
 
     /// Stops what `victims` send to `others` and, unless `one_way`, what they hear from them.
@@ -78,7 +80,8 @@ impl Links {
         self.add(Rule::Delay { victims: self.ends(victims), delay })
     }
 
-    /// Closes every connection between `these` and `those`, now and until it is undone.
+    /// Closes every connection between `these` and `those`, now and until it is undone. It doesn't
+    /// reach across regions.
     pub fn sever(&self, these: &[NodeId], those: &[NodeId]) -> LinkFault {
         self.add(Rule::Sever { these: self.ends(these), those: self.ends(those) })
     }
@@ -96,6 +99,11 @@ impl Links {
         state.children.values().map(ChildProxies::usage).fold(Usage::default(), Usage::and)
     }
 
+    /// What the trunks have carried.
+    pub fn packets(&self) -> PacketCounts {
+        *self.packets.lock()
+    }
+
     /// Fails if a child process has ended, and its links with it.
     pub(super) fn check(&self) -> anyhow::Result<()> {
         let all_run = self.state.lock().children.values_mut().all(ChildProxies::is_running);
@@ -103,9 +111,24 @@ impl Links {
         Ok(())
     }
 
-    /// Whether two nodes are in regions that a trunk joins.
-    pub(super) fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
-        self.geography.trunk_between(one, other).is_some()
+    /// The address that `from` must dial to reach `to` at `target`, if a trunk lies between them.
+    pub(super) fn route_over_trunk(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        target: SocketAddr,
+    ) -> anyhow::Result<Option<SocketAddr>> {
+        let Some((pair, trunk)) = self.geography.trunk_between(from, to) else { return Ok(None) };
+        let side = usize::from(self.geography.region_of(from) == pair.1);
+        let mut state = self.state.lock();
+        let (caller, callee, number) = (state.end(from), state.end(to), state.trunks.len());
+        let open = match state.trunks.entry(pair) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(OpenTrunk::new(number, trunk, &self.here.rules(), &self.packets)?)
+            }
+        };
+        open.route((caller, side), callee, target).map(Some)
     }
 
     /// Forwards what `from` dials at `entry` to `to`, which listens at `target`.
@@ -117,24 +140,17 @@ impl Links {
         target: SocketAddr,
     ) -> anyhow::Result<()> {
         let mut state = self.state.lock();
-        let is_reversed = self.geography.region_of(from) > self.geography.region_of(to);
-        let change =
-            Change::Open { from: state.end(from), to: state.end(to), entry, target, is_reversed };
-        let (share, trunk) = match self.geography.trunk_between(from, to) {
-            Some((pair, trunk)) => (Share::Trunk(pair), trunk),
-            None => {
-                state.routes += 1;
-                (Share::Batch((state.routes - 1) / ROUTES_PER_PROCESS), Trunk::default())
-            }
-        };
-        if share == Share::Batch(0) {
+        let change = Change::Open { from: state.end(from), to: state.end(to), entry, target };
+        let batch = state.proxies / ROUTES_PER_PROCESS;
+        state.proxies += 1;
+        if batch == 0 {
             return self.here.apply(change);
         }
         let State { children, in_force, .. } = &mut *state;
-        let child = match children.entry(share) {
+        let child = match children.entry(batch) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
-                let child = place.insert(ChildProxies::start(&self.program, trunk)?);
+                let child = place.insert(ChildProxies::start(&self.program)?);
                 for (fault, rule) in in_force {
                     child.apply(&Change::Start(*fault, rule.clone()))?;
                 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -14,9 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::geography::Trunk;
 use super::rules::{End, LinkFault, Rule, Rules};
-use super::wire::Wire;
 
 const THREADS: usize = 4;
 const CHUNK_BYTES: usize = 32 << 10;
@@ -30,8 +27,6 @@ pub(super) enum Change {
         to: End,
         entry: SocketAddr,
         target: SocketAddr,
-        /// Whether `from` is at the trunk's far end.
-        is_reversed: bool,
     },
     Start(LinkFault, Rule),
     Undo(LinkFault),
@@ -41,32 +36,29 @@ pub(super) enum Change {
 pub(super) struct Proxies {
     runtime: Option<Runtime>,
     rules: watch::Sender<Rules>,
-    /// The two directions of the trunk that all of these routes take.
-    wires: [Arc<Wire>; 2],
 }
 
 impl Proxies {
-    pub fn new(trunk: Trunk) -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .enable_all()
             .build()?;
-        let wires = [trunk; 2].map(|trunk| Arc::new(Wire::new(trunk)));
-        Ok(Self { runtime: Some(runtime), rules: watch::Sender::default(), wires })
+        Ok(Self { runtime: Some(runtime), rules: watch::Sender::default() })
+    }
+
+    /// The faults in force, now and later.
+    pub fn rules(&self) -> watch::Receiver<Rules> {
+        self.rules.subscribe()
     }
 
     pub fn apply(&self, change: Change) -> anyhow::Result<()> {
         match change {
-            Change::Open { from, to, entry, target, is_reversed } => {
+            Change::Open { from, to, entry, target } => {
                 let runtime = self.runtime.as_ref().expect("the runtime lasts until the drop");
                 let _entered = runtime.enter();
-                let direction = |from, to, is_reversed: bool| Direction {
-                    from,
-                    to,
-                    rules: self.rules.subscribe(),
-                    wire: self.wires[usize::from(is_reversed)].clone(),
-                };
-                let both = [direction(from, to, is_reversed), direction(to, from, !is_reversed)];
+                let direction = |from, to| Direction { from, to, rules: self.rules() };
+                let both = [direction(from, to), direction(to, from)];
                 runtime.spawn(accept(node_runtime::listen(entry)?, target, both));
             }
             Change::Start(fault, rule) => self.rules.send_modify(|it| _ = it.0.insert(fault, rule)),
@@ -131,12 +123,11 @@ struct Direction {
     from: End,
     to: End,
     rules: watch::Receiver<Rules>,
-    wire: Arc<Wire>,
 }
 
 impl Direction {
     fn delay(&self) -> Duration {
-        self.wire.delay() + self.rules.borrow().delay(self.from, self.to)
+        self.rules.borrow().delay(self.from, self.to)
     }
 
     async fn until_open(&mut self) -> io::Result<()> {
@@ -159,7 +150,7 @@ impl Direction {
                 if source.read_buf(&mut buffer).await.unwrap_or(0) == 0 {
                     return io::Result::Ok(());
                 }
-                let due = reading.wire.send(buffer.len()).await + reading.delay();
+                let due = Instant::now() + reading.delay();
                 in_flight.send((due, buffer.split())).await.map_err(io::Error::other)?;
             }
         };
