@@ -177,6 +177,7 @@ impl Feed {
             view.connect(&block);
             view.prune(self.first_block(state, KeelHeight(connected.id.height)));
         });
+        tracing::debug!(target: "timing", keelchain_height = connected.id.height, "read a block");
         self.giver.give(block);
     }
 }

@@ -1,9 +1,9 @@
 //! One call to all of a part's signers, repeated until each has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cosigner::{Answer, Call, CallError, Refusal};
+use cosigner::{Answer, Call, CallError, Part, Refusal};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use quay_state::bridge::Member;
@@ -52,6 +52,7 @@ impl Signing {
         let (mut waited, mut next_blame) = (Duration::ZERO, Duration::ZERO);
         // When each signer last pleaded lag and was believed. Its time to answer runs from then.
         let (mut excused, mut has_logged) = (BTreeMap::new(), false);
+        let (began, mut times_taken) = (Instant::now(), Vec::new());
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while needed.iter().any(|member| missing.contains_key(member)) {
@@ -62,6 +63,7 @@ impl Signing {
                         missing.remove(&member);
                         answers.extend(needed.contains(&member).then_some((member, answer)));
                         answered_at.push(waited);
+                        times_taken.push((member, began.elapsed()));
                     }
                     Err(CallError::Refused(refusal)) if self.excuses(member, &refusal) => {
                         excused.insert(member, waited);
@@ -95,8 +97,7 @@ impl Signing {
                 }
             }
         }
-        let (first, last) = (answered_at.first(), answers.last().map(|(member, _)| member));
-        tracing::debug!(plan = ?call.plan(), ?first, ?waited, ?last, "a round is over");
+        log_round(&call, &times_taken);
         answers
     }
 
@@ -106,6 +107,27 @@ impl Signing {
         let (grace, view) = (self.lag_grace.lock(), bridge.signer_service.feed.view());
         grace.excuses((head.state(), &view, now_ms), plan, member, refusal)
     }
+}
+
+/// Logs how long each signer took to answer `call`, for `scripts/time-table`.
+fn log_round(call: &Call, times_taken: &[(Member, Duration)]) {
+    let round = match call {
+        Call::Nonces { part: Part::Graph(_), .. } => "a graph's nonces",
+        Call::Shares { part: Part::Graph(_), .. } => "a graph's shares",
+        Call::Nonces { part: Part::Seal { .. }, .. } => "a seal's nonces",
+        Call::Shares { part: Part::Seal { .. }, .. } => "a seal's shares",
+        Call::Nonces { .. } => "a Sweep's nonces",
+        Call::Shares { .. } => "a Sweep's shares",
+        _ => "a rescue",
+    };
+    let answers = times_taken.iter().map(|(member, took)| format!("{member}:{}", took.as_millis()));
+    tracing::debug!(
+        target: "timing",
+        round,
+        plan = ?call.plan(),
+        answers_ms = Vec::from_iter(answers).join(","),
+        "a round is over"
+    );
 }
 
 /// What the first culprit did, if there is one.
