@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::PacketCounts;
+use super::counts::PacketCounts;
 use super::device::Device;
 
 /// While packets are in flight the thread wakes this often, and not for each one that comes.

@@ -6,12 +6,13 @@ use std::net::Ipv4Addr;
 use anyhow::Context;
 use tun_tap::{Iface, Mode};
 
-use super::CALLERS;
 use crate::cluster::links::geography::CongestionControl;
 use crate::cluster::links::own_network::ip;
 
+/// The source address of every call that is routed to a trunk.
+pub(super) const CALLERS: Ipv4Addr = Ipv4Addr::LOCALHOST;
 /// The Internet's usual limit. Loopback's 65,536 would make slow start 40 times as quick.
-pub(super) const MTU_BYTES: usize = 1500;
+const MTU_BYTES: usize = 1500;
 /// Packets that the kernel holds while the reading thread has no core: a third of a second of 1 Gbit/s.
 const KERNEL_QUEUE_PACKETS: usize = 30_000;
 

@@ -6,6 +6,7 @@
 //! The last two bytes of both stand-ins are the route's number. `journal/packet-links.md` has the
 //! alternatives.
 
+mod counts;
 mod delay_line;
 mod device;
 mod packet;
@@ -16,8 +17,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, bail};
+pub use counts::PacketCounts;
 use delay_line::DelayLine;
-use device::Device;
+use device::{CALLERS, Device};
 use packet::Packet;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -28,21 +30,6 @@ use super::rules::{End, Rules};
 
 /// The second byte of the first trunk's addresses. Clusters listen on lower ones.
 pub(in crate::cluster) const FIRST_SUBNET: u8 = 128;
-/// The source address of every call that is routed to a trunk.
-const CALLERS: Ipv4Addr = Ipv4Addr::LOCALHOST;
-
-/// What trunks have done with the packets that they were offered, cut routes aside.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PacketCounts {
-    /// All of them.
-    pub offered: u64,
-    /// Lost at random, as the trunk's setting asks.
-    pub lost: u64,
-    /// Dropped because the queue before the trunk was full.
-    pub overflowed: u64,
-    /// Delivered over 5 ms after their time, because this machine was too busy.
-    pub late: u64,
-}
 
 /// The two directions of one trunk. Dropping it ends their threads and removes their devices.
 pub(super) struct OpenTrunk {
