@@ -1,5 +1,6 @@
 # BC1: A withdrawal from the vault that needs over eight escape outputs is never paid
 
+Component: rules
 Status: fixed
 Tests: `so_do_ninety_through_reorgs_while_smaller_withdrawals_are_paid_beside_it`, `more_than_eight_small_lots_pay_one_withdrawal`, `control_eight_small_lots_pay_one_withdrawal`
 

@@ -1,5 +1,6 @@
 # BC10: A small operator whose node lags two blocks pays late
 
+Component: operator
 Status: fixed
 Tests: `one_coin_and_a_node_that_lags_two_blocks_keep_up_with_a_batch_in_each_block`
 

@@ -1,5 +1,6 @@
 # BC11: Quay admits more than one operator pays in time
 
+Component: operator
 Status: fixed
 Tests: `a_wallet_just_under_the_fullest_queue_pays_nearly_all_that_it_holds_in_six_blocks`
 

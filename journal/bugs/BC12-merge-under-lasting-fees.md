@@ -1,5 +1,6 @@
 # BC12: A Merge never pays a lasting spike
 
+Component: operator
 Status: fixed
 Tests: `many_small_receipts_are_merged_and_repaid_while_fees_stay_high`
 

@@ -1,5 +1,6 @@
 # BC13: Withdrawals with no deadline go first
 
+Component: operator
 Status: fixed
 Tests: `new_coins_go_to_a_withdrawal_that_is_in_time_before_late_ones_and_those_with_no_deadline`
 

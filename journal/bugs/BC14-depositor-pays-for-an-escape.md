@@ -1,5 +1,6 @@
 # BC14: After an Escape, the next depositor pays many times its quote
 
+Component: rules
 Status: fixed
 Tests: `only_a_large_deposit_pays_for_an_idle_escape_output_and_its_quote_says_so`
 

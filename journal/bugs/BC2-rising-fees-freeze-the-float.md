@@ -1,5 +1,6 @@
 # BC2: Rising fees freeze an operator's coins in a payment to itself
 
+Component: operator
 Status: fixed
 Tests: `rising_fees_hold_no_coins_in_a_split_while_a_withdrawal_needs_them`
 

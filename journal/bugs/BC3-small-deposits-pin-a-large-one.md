@@ -1,5 +1,6 @@
 # BC3: After a rise in fees, small deposits pin the large one that shared their Sweep
 
+Component: rules
 Status: fixed
 Tests: `a_large_deposit_outbids_the_whole_sweep_that_it_shared_and_a_middling_one_pays_none_of_that`, `smaller_deposits_outbid_it_only_once_they_have_waited_for_fees_to_fall`
 

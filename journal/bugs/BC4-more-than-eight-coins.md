@@ -1,5 +1,6 @@
 # BC4: An operator with 319 coins never pays 250
 
+Component: operator
 Status: fixed
 Tests: `a_wallet_in_more_pieces_than_a_payout_takes_pays_what_it_holds`
 

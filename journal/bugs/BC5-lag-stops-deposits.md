@@ -1,5 +1,6 @@
 # BC5: With slow blocks, two blocks' lag at the operators stops every deposit
 
+Component: signing
 Status: fixed
 Tests: `signers_that_stay_two_blocks_behind_sign_for_a_deposit_as_soon_as_they_see_it`
 

@@ -1,5 +1,6 @@
 # BC6: One dropped call and a stuck spare turn an operator against Quay
 
+Component: node runtime
 Status: fixed
 Tests: `a_client_whose_node_dies_takes_no_answer_from_a_spare_until_that_has_caught_up`, `a_node_that_is_behind_or_split_off_gives_no_answer_about_a_branch`
 

@@ -1,5 +1,6 @@
 # BC7: Sequencers that lag suspend the operators that are up to date
 
+Component: signing
 Status: fixed
 Tests: `a_signer_may_have_seen_an_earlier_sweep_mined_two_blocks_before_its_coordinator`
 

@@ -1,5 +1,6 @@
 # BC8: Operators are not repaid from a vault of middling lots
 
+Component: operator
 Status: fixed
 Tests: `credit_is_repaid_from_lots_that_are_each_a_tenth_of_it`
 

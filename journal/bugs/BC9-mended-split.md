@@ -1,5 +1,6 @@
 # BC9: A mended split turns an operator against an honest Quay
 
+Component: operator
 Status: fixed
 Tests: `a_split_nodes_word_that_an_output_is_unspent_is_dropped_with_its_branch`
 

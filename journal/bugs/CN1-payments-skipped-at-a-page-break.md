@@ -1,5 +1,6 @@
 # CN1: `history.payments` skips payments at a page break
 
+Component: TypeScript client
 Status: fixed
 Tests: `a block isn't ended by a page from an indexer that lacks it`
 

@@ -1,5 +1,6 @@
 # CN10: The webhook table credits a returned fee twice
 
+Component: API and Rust client
 Status: fixed
 Tests: `what_a_lender_returns_at_the_mint_has_a_row_of_its_own`
 

@@ -1,5 +1,6 @@
 # CN11: Webhooks ignore a `Retry-After` that is a date
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `an_event_comes_again_no_sooner_than_the_date_that_its_receiver_named`
 

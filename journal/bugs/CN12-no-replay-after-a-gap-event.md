@@ -1,5 +1,6 @@
 # CN12: A replay after a `gap` event's id is refused
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_replay_after_a_gaps_event_begins_where_the_gap_did`
 

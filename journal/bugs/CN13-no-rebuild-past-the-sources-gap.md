@@ -1,5 +1,6 @@
 # CN13: An index can't be rebuilt from an indexer that began late
 
+Component: API and Rust client
 Status: fixed
 Tests: `an_empty_index_gets_all_that_an_indexer_which_began_late_has`
 

@@ -1,5 +1,6 @@
 # CN14: The guide's rule for debits misses most of a large withdrawal
 
+Component: TypeScript client
 Status: fixed
 Tests: `every way of reading an account gives each payment once, or says what it lacks`
 

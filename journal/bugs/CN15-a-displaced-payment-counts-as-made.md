@@ -1,5 +1,6 @@
 # CN15: A Keelchain payment that was displaced counts as made
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment whose coin another program spends is dropped, unless that makes the same payment`, `a payment through a node that lacks an equal, buried one is not taken for that`
 

@@ -1,5 +1,6 @@
 # CN2: One try with a wrong date stops a TypeScript wallet
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment is not dated by a clock that is far ahead of Quay's`, `a rejected request that is dated a year ahead holds up only its payee, until dismissed`
 

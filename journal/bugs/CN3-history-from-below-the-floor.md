@@ -1,5 +1,6 @@
 # CN3: The history answers from below the client's floor
 
+Component: API and Rust client
 Status: fixed
 Tests: `the_history_answers_from_min_height_or_not_at_all`, `the history takes no answer from below the client's floor`
 

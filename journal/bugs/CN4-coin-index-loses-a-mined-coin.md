@@ -1,5 +1,6 @@
 # CN4: A relay's index of coins loses buried ones
 
+Component: web app
 Status: fixed
 Tests: `a_lagging_nodes_mempool_neither_unmines_a_coin_nor_takes_it_away`
 

@@ -1,5 +1,6 @@
 # CN5: `settle` never returns while one sequencer is cut off
 
+Component: TypeScript client
 Status: fixed
 Tests: `waiting for a final answer leaves a node that stands still`
 

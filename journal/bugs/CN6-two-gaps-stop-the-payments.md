@@ -1,5 +1,6 @@
 # CN6: Two indexers with different gaps stop `history.payments` for good
 
+Component: TypeScript client
 Status: fixed
 Tests: `indexers with different gaps give every payment between them`
 

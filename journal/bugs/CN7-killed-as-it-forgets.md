@@ -1,5 +1,6 @@
 # CN7: A TypeScript payer that is killed as it forgets a payment pays twice
 
+Component: TypeScript client
 Status: fixed
 Tests: `a confirmed payment stays stored until the code that awaited it has run`, `programs that share no storage pay a key once, and are all told of that payment`
 

@@ -1,5 +1,6 @@
 # CN8: `history.transfers` hides an indexer's gap
 
+Component: TypeScript client
 Status: fixed
 Tests: `the newest transfers are not given as whole over a gap that could hold one`, `the newest transfers are proven, and listed once`, `a payment whose block every node has dropped is confirmed by an indexer's proof`
 

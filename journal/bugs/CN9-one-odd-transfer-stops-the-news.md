@@ -1,5 +1,6 @@
 # CN9: A transfer to bytes that are no key silences its sender's news
 
+Component: TypeScript client
 Status: fixed
 Tests: `a transfer to bytes that are no key is proven like any other`
 

@@ -1,5 +1,6 @@
 # EX1: A transfer of nothing renumbers the feed
 
+Component: wallet service
 Status: fixed
 Tests: `a_transfer_of_nothing_has_no_number_in_any_copy_of_the_feed`, `a_statement_may_leave_out_a_change_of_nothing_and_no_other`
 

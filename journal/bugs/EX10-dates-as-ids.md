@@ -1,5 +1,6 @@
 # EX10: Dates as ids are refused only in English
 
+Component: wallet service
 Status: fixed
 Tests: `an_id_that_is_a_date_in_any_language_is_refused`
 

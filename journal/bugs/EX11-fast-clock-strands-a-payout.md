@@ -1,5 +1,6 @@
 # EX11: A fast clock strands a payout
 
+Component: wallet service
 Status: fixed
 Tests: `a_request_is_dated_by_quays_clock_alone`
 

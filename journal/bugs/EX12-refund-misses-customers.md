@@ -1,5 +1,6 @@
 # EX12: The refund wallet can't refund a customer's deposit
 
+Component: wallet service
 Status: fixed
 Tests: `the_wallet_of_the_descriptor_refunds_a_customers_deposit`
 

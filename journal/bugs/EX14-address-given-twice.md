@@ -1,5 +1,6 @@
 # EX14: A restored database gives one address to two customers
 
+Component: wallet service
 Status: fixed
 Tests: `no_address_goes_to_two_customers_after_failed_calls_or_from_two_databases`, `two_databases_that_are_asked_at_once_give_no_address_twice`
 

@@ -1,5 +1,6 @@
 # EX15: A replaced key answers a new challenge
 
+Component: wallet service
 Status: fixed
 Tests: `a_replaced_key_cannot_answer_a_new_challenge_over_an_old_block`
 

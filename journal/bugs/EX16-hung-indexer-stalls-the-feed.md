@@ -1,5 +1,6 @@
 # EX16: A hung indexer stalls the feed beside a sound one
 
+Component: wallet service
 Status: fixed
 Tests: `an_indexer_that_fails_is_not_asked_for_each_proof`
 

@@ -1,5 +1,6 @@
 # EX2: A key that a call was told had failed is paid
 
+Component: wallet service
 Status: fixed
 Tests: `a_call_repeats_a_row_of_a_file_and_its_failure_is_final`, `a_row_that_quay_refuses_is_not_called_failed`
 

@@ -1,5 +1,6 @@
 # EX3: The steps for a restore call paid payouts failed
 
+Component: wallet service
 Status: fixed
 Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`, `each_key_is_paid_once_or_never_and_every_final_answer_is_true`
 

@@ -1,5 +1,6 @@
 # EX4: A restore pays a payout that was cancelled
 
+Component: wallet service
 Status: fixed
 Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`, `a_payout_fails_only_once_its_key_is_closed`
 

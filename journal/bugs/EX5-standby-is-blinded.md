@@ -1,5 +1,6 @@
 # EX5: One start with `--lost-payouts` blinds a standby
 
+Component: wallet service
 Status: fixed
 Tests: `a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer`, `each_key_is_paid_once_or_never_and_every_final_answer_is_true`
 

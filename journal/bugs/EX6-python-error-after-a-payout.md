@@ -1,5 +1,6 @@
 # EX6: Python says that a call changed nothing, and it paid
 
+Component: wallet service
 Status: fixed
 Tests: `test_a_refusal_after_an_attempt_with_no_answer_leaves_the_payout_in_doubt`
 

@@ -1,5 +1,6 @@
 # EX7: A withdrawal that a file paid gets 409 for the same order
 
+Component: wallet service
 Status: fixed
 Tests: `a_call_repeats_a_row_of_a_file_and_its_failure_is_final`
 

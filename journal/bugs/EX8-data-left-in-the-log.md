@@ -1,5 +1,6 @@
 # EX8: After a clean stop, the data isn't in the database's file
 
+Component: wallet service
 Status: fixed
 Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`
 

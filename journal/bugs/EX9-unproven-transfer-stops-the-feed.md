@@ -1,5 +1,6 @@
 # EX9: One transfer with no proof stops the feed for good
 
+Component: wallet service
 Status: fixed
 Tests: `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement`
 

@@ -1,5 +1,6 @@
 # H1: With the veto on, a deposit could make lots that no honest operator can be repaid from
 
+Component: operator
 Status: fixed
 Tests: `with_the_veto_on_a_large_deposit_closes_no_lot_to_the_honest_operators`, `such_a_deposit_needs_only_as_many_claimants_as_a_veto_takes_and_holds_up_no_other`, `an_outage_of_three_hours_lets_no_stranger_freeze_other_users_coins`, `a_deposit_just_after_the_honest_operator_rotates_makes_lots_that_it_can_claim`, `so_does_one_that_is_larger_than_it_can_stock_for`, `lots_that_were_made_without_the_honest_operator_repay_it`, `an_operator_that_does_not_heed_a_notice_is_left_out`
 

@@ -1,5 +1,6 @@
 # H10: A restart makes an operator trust a state that it had raised an alarm about
 
+Component: operator
 Status: fixed
 Tests: `a_restart_makes_no_operator_trust_a_forged_balance`, `a_lie_that_was_told_while_it_was_down_is_caught`, `and_after_a_false_fact`, `after_blocks_that_it_missed_it_takes_its_owners_consent`, `damage_to_one_file_ends_no_breach`
 

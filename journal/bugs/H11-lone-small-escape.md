@@ -1,5 +1,6 @@
 # H11: After an Escape, a lone small withdrawal could wait for ever for others to share its fee
 
+Component: operator
 Status: fixed
 Tests: `so_is_one_of_a_hundredth`, `the_least_withdrawal_pays_for_its_own_batch_once_the_reserve_is_used_up`
 

@@ -1,5 +1,6 @@
 # H4: A lot whose Escape was vetoed has no other until it is migrated, which takes all of its signers
 
+Component: operator
 Status: fixed
 Tests: `a_lot_gets_a_new_escape_however_often_one_is_vetoed`, `vetoed_escapes_of_the_least_amount_dont_close_the_vault_for_good`, `a_lot_whose_escape_was_once_vetoed_can_still_escape_later`, `every_full_lot_of_a_large_deposit_has_an_escape`, `so_do_deposits_of_a_little_less`, `a_stranger_that_uses_up_quays_stake_outputs_stops_no_deposit`
 

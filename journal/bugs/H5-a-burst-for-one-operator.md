@@ -1,5 +1,6 @@
 # H5: Quay confirms a burst that one operator can't pay in time through a reorg
 
+Component: operator
 Status: fixed
 Tests: `and_by_one_operator_if_the_others_stop_just_then`, `what_a_quiet_bridge_accepts_is_paid_in_time_through_a_reorg_of_one_block`, `and_through_one_of_five`, `one_operator_pays_a_full_queue_in_time_behind_five_rounds_that_a_reorg_undid`
 

@@ -1,5 +1,6 @@
 # H6: A bribe far under the operator's ceiling keeps a withdrawal unpaid
 
+Component: operator
 Status: fixed
 Tests: `so_is_one_of_40_times`, `a_bribe_far_under_the_one_coin_ceiling_is_outbid`, `and_one_just_under_the_ceiling`, `each_contest_gets_the_answer_in_the_table`
 

@@ -1,5 +1,6 @@
 # H7: A signed Sweep whose deposit a reorg removed blocks the fourth replacement of a sequencer for good
 
+Component: operator
 Status: fixed
 Tests: `a_deposit_that_was_double_spent_blocks_no_replacement`, `nor_does_one_that_is_held_back_after_a_reorg`, and the operator's `unsweeps::`
 

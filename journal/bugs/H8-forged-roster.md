@@ -1,5 +1,6 @@
 # H8: A forged roster in an operator's mirror keeps it from vetoing a theft
 
+Component: operator
 Status: fixed
 Tests: `nor_do_decoys_under_its_own_number`, `nor_does_one_that_gives_the_claimant_another_key`, `a_mirror_takes_only_rosters_that_follow_from_the_founders`, `no_later_roster_moves_a_lots_stake_outputs`
 

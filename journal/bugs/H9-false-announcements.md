@@ -1,5 +1,6 @@
 # H9: Burning 10 coins on false announcements ends deposits for wallets behind a relay
 
+Component: wallet
 Status: fixed
 Tests: `nor_does_burning_ten`, `a_large_scan_comes_whole_in_pages_unless_a_least_amount_is_asked_for`
 

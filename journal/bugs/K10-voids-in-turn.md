@@ -1,5 +1,6 @@
 # K10: A lane's unmined batches were voided one after another, so a later one's reclaim took over 18 blocks
 
+Component: operator
 Status: fixed
 Tests: `a_reclaim_waits_only_for_the_first_void_of_its_lane`, `a_payout_that_follows_the_void_keeps_its_users_in_their_batch`, `seed_269776_a_lanes_second_batch_is_voided_in_time`, `seed_257194_and_while_sequencers_are_replaced`
 

@@ -1,5 +1,6 @@
 # K12: Above 40 times normal fees no Escape started, since no command bumped its transactions
 
+Component: wallet
 Status: fixed
 Tests: `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
 

@@ -1,5 +1,6 @@
 # K14: A later deposit can take the stake outputs that an earlier one waits for, which may leave that one to its Refund
 
+Component: rules
 Status: fixed
 Tests: `seed_100212_a_later_deposit_takes_no_stake_outputs_that_an_earlier_one_waits_for`, `nor_does_a_later_deposit_make_it_start_its_wait_again`, `a_burst_keeps_its_turn_while_another_waits_too`, `with_the_veto_off_no_burst_waits_though_no_operator_has_stake_outputs`
 

@@ -1,5 +1,6 @@
 # K20: A list of a user's finished crossings can lack some without saying so
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_client_notices_that_an_indexer_has_left_a_crossing_out`, `a_client_prefers_a_whole_list_and_takes_no_old_one_for_whole`, `a_list_of_several_pages_is_whole_only_if_each_is`, and in TypeScript "the last page says whether an ended crossing was left out of any page"
 

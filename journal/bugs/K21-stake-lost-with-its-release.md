@@ -1,5 +1,6 @@
 # K21: An honest stake is lost if its Claim is mined alone and its Release is kept out of blocks
 
+Component: operator
 Status: fixed
 Tests: `a_floor_between_the_releases_rate_and_the_challenges_costs_no_honest_stake`, `a_release_is_sent_again_after_a_restart_with_quay_down`
 

@@ -1,5 +1,6 @@
 # K22: A receipt whose 32 approved spends all name lost funding is stuck for good
 
+Component: rules
 Status: fixed
 Tests: `a_receipt_is_cashed_though_all_of_its_approved_spends_have_lost_their_funding`
 

@@ -1,5 +1,6 @@
 # K23: A deposit can be delayed, or left to its Refund, by sharing a Sweep with a cheat's or by signers that are silent in turn
 
+Component: operator
 Status: fixed
 Tests: `nor_a_small_one_of_its_own_roster`, `a_deposit_that_cheats_can_spend_holds_up_no_other_of_its_own_roster`, `a_pool_of_least_deposits_that_keeps_failing_splits_off_one_pool_a_block`, `thirty_nine_signers_that_are_silent_in_turn_cost_a_deposit_no_block`
 

@@ -1,5 +1,6 @@
 # K25: A deposit that a reorg keeps out for days pays its depositor twice, at its lender's cost
 
+Component: rules
 Status: fixed
 Tests: `a_deposit_that_is_mined_again_after_its_history_has_ended_repays_its_lender`
 

@@ -1,5 +1,6 @@
 # K26: A split puts a new withdrawal with one that can be reclaimed
 
+Component: operator
 Status: fixed
 Tests: `a_split_puts_no_new_withdrawal_with_one_that_can_be_reclaimed`
 

@@ -1,5 +1,6 @@
 # K27: A poor operator keeps 7 coins from withdrawals, and one cheat can make it skip the oldest batch
 
+Component: operator
 Status: fixed
 Tests: `a_poor_operator_with_just_enough_stake_outputs_fronts_what_it_has`
 

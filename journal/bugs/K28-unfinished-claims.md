@@ -1,5 +1,6 @@
 # K28: Each cheating operator can hold a lot for a week, and with it a leaver's bond or a replacement
 
+Component: rules
 Status: fixed
 Tests: `a_second_cheat_does_not_hold_the_lot_for_a_second_week`, `nor_do_cheats_that_sign_no_migration_hold_it_for_a_week_each`
 

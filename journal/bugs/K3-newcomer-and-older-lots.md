@@ -1,5 +1,6 @@
 # K3: A newcomer can be repaid from an older lot only after a migration, which any of the lot's signers can refuse
 
+Component: rules
 Status: fixed
 Tests: `a_newcomer_is_repaid_from_older_lots_if_one_of_their_signers_is_willing`, `no_cheat_keeps_a_lot_from_a_newcomer_or_from_a_new_escape`, `one_signer_opens_every_lot_to_a_newcomer_under_load_with_a_clean_audit`
 

@@ -1,5 +1,6 @@
 # K31: Some damage to a node's files loses saved rows unnoticed
 
+Component: storage and syncing
 Status: fixed
 Tests: `nor_does_a_bit_that_flips_in_the_header_after_a_crash_undo_a_commit`, `nor_does_any_other_bit_of_the_header_whichever_commit_is_the_newer`, `a_disk_that_fails_reads_for_a_while_costs_no_irreplaceable_row`, `a_graph_that_is_lost_with_its_listing_is_missed`, `a_row_that_a_changed_page_hides_is_never_taken_for_one_that_was_not_there`
 

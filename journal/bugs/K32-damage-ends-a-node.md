@@ -1,5 +1,6 @@
 # K32: Some damage, or a crash during a disk fault, ends a node or keeps it from starting
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_replica_starts_after_a_crash_that_came_while_a_handover_was_logged_only_in_memory`, `a_replica_whose_checkpoint_is_older_than_its_blocks_starts_from_that`, `no_flip_in_the_head_of_a_page_under_an_open_store_ends_the_process`
 

@@ -1,5 +1,6 @@
 # K33: Burying a huge withheld Sweep can make one Quay block take 10 seconds
 
+Component: rules
 Status: fixed
 Tests: `budgets::the_graphs_of_a_huge_withheld_sweep_are_verified_over_several_blocks` in `quay-state`'s `bridge` tests
 

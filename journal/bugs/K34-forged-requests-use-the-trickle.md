@@ -1,5 +1,6 @@
 # K34: In an overload, forged requests use up the few places that are left
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `in_an_overload_a_forged_request_takes_no_honest_ones_place`, `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`
 

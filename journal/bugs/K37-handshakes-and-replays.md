@@ -1,5 +1,6 @@
 # K37: Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 
+Component: signing
 Status: fixed
 Tests: `wiretaps::a_stranger_that_replays_a_members_call_costs_it_no_connection` in `cosigner`, and `handshakes::tests` in `consensus`
 

@@ -1,5 +1,6 @@
 # K38: Cheating members that still serve can fill most of Quay's blocks with free duties
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sitting_cheats_get_little_of_a_block_for_nothing`, `nor_do_39_of_them_and_the_honest_operator_has_as_much_work_done_as_each`, `a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block`, `a_key_that_has_gone_is_served_but_holds_little_of_a_pool_or_a_block`
 

@@ -1,5 +1,6 @@
 # K40: A flood at a shared Keelchain node can make withdrawals and Challenges late
 
+Component: tests
 Status: fixed
 Tests: `a_caller_waits_no_longer_for_a_flood_from_its_own_address` in `keelchain`'s `rpc/line/tests.rs`; `keel-client`'s `tests/network.rs`
 

@@ -1,5 +1,6 @@
 # K41: A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 
+Component: wallet
 Status: fixed
 Tests: `bump_sends_a_dropped_deposit_again_that_nobody_waited_for`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`
 

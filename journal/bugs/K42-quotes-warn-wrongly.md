@@ -1,5 +1,6 @@
 # K42: While some operator answers heartbeats, a quote's warning that nobody pays can be missing or false
 
+Component: operator
 Status: fixed
 Tests: `so_is_one_that_waits_while_others_are_paid_unless_it_has_no_deadline`, `a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again`, `a_quote_warns_the_first_user_of_a_bridge_whose_operators_are_gone`, `a_quote_stops_warning_once_the_operators_are_back`, `no_quote_warns_on_a_cheats_word_or_while_an_operator_is_at_work`, `operators_that_were_there_and_paid_nothing_lift_no_warning_by_going_and_coming`, `a_wallet_is_warned_while_an_idle_bridges_operators_are_down`
 

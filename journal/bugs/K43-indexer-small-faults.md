@@ -1,5 +1,6 @@
 # K43: An indexer can merge two accounts' webhooks, and stop looking for Challenges with no alarm
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_transfer_is_a_new_event_for_the_second_of_its_accounts`, `an_event_for_the_payer_alone_says_so_and_a_replay_takes_its_id`, `a_keelchain_node_that_lacks_an_old_block_raises_an_alarm`
 

@@ -1,5 +1,6 @@
 # K44: A Claim that its operator has cancelled costs its stake, but not its bond
 
+Component: rules
 Status: not a bug
 Tests: `cancelling_a_claim_by_spending_its_receipts_costs_more_than_withholding_its_release`, `a_depositor_gets_back_what_an_advance_deducted_for_a_dearer_sweep_than_was_buried`, `a_node_whose_fast_clock_was_corrected_refuses_blocks_that_are_as_far_ahead`
 

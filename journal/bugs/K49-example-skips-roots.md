@@ -1,5 +1,6 @@
 # K49: The example operator's configuration leaves state roots unchecked
 
+Component: operator
 Status: fixed
 Tests: `every_configuration_flushes_every_block`, `a_certified_invalid_block_stops_a_follower`
 

@@ -1,5 +1,6 @@
 # K53: With sealed Takes off, reorgs that remove every block of a claim's window let a false claim through
 
+Component: rules
 Status: fixed
 Tests: `seed_910347_a_watcher_that_is_online_stops_a_false_claim`, `no_bridge_is_founded_whose_takes_need_no_seal`
 

@@ -1,5 +1,6 @@
 # K55: With sealed Takes off, signers that trail Keelchain by a day can seal a Sweep whose lot can be taken at once
 
+Component: signing
 Status: not a bug
 Tests: `refusals::a_lot_whose_sweep_trailing_sequencers_seal_cant_be_taken_at_once` in the cosigner's tests
 

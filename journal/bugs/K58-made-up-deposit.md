@@ -1,5 +1,6 @@
 # K58: With the veto on, nine dishonest sequencers can swap a good lot for one with no graph
 
+Component: operator
 Status: fixed
 Tests: `guarding::a_captured_quay_cant_pass_a_cheats_own_coin_off_as_a_deposit` in the operator's tests
 

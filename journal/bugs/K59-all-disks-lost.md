@@ -1,5 +1,6 @@
 # K59: If every sequencer loses its disk, Quay halts for good though operators hold its blocks
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `with_every_disk_lost_copies_of_a_replica_bring_the_chain_back`, `sequencers_that_have_all_lost_their_disks_go_on_from_the_operators_copies`
 

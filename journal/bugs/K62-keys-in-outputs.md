@@ -1,5 +1,6 @@
 # K62: After three replacements, one absent or lost sequencer key holds up or ends claims on old lots
 
+Component: operator
 Status: fixed
 Tests: `the_old_seal_goes_out_of_use_so_a_key_can_be_spared_again`, `migrations::nor_while_sequencers_are_replaced`
 

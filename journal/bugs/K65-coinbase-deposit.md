@@ -1,5 +1,6 @@
 # K65: On real Bitcoin, a coinbase paid to a deposit address would hold up its pool for 100 blocks
 
+Component: rules
 Status: not a bug
 Tests: `a_coinbase_that_pays_a_deposit_address_joins_no_pool`
 

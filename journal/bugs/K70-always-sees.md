@@ -1,5 +1,6 @@
 # K70: Promise 5 lost the word "always"
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_node_with_no_index_says_that_an_old_withdrawal_is_archived`, `a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_no_alarm`
 

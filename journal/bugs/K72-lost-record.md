@@ -1,5 +1,6 @@
 # K72: One overload run reported promises 1, 4 and 5 broken, and its record was lost
 
+Component: tests
 Status: fixed
 Tests: `nor_is_the_take_that_repays_it_thought_a_theft`, `one_that_was_taken_and_archived_unheard_is_not_thought_refused`, `the_record_of_a_run_that_failed_is_kept_and_can_be_audited_again`
 

@@ -1,5 +1,6 @@
 # K74: The second checker takes any read that fails under heavy load for a lawful refusal
 
+Component: tests
 Status: fixed
 Tests: `test_a_read_that_failed_under_load_is_not_taken_for_a_refusal`, and the others in `scripts/checker/test_promises.py`
 

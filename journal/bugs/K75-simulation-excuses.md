@@ -1,5 +1,6 @@
 # K75: The simulation still excuses a late payout after a lost mempool, and a stuck deposit or leaver after any fault or cheat
 
+Component: rules
 Status: fixed
 Tests: `a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go`, `a_slice_of_seeds_keeps_every_promise_while_members_nodes_lag_fork_or_have_no_estimate`, `nor_do_two_shallow_reorgs`, `nor_do_two_deep_reorgs_restart_the_12_blocks`, `one_lost_mempool_excuses_no_late_payout`, `one_reorg_excuses_no_late_payout`, `a_thin_wallet_that_holds_a_batch_excuses_no_late_payout`, `operators_that_pause_in_turn_excuse_no_late_payout`
 

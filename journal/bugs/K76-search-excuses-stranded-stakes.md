@@ -1,5 +1,6 @@
 # K76: The search excused a stranded stake after any restart
 
+Component: rules
 Status: fixed
 Tests: `no_order_of_approved_spends_parts_the_vault_from_quays_books`
 

@@ -1,5 +1,6 @@
 # K8: While no honest operator can afford a whole batch, a cheat's unsent offer makes its small withdrawals late
 
+Component: operator
 Status: fixed
 Tests: `nor_from_being_paid_in_time`, `nor_do_a_cheats_own_withdrawals_in_the_batch`, `the_small_ones_are_paid_in_time_through_a_reorg_and_the_large_one_is_reclaimed`
 

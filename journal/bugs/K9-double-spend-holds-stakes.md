@@ -1,5 +1,6 @@
 # K9: A deposit that is double-spent after its graphs are stored ties up every operator's stake outputs for good
 
+Component: operator
 Status: fixed
 Tests: `stake_outputs_come_back_once_a_deposits_double_spend_is_buried`
 

@@ -1,5 +1,6 @@
 # LD1: Advanced and minted again
 
+Component: rules
 Status: fixed
 Tests: `the_lender_gets_the_mint_of_what_an_unsweep_returns_and_the_depositor_is_paid_once`, `the_books_give_a_lender_the_mint_of_an_advanced_deposit_that_was_unswept`
 

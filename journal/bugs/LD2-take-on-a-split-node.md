@@ -1,5 +1,6 @@
 # LD2: A Take on a split node turns an operator against an honest Quay
 
+Component: operator
 Status: fixed
 Tests: `a_take_that_only_a_split_node_mined_is_no_hidden_spend`
 

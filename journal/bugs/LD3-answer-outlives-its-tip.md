@@ -1,5 +1,6 @@
 # LD3: A node that is slow while it catches up turns an operator against Quay
 
+Component: operator
 Status: fixed
 Tests: `a_lagging_nodes_word_that_a_lot_is_unspent_says_nothing_of_later_blocks`
 

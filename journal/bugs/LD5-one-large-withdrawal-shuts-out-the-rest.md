@@ -1,5 +1,6 @@
 # LD5: One withdrawal that no operator can afford has Quay refuse all others
 
+Component: rules
 Status: fixed
 Tests: `that_room_stays_when_a_block_comes_between_a_split_and_its_offer`, `a_withdrawal_that_nobody_can_afford_leaves_room_for_smaller_ones`, `that_room_closes_if_the_smaller_ones_go_unpaid_too`
 

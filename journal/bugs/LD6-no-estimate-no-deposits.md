@@ -1,5 +1,6 @@
 # LD6: With no fee estimate and full blocks, no deposit is minted
 
+Component: signing
 Status: fixed
 Tests: `with_no_estimate_quays_going_rate_is_what_full_blocks_cost`
 

@@ -1,5 +1,6 @@
 # LD7: After sequencers are replaced, a new statement fails `verify`
 
+Component: wallet service
 Status: fixed
 Tests: `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement`, `a_statement_outlasts_the_proof_of_a_transfer_and_still_cannot_alter_it`
 

@@ -1,5 +1,6 @@
 # LD8: With slow blocks, one block's lag at the only live operator stops every deposit
 
+Component: signing
 Status: fixed
 Tests: `signers_that_stay_two_blocks_behind_sign_for_a_deposit_as_soon_as_they_see_it`, `only_the_last_operator_is_awaited_for_as_long_as_it_may_lack_the_deposit`
 

@@ -1,5 +1,6 @@
 # M1: A few least deposits to an old address stop all deposits for two days
 
+Component: operator
 Status: fixed
 Tests: `m1_nor_do_they_when_one_sequencer_withholds_its_share`, `m1_nor_do_they_when_that_addresses_signers_answer_at_the_last_moment`, `three_least_deposits_to_an_old_address_stop_no_other_while_one_sequencer_is_down`
 

@@ -1,5 +1,6 @@
 # M2: Cheats that rotate their keys one after another can keep wallets from giving out a new deposit address for days on end
 
+Component: operator
 Status: fixed
 Tests: `m2_rotations_one_after_another_keep_addresses_from_wallets_for_under_a_day`, `m2_cheats_that_rotate_cant_keep_wallets_from_having_a_deposit_address`, `m2_a_rotation_keeps_addresses_from_wallets_for_twelve_blocks_at_most`, `m2_cheats_that_rotate_in_every_block_keep_an_honest_rotation_waiting_under_24_blocks`, `the_rotations_of_others_keep_nobody_from_replacing_a_stolen_key`, `a_seat_is_kept_for_a_nominee_for_a_day_after_the_rest_and_no_longer`
 

@@ -1,5 +1,6 @@
 # M3: A least deposit to an old address strands large stake outputs for good
 
+Component: operator
 Status: fixed
 Tests: `m3_the_least_deposit_to_an_old_address_strands_no_large_stake_outputs`
 

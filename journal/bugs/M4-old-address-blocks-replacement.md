@@ -1,5 +1,6 @@
 # M4: A least deposit to an old address that only cheats can sweep blocks the fourth replacement of a sequencer
 
+Component: operator
 Status: fixed
 Tests: `m4_the_least_deposit_to_an_old_address_blocks_no_replacement`
 

@@ -1,5 +1,6 @@
 # M5: One operator with no stake outputs blocks the fourth replacement of a sequencer
 
+Component: operator
 Status: fixed
 Tests: `m5_so_it_does_beside_one_that_has_none_once_withdrawals_have_paid_for_the_lots`
 

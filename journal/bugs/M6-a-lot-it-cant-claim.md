@@ -1,5 +1,6 @@
 # M6: With the veto on, a lot that a leaver signed but can't claim held its bond for good
 
+Component: operator
 Status: fixed
 Tests: `m6_nor_does_it_with_the_veto_on`, `m6_a_lot_that_it_cant_claim_does_not_hold_its_bond_for_good`
 

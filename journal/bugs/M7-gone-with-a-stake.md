@@ -1,5 +1,6 @@
 # M7: A leaver is gone while a stake of its own is still locked
 
+Component: operator
 Status: fixed
 Tests: `m7_a_leaver_is_not_gone_while_its_stake_waits_in_a_take_connector`
 

@@ -1,5 +1,6 @@
 # N100: With an honest indexer that is behind, `status` drops finished crossings and says that the list is whole
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_client_prefers_a_whole_list_and_takes_no_old_one_for_whole`, `a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_indexer_stopped`
 

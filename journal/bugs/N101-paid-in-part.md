@@ -1,5 +1,6 @@
 # N101: `pay-csv` prints "paid" for a row of which only the first part was paid
 
+Component: wallet service
 Status: fixed
 Tests: `a_payout_is_paid_only_once_each_of_its_parts_is`
 

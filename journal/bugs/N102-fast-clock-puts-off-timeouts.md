@@ -1,5 +1,6 @@
 # N102: Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
 
+Component: rules
 Status: fixed
 Tests: `a_clock_that_is_a_day_ahead_puts_a_timeout_off_by_six_blocks_while_quay_follows_keelchain`
 

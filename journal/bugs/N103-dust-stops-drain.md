@@ -1,5 +1,6 @@
 # N103: A stranger's dust stops `ferryd operator drain` for good
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_strangers_dust_keeps_no_coins_from_being_drained`
 

@@ -1,5 +1,6 @@
 # N104: Sequencers that are restored from backups drop blocks that running operators hold, if those have moved since
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sequencers_with_old_disks_drop_no_block_that_operators_hold_at_addresses_they_lack`
 

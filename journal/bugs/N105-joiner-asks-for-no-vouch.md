@@ -1,5 +1,6 @@
 # N105: An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 
+Component: operator
 Status: fixed
 Tests: `one_that_lists_no_operators_does_not_start`
 

@@ -1,5 +1,6 @@
 # N106: No command moves a sequencer's fees or a watcher's bounties
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_sequencers_fees_and_a_watchers_bounties_can_be_collected`
 

@@ -1,5 +1,6 @@
 # N107: Once no founding sequencer is up, an operator's commands fail, and it can't come back from an empty disk
 
+Component: storage and syncing
 Status: fixed
 Tests: `and_learns_of_it_from_another_node_if_the_founder_is_gone`
 

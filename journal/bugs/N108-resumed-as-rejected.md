@@ -1,5 +1,6 @@
 # N108: The TypeScript `resume()` reports a payment that landed as rejected
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that may have landed in a dropped block is not called rejected`, `it is confirmed if any node still proves its outcome`, `it is rejected only once its nonce is shown to be unspent`
 

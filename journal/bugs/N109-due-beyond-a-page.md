@@ -1,5 +1,6 @@
 # N109: The web wallet's notice of what can be taken back counts only the newest 20 withdrawals
 
+Component: web app
 Status: fixed
 Tests: `every open withdrawal is read, however many newer ones there are`, `a page names the next withdrawal that is in the state, past those in the archive`
 

@@ -1,5 +1,6 @@
 # N110: An indexer whose PostgreSQL drops during its start says that the index is of another version
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_database_that_goes_down_as_it_is_opened_is_not_said_to_be_of_another_version`
 

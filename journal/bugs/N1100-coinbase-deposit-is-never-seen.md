@@ -1,5 +1,6 @@
 # N1100: A deposit that a coinbase pays is never seen
 
+Component: rules
 Status: fixed
 Tests: `a_coinbase_is_a_deposit_once_it_is_mature_whenever_its_address_was_opened`
 

@@ -1,5 +1,6 @@
 # N111: `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
 
+Component: wallet
 Status: fixed
 Tests: `reclaim_finds_a_withdrawal_behind_ten_thousand_newer_ones`
 

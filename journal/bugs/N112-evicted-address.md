@@ -1,5 +1,6 @@
 # N112: An open web page never opens its deposit address again after Quay has evicted it
 
+Component: web app
 Status: fixed
 Tests: `a deposit address that Quay has evicted is opened again`
 

@@ -1,5 +1,6 @@
 # N113: A lender's history shows its advances with no amounts
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_lenders_history_has_what_it_advanced_and_what_it_got`
 

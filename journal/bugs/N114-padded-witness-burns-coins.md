@@ -1,5 +1,6 @@
 # N114: One lying sequencer could make `reclaim --fee-rate` give nearly all of its user's coins to miners
 
+Component: wallet
 Status: fixed
 Tests: `a_false_witness_neither_raises_the_price_nor_stops_the_child`, `all_children_together_cost_no_more_than_the_limit`
 

@@ -1,5 +1,6 @@
 # N115: `reclaim --fee-rate` paid 2 coins to replace a good Void with an older one
 
+Component: wallet
 Status: fixed
 Tests: `a_void_that_pays_enough_is_not_replaced_by_an_older_one`, `two_users_of_one_batch_do_not_outbid_each_other`
 

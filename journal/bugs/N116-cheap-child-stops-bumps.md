@@ -1,5 +1,6 @@
 # N116: A stranger's large, cheap child stopped `reclaim --fee-rate` in silence
 
+Component: wallet
 Status: fixed
 Tests: `a_large_cheap_child_or_rival_is_replaced_for_what_it_pays`, `a_refusal_is_reported`
 

@@ -1,5 +1,6 @@
 # N118: `reclaim --fee-rate` paid for no other lot once the first that it chose had been vetoed or had paid someone else
 
+Component: wallet
 Status: fixed
 Tests: `a_lot_that_no_longer_escapes_gives_way_to_another`
 

@@ -1,5 +1,6 @@
 # N120: While no migration is signed, tiny lots make operators give stake outputs without end
 
+Component: operator
 Status: fixed
 Tests: `tiny_lots_are_gathered_so_operators_do_not_give_without_end`, `tiny_lots_cost_operators_little_while_migrations_are_signed`
 

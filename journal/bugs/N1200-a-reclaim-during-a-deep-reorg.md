@@ -1,5 +1,6 @@
 # N1200: A reclaim during a deep reorg can return a withdrawal that is then paid
 
+Component: rules
 Status: fixed
 Tests: `a_withdrawal_that_a_void_let_out_is_not_returned_until_quay_learns_of_keelchain_again`
 

@@ -1,5 +1,6 @@
 # N1201: A Keelchain node that has split off makes an operator forget a saved Release
 
+Component: operator
 Status: fixed
 Tests: `a_release_is_sent_again_after_a_restart_with_quay_down`
 

@@ -1,5 +1,6 @@
 # N121: Nine sequencers can have an honest operator sign an Unsweep that pays them
 
+Component: operator
 Status: fixed
 Tests: `sequencers_alone_take_no_lot_through_an_operator_that_was_down_for_a_week`, `nor_before_its_depositor_could_take_a_refund`, `nor_by_an_unsweep_that_was_signed_before_the_deposit_was_made`
 

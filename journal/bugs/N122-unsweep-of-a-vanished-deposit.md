@@ -1,5 +1,6 @@
 # N122: Nine sequencers can take a deposit that a reorg keeps out for four days, if it is mined again
 
+Component: operator
 Status: fixed
 Tests: `nor_if_a_reorg_keeps_the_deposit_out_for_a_week`, `so_have_sweeps_whose_unsweeps_would_pay_otherwise`
 

@@ -1,5 +1,6 @@
 # N123: `history.prove` calls a transfer with a salt false
 
+Component: TypeScript client
 Status: fixed
 Tests: clients/typescript/test/devnet/history.test.ts
 

@@ -1,5 +1,6 @@
 # N124: A sequencer whose start fails for a passing reason throws its sound blocks away
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`, `only_damage_is_a_reason_to_move_the_engines_folder_away`
 

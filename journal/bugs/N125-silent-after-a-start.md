@@ -1,5 +1,6 @@
 # N125: An operator that has moved and just started is silent for 3 s, so restored sequencers drop its blocks
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_that_has_just_started_calls_before_any_time_has_passed`
 

@@ -1,5 +1,6 @@
 # N13: A flipped bit in the key of an indexer's row can hide a payment from its lists
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_list_that_a_damaged_term_has_cut_short_is_not_served`, `a_list_that_a_damaged_position_has_cut_short_is_not_served`, `either_copy_of_the_terms_is_enough_and_mends_the_other`, `no_reader_passes_an_entry_whose_position_is_damaged_and_it_is_put_back`, `a_gap_whose_bounds_are_damaged_is_told_as_it_was`, `an_indexer_says_that_it_lacks_a_crossing_whose_key_is_damaged`
 

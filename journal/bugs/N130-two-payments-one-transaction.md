@@ -1,5 +1,6 @@
 # N130: Two equal Keelchain payments are both reported as paid, and one is made
 
+Component: wallet
 Status: fixed
 Tests: `two_equal_payments_are_both_made_though_the_first_did_not_reach_keelchain`
 

@@ -1,5 +1,6 @@
 # N131: The TypeScript `send` reports a payment that landed as rejected, after a long outage
 
+Component: TypeScript client
 Status: fixed
 Tests: `a send that loses an answer and is then told no is not called rejected`
 

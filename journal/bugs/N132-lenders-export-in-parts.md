@@ -1,5 +1,6 @@
 # N132: A lender's CSV that is exported in parts lacks the mints
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_lenders_export_goes_on_from_the_advance_to_the_mint`, `a_lender_that_advances_its_own_deposit_is_told_of_the_mint`
 

@@ -1,5 +1,6 @@
 # N133: `ferry relay` doesn't start under `ferry devnet --exec`
 
+Component: wallet
 Status: fixed
 Tests: `a_relay_starts_under_exec`
 

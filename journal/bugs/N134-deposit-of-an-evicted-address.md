@@ -1,5 +1,6 @@
 # N134: `status --all` leaves out a swept deposit whose address Quay has dropped
 
+Component: wallet
 Status: fixed
 Tests: `status_lists_a_swept_deposit_whose_address_strangers_have_pushed_out`
 

@@ -1,5 +1,6 @@
 # N135: A relay or operator that replays old blocks says that it is well
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_that_gets_blocks_but_stays_far_behind_is_not_ready`
 

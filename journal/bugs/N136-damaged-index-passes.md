@@ -1,5 +1,6 @@
 # N136: `doctor` passes a built-in index that can't be opened, and `/health` passes one that has lost an archived crossing
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_damaged_leaf_of_the_archive_is_fetched_again`, `a_built_in_index_that_cannot_be_opened_fails_the_doctors_check`, `an_indexer_that_lacks_a_crossing_whose_key_is_damaged_mends_it_or_raises_an_alarm`, `the_archives_scrub_mends_a_rows_keys_and_finds_a_leaf_that_is_damaged_or_lost`, `a_sound_built_in_index_passes_the_check_open_or_closed_and_gains_no_file`, `the_archives_scrub_notices_that_the_databases_own_index_has_lost_a_row`
 

@@ -1,5 +1,6 @@
 # N140: One free request to store an Unsweep can use up a block's budget for duties
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `junk_unsweeps_with_empty_seals_hold_up_no_duty`, `junk_for_a_signed_unsweep_uses_up_no_budget_by_its_empty_seals`
 

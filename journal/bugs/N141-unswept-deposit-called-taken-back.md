@@ -1,5 +1,6 @@
 # N141: The API says that an unswept deposit was taken back by its depositor
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_deposit_whose_sweep_came_late_is_not_said_to_have_been_taken_back`
 

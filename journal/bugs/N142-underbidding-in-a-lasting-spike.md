@@ -1,5 +1,6 @@
 # N142: Operators underbid in a lasting fee spike, so one reorg makes withdrawals late
 
+Component: operator
 Status: fixed
 Tests: `a_full_queue_is_paid_in_time_through_a_spike_in_fees_and_a_reorg`, `a_spike_that_has_lasted_costs_a_new_withdrawal_no_block`
 

@@ -1,5 +1,6 @@
 # N143: While Quay's time is ahead, a halt puts a timeout off by more than its own length again
 
+Component: rules
 Status: fixed
 Tests: `a_clock_that_is_ahead_puts_a_timeout_off_by_six_blocks_after_a_halt_of_any_length`
 

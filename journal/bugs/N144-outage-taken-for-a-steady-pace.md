@@ -1,5 +1,6 @@
 # N144: A second outage while Quay catches up starts a timeout before its request
 
+Component: rules
 Status: fixed
 Tests: `outages_in_the_middle_of_catching_up_start_no_timeout_early`
 

@@ -1,5 +1,6 @@
 # N145: Nine sequencers can take a deposit by having a Sweep of its Unsweep's output signed before that exists
 
+Component: operator
 Status: fixed
 Tests: `nor_by_sweeping_an_unsweeps_output_before_it_exists`, and the cosigner's `resweeps::but_not_if_the_signers_keelchain_node_lacks_it`
 

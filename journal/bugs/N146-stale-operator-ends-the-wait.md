@@ -1,5 +1,6 @@
 # N146: Sequencers that are all restored can drop confirmed blocks, if a stale operator answers before one that has moved
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`, `no_consent_drops_a_block_that_a_relay_has_shown`, `a_bare_quorum_resumes_unaided_after_a_power_cut_with_every_operator_away`, `no_way_to_restore_files_passes_for_the_original`
 

@@ -1,5 +1,6 @@
 # N147: A fee spike that begins as a queue fills, with one reorg, makes the end of that queue late
 
+Component: operator
 Status: fixed
 Tests: `and_through_a_fresh_spike_of_2000_times`, `and_through_smaller_and_larger_ones`, `control_a_fresh_spike_of_twice_the_normal_rate_and_a_reorg_make_nobody_late`
 

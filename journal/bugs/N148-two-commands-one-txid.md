@@ -1,5 +1,6 @@
 # N148: If Keelchain drops a payment that the wallet has reported, an equal one gets the same txid, and only one is made
 
+Component: TypeScript client
 Status: fixed
 Tests: `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`, `a_dropped_payment_that_cannot_be_made_is_reported_and_holds_no_coins`, `a dropped payment is neither cancelled by the next nor taken for it`, `a payment in place of one that was given up spends its coin`, `a payment is watched until it is buried, and one that is just mined is not dropped`
 

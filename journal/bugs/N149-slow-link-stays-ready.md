@@ -1,5 +1,6 @@
 # N149: A relay whose only link is slower than Quay stays ready while it falls behind
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_whose_only_link_is_slower_than_quay_is_not_ready`
 

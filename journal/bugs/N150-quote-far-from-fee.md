@@ -1,5 +1,6 @@
 # N150: Around an outage of the operators, a withdrawal's fee can be far from its quote
 
+Component: API and Rust client
 Status: not a bug
 Tests: `around_an_outage_each_quote_is_the_fee_of_its_own_block_and_a_cap_holds_across_a_step`
 

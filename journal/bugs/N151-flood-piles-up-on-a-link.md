@@ -1,5 +1,6 @@
 # N151: A peer that sends faster than a sequencer reads grows it by hundreds of MiB
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_peer_that_is_always_ahead_leaves_one_large_message_at_a_time_to_be_sorted`, `a_peers_flood_is_decrypted_away_from_the_thread_that_votes_and_grows_a_node_little`
 

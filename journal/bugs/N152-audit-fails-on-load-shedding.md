@@ -1,5 +1,6 @@
 # N152: The fault tests of Quay fail on a machine with a slow disk
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `it_works_with_three_down_halts_with_four_and_resumes`, `leaders_are_killed_at_handoffs`
 

@@ -1,5 +1,6 @@
 # N153: A peer's questions pile up while a sequencer is slow, and each is answered with a copy of a block
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_peer_cant_pile_up_questions_while_the_store_waits_for_its_disk`, `asking_for_a_full_block_again_and_again_neither_halts_nor_grows_a_sequencer`
 

@@ -1,5 +1,6 @@
 # N1600: A rebuilt feed is renumbered if b1c5baa3 numbered a transfer of nothing
 
+Component: wallet service
 Status: fixed
 Tests: `a_rebuilt_feed_has_no_number_that_b1c5baa3_may_have_given_to_another_entry`, `a_cursor_that_the_feeds_numbers_have_leapt_over_is_refused`
 

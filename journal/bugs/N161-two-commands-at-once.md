@@ -1,5 +1,6 @@
 # N161: Two equal wallet commands that overlap both succeed, and one payment is made
 
+Component: wallet
 Status: fixed
 Tests: `a_command_does_not_take_the_payment_of_one_that_is_still_running_for_its_own`
 

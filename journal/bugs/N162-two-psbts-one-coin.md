@@ -1,5 +1,6 @@
 # N162: Of two PSBTs that are exported before either is sent, both are reported as sent, and one payment is made
 
+Component: wallet
 Status: fixed
 Tests: `of_two_psbts_that_spend_one_coin_only_the_first_is_reported_as_sent`, `of two PSBTs that spend one coin, only the first is reported as sent`
 

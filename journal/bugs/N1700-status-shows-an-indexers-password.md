@@ -1,5 +1,6 @@
 # N1700: The wallet service's status showed an indexer's password
 
+Component: founding and recovery
 Status: fixed
 Tests: `no_output_log_or_public_file_has_a_password`
 

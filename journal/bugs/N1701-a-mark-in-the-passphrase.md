@@ -1,5 +1,6 @@
 # N1701: A byte-order mark became part of a passphrase
 
+Component: node runtime
 Status: fixed
 Tests: `a_byte_order_mark_is_no_part_of_a_passphrase_but_keys_made_with_one_open`
 

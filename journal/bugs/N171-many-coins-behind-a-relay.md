@@ -1,5 +1,6 @@
 # N171: Behind a relay, the command line can't read a wallet that has some thousands of coins
 
+Component: wallet
 Status: fixed
 Tests: `nor_does_a_gift_of_five_thousand_small_coins`
 

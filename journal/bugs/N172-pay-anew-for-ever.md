@@ -1,5 +1,6 @@
 # N172: `status` tells its user for good to pay anew a payment that was made anew
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_from_the_change_of_one_that_was_replaced_ends_with_that_version`
 

@@ -1,5 +1,6 @@
 # N173: A PSBT that is broadcast again after a drop stays given up, and can be cancelled in silence
 
+Component: wallet
 Status: fixed
 Tests: `a_psbt_that_is_dropped_is_kept_like_any_payment`
 

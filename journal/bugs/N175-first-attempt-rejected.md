@@ -1,5 +1,6 @@
 # N175: A payment that landed is reported as rejected, at its first and only attempt
 
+Component: storage and syncing
 Status: fixed
 Tests: `nor is a first attempt that lands in a block that its node skips`, `a_payment_that_landed_in_a_block_which_nothing_proves_is_not_called_rejected`
 

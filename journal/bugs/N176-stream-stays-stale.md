@@ -1,5 +1,6 @@
 # N176: An open stream of crossings stays on an old state for good
 
+Component: API and Rust client
 Status: fixed
 Tests: `an_indexers_stream_sends_a_crossing_that_began_and_left_the_state_between_two_looks`, `a_stream_tells_of_a_crossing_that_ended_and_left_the_state_between_two_looks`, `a_stream_says_when_a_crossing_began_and_left_the_state_between_two_looks`
 

@@ -1,5 +1,6 @@
 # N177: One flipped bit in an operator's checkpoint leaves it distrusting an honest Quay
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_replica_keeps_its_place_though_a_bit_flips_in_its_checkpoint`, `either_file_of_a_checkpoint_is_made_again_from_the_other`, `no_block_is_dropped_that_the_copy_on_the_disk_needs`, `the_copy_brings_back_no_state_that_its_owner_moved_away_or_that_is_damaged`
 

@@ -1,5 +1,6 @@
 # N178: A later release makes another genesis from the same deed
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_genesis_starts_under_its_deeds_rules_whichever_release_makes_it`
 

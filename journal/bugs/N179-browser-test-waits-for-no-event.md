@@ -1,5 +1,6 @@
 # N179: A browser test now and then waits for an event that never comes
 
+Component: web app
 Status: fixed
 Tests: `a payment that ends while its user is on another page is reported when they return`
 

@@ -1,5 +1,6 @@
 # N185: A watcher or an operator whose `data_dir` was used for another bridge is healthy, and guards nothing
 
+Component: watcher
 Status: fixed
 Tests: `a_watcher_refuses_the_graphs_of_another_bridge`
 

@@ -1,5 +1,6 @@
 # N186: The web wallet's "Confirm deposit" can make a withdrawal
 
+Component: web app
 Status: fixed
 Tests: `a review that was asked for before the direction was swapped is not shown`
 

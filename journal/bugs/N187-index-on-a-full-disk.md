@@ -1,5 +1,6 @@
 # N187: An indexer that can't write its database raises no alarm
 
+Component: storage and syncing
 Status: fixed
 Tests: `an_index_that_takes_no_blocks_raises_its_alarm_until_it_does`
 

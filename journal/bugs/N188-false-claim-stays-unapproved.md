@@ -1,5 +1,6 @@
 # N188: The history never closes a false claim whose lot leaves the vault before the Claim is buried
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_false_claim_whose_lot_goes_before_it_is_buried_is_closed`
 

@@ -1,5 +1,6 @@
 # N189: A false Claim that is mined just after its lot was spent costs no bond or seat
 
+Component: rules
 Status: fixed
 Tests: `a_false_claim_that_is_mined_just_after_its_lots_spend_costs_the_bond`, `but_not_if_a_reorg_removes_it_once_the_lot_has_gone`
 

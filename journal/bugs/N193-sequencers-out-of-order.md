@@ -1,5 +1,6 @@
 # N193: An operator whose `sequencers` are out of order is never repaid, and looks healthy
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_operator_whose_sequencers_are_out_of_order_is_told_so`, `a_node_that_is_too_far_behind_to_know_a_newcomer_says_that_it_is_behind`
 

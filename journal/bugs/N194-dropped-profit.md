@@ -1,5 +1,6 @@
 # N194: `operator send` reports a payment that a restart of Keelchain loses
 
+Component: operating and upgrading
 Status: fixed
 Tests: `profit_that_keelchain_drops_is_sent_again_and_reported_only_once_buried`
 

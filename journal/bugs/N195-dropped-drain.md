@@ -1,5 +1,6 @@
 # N195: `operator drain` reports coins as sent that Keelchain can still drop
 
+Component: operating and upgrading
 Status: fixed
 Tests: `what_drain_reports_as_sent_outlasts_a_restart_of_keelchain`, `what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain`
 

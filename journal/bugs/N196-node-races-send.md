@@ -1,5 +1,6 @@
 # N196: An operator's node takes the coins that its owner's `send` has just set aside
 
+Component: operator
 Status: fixed
 Tests: `a_coin_that_the_owner_sets_aside_is_left_alone_until_the_next_block`
 

@@ -1,5 +1,6 @@
 # N197: A dropped payment that its user declined, or made another way, is sent by a later `pay --yes`
 
+Component: wallet
 Status: fixed
 Tests: `no_cancelled_payment_can_be_mined_beside_whatever_is_paid_in_its_place`, `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`
 

@@ -1,5 +1,6 @@
 # N198: Nothing says that Keelchain has dropped a deposit whose waiting was ended by Ctrl-C
 
+Component: wallet
 Status: fixed
 Tests: `status_shows_a_dropped_deposit_whose_command_was_interrupted`
 

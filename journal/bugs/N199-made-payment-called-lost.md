@@ -1,5 +1,6 @@
 # N199: `status` says that a payment will never be made, though a replacement has made it
 
+Component: wallet
 Status: fixed
 Tests: `a_replacement_with_its_change_first_has_made_the_payment`
 

@@ -1,5 +1,6 @@
 # N200: A payment that is given up and made anew can be mined beside its replacement, or can't be made anew
 
+Component: TypeScript client
 Status: fixed
 Tests: `no_cancelled_payment_can_be_mined_beside_whatever_is_paid_in_its_place`, `payments in place of two that were given up spend a coin of each`, `an equal payment never has the txid of one that was given up`
 

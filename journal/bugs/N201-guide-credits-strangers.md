@@ -1,5 +1,6 @@
 # N201: The guide to webhooks tells a receiver with no `accounts` to credit strangers' payments
 
+Component: indexer and webhooks
 Status: fixed
 Tests: none, since only a guide was wrong
 

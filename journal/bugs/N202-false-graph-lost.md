@@ -1,5 +1,6 @@
 # N202: An operator that restarts on a full disk raises `graph_lost` against an honest Quay
 
+Component: watcher
 Status: fixed
 Tests: `no_graph_is_called_lost_until_its_own_copy_of_quay_has_caught_up`
 

@@ -1,5 +1,6 @@
 # N203: A sequencer's `/health` is ready with a stale height as it installs a snapshot
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_sequencer_shows_its_height_before_it_says_that_it_is_ready`
 

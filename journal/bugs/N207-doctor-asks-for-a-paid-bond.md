@@ -1,5 +1,6 @@
 # N207: While no sequencer is ready, `doctor` tells a bonded operator to pay its bond
 
+Component: operating and upgrading
 Status: fixed
 Tests: `only_quay_can_show_that_a_bond_is_to_be_paid`
 

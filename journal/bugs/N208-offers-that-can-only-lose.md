@@ -1,5 +1,6 @@
 # N208: A lender advances from a stale tip, and pays for offers that a rogue seal has made void
 
+Component: lender
 Status: fixed
 Tests: `it_sends_no_offer_from_a_tip_that_its_own_node_has_left_far_behind`, `it_sends_no_offer_after_a_rogue_seal`
 

@@ -1,5 +1,6 @@
 # N209: `status` and `doctor` look up members' names on shared threads
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_name_is_looked_up_while_every_shared_thread_is_taken`
 

@@ -1,5 +1,6 @@
 # N21: An operator's or lender's payment is made twice if its command fails and is run again
 
+Component: operating and upgrading
 Status: fixed
 Tests: `taking_profit_pays_once_if_it_is_interrupted_and_run_again`, `an_interrupted_withdrawal_of_profit_is_reported_though_fees_have_changed`
 

@@ -1,5 +1,6 @@
 # N2100: The last release's deed is refused
 
+Component: founding and recovery
 Status: fixed
 Tests: `the_last_releases_deed_gives_the_genesis_that_it_gave_then`
 

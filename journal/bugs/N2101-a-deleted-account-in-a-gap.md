@@ -1,5 +1,6 @@
 # N2101: A feed passes a gap in which its account was used, emptied and deleted
 
+Component: wallet service
 Status: fixed
 Tests: `no_row_vouches_for_a_gap_only_if_no_account_that_was_used_since_is_deleted`
 

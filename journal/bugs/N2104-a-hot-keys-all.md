@@ -1,5 +1,6 @@
 # N2104: A hot key's `send all` is rejected
 
+Component: wallet
 Status: fixed
 Tests: `a_hot_key_sends_all_but_what_its_replacement_costs`
 

@@ -1,5 +1,6 @@
 # N220: After an outage of its database, an indexer's webhooks skip a gap that it could fill
 
+Component: storage and syncing
 Status: fixed
 Tests: `an_outage_of_the_database_makes_no_gap_a_lasting_one`
 

@@ -1,5 +1,6 @@
 # N2200: A lost checkpoint cost a node its old blocks too
 
+Component: storage and syncing
 Status: fixed
 Tests: `old_blocks_outlast_a_lost_checkpoint`
 

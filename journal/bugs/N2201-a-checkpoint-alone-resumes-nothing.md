@@ -1,5 +1,6 @@
 # N2201: Sequencers couldn't resume from a checkpoint whose log was lost
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sequencers_go_on_from_a_checkpoint_alone`
 

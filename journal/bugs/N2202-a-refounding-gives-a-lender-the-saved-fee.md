@@ -1,5 +1,6 @@
 # N2202: A refounding gave a lender what a cheaper Sweep had saved
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_lender_gets_none_of_the_fee_that_a_cheaper_sweep_saved_its_depositor`
 

@@ -1,5 +1,6 @@
 # N2203: A refounding could strand an operator's fee or stake
 
+Component: founding and recovery
 Status: fixed
 Tests: `an_unswept_fee_for_a_migration_goes_back_to_its_operator`, `recovery::refounding`
 

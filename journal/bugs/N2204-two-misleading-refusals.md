@@ -1,5 +1,6 @@
 # N2204: Two refusals named the wrong cause
 
+Component: operating and upgrading
 Status: fixed
 Tests: `the_last_operator_is_told_why_it_cant_leave`, `a_young_sequencer_that_has_saved_no_block_says_so`
 

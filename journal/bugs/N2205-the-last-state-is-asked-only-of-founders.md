@@ -1,5 +1,6 @@
 # N2205: `ceremony state` asked only the founders
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_member_that_the_network_file_lacks_is_asked_for_its_later_block`
 

@@ -1,5 +1,6 @@
 # N221: `ferry wallet balance` misses change that is mined while it reads
 
+Component: wallet
 Status: fixed
 Tests: `a_balance_has_its_change_once_whenever_a_block_comes`, `a_balance_has_its_change_whenever_another_program_pays`
 

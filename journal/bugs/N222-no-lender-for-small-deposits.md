@@ -1,5 +1,6 @@
 # N222: Wallets promise a lender for a deposit that none will take
 
+Component: wallet
 Status: fixed
 Tests: `a_fast_deposit_is_spendable_after_one_block_at_the_quoted_fee_and_is_credited_once`, `a fast deposit that no lender would take is given the standard wait`
 

@@ -1,5 +1,6 @@
 # N223: The TypeScript client pays the anchor address, which anyone can spend from
 
+Component: TypeScript client
 Status: fixed
 Tests: `no address is taken that anyone could spend from`
 

@@ -1,5 +1,6 @@
 # N224: The web wallet shows nothing of a payment that was given up, and can still be mined
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that was given up is listed for as long as it could be mined`
 

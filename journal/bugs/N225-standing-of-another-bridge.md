@@ -1,5 +1,6 @@
 # N225: An operator takes its standing on another bridge for its own
 
+Component: operator
 Status: fixed
 Tests: `an_operator_refuses_its_standing_on_another_bridge`
 

@@ -1,5 +1,6 @@
 # N2300: A large deposit pays to outbid a Sweep that a reorg has undone
 
+Component: rules
 Status: fixed
 Tests: `a_sweep_that_lost_a_deposit_in_a_reorg_is_outbid_only_once_it_has_kept_a_plain_one_out`
 

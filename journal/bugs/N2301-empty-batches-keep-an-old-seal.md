@@ -1,5 +1,6 @@
 # N2301: An unpaid refill or opening of lanes keeps an old seal in use
 
+Component: rules
 Status: fixed
 Tests: `a_refill_that_nobody_pays_keeps_no_earlier_seal_in_use`, `nor_do_openings_of_lanes_however_many`
 

@@ -1,5 +1,6 @@
 # N2400: An operator whose node lags bids up to its ceiling for a withdrawal that is late already
 
+Component: operator
 Status: fixed
 Tests: `an_operator_whose_node_lags_does_not_hurry_for_a_withdrawal_that_is_late_already`
 

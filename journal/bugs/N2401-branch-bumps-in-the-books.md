@@ -1,5 +1,6 @@
 # N2401: An operator's books put the bumps of its claims under its wallet's own payments
 
+Component: operator
 Status: fixed
 Tests: `the_child_of_a_branch_is_a_fee_for_a_claim`, and every seed of the simulation
 

@@ -1,5 +1,6 @@
 # N2402: An operator's payment to itself that loses one coin to a reorg holds up its other coins for 6 blocks
 
+Component: operator
 Status: fixed
 Tests: `a_payment_that_loses_one_coin_to_a_reorg_holds_up_no_other`
 

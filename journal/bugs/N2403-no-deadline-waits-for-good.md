@@ -1,5 +1,6 @@
 # N2403: A withdrawal with no deadline is never batched while most lanes are moving, or behind one that nobody can afford
 
+Component: rules
 Status: fixed
 Tests: `a_withdrawal_with_no_deadline_is_batched_though_few_lanes_have_left_the_earlier_seal`, `a_small_withdrawal_with_no_deadline_gets_past_a_large_one_that_nobody_can_afford`
 

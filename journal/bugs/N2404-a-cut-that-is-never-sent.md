@@ -1,5 +1,6 @@
 # N2404: Three blocks behind, an operator keeps its coin for a cut that it never sends
 
+Component: operator
 Status: fixed
 Tests: `one_coin_three_blocks_behind_goes_on_paying_a_backlog`
 

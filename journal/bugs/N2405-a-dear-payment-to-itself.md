@@ -1,5 +1,6 @@
 # N2405: At over 200 times normal fees, an operator's payment to itself can pay more than the rate that has lasted
 
+Component: rules
 Status: not a bug
 Tests: `seed_1000183_a_payment_to_itself_pays_no_more_than_the_rate_that_has_lasted`
 

@@ -1,5 +1,6 @@
 # N2500: Quotes said that nobody pays, while operators made partial Payouts
 
+Component: rules
 Status: fixed
 Tests: `partial_payouts_show_that_operators_are_paying`
 

@@ -1,5 +1,6 @@
 # N2501: A watcher never raised `unknown_rules` while Quay was halted for new rules
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_watcher_says_so_when_all_of_quay_has_halted_for_new_rules`
 

@@ -1,5 +1,6 @@
 # N2502: A relay fired `KeelchainStalled` when only Quay had stopped
 
+Component: operating and upgrading
 Status: fixed
 Tests: `deploy/prometheus/alerts.test.yml`
 

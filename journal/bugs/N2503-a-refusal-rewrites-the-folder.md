@@ -1,5 +1,6 @@
 # N2503: A node that refuses a folder of rules 3 changes the bytes of its files
 
+Component: operating and upgrading
 Status: fixed
 Tests: `that_refusal_names_both_versions_and_touches_no_file`, `a_newer_index_is_refused_with_both_versions_and_a_remedy`
 

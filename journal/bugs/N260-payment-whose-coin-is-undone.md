@@ -1,5 +1,6 @@
 # N260: The TypeScript and web wallets lose a payment in silence if a reorg undoes the coin that it spent
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment whose coin a reorg took is dropped, and excluded by the next`
 

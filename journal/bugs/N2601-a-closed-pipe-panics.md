@@ -1,5 +1,6 @@
 # N2601: A command panicked when its output was closed or full
 
+Component: tests
 Status: fixed
 Tests: `a_closed_pipe_or_a_full_disk_is_an_error_and_no_panic`
 

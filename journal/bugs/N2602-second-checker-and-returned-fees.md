@@ -1,5 +1,6 @@
 # N2602: The second checker raised a false alarm at each returned fee
 
+Component: tests
 Status: fixed
 Tests: `test_a_mint_returns_to_the_depositor_just_what_is_over_the_advance_and_the_lenders_fee`
 

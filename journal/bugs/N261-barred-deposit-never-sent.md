@@ -1,5 +1,6 @@
 # N261: A waiting deposit whose txid a reorg has barred fails at every rerun
 
+Component: wallet
 Status: fixed
 Tests: `a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_asked_for`
 

@@ -1,5 +1,6 @@
 # N262: A payment that is made anew can still be mined beside the one that was given up
 
+Component: TypeScript client
 Status: fixed
 Tests: `a_payment_whose_coin_is_only_in_the_mempool_can_be_cancelled`, `a payment whose coin is only in the mempool is excluded by the next`, `payments in place of two that were given up spend a coin of each`
 

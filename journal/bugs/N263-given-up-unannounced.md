@@ -1,5 +1,6 @@
 # N263: A command that is killed after it gives a payment up never says so
 
+Component: wallet
 Status: fixed
 Tests: `a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it`
 

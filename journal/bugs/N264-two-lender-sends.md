@@ -1,5 +1,6 @@
 # N264: Two equal `ferryd lender send` at once both report one payment
 
+Component: node runtime
 Status: fixed
 Tests: `a_second_run_takes_up_a_payment_only_once_the_first_has_ended`
 

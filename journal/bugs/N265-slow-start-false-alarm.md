@@ -1,5 +1,6 @@
 # N265: A sequencer whose clock starts a few seconds slow raises `clock_wrong` once the clock is right
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_clock_that_starts_a_little_slow_leaves_no_alarm_once_it_is_right`
 

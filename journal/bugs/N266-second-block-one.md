@@ -1,5 +1,6 @@
 # N266: Sequencers with empty disks begin a second chain, though an operator that joined later has every block
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `no_second_chain_begins_though_every_member_says_that_it_has_no_block`
 

@@ -1,5 +1,6 @@
 # N267: Recent backups of every known member drop a confirmed payment that a newer operator holds
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`
 

@@ -1,5 +1,6 @@
 # N268: A txid that a reorg has barred stops `deposit all`, `operator cash` and `operator drain`
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_deposit_of_all_is_finished_though_a_reorg_has_barred_its_txid`, `drain_ends_though_a_reorg_bars_its_txid`, `what_cash_reports_as_cashed_outlasts_a_restart_of_keelchain`
 

@@ -1,5 +1,6 @@
 # N269: The fixes of N260 and N262 left a false notice, a payment that is forgotten, and a race that pays twice
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that was given up ends with the parent that was replaced`, `a payment that waits behind its parent in the mempool is not forgotten`
 

@@ -1,5 +1,6 @@
 # N270: One flipped bit in an operator's block log leaves it distrusting an honest Quay
 
+Component: storage and syncing
 Status: fixed
 Tests: `damage_to_any_block_of_the_log_costs_an_operator_none_since_its_foothold`, `but_the_blocks_that_a_snapshot_skipped_stay_missing`, `blocks_that_the_disk_refused_at_a_checkpoint_are_kept_later`, `a_foothold_is_due_at_the_first_block_of_a_log_that_was_emptied`
 

@@ -1,5 +1,6 @@
 # N2701: One cheat can hold up an old batch for six blocks, if the only honest operator's node lags
 
+Component: rules
 Status: fixed
 Tests: `seed_1002463_an_operator_whose_node_lags_pays_in_time_though_a_cheat_cycles`, and a row of `each_contest_gets_the_answer_in_the_table`
 

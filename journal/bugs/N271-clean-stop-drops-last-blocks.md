@@ -1,5 +1,6 @@
 # N271: A clean stop throws away an operator's last blocks, so restored sequencers drop a confirmed payment
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_node_that_is_killed_keeps_every_block_that_it_has_shown`, `a_node_that_is_told_to_stop_keeps_every_block_that_it_has_shown`, `sequencers_on_backups_drop_no_block_however_late_its_holder_comes`
 

@@ -1,5 +1,6 @@
 # N272: `doctor` passes an operator that can't start
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_operator_that_lists_too_few_operators_to_start_is_told_so`
 

@@ -1,5 +1,6 @@
 # N273: An indexer that is started on a full disk ends, with an error that doesn't name the disk
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_indexer_starts_again_on_a_full_disk`
 

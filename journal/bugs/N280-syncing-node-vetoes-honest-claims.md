@@ -1,5 +1,6 @@
 # N280: With the veto on, an operator whose Keelchain node catches up block by block vetoes honest claims
 
+Component: operator
 Status: fixed
 Tests: `old_blocks_that_its_node_fetches_one_by_one_use_up_none_of_the_wait_for_quay`, `a_node_that_trails_its_headers_for_good_still_vetoes`
 

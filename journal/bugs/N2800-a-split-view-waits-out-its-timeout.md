@@ -1,5 +1,6 @@
 # N2800: With a few sequencers away, a leader that some pass over stalls Quay for 1.6 s
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_leader_that_two_pass_over_while_two_are_down_costs_under_a_second`, `a_split_view_is_given_up_once_a_quorum_has_voted_and_the_rest_have_had_a_timeout`
 

@@ -1,5 +1,6 @@
 # N2801: A stored plan is dropped for a signer that its Sweep doesn't need
 
+Component: rules
 Status: fixed
 Tests: `a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need`, `a_stored_plan_that_every_operator_must_sign_ends_with_any_of_them`, `a_stored_plan_takes_another_sealer_and_a_late_call_spoils_nothing`, `a_stored_plan_that_loses_a_sealer_late_in_its_time_is_made_again`
 

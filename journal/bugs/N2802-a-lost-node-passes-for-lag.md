@@ -1,5 +1,6 @@
 # N2802: A signer that has lost its Keelchain node is waited for as if it only lagged
 
+Component: signing
 Status: fixed
 Tests: `a_signer_pleads_lag_only_while_its_keelchain_node_answers`
 

@@ -1,5 +1,6 @@
 # N281: During an upgrade's notice, Quay halts if its quorum needs a sequencer whose Keelchain node is stalled
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `during_a_notice_a_quorum_that_agrees_on_no_facts_still_makes_blocks`, `with_no_notice_a_leader_never_holds_back_its_facts`
 

@@ -1,5 +1,6 @@
 # N282: The web wallet goes on inviting a payment that was made anew, if a reorg undid the stranger's coin that it had spent
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment from a stranger's undone coin is not offered again once it is made anew`, `nor is the second of two equal ones`
 

@@ -1,5 +1,6 @@
 # N283: With the veto on, an operator whose Keelchain node gets its blocks in bursts never vetoes a claim that Quay is silent about
 
+Component: operator
 Status: fixed
 Tests: `so_does_one_whose_blocks_come_in_bursts_that_end_short_of_its_headers`
 

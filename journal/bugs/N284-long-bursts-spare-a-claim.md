@@ -1,5 +1,6 @@
 # N284: With the veto on, an operator that sees Keelchain only in bursts of 13 blocks or more can miss a Veto while Quay is silent
 
+Component: operator
 Status: fixed
 Tests: `so_does_one_whose_bursts_are_longer_than_its_last_margin`, `one_that_goes_blind_in_its_first_wait_gives_quay_an_hour_and_then_vetoes`
 

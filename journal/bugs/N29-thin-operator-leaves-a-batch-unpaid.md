@@ -1,5 +1,6 @@
 # N29: An operator keeps about 0.2 coin for fees, and a fiftieth of a large wallet for bumps, so it leaves unpaid a withdrawal that is that near to all that it holds
 
+Component: operator
 Status: fixed
 Tests: `so_does_one_that_holds_a_tenth_of_a_coin_more`, `an_operator_that_holds_more_than_a_withdrawal_pays_it`, `and_can_still_claim_a_lot_for_it`
 

@@ -1,5 +1,6 @@
 # N290: A stranger's dust keeps `operator drain` from raising its fee
 
+Component: operating and upgrading
 Status: fixed
 Tests: `dust_at_the_receipt_script_keeps_no_stuck_drain_from_being_replaced`
 

@@ -1,5 +1,6 @@
 # N2900: `status` advises a `bump` that refuses
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

@@ -1,5 +1,6 @@
 # N2901: A second `refund` exits 1 while the first waits at a higher fee
 
+Component: wallet
 Status: fixed
 Tests: `a_refund_that_waits_at_a_higher_fee_is_reported_by_the_next`
 

@@ -1,5 +1,6 @@
 # N2950: Receipts that are merged while fees are high are repaid one small lot at a time
 
+Component: operator
 Status: fixed
 Tests: `receipts_that_wait_out_a_spike_then_claim_small_lots_side_by_side`, `but_they_are_merged_for_a_larger_lot_if_fees_stay_high_or_coins_run_low`
 

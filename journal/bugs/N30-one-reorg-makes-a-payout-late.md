@@ -1,5 +1,6 @@
 # N30: Voids that a cheat holds back close every lane for so long that one reorg makes a payout late
 
+Component: operator
 Status: fixed
 Tests: `voids_that_are_held_back_dont_hold_up_the_queue_behind_them`, `seed_20044_one_reorg_makes_no_payout_late`
 

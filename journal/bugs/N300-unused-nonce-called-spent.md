@@ -1,5 +1,6 @@
 # N300: An unused nonce is called spent, so an unpaid payment counts as paid
 
+Component: rules
 Status: fixed
 Tests: `five_thousand_hashed_nonces_all_land`, `requests_that_wait_days_for_approval_land_behind_any_number_of_others`, `over_months_nothing_lands_twice_and_no_fate_is_false`, "a request that waits for approval lands behind thousands of others"
 

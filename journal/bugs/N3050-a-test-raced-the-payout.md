@@ -1,5 +1,6 @@
 # N3050: A test of the wallet raced the operator's Payout
 
+Component: wallet
 Status: fixed
 Tests: `a_payout_in_the_mempool_is_shown`
 

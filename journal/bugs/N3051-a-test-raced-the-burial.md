@@ -1,5 +1,6 @@
 # N3051: A test of the wallet raced the burial of a Sweep
 
+Component: wallet
 Status: fixed
 Tests: `a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_indexer_stopped`
 

@@ -1,5 +1,6 @@
 # N31: An operator whose only coin keeps losing races buys no stake outputs, and is left out of new lots
 
+Component: operator
 Status: fixed
 Tests: `a_wallet_of_one_coin_buys_stake_outputs_though_it_loses_every_race`, `seed_2710335_an_operator_with_ample_coins_is_in_every_lot`
 

@@ -1,5 +1,6 @@
 # N32: An operator that is restored from an old backup stays in quarantine if the others have lost their disks since
 
+Component: operator
 Status: fixed
 Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh`, `no_landmark_is_forgotten_until_the_owner_consents`
 

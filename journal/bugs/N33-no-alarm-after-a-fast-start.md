@@ -1,5 +1,6 @@
 # N33: A sequencer that was once started with a fast clock raises no alarm when its clock is later stepped up to 30 seconds ahead
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_step_raises_the_alarm_on_a_sequencer_that_was_started_with_a_fast_clock_too`, `a_step_back_before_the_first_block_refuses_none_and_leaves_no_trace`, `a_correction_that_goes_too_far_leaves_no_alarm_once_the_clock_is_right`
 

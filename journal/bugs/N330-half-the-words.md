@@ -1,5 +1,6 @@
 # N330: `restore` opens another wallet from words on two lines
 
+Component: wallet
 Status: fixed
 Tests: `words_restore_the_right_wallet_or_name_the_cause`
 

@@ -1,5 +1,6 @@
 # N331: `all` spends dust at a loss
 
+Component: wallet
 Status: fixed
 Tests: `with_no_estimate_all_pays_the_normal_rate_and_spends_no_dust`
 

@@ -1,5 +1,6 @@
 # N332: The command line gives times and verdicts that it has no grounds for
 
+Component: wallet
 Status: fixed
 Tests: `a_stuck_deposit_gets_no_estimate_but_a_remedy`, `after_a_deep_reorg_a_withdrawal_has_no_time_left_and_is_not_called_early`, `balance_says_when_quay_has_halted`, `a_refund_long_after_quay_has_forgotten_its_deposit_shows_as_refunded`
 

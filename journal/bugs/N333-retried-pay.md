@@ -1,5 +1,6 @@
 # N333: A script that retries a finished command pays twice
 
+Component: wallet
 Status: fixed
 Tests: `an_id_pays_once_however_many_programs_repeat_its_command`, `an_id_finishes_only_its_own_interrupted_payment_and_does_so_weeks_later`
 

@@ -1,5 +1,6 @@
 # N334: A rerun or a waiting `deposit` raises its fee without asking
 
+Component: wallet
 Status: fixed
 Tests: `no_high_fee_is_signed_without_a_yes`
 

@@ -1,5 +1,6 @@
 # N340: With no fee estimate, the TypeScript wallet gives its change to miners
 
+Component: TypeScript client
 Status: fixed
 Tests: `with no estimate a payment takes the normal rate, and keeps its change`, `no malformed answer gets a payment signed with a fee over the cap`, `a scan that is refused as busy, or is aborted, is made again`, `all that can be paid leaves out coins that are worth less than their fee`
 

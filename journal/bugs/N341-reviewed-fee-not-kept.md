@@ -1,5 +1,6 @@
 # N341: The web wallet signs another fee than it showed
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment pays no more than was reviewed, and is not signed once that is far too little`, `a Refund takes back only the deposit that is named, for the fee that was shown`, `a deposit pays the fee that was shown, and gives no wait that nobody knows`
 

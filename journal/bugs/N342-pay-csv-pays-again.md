@@ -1,5 +1,6 @@
 # N342: `pay-csv` pays a file again once it is renamed or saved by a spreadsheet
 
+Component: wallet service
 Status: fixed
 Tests: `a_file_that_is_saved_again_pays_nothing_again_and_a_doubtful_one_pays_nothing`, `every_bad_line_is_named`, `a_file_that_could_be_misread_is_refused_with_its_cause`
 

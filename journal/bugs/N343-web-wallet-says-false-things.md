@@ -1,5 +1,6 @@
 # N343: The web wallet states things that are false
 
+Component: web app
 Status: fixed
 Tests: `a deposit pays the fee that was shown, and gives no wait that nobody knows`, `payments are listed, and one that can't work is refused before its review`, `the words are shown in no tab once they are encrypted, and on no page without TLS`, `after a deep reorg nothing counts down but a refund`, `a withdrawal's fee is what the balance lost`, `a deposit that Quay has forgotten is followed on Keelchain until it is refunded`
 

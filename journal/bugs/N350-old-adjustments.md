@@ -1,5 +1,6 @@
 # N350: In blocks that the last release indexed, a member's history lacks its fees, bonds and bounties
 
+Component: operating and upgrading
 Status: fixed
 Tests: `the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work`
 

@@ -1,5 +1,6 @@
 # N351: A stranger's indexer can have a shop credit a forged or repeated payment
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_transfer_is_proven_from_the_index_alone`, and `clients/typescript/test/offline/history.test.ts`
 

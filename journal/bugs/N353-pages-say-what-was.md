@@ -1,5 +1,6 @@
 # N353: The explorer, the overview and the console show old or partial figures as the present
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_crossing_that_has_waited_too_long_says_so`, `an_operator_is_still_owed_a_lot_that_is_released_and_not_yet_taken`, and the web app's `explorer.test.ts` and `console.test.ts`
 

@@ -1,5 +1,6 @@
 # N361: A withdrawal to P2WSH, P2SH, P2PKH or a key off the curve is lost
 
+Component: rules
 Status: fixed
 Tests: `keelchain_lets_a_payee_spend_every_kind_of_script_that_quay_pays`, `a_withdrawal_needs_a_standard_address_a_sane_amount_and_a_high_enough_cap`, `both_accept_every_ordinary_spend`
 

@@ -1,5 +1,6 @@
 # N362: A member whose Keelchain node is stuck shows no alarm
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_stuck_keelchain_node_is_named_by_its_own_member_and_by_no_other`, `every_role_shows_a_deep_reorg_even_after_a_restart`
 

@@ -1,5 +1,6 @@
 # N363: A second process with a member's key passes `doctor`, and starts
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_second_process_with_a_members_key_starts_only_once_the_first_is_gone`, `a_twin_that_started_while_the_first_was_out_of_reach_raises_an_alarm`
 

@@ -1,5 +1,6 @@
 # N370: With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
 
+Component: tests
 Status: fixed
 Tests: `bad_week_on_slow_disks`
 

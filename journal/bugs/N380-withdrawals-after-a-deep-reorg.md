@@ -1,5 +1,6 @@
 # N380: After a deep reorg Quay takes withdrawals that can be neither paid nor reclaimed
 
+Component: rules
 Status: fixed
 Tests: `deep_reorg_stops_the_sealing_of_a_payout_that_quay_approved`, `more_reports_than_cheats_stop_withdrawals_until_quay_learns_of_keelchain_again`, `a_report_that_was_held_back_counts_for_no_later_block`
 

@@ -1,5 +1,6 @@
 # N381: A TypeScript payment from many coins fails with "doesn't answer" on a slow machine
 
+Component: TypeScript client
 Status: fixed
 Tests: `a call on a connection that the node has closed is made once more`
 

@@ -1,5 +1,6 @@
 # N40: With the veto on, a restart makes an operator spare claims that only a forged state approved
 
+Component: operator
 Status: fixed
 Tests: `veto_on_a_restart_spares_no_claim_that_only_a_snapshot_approved`
 

@@ -1,5 +1,6 @@
 # N41: On a busy Quay, a plain restart stops an honest operator until its owner consents
 
+Component: operator
 Status: fixed
 Tests: `a_restart_is_no_breach_though_its_log_is_shorter_than_a_keelchain_block`
 

@@ -1,5 +1,6 @@
 # N410: `--again` makes an `--id` pay twice
 
+Component: wallet
 Status: fixed
 Tests: `again_makes_no_id_pay_twice`
 

@@ -1,5 +1,6 @@
 # N411: An `--id` whose payment was dropped or cancelled is called paid
 
+Component: wallet
 Status: fixed
 Tests: `an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled`
 

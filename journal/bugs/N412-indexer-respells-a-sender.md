@@ -1,5 +1,6 @@
 # N412: An indexer can change a proven payment's kind, or the spelling of its sender
 
+Component: TypeScript client
 Status: fixed
 Tests: `no indexer can change the kind of another's payment, or how its sender is spelt`
 

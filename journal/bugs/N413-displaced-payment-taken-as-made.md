@@ -1,5 +1,6 @@
 # N413: The TypeScript client takes a payment as made once another program has spent its coin
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment whose coin another program spends is dropped, unless that pays its payee`
 

@@ -1,5 +1,6 @@
 # N42: An operator in quarantine fronts a forged snapshot that captors send whenever they like
 
+Component: operator
 Status: fixed
 Tests: `neither_a_second_snapshot_nor_a_restart_eases_quarantine`
 

@@ -1,5 +1,6 @@
 # N420: A payment from before the upgrade is called expired, and then lands
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_request_with_no_expiry_is_open_in_a_state_from_before_expiry`, and its namesake in the TypeScript client
 

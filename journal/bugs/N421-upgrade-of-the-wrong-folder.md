@@ -1,5 +1,6 @@
 # N421: `ferryd upgrade` calls a folder that doesn't exist ready
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_folder_that_the_node_never_used_is_not_called_ready`
 

@@ -1,5 +1,6 @@
 # N43: With the veto on, an operator that was down for days takes a true ejection for a false one
 
+Component: operator
 Status: fixed
 Tests: `nor_when_its_lot_is_gone_and_its_claim_is_older_than_the_view`
 

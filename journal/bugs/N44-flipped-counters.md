@@ -1,5 +1,6 @@
 # N44: A flipped bit in an index's height or in a webhook's cursor loses every later payment
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_flipped_bit_in_a_webhooks_cursor_loses_no_event`, `a_flipped_bit_in_the_indexs_height_loses_no_block`, `a_flipped_bit_in_the_count_of_leaves_loses_no_crossing`
 

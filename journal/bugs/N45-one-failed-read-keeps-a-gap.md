@@ -1,5 +1,6 @@
 # N45: One failed read of its database makes an indexer give up a gap that it could fill
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_gap_is_filled_although_the_database_failed_at_the_first_try`
 

@@ -1,5 +1,6 @@
 # N46: An indexer that is killed just after a checkpoint forgets all its old blocks
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_replica_just_behind_the_indexs_checkpoint_keeps_its_old_blocks`
 

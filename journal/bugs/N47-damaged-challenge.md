@@ -1,5 +1,6 @@
 # N47: A damaged Challenge in an index is never mended
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_damaged_challenge_is_written_again_from_keelchain`, `with_keelchain_down_a_damaged_challenge_comes_from_a_trusted_indexer`
 

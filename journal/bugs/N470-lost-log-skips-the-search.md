@@ -1,5 +1,6 @@
 # N470: An operator that loses its block log before its first checkpoint doesn't ask the others for the blocks
 
+Component: operator
 Status: fixed
 Tests: `and_those_of_a_log_that_it_lost_before_its_first_checkpoint`
 

@@ -1,5 +1,6 @@
 # N48: A stranger can keep every node offering a state that is days old
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_stranger_keeps_no_old_state_on_offer`
 

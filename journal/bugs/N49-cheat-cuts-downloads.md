@@ -1,5 +1,6 @@
 # N49: A sequencer that cheats can keep any node from finishing a snapshot
 
+Component: storage and syncing
 Status: fixed
 Tests: `sequencers_that_cheat_cut_no_download_short_and_hold_one_state_each`
 

@@ -1,5 +1,6 @@
 # N50: Lying relays can make a follower ready on an old state, though it lists an honest node
 
+Component: storage and syncing
 Status: fixed
 Tests: `liars_that_answer_first_do_not_outvote_one_honest_node`
 

@@ -1,5 +1,6 @@
 # N51: Sequencers on backups of mixed ages are ready on an old state, though an operator holds newer blocks
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `backups_of_mixed_ages_are_not_ready_while_a_member_is_slow_to_answer`
 

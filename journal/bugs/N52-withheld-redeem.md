@@ -1,5 +1,6 @@
 # N52: A cheat's withheld Redeem turns an honest operator's claim into a balance on Quay
 
+Component: operator
 Status: fixed
 Tests: `a_redeem_that_is_slipped_in_before_its_release_costs_it_no_coins`, `nor_does_one_that_lies_in_wait_on_a_stuck_lot`, `a_lot_with_an_approved_redeem_is_open_to_redeems_and_to_no_claim`
 

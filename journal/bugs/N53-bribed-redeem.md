@@ -1,5 +1,6 @@
 # N53: A few small bribes hold up a Redeem, and its credit, for good
 
+Component: operator
 Status: fixed
 Tests: `small_bribes_against_its_redeem_freeze_no_credit`, `nor_does_a_bribe_against_each_that_quay_will_approve`, `its_redeem_does_not_climb_while_quay_is_halted`
 

@@ -1,5 +1,6 @@
 # N550: The start of a storm of false claims held Quay's requests for many seconds, with no sequencer at fault
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_leader_fills_for_longer_while_blocks_are_slow_but_for_half_of_its_timeout_at_most`, `requests_are_confirmed_promptly_while_just_too_few_sequencers_have_seen_a_block`, `under_a_lasting_overload_the_wait_is_bounded_and_every_block_is_full`
 

@@ -1,5 +1,6 @@
 # N551: In one simulated history, an honest operator paid more than the simulation's books allow
 
+Component: rules
 Status: fixed
 Tests: `seed_7718_a_spike_is_paid_for_users_who_cant_wait_it_out_but_not_for_an_empty_batch`
 

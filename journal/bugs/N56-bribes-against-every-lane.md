@@ -1,5 +1,6 @@
 # N56: Small bribes against every lane's Payouts make a long queue late, and turn admission off
 
+Component: operator
 Status: fixed
 Tests: `a_full_queue_is_paid_in_time_though_every_payout_draws_a_bribe_of_40_times`, `and_through_other_bribes_of_up_to_600_times`, `small_bribes_against_a_full_queue_draw_only_small_fees`, `such_bribes_dont_turn_admission_off`, `under_small_ones_quay_confirms_only_as_many_more_as_were_paid`
 

@@ -1,5 +1,6 @@
 # N57: Blocks in which no seal was to be had drive an operator's bid to its ceiling
 
+Component: operator
 Status: fixed
 Tests: `withheld_seals_raise_no_bid_above_what_the_market_asks`, `nor_does_a_halt_between_an_approval_and_its_seal`
 

@@ -1,5 +1,6 @@
 # N58: By reclaiming a tiny withdrawal of its own, a cheat keeps a voided batch from being split
 
+Component: rules
 Status: fixed
 Tests: `a_cheats_own_reclaim_doesnt_keep_a_voided_batch_from_being_split`
 

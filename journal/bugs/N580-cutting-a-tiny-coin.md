@@ -1,5 +1,6 @@
 # N580: An operator with only tiny coins panics when batches are neglected
 
+Component: rules
 Status: fixed
 Tests: `a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced`
 

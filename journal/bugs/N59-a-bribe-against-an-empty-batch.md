@@ -1,5 +1,6 @@
 # N59: Small bribes against the Payouts of empty batches keep every lane closed
 
+Component: operator
 Status: fixed
 Tests: `nor_do_bribes_against_the_payouts_of_empty_batches`
 

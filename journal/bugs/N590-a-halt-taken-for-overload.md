@@ -1,5 +1,6 @@
 # N590: Quay takes the backlog of a fault for overload
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `nor_does_a_halt_after_which_the_first_views_fail`, `nor_when_views_fail_for_half_a_minute_and_every_client_tries_this_door`, `nor_by_a_sequencer_that_starts_after_a_halt_and_is_given_its_backlog_at_once`, `three_sequencers_run_as_twins`
 

@@ -1,5 +1,6 @@
 # N591: On a busy machine, Challenges fall ever further behind a storm of claims
 
+Component: watcher
 Status: fixed
 Tests: `the_oldest_challenge_is_ready_before_a_flood_of_newer_claims_is_worked_off`, and `claim_storm`
 

@@ -1,5 +1,6 @@
 # N592: After a handover, Quay refuses withdrawals for want of room while nobody waits
 
+Component: rules
 Status: fixed
 Tests: `moving_the_batons_of_many_lanes_leaves_room_for_withdrawals`, `committee_turns_over`
 

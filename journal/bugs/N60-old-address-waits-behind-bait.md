@@ -1,5 +1,6 @@
 # N60: A stream of least deposits can keep a small deposit to an old address waiting until its timeout
 
+Component: operator
 Status: fixed
 Tests: `n60_nor_a_small_deposit_there`, `n60_nor_if_the_bait_also_goes_to_the_users_own_roster`, `n60_nor_a_users_coin_at_an_old_address_that_can_be_swept`, `m1_a_stream_of_them_holds_up_no_deposit_to_a_present_address`
 

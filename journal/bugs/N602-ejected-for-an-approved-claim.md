@@ -1,5 +1,6 @@
 # N602: With the veto off, a captured Quay could eject operators falsely, and their checks agreed
 
+Component: operator
 Status: fixed
 Tests: `with_the_veto_off_too_nobody_is_ejected_for_a_claim_that_quay_approved`
 

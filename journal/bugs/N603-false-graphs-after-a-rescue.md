@@ -1,5 +1,6 @@
 # N603: Nine sequencers could leave operators with false graphs of migrated lots, and no alarm
 
+Component: rules
 Status: fixed
 Tests: `and_a_migration_by_the_key_path_of_lots_that_were_rescued`
 

@@ -1,5 +1,6 @@
 # N604: Nine sequencers could have an honest leaver move lots whose Vetoes nobody could use
 
+Component: operator
 Status: fixed
 Tests: `a_leaver_that_signed_the_lots_over_signs_for_no_fee_in_a_snapshot`, `nor_does_a_snapshot_move_rescued_lots_on_by_their_key_path`
 

@@ -1,5 +1,6 @@
 # N605: A stake donation that was not buried at the upgrade was lost
 
+Component: rules
 Status: fixed
 Tests: `a_donation_from_before_an_upgrade_counts_until_one_pays_the_new_script`
 

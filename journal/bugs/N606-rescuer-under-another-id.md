@@ -1,5 +1,6 @@
 # N606: A forged snapshot could have an operator rescue lots on a plan that it had not checked
 
+Component: operator
 Status: fixed
 Tests: `nor_for_one_that_gives_its_key_another_id_in_the_old_roster`
 

@@ -1,5 +1,6 @@
 # N61: Deposits that are opened one by one raise the stake target by one each
 
+Component: operator
 Status: fixed
 Tests: `deposits_that_are_opened_one_by_one_ask_for_no_more`
 

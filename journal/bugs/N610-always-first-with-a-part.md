@@ -1,5 +1,6 @@
 # N610: After a reorg, one cheat could make a withdrawal late for 0.014 coin
 
+Component: operator
 Status: fixed
 Tests: `a_cheat_that_is_always_first_with_a_cheap_part_makes_nobody_late`
 

@@ -1,5 +1,6 @@
 # N611: Two tiny partial Payouts make it cheaper to bribe a full batch late
 
+Component: operator
 Status: fixed
 Tests: `bribes_and_two_tiny_parts_dont_make_a_full_batch_late_for_under_half_a_coin`, `a_part_is_as_large_as_the_whole_so_its_fee_rate_costs_as_much`
 

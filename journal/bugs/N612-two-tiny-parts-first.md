@@ -1,5 +1,6 @@
 # N612: A cheat that pays two tiny parts can keep a poor operator from paying any
 
+Component: operator
 Status: fixed
 Tests: `two_tiny_parts_dont_keep_a_poor_operator_from_paying_a_third`, `a_poor_operator_outbids_a_cheat_that_pays_fewer_in_every_block`
 

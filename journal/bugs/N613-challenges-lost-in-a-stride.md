@@ -1,5 +1,6 @@
 # N613: An indexer lost the Challenges of Keelchain blocks that Quay buried in a stride
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `it_finds_the_challenges_in_each_block_that_quay_buries_in_one_stride`
 

@@ -1,5 +1,6 @@
 # N614: Withdrawals with no deadline could shut out all that have one
 
+Component: rules
 Status: fixed
 Tests: `their_batches_leave_room_for_withdrawals_with_a_deadline`
 

@@ -1,5 +1,6 @@
 # N615: `ferry wallet deposit` gave up when its opening was shed
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_wallet_sends_a_shed_opening_again`
 

@@ -1,5 +1,6 @@
 # N616: A flood of one kind could shut out the repeats of every other
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_repeat_has_its_own_kinds_room_once_the_repeats_is_full`
 

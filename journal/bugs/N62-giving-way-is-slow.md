@@ -1,5 +1,6 @@
 # N62: Each pool that gives way looks at every deposit that is being signed
 
+Component: rules
 Status: fixed
 Tests: `nor_do_pools_of_old_addresses_that_give_way`
 

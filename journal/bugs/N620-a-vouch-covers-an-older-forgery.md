@@ -1,5 +1,6 @@
 # N620: A vouch for a second snapshot ends quarantine while the checked state is a forged first one
 
+Component: operator
 Status: fixed
 Tests: `a_vouch_for_a_second_snapshot_doesnt_cover_a_forged_first_one`
 

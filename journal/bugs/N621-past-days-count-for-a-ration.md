@@ -1,5 +1,6 @@
 # N621: The days that a new run's view catches up on count for its ration
 
+Component: operator
 Status: fixed
 Tests: `the_days_that_its_view_catches_up_on_bring_no_lots`
 

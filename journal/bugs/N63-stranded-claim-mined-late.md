@@ -1,5 +1,6 @@
 # N63: A Claim that lost its lot before it was mined can still be mined, and costs its stake
 
+Component: operator
 Status: fixed
 Tests: `a_claim_that_a_migration_beat_cant_be_mined_later_to_burn_its_stake`
 

@@ -1,5 +1,6 @@
 # N64: The web wallet says nothing of a payment that ends while its user is on another page
 
+Component: web app
 Status: fixed
 Tests: `a payment that ends while its user is on another page is reported when they return`
 

@@ -1,5 +1,6 @@
 # N65: A Keelchain payment is given up while a reorg can still mine it, and is then made twice
 
+Component: operating and upgrading
 Status: fixed
 Tests: `profit_is_sent_anew_only_once_a_rival_spend_of_its_coins_is_buried`, `a_payment_is_given_up_only_once_a_rival_spend_of_its_coins_is_buried`
 

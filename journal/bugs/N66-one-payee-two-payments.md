@@ -1,5 +1,6 @@
 # N66: The TypeScript wallet can pay twice when payments to one payee are under way together
 
+Component: TypeScript client
 Status: fixed
 Tests: `of two rejected payments to one payee, each is tried again under its own nonce`, `a second try keeps its nonce though another payment to that payee has taken it too`, `a payment whose amount was mended still takes the rejected one's nonce`
 

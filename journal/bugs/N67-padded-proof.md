@@ -1,5 +1,6 @@
 # N67: A true but padded proof keeps a TypeScript program busy for many seconds
 
+Component: TypeScript client
 Status: fixed
 Tests: `true proofs that no page needs are not checked, since that could take long`
 

@@ -1,5 +1,6 @@
 # N69: With the veto on, an operator that was down for six hours vetoes honest claims if it is slow to catch up with Quay
 
+Component: operator
 Status: fixed
 Tests: `an_operator_that_takes_a_minute_to_catch_up_vetoes_no_honest_claim`, `one_that_was_paused_waits_six_blocks_for_quay_and_then_vetoes`, `restarts_that_come_one_after_another_spare_no_claim_until_its_take`
 

@@ -1,5 +1,6 @@
 # N700: A member whose Keelchain node stayed a block behind was suspended, and did nothing
 
+Component: signing
 Status: fixed
 Tests: `signers::own_nodes::` in `ferry`'s cluster tests; `pretenders_that_take_turns_hold_a_deposit_up_no_longer_than_one` in `sequencer`; `a_signer_that_lags_signs_once_it_has_the_plans_block_and_no_later_than_any_other` in `cosigner`
 

@@ -1,5 +1,6 @@
 # N720: A request that had expired in a sequencer's pool was called pending
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_request_that_has_expired_in_the_pool_is_rejected_before_any_sweep`
 

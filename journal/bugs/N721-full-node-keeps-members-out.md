@@ -1,5 +1,6 @@
 # N721: A node that was full of strangers dropped members, and didn't answer `/health`
 
+Component: node runtime
 Status: fixed
 Tests: `a_server_with_no_memory_left_answers_health_and_members_old_and_new`, `a_server_with_no_connections_left_answers_health_and_members_old_and_new`
 

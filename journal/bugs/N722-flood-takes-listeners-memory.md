@@ -1,5 +1,6 @@
 # N722: A flood of calls could fill the memory that a relay keeps for listeners
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `floods_leave_memory_bounded_and_honest_clients_served`, `the_listeners_memory_joins_the_budget_only_as_they_come`
 

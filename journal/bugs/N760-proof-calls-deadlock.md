@@ -1,5 +1,6 @@
 # N760: Eight calls at once for transfers' proofs hang, and hold up all of that caller's history
 
+Component: wallet service
 Status: fixed
 Tests: `an_indexer_answers_many_calls_for_proofs_at_once`
 

@@ -1,5 +1,6 @@
 # N770: A deposit that a stranger can take back is shown as the wallet's
 
+Component: TypeScript client
 Status: fixed
 Tests: "a deposit that a stranger can take back is not shown as the wallet's"
 

@@ -1,5 +1,6 @@
 # N79: If every honest key of an unmined Sweep's roster goes within its week, cheats can hold up a sequencer's replacement, and the deposits if it is then mined
 
+Component: rules
 Status: fixed
 Tests: `a_key_that_has_rotated_stays_until_the_unsweep_is_signed`, `or_until_its_unsweep_is_signed_which_the_leaver_can_do_alone`, `so_it_does_if_every_operator_has_rotated_meanwhile_and_their_old_keys_then_go`
 

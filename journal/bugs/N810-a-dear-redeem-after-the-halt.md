@@ -1,5 +1,6 @@
 # N810: One operator is repaid twice, by a Redeem that it holds back until the halt
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_redeem_that_is_mined_after_the_halt_is_charged_for_whatever_its_fee`
 

@@ -1,5 +1,6 @@
 # N811: One sequencer can undo the halt before a refounding, and withdraw a balance twice
 
+Component: founding and recovery
 Status: fixed
 Tests: none: it was shown by hand, and the fault was in the runbook
 

@@ -1,5 +1,6 @@
 # N812: Members sign the vault away without seeing who the new sequencers are
 
+Component: founding and recovery
 Status: fixed
 Tests: the three of `recovery::refounding::`
 

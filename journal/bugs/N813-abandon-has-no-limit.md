@@ -1,5 +1,6 @@
 # N813: `--abandon` also agrees to leave the whole vault behind
 
+Component: founding and recovery
 Status: fixed
 Tests: the three of `recovery::refounding::`
 

@@ -1,5 +1,6 @@
 # N814: A payment with an `--id` is made again on a refounded bridge
 
+Component: founding and recovery
 Status: fixed
 Tests: the three of `recovery::refounding::`
 

@@ -1,5 +1,6 @@
 # N815: A refounding strands the deposits of an overdue Sweep
 
+Component: founding and recovery
 Status: fixed
 Tests: `an_overdue_sweep_keeps_the_books_open_too`, `an_overdue_sweep_that_is_mined_after_the_halt_is_undone`
 

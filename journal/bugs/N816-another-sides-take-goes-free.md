@@ -1,5 +1,6 @@
 # N816: A Take on the abandoned side of a fork is free if it pays an outside address
 
+Component: founding and recovery
 Status: fixed
 Tests: `another_sides_take_is_charged_for_wherever_it_paid_the_lot`
 

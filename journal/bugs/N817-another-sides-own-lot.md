@@ -1,5 +1,6 @@
 # N817: A lot that the abandoned side both made and gave away is not charged for
 
+Component: founding and recovery
 Status: fixed
 Tests: `so_is_its_take_of_a_lot_that_it_made_itself`, `a_lot_that_another_side_made_is_charged_for_whether_or_not_it_still_lists_it`
 

@@ -1,5 +1,6 @@
 # N818: An honest Claim on the abandoned side costs its operator's bond and credit
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_release_on_another_side_costs_an_operator_nothing_though_a_cheat_spent_twice`
 

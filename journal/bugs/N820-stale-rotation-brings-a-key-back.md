@@ -1,5 +1,6 @@
 # N820: A rotation that was written earlier brings a leaked key back
 
+Component: wallet
 Status: fixed
 Tests: `a_rotation_that_was_written_earlier_cannot_bring_a_replaced_key_back`, `a_policy_that_was_signed_before_a_key_was_replaced_cant_bring_it_back`
 

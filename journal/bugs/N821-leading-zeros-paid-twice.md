@@ -1,5 +1,6 @@
 # N821: An id with leading zeros is paid once by a call, and again by a file
 
+Component: wallet service
 Status: fixed
 Tests: `an_id_with_leading_zeros_is_one_key_in_a_file_and_in_a_call`
 

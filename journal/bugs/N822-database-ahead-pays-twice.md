@@ -1,5 +1,6 @@
 # N822: A database whose last payouts failed doesn't notice another
 
+Component: wallet service
 Status: fixed
 Tests: `a_database_whose_last_payout_failed_notices_that_another_has_paid`
 

@@ -1,5 +1,6 @@
 # N823: A key that was replaced can accept a seat for its account
 
+Component: rules
 Status: fixed
 Tests: `a_key_that_was_replaced_cannot_accept_a_seat_for_its_account`
 

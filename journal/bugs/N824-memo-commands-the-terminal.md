@@ -1,5 +1,6 @@
 # N824: A stranger's memo can rewrite a statement on the terminal
 
+Component: wallet service
 Status: fixed
 Tests: `a_memo_is_neither_a_formula_nor_a_command_to_a_terminal`
 

@@ -1,5 +1,6 @@
 # N830: A sequencer forgot that damage had taken its votes, and ignored its owner's consent
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_folder_that_turns_out_to_lack_votes_is_no_original_until_its_owner_consents`, `damage_still_shows_after_a_crash_that_follows_the_cut`
 

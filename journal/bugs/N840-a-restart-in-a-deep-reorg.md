@@ -1,5 +1,6 @@
 # N840: An operator that restarts during a deep reorg accuses Quay, and stops paying
 
+Component: operator
 Status: fixed
 Tests: `one_that_restarts_during_a_deep_reorg_trusts_quay_once_all_is_buried_again` and the two after it, `and_so_do_operators_that_restart_during_it_or_are_down_throughout`, `a_feigned_reorg_doesnt_pass_a_late_sweep_off_as_on_time`
 

@@ -1,5 +1,6 @@
 # N875: In a refounding, one credit pays both for a lot and for a double spend
 
+Component: founding and recovery
 Status: fixed
 Tests: `the_credit_that_bought_a_lot_doesnt_also_pay_for_its_takers_double_spend`, `an_honest_takers_withdrawal_is_repaid_to_whoever_fronted_it`
 

@@ -1,5 +1,6 @@
 # N877: A cheat that proposes each new Keelchain block is given every migration
 
+Component: rules
 Status: fixed
 Tests: `seed_3000788_a_coordinator_that_failed_a_migration_is_not_given_it_again`, `a_cheat_that_proposes_every_block_is_not_given_every_migration`
 

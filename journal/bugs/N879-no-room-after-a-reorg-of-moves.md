@@ -1,5 +1,6 @@
 # N879: A reorg during a handover leaves no room for withdrawals, though nobody waits
 
+Component: rules
 Status: fixed
 Tests: `so_does_a_reorg_that_takes_five_blocks_of_those_moves`
 

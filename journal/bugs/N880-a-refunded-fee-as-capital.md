@@ -1,5 +1,6 @@
 # N880: An operator's books take a refunded migration fee for coins paid in
 
+Component: operator
 Status: fixed
 Tests: `a_refunded_migration_fee_costs_only_its_refunds_fee`
 

@@ -1,5 +1,6 @@
 # N881: In one simulated history, a lot ends with no Escape left
 
+Component: rules
 Status: fixed
 Tests: `seed_3009485_a_migration_that_miners_leave_out_is_tried_again`, `a_migration_that_miners_leave_out_is_replaced_by_one_that_pays_more`, `a_new_fee_goes_on_from_the_rate_that_the_lots_had_reached`, `the_books_follow_whichever_is_buried_after_a_reorg_swaps_them`
 

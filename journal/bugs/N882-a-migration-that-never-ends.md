@@ -1,5 +1,6 @@
 # N882: In one simulated history, operators pay for migrations without end
 
+Component: rules
 Status: fixed
 Tests: `a_migration_that_miners_leave_out_is_replaced_by_one_that_pays_more`, `its_lots_rest_only_once_the_highest_rate_has_been_left_out`
 

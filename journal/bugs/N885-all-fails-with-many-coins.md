@@ -1,5 +1,6 @@
 # N885: `all` fails in a wallet with over about 1,730 coins
 
+Component: wallet
 Status: fixed
 Tests: `all_spends_the_largest_coins_that_fit_in_one_transaction`, and "a wallet with more coins than a transaction holds is told so"
 

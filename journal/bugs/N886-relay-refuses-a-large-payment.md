@@ -1,5 +1,6 @@
 # N886: A relay refuses a payment from over about 1,220 coins
 
+Component: web app
 Status: fixed
 Tests: `a_wallets_largest_payment_is_passed_on`
 

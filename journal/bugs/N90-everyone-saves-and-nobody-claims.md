@@ -1,5 +1,6 @@
 # N90: While a lot is stuck, light traffic leaves every operator saving for it, and none is repaid
 
+Component: operator
 Status: fixed
 Tests: `light_traffic_worth_one_stuck_lot_gets_it_claimed`, `a_lost_sequencer_is_replaced_under_load`
 

@@ -1,5 +1,6 @@
 # N900: A node that waits to start answers "not found"
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_indexer_starts_again_on_a_full_disk`
 

@@ -1,5 +1,6 @@
 # N91: `--again` erases the record of an unfinished command, which then pays twice
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_that_again_has_passed_over_is_still_finished_by_its_own_command`
 

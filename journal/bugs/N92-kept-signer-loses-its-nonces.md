@@ -1,5 +1,6 @@
 # N92: After 2,048 other runs on its account, a running operator or a kept wallet can make no request
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_kept_signer_loses_no_nonce_to_other_programs_gaps`
 

@@ -1,5 +1,6 @@
 # N920: A cheat's splits keep a small withdrawal beside one that nobody can afford
 
+Component: operator
 Status: fixed
 Tests: `a_cheat_that_splits_first_cant_keep_a_small_withdrawal_beside_a_large_one`, `nor_can_one_that_splits_a_smaller_withdrawal_off_in_each_block`
 

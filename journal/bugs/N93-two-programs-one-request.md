@@ -1,5 +1,6 @@
 # N93: Two programs that share a key are both told that a payment landed, and one is made
 
+Component: storage and syncing
 Status: fixed
 Tests: `programs_that_share_a_key_each_get_every_payment_made`, "two wallets that start together never sign with the same nonce"
 

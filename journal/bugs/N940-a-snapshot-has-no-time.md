@@ -1,5 +1,6 @@
 # N940: From a snapshot until its next block, a node judges requests with no date
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_state_from_a_snapshot_or_a_checkpoint_knows_that_a_request_has_expired`
 

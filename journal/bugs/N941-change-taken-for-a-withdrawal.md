@@ -1,5 +1,6 @@
 # N941: An operator's books can take a Payout's small change for a withdrawal to its own wallet
 
+Component: operator
 Status: fixed
 Tests: `change_that_is_less_than_a_batchs_fees_is_no_withdrawal`, `a_last_withdrawal_to_the_payers_own_wallet_is_no_change`
 

@@ -1,5 +1,6 @@
 # N95: A webhook's replay is answered 204, and then undone by a delivery that was under way
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_replay_to_where_an_open_delivery_began_is_not_undone_by_it`
 

@@ -1,5 +1,6 @@
 # N96: `status --all` leaves out deposits that are swept and not yet minted
 
+Component: wallet
 Status: fixed
 Tests: `status_lists_more_swept_deposits_than_their_address_does`
 

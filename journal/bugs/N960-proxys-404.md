@@ -1,5 +1,6 @@
 # N960: Clients take a proxy's 404 for "not found"
 
+Component: web app
 Status: fixed
 Tests: `a_proxys_404_is_not_passed_on_as_a_nodes_answer`
 

@@ -1,5 +1,6 @@
 # N961: An `--id` pays twice beside a database of ids from another history
 
+Component: wallet service
 Status: fixed
 Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`
 

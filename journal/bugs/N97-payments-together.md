@@ -1,5 +1,6 @@
 # N97: Two `wallet.pay` calls that are under way together both succeed, and one payment is made
 
+Component: TypeScript client
 Status: fixed
 Tests: `payments that are under way together spend different coins`
 

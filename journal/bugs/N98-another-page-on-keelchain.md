@@ -1,5 +1,6 @@
 # N98: The web wallet lets a Keelchain payment that ended on another page be made again unawares
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that an abandoned wallet made is not made again unawares`
 

@@ -1,5 +1,6 @@
 # N980: A flood of unread calls for metrics could grow a sequencer past 256 MiB
 
+Component: node runtime
 Status: fixed
 Tests: `each_connection_is_charged_what_it_costs_and_plain_use_little_more`; `no_caller_or_single_sequencer_grows_a_node_by_256_mib`
 

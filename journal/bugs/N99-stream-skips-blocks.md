@@ -1,5 +1,6 @@
 # N99: The stream of blocks stays open while its node skips to a snapshot
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_stream_of_blocks_ends_where_its_node_skips_to_a_snapshot`
 

@@ -1,5 +1,6 @@
 # O1: A stream of tiny withdrawals keeps an operator from buying stake outputs
 
+Component: operator
 Status: fixed
 Tests: `a_stream_of_tiny_withdrawals_keeps_it_out_of_no_lot`, `stream_of_tiny_withdrawals_doesnt_keep_it_from_buying_stake_outputs`
 

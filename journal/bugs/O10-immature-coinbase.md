@@ -1,5 +1,6 @@
 # O10: An operator spends a coinbase's output before it is mature
 
+Component: operator
 Status: fixed
 Tests: `a_coinbase_output_enters_the_wallet_only_once_it_is_mature`
 

@@ -1,5 +1,6 @@
 # O2: Small lots keep an operator from claiming the full ones that would repay it
 
+Component: operator
 Status: fixed
 Tests: `small_deposits_made_while_a_signer_is_away_dont_keep_it_from_full_lots`, `stuck_lots_worth_two_coins_in_all_dont_keep_it_from_full_lots`
 

@@ -1,5 +1,6 @@
 # O3: Dust on an operator's address, and then a reorg or a restart, stops it for good
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `dust_and_a_reorg_stop_no_payout`, `an_answer_that_keeps_coming_is_waited_for`, `operators_whose_large_calls_go_unanswered_say_so_until_the_answers_come`
 

@@ -1,5 +1,6 @@
 # O4: A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `link_of_forty_megabits_is_enough_to_catch_up`, `watcher_reads_its_window_again_past_dust_on_a_cheats_stake_script`, `an_answer_that_keeps_coming_is_waited_for`, `a_follower_outwaits_a_node_that_is_slow_to_begin`, `operators_whose_large_calls_go_unanswered_say_so_until_the_answers_come`
 

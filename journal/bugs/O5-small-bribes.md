@@ -1,5 +1,6 @@
 # O5: A bribe that is laid on a Claim before it is sent, and that the operator's own node counts, holds up that claim
 
+Component: operator
 Status: fixed
 Tests: `one_small_bribe_keeps_it_out_of_no_lot`, `one_small_bribe_against_a_merge_freezes_no_credit`, `one_bribe_each_against_a_branch_a_claim_and_a_take_keeps_no_lot_from_it`, `nor_does_one_that_is_laid_on_a_claim_before_it_is_sent`
 

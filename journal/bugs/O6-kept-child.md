@@ -1,5 +1,6 @@
 # O6: A CPFP child that a stranger kept can get an honest operator barred for 24 blocks
 
+Component: operator
 Status: fixed
 Tests: `a_child_that_a_stranger_kept_gets_no_operator_barred`
 

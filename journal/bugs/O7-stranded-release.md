@@ -1,5 +1,6 @@
 # O7: An operator loses a stake if its Claim is stranded by a migration and the mempool then loses its Release
 
+Component: operator
 Status: fixed
 Tests: `a_stranded_claim_gives_its_stake_back_though_the_mempool_loses_its_release`
 

@@ -1,5 +1,6 @@
 # O8: One sequencer sends a rotated key's lot to the retired wallet
 
+Component: signing
 Status: fixed
 Tests: `no_signer_gives_a_cheating_sequencer_the_early_take_of_a_rotated_key`
 

@@ -1,5 +1,6 @@
 # O9: A Keelchain node that comes back without its newest blocks ends the operator's process
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `behind_by_a_few_blocks_its_keelchain_node_doesnt_end_the_operator`
 

@@ -1,5 +1,6 @@
 # OT1: A halted bridge whose nodes restarted gave nobody its state
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_node_that_cant_get_ready_gives_its_state_only_to_a_caller_that_names_its_block`, `a_stopped_replicas_folder_gives_the_state_after_its_last_block`
 

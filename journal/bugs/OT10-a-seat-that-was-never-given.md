@@ -1,5 +1,6 @@
 # OT10: A seat that was never given
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_sitting_key_that_only_changes_its_addresses_is_refused`
 

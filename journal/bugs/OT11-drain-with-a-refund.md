@@ -1,5 +1,6 @@
 # OT11: The books take a drained refund for a gain from miners' fees
 
+Component: operator
 Status: fixed
 Tests: `a_drain_that_refunds_a_migration_fee_takes_it_off_upkeep`
 

@@ -1,5 +1,6 @@
 # OT12: The books take a whole migration fee for a loss
 
+Component: operator
 Status: fixed
 Tests: `a_migration_costs_only_what_is_not_minted_back`
 

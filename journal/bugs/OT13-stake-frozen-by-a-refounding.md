@@ -1,5 +1,6 @@
 # OT13: A refounding froze the stakes of open claims
 
+Component: founding and recovery
 Status: fixed
 Tests: `the_stake_of_a_claim_that_was_open_goes_back_to_its_operator`
 

@@ -1,5 +1,6 @@
 # OT14: A deep reorg across the upgrade from rules 2 stopped the bridge for good
 
+Component: rules
 Status: fixed
 Tests: `a_reorg_past_the_upgrade_from_rules_2_waits_for_what_the_orphaned_blocks_settled`
 

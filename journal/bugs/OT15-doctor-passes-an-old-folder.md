@@ -1,5 +1,6 @@
 # OT15: `doctor` passed a folder that the node refuses
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_node_on_an_unconverted_folder_says_what_to_run`
 

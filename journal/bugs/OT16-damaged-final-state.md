@@ -1,5 +1,6 @@
 # OT16: One flipped bit in `final-state` kept a node from starting
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_replica_whose_final_state_is_damaged_starts_again_from_the_genesis`
 

@@ -1,5 +1,6 @@
 # OT17: A line shown as a default voted to halt Quay
 
+Component: tests
 Status: fixed
 Tests: `no_example_shows_a_vote_as_a_default`
 

@@ -1,5 +1,6 @@
 # OT18: The books call batons miners' fees
 
+Component: operator
 Status: fixed
 Tests: `the_batons_of_new_lanes_are_upkeep`
 

@@ -1,5 +1,6 @@
 # OT2: A download just before the halt hid the last state
 
+Component: storage and syncing
 Status: fixed
 Tests: `downloads_from_before_the_halt_dont_hide_the_last_state`
 

@@ -1,5 +1,6 @@
 # OT3: After a halt by the vote, no node gave its state
 
+Component: operating and upgrading
 Status: fixed
 Tests: `each_node_converts_its_own_folder_and_the_bridge_goes_on_whole`, `a_stopped_nodes_folder_gives_the_state_for_a_refounding`
 

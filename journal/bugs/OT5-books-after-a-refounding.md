@@ -1,5 +1,6 @@
 # OT5: After a refounding the books invent a profit
 
+Component: operator
 Status: fixed
 Tests: `an_earlier_bridges_payouts_are_payouts_and_its_upkeep_is_not_the_owners`, `a_payout_that_quay_never_credited_is_not_money_that_the_owner_took`
 

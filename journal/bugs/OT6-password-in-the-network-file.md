@@ -1,5 +1,6 @@
 # OT6: A spare node's password was written to the public network file
 
+Component: founding and recovery
 Status: fixed
 Tests: `no_output_log_or_public_file_has_a_password`; `no_part_of_any_password_is_shown`
 

@@ -1,5 +1,6 @@
 # OT7: After a deep reorg, new lots could be claimed by nobody
 
+Component: operator
 Status: fixed
 Tests: `an_operator_is_repaid_from_a_lot_whose_stake_output_a_deep_reorg_took`, `a_tree_that_is_mined_again_after_it_was_given_up_returns_to_the_wallet`
 

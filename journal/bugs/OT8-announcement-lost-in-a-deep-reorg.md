@@ -1,5 +1,6 @@
 # OT8: After a deep reorg, nobody could get a deposit address
 
+Component: operator
 Status: fixed
 Tests: `a_buried_announcement_is_looked_for_again_only_after_a_deep_reorg`
 

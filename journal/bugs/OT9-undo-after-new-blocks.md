@@ -1,5 +1,6 @@
 # OT9: `--undo` gave back folders that had gone on
 
+Component: operating and upgrading
 Status: fixed
 Tests: `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state`
 

@@ -1,5 +1,6 @@
 # PC2: A deposit's `advanced` changes at its mint
 
+Component: API and Rust client
 Status: fixed
 Tests: `what_a_lender_returns_at_the_mint_has_a_row_of_its_own`
 

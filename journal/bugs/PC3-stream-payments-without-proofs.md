@@ -1,5 +1,6 @@
 # PC3: A wallet's stream gives payments with no proof
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_payment_is_proven_after_its_block_is_dropped`
 

@@ -1,5 +1,6 @@
 # PC4: A replacement was told that an idle node had no room
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `nor_does_a_signed_one_that_is_not_pooled_though_one_that_is_does`; `a_node_with_no_room_says_when_to_try_again`
 

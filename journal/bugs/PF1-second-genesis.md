@@ -1,5 +1,6 @@
 # PF1: Sequencers with empty disks start a second chain if the operators were restarted too
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `no_second_chain_begins_though_every_member_says_that_it_has_no_block`, `sequencers_with_no_disks_begin_no_second_chain_while_restarted_operators_are_up`, `with_every_disk_lost_no_second_chain_begins_and_backups_bring_the_first_back`
 

@@ -1,5 +1,6 @@
 # PF10: A node whose checkpoint file is missing exits at every start
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_replica_whose_checkpoint_is_missing_starts_and_fetches_what_it_lost`
 

@@ -1,5 +1,6 @@
 # PF11: With the veto on, a newly founded bridge never gets healthy
 
+Component: operator
 Status: fixed
 Tests: `a_mirror_copies_a_bridge_that_has_numbered_nothing_yet`
 

@@ -1,5 +1,6 @@
 # PF12: Quotes hide an outage of Keelchain while Quay's block time is ahead
 
+Component: API and Rust client
 Status: fixed
 Tests: `and_they_do_while_quays_time_is_an_hour_ahead`, `and_while_it_stands_still_a_day_ahead`
 

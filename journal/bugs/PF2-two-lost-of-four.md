@@ -1,5 +1,6 @@
 # PF2: The documented rule for lost disks forks a bridge of four sequencers
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `two_empty_disks_of_four_and_one_that_was_down_wait_for_the_fourth`
 

@@ -1,5 +1,6 @@
 # PF3: A backup of `index.sqlite`, made as the guide said, is empty
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_copy_of_the_indexs_one_file_has_everything_after_a_stop`, `with_its_database_behind_its_replica_it_fetches_the_blocks_between`
 

@@ -1,5 +1,6 @@
 # PF4: Sequencers that come back from backups drop confirmed blocks that operators hold
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `sequencers_that_all_come_back_from_backups_drop_no_block_that_an_operator_holds`, `a_witness_that_lies_or_has_nothing_stops_nobody`
 

@@ -1,5 +1,6 @@
 # PF5: An indexer that misses some crossings stops serving those that it already had
 
+Component: API and Rust client
 Status: fixed
 Tests: `crossings_from_before_a_gap_that_nobody_can_fill_are_still_listed_and_proven`
 

@@ -1,5 +1,6 @@
 # PF7: One flipped bit in the index changes a payment's amount, with no alarm
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_damaged_row_is_never_served_and_is_written_again`
 

@@ -1,5 +1,6 @@
 # PF9: An operator's migration fee that times out is neither minted nor refunded
 
+Component: operator
 Status: fixed
 Tests: `an_operator_takes_back_a_migration_fee_that_has_timed_out`
 

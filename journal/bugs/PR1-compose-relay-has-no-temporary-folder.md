@@ -1,5 +1,6 @@
 # PR1: An indexer with no temporary folder stops for good
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `sqlite_needs_no_temporary_folder`
 

@@ -1,5 +1,6 @@
 # PR10: A key file in age's binary form was refused
 
+Component: node runtime
 Status: fixed
 Tests: `a_key_file_in_ages_binary_form_opens`
 

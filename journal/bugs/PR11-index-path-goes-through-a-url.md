@@ -1,5 +1,6 @@
 # PR11: The index's path went through a URL
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_path_means_what_it_does_to_the_file_system`
 

@@ -1,5 +1,6 @@
 # PR2: A paused TypeScript payer loses its lock, and pays twice
 
+Component: TypeScript client
 Status: fixed
 Tests: `a paused program keeps its folder however long ago it took it, and a dead one doesn't`
 

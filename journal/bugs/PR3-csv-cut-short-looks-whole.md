@@ -1,5 +1,6 @@
 # PR3: An export that fails half way looks complete
 
+Component: API and Rust client
 Status: fixed
 Tests: `an_export_has_its_length_in_http_1_0`, `a_gateway_gives_an_export_its_length_in_http_1_0`
 

@@ -1,5 +1,6 @@
 # PR4: Rust programs couldn't reach Quay through a plain proxy
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_client_reads_through_a_proxy_that_speaks_only_http_1`, `a_proxy_is_told_not_to_hold_a_stream_back`
 

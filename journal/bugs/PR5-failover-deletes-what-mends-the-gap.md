@@ -1,5 +1,6 @@
 # PR5: After a failover the indexer deletes what would mend its gap
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_database_that_fell_behind_keeps_the_checkpoint_that_mends_it`
 

@@ -1,5 +1,6 @@
 # PR6: A missing cookie file shut out the spare Keelchain node
 
+Component: node runtime
 Status: fixed
 Tests: `a_missing_cookie_file_shuts_out_no_node_that_needs_none`
 

@@ -1,5 +1,6 @@
 # PR7: A Keelchain node that was starting failed the wallet
 
+Component: node runtime
 Status: fixed
 Tests: `a_node_that_is_starting_is_passed_over`
 

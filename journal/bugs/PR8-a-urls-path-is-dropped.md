@@ -1,5 +1,6 @@
 # PR8: The path of a Quay URL was dropped
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_client_keeps_the_path_of_a_url`, `a_slash_at_the_end_of_a_url_in_a_network_file_counts_for_nothing`
 

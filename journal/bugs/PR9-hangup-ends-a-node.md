@@ -1,5 +1,6 @@
 # PR9: SIGHUP ended a node for good
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_hangup_ends_no_node`
 

@@ -1,5 +1,6 @@
 # Q1: A follower with an empty disk stops for good if its first block is slow to come
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_with_an_empty_disk_waits_out_an_outage`, `one_sequencers_unfinished_snapshot_does_not_stop_a_follower_with_an_empty_disk`
 

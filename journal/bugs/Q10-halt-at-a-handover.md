@@ -1,5 +1,6 @@
 # Q10: At a handover, a small network with two faults can halt for want of blocks that its running nodes hold
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `three_of_four_go_on_though_only_a_replica_and_the_replaced_have_the_epochs_last_blocks`, `and_though_only_the_replaced_has_them`
 

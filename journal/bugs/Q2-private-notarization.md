@@ -1,5 +1,6 @@
 # Q2: A notarization that only one returning sequencer has seen halts Quay for good
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `nine_of_twelve_go_on_though_20_ms_of_that_ones_messages_were_lost`, `three_of_four_go_on_though_20_ms_of_that_ones_messages_were_lost`, `or_at_least_once_it_is_restarted`, `and_though_the_cheats_send_old_certificates_while_the_nine_start`, `a_quorum_goes_on_though_a_power_cut_took_the_notarized_block_from_all_its_voters`, `one_peers_flood_costs_a_starting_sequencer_no_certificate_of_another`
 

@@ -1,5 +1,6 @@
 # Q3: A follower calls itself ready on one stale node's word, and serves old balances
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_relay_on_an_old_backup_shows_no_old_balance_while_the_others_are_down`, `nor_while_quay_runs_and_the_others_are_half_a_second_away`, `a_follower_whose_only_source_is_cut_off_is_not_ready_whatever_the_clocks_say`, `nor_if_its_source_hands_out_old_blocks_one_by_one`, `a_follower_whose_clock_is_an_hour_fast_goes_by_a_quorum_of_nodes`, `an_operator_needs_no_new_block_only_if_every_sequencer_answers`
 

@@ -1,5 +1,6 @@
 # Q4: A relay gets no snapshot while a few of the nodes that it lists are down
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_relay_gets_a_snapshot_from_healthy_sequencers_while_operators_are_down`, `a_relay_gets_a_snapshot_from_one_honest_node_of_two`
 

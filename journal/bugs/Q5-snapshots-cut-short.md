@@ -1,5 +1,6 @@
 # Q5: A stranger can keep any node from finishing a snapshot
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_stranger_that_asks_for_snapshots_keeps_no_follower_from_getting_one`
 

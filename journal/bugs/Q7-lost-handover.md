@@ -1,5 +1,6 @@
 # Q7: A flipped bit in the newest handover wedges a follower, which then refuses to start
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_fetches_a_handover_that_damage_took`
 

@@ -1,5 +1,6 @@
 # Q8: A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_sequencer_that_lost_a_vote_with_its_disk_is_not_accused_of_equivocation`
 

@@ -1,5 +1,6 @@
 # Q9: A backup that was copied from a running sequencer may not start
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_sequencer_starts_from_a_backup_that_lacks_a_folder`, `a_backup_whose_blocks_are_older_than_its_votes_ends_a_halt`, `a_sequencer_starts_from_a_backup_whose_files_were_copied_at_different_moments`, `a_start_that_fails_for_a_passing_reason_leaves_the_blocks_in_place`
 

@@ -1,5 +1,6 @@
 # QC1: A payment and its replacement both land
 
+Component: rules
 Status: fixed
 Tests: `a_full_account_keeps_a_nonce_spent_while_a_rival_can_land`
 

@@ -1,5 +1,6 @@
 # QC10: A free opening lands twice, and turns `fast` back on
 
+Component: rules
 Status: fixed
 Tests: `a_free_opening_that_outlives_its_owners_later_choice_cannot_undo_it`
 

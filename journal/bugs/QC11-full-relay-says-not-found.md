@@ -1,5 +1,6 @@
 # QC11: A relay that started on a full disk answered 404 to everything
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_indexer_starts_again_on_a_full_disk`
 

@@ -1,5 +1,6 @@
 # QC12: A free flood of openings shed cancels at a sequencer
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `no_free_flood_takes_the_room_of_a_reclaim_a_cancel_or_a_report`
 

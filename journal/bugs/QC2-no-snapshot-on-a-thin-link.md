@@ -1,5 +1,6 @@
 # QC2: No snapshot ever finishes on a link under 8 Mbit/s
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_snapshot_passes_a_thin_link_by_the_third_try_but_a_drip_never_does`
 

@@ -1,5 +1,6 @@
 # QC3: A sequencer that is away for half a minute forgets every outcome
 
+Component: storage and syncing
 Status: fixed
 Tests: `outcomes_from_before_a_snapshot_are_proven_until_they_are_pruned`, `a_request_is_undetermined_only_if_no_node_has_its_outcome`
 

@@ -1,5 +1,6 @@
 # QC4: A relay stops for good behind its healthy sequencer
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_follower_gets_past_blocks_that_its_only_source_cannot_serve`
 

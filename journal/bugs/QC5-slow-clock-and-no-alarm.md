@@ -1,5 +1,6 @@
 # QC5: A clock that is 4 s slow raises no alarm, and stalls Quay
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_clock_that_starts_a_little_wrong_raises_its_alarm_and_no_other`, `clocks_that_are_a_little_slow_refuse_no_block_once_they_have_heard_the_other_leaders`
 

@@ -1,5 +1,6 @@
 # QC6: Damage ends every start, with the wrong advice
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `damage_to_the_marks_of_an_archive_with_no_entries_is_named_before_the_engine_starts`
 

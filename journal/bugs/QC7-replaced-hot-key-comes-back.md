@@ -1,5 +1,6 @@
 # QC7: A replaced hot key comes back and pays
 
+Component: rules
 Status: fixed
 Tests: `a_hot_key_cant_make_the_account_forget_its_owners_nonce`, `a_policy_that_was_signed_before_a_key_was_replaced_cant_bring_it_back`
 

@@ -1,5 +1,6 @@
 # QC8: A leaked hot key locks the next one out for 30 days
 
+Component: rules
 Status: fixed
 Tests: `each_new_hot_key_has_room_whatever_the_last_one_did`
 

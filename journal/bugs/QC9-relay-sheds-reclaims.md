@@ -1,5 +1,6 @@
 # QC9: A flood of transfers shed reclaims at a relay
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_flood_of_transfers_or_of_one_owners_cancels_leaves_room_for_another_cancel`
 

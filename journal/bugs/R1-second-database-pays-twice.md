@@ -1,5 +1,6 @@
 # R1: A second database still pays a key twice
 
+Component: wallet service
 Status: fixed
 Tests: `each_key_is_paid_once_or_never_and_every_final_answer_is_true`
 

@@ -1,5 +1,6 @@
 # R10: A Keelchain node's answer was read without a bound
 
+Component: node runtime
 Status: fixed
 Tests: `a_patient_call_gives_up_a_flood_and_a_trickle`
 

@@ -1,5 +1,6 @@
 # R11: A lasting task could die while `/health` said 200
 
+Component: node runtime
 Status: fixed
 Tests: `a_task_that_panics_shows_in_health_though_nobody_waits_for_it`
 

@@ -1,5 +1,6 @@
 # R12: `pay-batch` never ends once its key is replaced
 
+Component: wallet service
 Status: fixed
 Tests: `a_run_ends_once_its_key_is_replaced`
 

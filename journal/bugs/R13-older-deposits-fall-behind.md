@@ -1,5 +1,6 @@
 # R13: After signers are starved, older deposits are minted later than newer ones
 
+Component: rules
 Status: fixed
 Tests: `an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_different_signers`, `an_absent_signer_costs_a_late_deposit_one_plan_and_one_accuser_keeps_it_from_no_new_one`, `so_does_an_absent_substitute_whose_spares_have_worse_records`, `a_deposit_whose_plan_lapses_keeps_its_place_ahead_of_newer_ones`, `while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits`, `the_oldest_plan_goes_first_and_takes_turns_with_seals`
 

@@ -1,5 +1,6 @@
 # R2: The documented recovery pays twice
 
+Component: wallet service
 Status: fixed
 Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`
 

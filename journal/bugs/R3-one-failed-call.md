@@ -1,5 +1,6 @@
 # R3: One failed call can make an operator distrust an honest Quay
 
+Component: node runtime
 Status: fixed
 Tests: `a_client_whose_node_dies_takes_no_answer_from_a_spare_until_that_has_caught_up`
 

@@ -1,5 +1,6 @@
 # R4: A gap from before an account existed stops its feed
 
+Component: wallet service
 Status: fixed
 Tests: `a_gap_stops_the_feed_only_if_it_hides_something`, `a_feed_catches_up_by_more_changes_than_it_holds_at_once`
 

@@ -1,5 +1,6 @@
 # R5: A lying indexer stops the feed beside an honest one
 
+Component: wallet service
 Status: fixed
 Tests: `an_indexer_that_lists_an_old_deposit_again_gives_way_to_an_honest_one`
 

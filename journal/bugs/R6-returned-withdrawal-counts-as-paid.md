@@ -1,5 +1,6 @@
 # R6: `withdraw --id` succeeds after its withdrawal came back
 
+Component: wallet
 Status: fixed
 Tests: `a_queued_withdrawal_is_cancelled_and_a_batched_one_says_why_not`
 

@@ -1,5 +1,6 @@
 # R7: `--undo` reported success for a folder that held nothing
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_folder_that_the_node_never_used_is_not_called_ready`
 

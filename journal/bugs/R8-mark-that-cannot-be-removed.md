@@ -1,5 +1,6 @@
 # R8: A folder that lost votes can keep its mark
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_mark_that_could_not_have_been_removed_counts_for_nothing`
 

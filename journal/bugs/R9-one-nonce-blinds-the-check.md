@@ -1,5 +1,6 @@
 # R9: One nonce blinds the check of databases for good
 
+Component: wallet service
 Status: fixed
 Tests: `a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer`
 

@@ -1,5 +1,6 @@
 # S1: One address stalls a node with streams of block updates, or of snapshots
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_strangers_streams_of_block_updates_hold_up_no_block`, `a_strangers_calls_for_snapshots_hold_up_no_user`, `an_answers_stream_works_in_its_callers_places`, `a_party_with_many_slow_streams_takes_turns_with_the_others`, `no_route_works_outside_its_callers_budget`
 

@@ -1,5 +1,6 @@
 # S10: `/health` publishes the password in a URL of `trusted_indexers`
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_failure_names_its_node_without_the_password_in_its_url`
 

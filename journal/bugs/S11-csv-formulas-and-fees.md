@@ -1,5 +1,6 @@
 # S11: The CSV lets formulas through in memos, and leaves out Quay's fee for a withdrawal
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `an_export_adds_up_to_the_balance_and_no_piece_of_a_memo_is_a_formula`
 

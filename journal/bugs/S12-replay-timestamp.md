@@ -1,5 +1,6 @@
 # S12: A stranger can panic a relay's replay route
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_replay_with_any_timestamp_is_refused_without_a_panic`
 

@@ -1,5 +1,6 @@
 # S13: Two documented deployments don't work as written
 
+Component: operating and upgrading
 Status: fixed
 Tests: `it_knows_the_role_of_composes_relay`, `it_loads_composes_relay_and_indexer`, `systemd_gives_a_unit_with_the_drop_in_for_tls_a_group_and_low_ports`
 

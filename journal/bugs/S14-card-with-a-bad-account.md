@@ -1,5 +1,6 @@
 # S14: One founder's bad card can waste the organiser's 8 coins on a bridge that can't start
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_signed_card_whose_account_is_no_key_is_refused`
 

@@ -1,5 +1,6 @@
 # S2: One call to a relay makes the private Keelchain node behind it take a gigabyte
 
+Component: web app
 Status: fixed
 Tests: `no_parameter_that_swells_a_reply_reaches_keelchain`, `one_address_takes_only_its_own_places_at_keelchain_even_with_calls_that_it_abandons`
 

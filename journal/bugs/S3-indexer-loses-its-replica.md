@@ -1,5 +1,6 @@
 # S3: An indexer whose replica is lost or damaged loses payments that it could still fetch
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `with_its_replica_lost_it_goes_on_from_its_database`, `with_its_database_behind_its_replica_it_fetches_the_blocks_between`
 

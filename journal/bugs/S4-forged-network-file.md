@@ -1,5 +1,6 @@
 # S4: A network file with the true id and a forger's keys passes every check
 
+Component: wallet
 Status: fixed
 Tests: `a_network_file_with_the_true_id_and_a_forgers_keys_is_found_out`, `a network file with a forger's keys gives no address`
 

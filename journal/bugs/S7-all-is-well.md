@@ -1,5 +1,6 @@
 # S7: `status`, `doctor` and `/health` can say that all is well when it isn't
 
+Component: operating and upgrading
 Status: fixed
 Tests: `it_reports_a_relays_missing_certificate`, `it_reports_a_relays_missing_database_and_webhook_secret`, `an_expired_certificate_raises_an_alarm_until_it_is_renewed`, `a_relay_whose_keelchain_node_is_down_raises_an_alarm`, `a_withdrawal_that_nobody_pays_is_a_concern`, `so_is_a_stolen_lot`
 

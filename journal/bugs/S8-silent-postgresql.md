@@ -1,5 +1,6 @@
 # S8: A lost reply from PostgreSQL hangs the indexer until it is restarted
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_commit_that_is_never_answered_is_given_up_and_made_again`
 

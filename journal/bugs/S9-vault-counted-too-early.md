@@ -1,5 +1,6 @@
 # S9: A Keelchain node that is one block late makes a relay report a short vault for a whole block
 
+Component: web app
 Status: fixed
 Tests: `the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip`
 

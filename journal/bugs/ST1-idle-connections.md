@@ -1,5 +1,6 @@
 # ST1: Idle connections kept the memory of their busiest moment
 
+Component: node runtime
 Status: fixed
 Tests: `each_connection_is_charged_what_it_costs_and_plain_use_little_more`; the two "idle after" floods of `no_caller_or_single_sequencer_grows_a_node_by_256_mib`
 

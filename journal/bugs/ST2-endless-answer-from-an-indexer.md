@@ -1,5 +1,6 @@
 # ST2: An indexer's endless answer filled the wallet service's memory
 
+Component: wallet service
 Status: fixed
 Tests: `an_answer_is_read_only_up_to_a_bound`
 

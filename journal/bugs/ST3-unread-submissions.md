@@ -1,5 +1,6 @@
 # ST3: An unread answer to a submission kept an old state in memory
 
+Component: storage and syncing
 Status: fixed
 Tests: `an_unread_answer_to_a_submission_keeps_no_state_in_memory`
 

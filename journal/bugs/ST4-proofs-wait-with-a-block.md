@@ -1,5 +1,6 @@
 # ST4: Calls for a proof waited with their whole block in hand
 
+Component: storage and syncing
 Status: fixed
 Tests: `nor_does_one_that_asks_an_indexer_for_proofs_from_a_full_block`
 

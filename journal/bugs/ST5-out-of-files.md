@@ -1,5 +1,6 @@
 # ST5: Idle connections could end a sequencer that had a low limit on open files
 
+Component: node runtime
 Status: fixed
 Tests: `idle_connections_leave_a_node_with_a_low_limit_files_of_its_own`
 

@@ -1,5 +1,6 @@
 # ST6: The Keelchain password reached a log, `doctor`'s report and a file that anyone could read
 
+Component: founding and recovery
 Status: fixed
 Tests: `no_output_log_or_public_file_has_a_password`; `no_part_of_any_password_is_shown`
 

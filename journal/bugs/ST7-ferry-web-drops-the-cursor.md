@@ -1,5 +1,6 @@
 # ST7: `ferry web` drops a stream's cursor
 
+Component: web app
 Status: fixed
 Tests: `a_gateway_passes_on_the_cursor_of_a_stream_that_resumes`, `a_gateway_says_that_its_nodes_are_busy_and_for_how_long`
 

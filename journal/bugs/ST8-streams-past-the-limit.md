@@ -1,5 +1,6 @@
 # ST8: The limit on listeners counted connections, not streams
 
+Component: storage and syncing
 Status: fixed
 Tests: `listeners_are_counted_by_the_stream_however_few_connections_carry_them`; `one_caller_gets_no_more_streams_passed_on_than_a_member_takes`
 

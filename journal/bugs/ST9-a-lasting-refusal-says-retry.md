@@ -1,5 +1,6 @@
 # ST9: A refusal that was for good said to try again
 
+Component: wallet service
 Status: fixed
 Tests: `only_a_failure_that_can_pass_says_to_try_again`
 

@@ -1,5 +1,6 @@
 # TA2: A trickle of withdrawals keeps a poor operator from splitting
 
+Component: operator
 Status: fixed
 Tests: `a_trickle_of_young_batches_does_not_keep_one_coin_from_splitting_an_old_one`
 

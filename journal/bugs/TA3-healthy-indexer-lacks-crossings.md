@@ -1,5 +1,6 @@
 # TA3: A rebuilding indexer looks whole while it lacks crossings
 
+Component: API and Rust client
 Status: fixed
 Tests: `an_index_says_that_it_lacks_crossings_while_it_is_still_fetching_them`
 

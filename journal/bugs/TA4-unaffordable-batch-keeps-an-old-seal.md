@@ -1,5 +1,6 @@
 # TA4: Unaffordable batch keeps an old seal
 
+Component: rules
 Status: fixed
 Tests: `a_batch_that_nobody_pays_leaves_the_earlier_seal_once_its_two_hours_are_over`
 

@@ -1,5 +1,6 @@
 # TB1: A released wallet file that has used `--id` counts as damaged
 
+Component: wallet
 Status: fixed
 Tests: `the_names_in_a_released_wallet_file_are_read`
 

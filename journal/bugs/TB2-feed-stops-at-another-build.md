@@ -1,5 +1,6 @@
 # TB2: The feed stops if the service and its indexer are of different builds
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_transfer_is_proven_from_the_index_alone`
 

@@ -1,5 +1,6 @@
 # TB3: A new `--id` pays nothing, and counts as paid
 
+Component: wallet
 Status: fixed
 Tests: `a_new_id_does_not_take_an_interrupted_payment_that_had_none`
 

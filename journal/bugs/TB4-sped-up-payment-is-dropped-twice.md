@@ -1,5 +1,6 @@
 # TB4: A payment that was sped up is listed as dropped once for each version
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that was sped up is dropped once, and given up with all its versions`
 

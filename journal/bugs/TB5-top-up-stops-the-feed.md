@@ -1,5 +1,6 @@
 # TB5: A top-up in a withdrawal's block stops the feed for good
 
+Component: wallet service
 Status: fixed
 Tests: `a_debit_follows_the_credit_in_its_block_only_if_it_needs_that`
 

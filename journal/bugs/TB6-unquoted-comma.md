@@ -1,5 +1,6 @@
 # TB6: `pay-batch` pays 2 coins for an unquoted `2,500`
 
+Component: wallet service
 Status: fixed
 Tests: `a_file_that_could_be_misread_is_refused_with_its_cause`
 

@@ -1,5 +1,6 @@
 # TB7: A lock file that can't be written means no lock
 
+Component: wallet
 Status: fixed
 Tests: `a_lock_that_cannot_be_written_is_still_held`
 

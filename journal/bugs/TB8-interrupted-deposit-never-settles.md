@@ -1,5 +1,6 @@
 # TB8: A deposit that was left with Ctrl-C never settles
 
+Component: wallet
 Status: fixed
 Tests: `an_interrupted_deposit_is_no_news_once_its_end_is_buried_and_told`
 

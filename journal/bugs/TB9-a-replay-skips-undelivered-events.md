@@ -1,5 +1,6 @@
 # TB9: A webhook's replay skips the events that are still waiting
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_replay_passes_no_event_that_is_still_to_be_sent`
 

@@ -1,5 +1,6 @@
 # TC2: A newcomer that is never admitted can't get its coins back
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_key_that_never_had_a_seat_sends_and_drains_its_coins`
 

@@ -1,5 +1,6 @@
 # TC3: An operator's own withdrawal has no timeout path
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_operator_reclaims_its_unpaid_withdrawal_and_withdraws_at_an_outages_fee`
 

@@ -1,5 +1,6 @@
 # TC4: After an outage an operator can't withdraw
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_operator_reclaims_its_unpaid_withdrawal_and_withdraws_at_an_outages_fee`
 

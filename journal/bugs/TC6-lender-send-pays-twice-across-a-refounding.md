@@ -1,5 +1,6 @@
 # TC6: An interrupted `lender send` pays twice across a refounding
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_interrupted_payment_is_judged_by_its_key_and_never_by_another_bridges_request`
 

@@ -1,5 +1,6 @@
 # TC7: A second `ceremony found` ignored new terms
 
+Component: founding and recovery
 Status: fixed
 Tests: each test in `recovery::refounding`
 

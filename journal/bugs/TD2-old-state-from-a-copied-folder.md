@@ -1,5 +1,6 @@
 # TD2: A copy of a sequencer's folder gave an old state as its last
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_stopped_nodes_folder_gives_the_state_for_a_refounding`
 

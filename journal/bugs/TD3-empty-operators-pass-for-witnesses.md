@@ -1,5 +1,6 @@
 # TD3: Operators that hold no block pass for witnesses
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `operators_that_know_nothing_make_up_for_no_silent_sequencer`
 

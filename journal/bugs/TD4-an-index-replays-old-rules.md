@@ -1,5 +1,6 @@
 # TD4: An upgraded relay executed its index's old blocks, and blamed the sequencers
 
+Component: API and Rust client
 Status: fixed
 Tests: `an_index_keeps_no_block_of_rules_3_for_a_replica_to_execute`
 

@@ -1,5 +1,6 @@
 # TD5: A killed conversion and a start of the old release blocked the upgrade
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_log_that_the_old_release_has_only_begun_stops_no_conversion`
 

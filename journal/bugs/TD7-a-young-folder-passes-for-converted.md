@@ -1,5 +1,6 @@
 # TD7: A young sequencer's folder passed for a converted one
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_log_that_the_old_release_has_only_begun_stops_no_conversion`
 

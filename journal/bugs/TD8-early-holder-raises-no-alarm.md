@@ -1,5 +1,6 @@
 # TD8: A holder of dropped blocks that returns early can stall Quay with no `quay_forked`
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_node_that_stands_still_finds_a_shorter_rival_chain`
 

@@ -1,5 +1,6 @@
 # TE1: An id with leading zeros is paid by a file, and again by `--id`
 
+Component: rules
 Status: fixed
 Tests: `only_the_leading_zeros_of_a_number_make_no_other_key`
 

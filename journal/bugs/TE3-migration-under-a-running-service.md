@@ -1,5 +1,6 @@
 # TE3: A migration strands a running old service's payouts
 
+Component: wallet service
 Status: fixed
 Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`
 

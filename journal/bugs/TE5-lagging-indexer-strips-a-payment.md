@@ -1,5 +1,6 @@
 # TE5: One 404 from a lagging indexer strips a payment's memo for good
 
+Component: wallet service
 Status: fixed
 Tests: `a_transfer_keeps_its_memo_if_one_of_the_indexers_behind_a_url_has_its_proof`
 

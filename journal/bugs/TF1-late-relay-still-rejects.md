@@ -1,5 +1,6 @@
 # TF1: A relay that is over 3 s late still rejects payments that have landed
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_node_that_may_be_behind_rejects_nothing_for_want_of_a_balance`
 

@@ -1,5 +1,6 @@
 # TF2: A password with an unescaped sign was published
 
+Component: node runtime
 Status: fixed
 Tests: `a_password_with_an_unescaped_sign_is_not_shown`, `a_password_that_reads_as_something_else_is_noticed`, `a_password_that_reads_as_a_port_is_named_as_the_cause`, `no_output_log_or_public_file_has_a_password`
 

@@ -1,5 +1,6 @@
 # TF3: A trickle starves a large withdrawal
 
+Component: operator
 Status: fixed
 Tests: `behind_a_node_that_lags_a_trickle_does_not_starve_a_withdrawal_of_most_of_the_wallet`
 

@@ -1,5 +1,6 @@
 # TF4: One coin and one blocks lag
 
+Component: operator
 Status: fixed
 Tests: `one_coin_behind_a_node_that_lags_pays_within_six_blocks`
 

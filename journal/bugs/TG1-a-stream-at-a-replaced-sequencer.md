@@ -1,5 +1,6 @@
 # TG1: A stream at a replaced sequencer stayed open, and never moved
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_stream_ends_once_its_node_has_stopped_answering`
 

@@ -1,5 +1,6 @@
 # TH1: `verify` says nothing of payees and fees that a statement leaves out
 
+Component: wallet service
 Status: fixed
 Tests: `verify_counts_the_entries_whose_details_a_statement_leaves_out`
 

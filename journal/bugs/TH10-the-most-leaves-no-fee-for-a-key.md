@@ -1,5 +1,6 @@
 # TH10: TypeScript's `withdrawalMax` leaves nothing for a key's fee
 
+Component: TypeScript client
 Status: fixed
 Tests: `the largest withdrawal leaves the fee of its key`
 

@@ -1,5 +1,6 @@
 # TH11: Beside a lagging indexer, `verify` calls a true statement false
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_crossing_is_lacked_only_if_every_indexer_has_caught_up_and_lacks_it`
 

@@ -1,5 +1,6 @@
 # TH2: Ids that a spreadsheet saves as times or numbers are paid twice
 
+Component: wallet service
 Status: fixed
 Tests: `an_id_that_a_spreadsheet_takes_for_a_time_or_a_number_is_refused`
 

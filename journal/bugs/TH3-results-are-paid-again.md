@@ -1,5 +1,6 @@
 # TH3: `pay-batch` pays its own file of results
 
+Component: wallet service
 Status: fixed
 Tests: `a_file_of_results_is_not_paid`
 

@@ -1,5 +1,6 @@
 # TH4: After 30 days, a rebuilt feed crosses a gap that hides payments
 
+Component: wallet service
 Status: fixed
 Tests: `nonces_vouch_for_no_gap_once_old_ones_are_forgotten`
 

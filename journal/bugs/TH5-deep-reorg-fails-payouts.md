@@ -1,5 +1,6 @@
 # TH5: A deep reorg that mends itself fails withdrawals for good
 
+Component: wallet service
 Status: fixed
 Tests: `a_withdrawal_waits_out_a_deep_reorg`
 

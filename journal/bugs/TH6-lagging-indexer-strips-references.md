@@ -1,5 +1,6 @@
 # TH6: One lagging indexer strips customers' references from deposits for good
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_crossing_is_lacked_only_if_every_indexer_has_caught_up_and_lacks_it`
 

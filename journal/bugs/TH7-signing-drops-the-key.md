@@ -1,5 +1,6 @@
 # TH7: TypeScript's `signWithdrawal` drops its key
 
+Component: TypeScript client
 Status: fixed
 Tests: `a withdrawal is signed with the key that it is given`, `a withdrawal that is signed now and sent later uses its key`
 

@@ -1,5 +1,6 @@
 # TH8: Through a lagging node, an earlier payment passes for a new one
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_for_that`
 

@@ -1,5 +1,6 @@
 # TH9: `ferry web` stayed with a node whose proxy answered 401
 
+Component: web app
 Status: fixed
 Tests: `nor_is_a_proxys_refusal_or_redirection`
 

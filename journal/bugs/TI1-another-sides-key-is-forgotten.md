@@ -1,5 +1,6 @@
 # TI1: A refounding forgot the key of another side's withdrawal
 
+Component: rules
 Status: fixed
 Tests: `a_refounding_keeps_the_key_of_another_sides_withdrawal_but_not_of_its_transfer`
 

@@ -1,5 +1,6 @@
 # TI2: After a refounding, payouts that b1c5baa3 made were paid again
 
+Component: rules
 Status: fixed
 Tests: `a_refounding_keeps_the_nonces_of_payouts_that_had_no_key`
 

@@ -1,5 +1,6 @@
 # TI3: Across a refounding, the feed lost customers' deposits
 
+Component: founding and recovery
 Status: fixed
 Tests: `crossings_that_are_mined_after_the_halt_count_once_and_the_rest_can_never_be`, for the list
 

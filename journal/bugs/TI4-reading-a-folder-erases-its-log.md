@@ -1,5 +1,6 @@
 # TI4: `ceremony state --config` erased a sound log
 
+Component: storage and syncing
 Status: fixed
 Tests: `reading_the_last_state_changes_no_file_and_gives_no_older_state`
 

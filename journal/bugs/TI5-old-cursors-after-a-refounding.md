@@ -1,5 +1,6 @@
 # TI5: After a refounding, old cursors and webhook ids hide new payments
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_cursor_from_a_bridge_that_this_one_replaces_is_refused`, `a_refounded_bridges_webhooks_have_none_of_the_old_ones_ids`, `a_refounded_bridges_feed_begins_above_every_earlier_number`, `a cursor from before a refounding is refused, and hides no payment`
 

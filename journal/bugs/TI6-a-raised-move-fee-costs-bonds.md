@@ -1,5 +1,6 @@
 # TI6: A raised `fee_rate` in a refounding was paid out of bonds
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_fee_rate_that_is_raised_after_the_funding_costs_no_bond`
 

@@ -1,5 +1,6 @@
 # TI7: Four small faults of the tools
 
+Component: operating and upgrading
 Status: fixed
 Tests: `it_reports_another_bridges_copy_of_quay`, `it_reports_another_bridges_index`
 

@@ -1,5 +1,6 @@
 # TJ1: The cancellation of one try hides another's payment
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

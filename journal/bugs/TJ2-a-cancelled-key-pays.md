@@ -1,5 +1,6 @@
 # TJ2: A key pays after its displaced payment was cancelled
 
+Component: wallet
 Status: fixed
 Tests: `a_marked_payment_is_not_sent_beside_another_copys_payment_of_its_id`
 

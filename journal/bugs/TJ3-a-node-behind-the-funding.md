@@ -1,5 +1,6 @@
 # TJ3: Through a node that is behind a wallet's funding, a mined payment looks undone
 
+Component: wallet
 Status: fixed
 Tests: `a_node_that_is_behind_the_wallets_coins_gets_no_payment_forgotten`
 

@@ -1,5 +1,6 @@
 # TJ4: A displaced key can never be paid
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

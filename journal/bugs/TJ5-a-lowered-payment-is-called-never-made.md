@@ -1,5 +1,6 @@
 # TJ5: A payment that another copy has lowered is called never made
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_that_another_copy_has_lowered_is_made`
 

@@ -1,5 +1,6 @@
 # TJ6: `paymentFee` throws for a key that is paid
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

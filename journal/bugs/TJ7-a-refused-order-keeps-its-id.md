@@ -1,5 +1,6 @@
 # TJ7: A refused order keeps its id
 
+Component: wallet
 Status: fixed
 Tests: `an_id_that_quay_has_rejected_is_free_for_another_order`
 

@@ -1,5 +1,6 @@
 # TJ8: Through a lagging node, `bump` signs a buried payment again
 
+Component: wallet
 Status: fixed
 Tests: `a_fee_that_is_raised_through_a_lagging_node_makes_no_earlier_payment_again`
 

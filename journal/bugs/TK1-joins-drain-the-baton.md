@@ -1,5 +1,6 @@
 # TK1: Joins at high fees drain the escape lane's baton, and a large withdrawal then waits for good
 
+Component: rules
 Status: fixed
 Tests: `joins_at_high_fees_leave_the_baton_enough_to_go_on_once_fees_fall`, `a_join_whose_highest_bid_is_left_out_is_mined_once_fees_fall`, `a_void_whose_highest_bid_is_left_out_is_mined_once_fees_fall`
 

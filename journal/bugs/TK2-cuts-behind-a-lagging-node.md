@@ -1,5 +1,6 @@
 # TK2: After a pause, a one-coin operator behind a lagging node cuts its coin again and again
 
+Component: operator
 Status: fixed
 Tests: `one_coin_behind_a_node_that_lags_works_off_what_three_pauses_leave`
 

@@ -1,5 +1,6 @@
 # TL1: The advice of `ceremony found` paid a funding twice
 
+Component: founding and recovery
 Status: fixed
 Tests: `recovery::refounding`, which follows the advice
 

@@ -1,5 +1,6 @@
 # TM1: Quotes said that nobody signs, while operators only refused a migration
 
+Component: rules
 Status: fixed
 Tests: `a_migration_that_nobody_signs_is_no_deposit_that_waits`
 

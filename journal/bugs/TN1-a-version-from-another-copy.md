@@ -1,5 +1,6 @@
 # TN1: `giveUp` of a payment that another copy has sped up cancels nothing
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that another copy has sped up is listed and given up in that version`
 

@@ -1,5 +1,6 @@
 # TN10: An id that another copy paid with another amount is called paid in full
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

@@ -1,5 +1,6 @@
 # TN11: Repeating a keyed payment that another copy has sped up ends at `given_up`
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that another copy has sped up is listed and given up in that version`
 

@@ -1,5 +1,6 @@
 # TN12: Members signed a deed whose moves no node would relay
 
+Component: founding and recovery
 Status: fixed
 Tests: `recovery::refounding`
 

@@ -1,5 +1,6 @@
 # TN13: A `send` that was rejected keeps its id
 
+Component: wallet
 Status: fixed
 Tests: `an_id_that_quay_has_rejected_is_free_for_another_order`
 

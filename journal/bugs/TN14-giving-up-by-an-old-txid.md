@@ -1,5 +1,6 @@
 # TN14: `giveUp` by the first txid does nothing after `speedUp`
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment is given up by its first txid after it was sped up`
 

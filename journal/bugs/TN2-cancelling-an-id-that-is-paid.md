@@ -1,5 +1,6 @@
 # TN2: An id that another copy has paid is cancelled, and called never made
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

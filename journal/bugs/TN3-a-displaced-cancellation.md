@@ -1,5 +1,6 @@
 # TN3: An id whose cancellation was dropped and displaced is called closed
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

@@ -1,5 +1,6 @@
 # TN4: A `pay all` that another copy has sped up is called never made
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_that_another_copy_has_lowered_is_made`, `a payment that another copy has sped up is listed and given up in that version`
 

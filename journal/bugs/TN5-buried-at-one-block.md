@@ -1,5 +1,6 @@
 # TN5: After a reorg, `sent()` calls a payment that is 1 deep buried
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment is not called buried until it is, wherever a reorg has moved it`
 

@@ -1,5 +1,6 @@
 # TN6: Two commands under one id leave the wrong order in the file
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

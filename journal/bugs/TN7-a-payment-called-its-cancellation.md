@@ -1,5 +1,6 @@
 # TN7: `cancel` names a dearer version of the payment as its cancellation
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_that_another_copy_has_lowered_is_made`
 

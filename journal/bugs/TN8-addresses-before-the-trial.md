@@ -1,5 +1,6 @@
 # TN8: The wallet service gave addresses of an outside signer that had signed no trial
 
+Component: wallet service
 Status: fixed
 Tests: `no_address_depends_on_an_outside_signer_that_has_signed_no_trial`
 

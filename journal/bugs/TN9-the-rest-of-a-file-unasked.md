@@ -1,5 +1,6 @@
 # TN9: `pay-batch` paid the rest of an interrupted file unasked, and showed its cost as 0
 
+Component: wallet service
 Status: fixed
 Tests: `the_rest_of_an_interrupted_file_is_shown_and_asked_about`
 

@@ -1,5 +1,6 @@
 # TO1: `--abandon 0` left a whole deposit in the old vault
 
+Component: founding and recovery
 Status: fixed
 Tests: `abandoning_nothing_leaves_no_deposit_to_an_old_sweep`, `abandoning_nothing_leaves_no_payout_that_a_missing_operator_offered`
 

@@ -1,5 +1,6 @@
 # TO2: `ferryd upgrade` took a stall for the voted halt
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_state_at_which_the_vote_has_not_halted_quay_converts_nothing`
 

@@ -1,5 +1,6 @@
 # TO3: A refounding's last step moved nothing into lots
 
+Component: founding and recovery
 Status: fixed
 Tests: `recovery::refounding`
 

@@ -1,5 +1,6 @@
 # TP1: After a reorg, `bump` signs a keyed payment from fewer coins
 
+Component: wallet
 Status: fixed
 Tests: `a_marked_payment_is_not_signed_again_from_fewer_coins`
 

@@ -1,5 +1,6 @@
 # TP2: A lagging node makes a payment that a restored wallet found look undone
 
+Component: wallet
 Status: fixed
 Tests: `a_node_that_is_behind_the_wallets_coins_gets_no_payment_forgotten`
 

@@ -1,5 +1,6 @@
 # TP3: A stranger's small coin voids a keyed fast deposit, and freezes the wallet
 
+Component: TypeScript client
 Status: fixed
 Tests: `an advanced deposit that has lost a coin for good frees its others in the end`
 

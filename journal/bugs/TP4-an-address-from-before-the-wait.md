@@ -1,5 +1,6 @@
 # TP4: A keyed deposit pays the address that it took before its wait
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since the code is gone
 

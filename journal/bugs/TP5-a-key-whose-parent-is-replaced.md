@@ -1,5 +1,6 @@
 # TP5: A key whose try lost its parent can be neither paid nor closed
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since the code is gone
 

@@ -1,5 +1,6 @@
 # TP6: After a displaced try, every payment with an id fails until `status` is run
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since the code is gone
 

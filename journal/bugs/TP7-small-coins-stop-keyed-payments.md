@@ -1,5 +1,6 @@
 # TP7: A stranger's small coins stop a wallet's keyed payments
 
+Component: wallet
 Status: fixed
 Tests: none of its own, since the code is gone
 

@@ -1,5 +1,6 @@
 # TP8: A key that TypeScript has closed is paid afterwards
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

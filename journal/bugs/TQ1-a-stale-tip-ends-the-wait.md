@@ -1,5 +1,6 @@
 # TQ1: After one long outage, a Keelchain node's stale tip had an operator veto an honest claim
 
+Component: operator
 Status: fixed
 Tests: `a_node_that_starts_at_a_stale_tip_does_not_end_the_wait_for_quay`, `and_one_that_gets_the_first_block_of_such_a_burst_alone`
 

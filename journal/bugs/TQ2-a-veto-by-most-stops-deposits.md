@@ -1,5 +1,6 @@
 # TQ2: With a veto by most operators, fewer than k that were away stopped deposits
 
+Component: operator
 Status: fixed
 Tests: `with_a_veto_by_most_operators_fewer_that_are_away_hold_up_no_deposit`
 

@@ -1,5 +1,6 @@
 # TQ3: An operator cuts its only coin in the last block in which it could pay a withdrawal in time
 
+Component: operator
 Status: fixed
 Tests: `one_coin_that_returns_in_a_withdrawals_last_block_pays_it_before_it_is_cut`
 

@@ -1,5 +1,6 @@
 # TR1: Sequencers on old images passed over a dearer Release, and a Take
 
+Component: rules
 Status: fixed
 Tests: `a_dearer_release_shows_its_own_approval`, `a_payout_a_release_and_a_take_each_show_their_approval_and_a_false_claim_shows_none`, `quays_own_claim_shows_the_block_that_began_its_escape`
 

@@ -1,5 +1,6 @@
 # TR2: A refounding lost a deposit that a reorg had put back in the mempool
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_sweep_whose_deposit_a_reorg_took_keeps_the_books_open_unless_that_was_double_spent`
 

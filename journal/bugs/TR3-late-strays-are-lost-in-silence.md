@@ -1,5 +1,6 @@
 # TR3: A Sweep that no state has was still lost in silence
 
+Component: founding and recovery
 Status: fixed
 Tests: `the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_have`, for the second part
 

@@ -1,5 +1,6 @@
 # TR4: A refused `ferryd upgrade` gave the wrong advice later
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_state_at_which_the_vote_has_not_halted_quay_converts_nothing`
 

@@ -1,5 +1,6 @@
 # TR5: With an earlier side's state, a refounding charged Takes twice
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_side_that_halted_before_a_migration_has_no_later_take_charged_again`
 

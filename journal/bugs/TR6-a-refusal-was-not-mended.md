@@ -1,5 +1,6 @@
 # TR6: N2204's second refusal was unchanged
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_young_sequencer_that_has_saved_no_block_says_so`
 

@@ -1,5 +1,6 @@
 # TS1: On old images, Quay resumes beside a Sweep that only a lost block explains
 
+Component: rules
 Status: fixed
 Tests: `members_on_images_from_before_a_rescued_deposits_address_wait_for_consent`, `a_sweep_of_an_older_address_shows_its_block_whoever_has_joined_since`, `a_rescue_shows_its_block_though_the_state_lacks_its_address`, and the rest of `traces::`
 

@@ -1,5 +1,6 @@
 # TT1: `sendAgain` forgets a dropped try that can still be mined
 
+Component: TypeScript client
 Status: fixed
 Tests: `a marked payment is not sent beside another copy's payment of its key`
 

@@ -1,5 +1,6 @@
 # TT2: One look at a longer, foreign chain makes the wallet call its own node behind
 
+Component: wallet
 Status: fixed
 Tests: `a_longer_foreign_chain_does_not_make_the_wallets_own_node_look_behind`
 

@@ -1,5 +1,6 @@
 # TT3: A poor operator pays its own split before an older withdrawal
 
+Component: operator
 Status: fixed
 Tests: `a_swamped_operator_pays_a_withdrawal_in_its_last_block_before_a_split_of_newer_ones`
 

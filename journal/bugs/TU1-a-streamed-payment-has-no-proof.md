@@ -1,5 +1,6 @@
 # TU1: An indexer streams a payment with no proof, and tells of no gap
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_payment_that_the_node_cannot_prove_is_told_as_a_gap`
 

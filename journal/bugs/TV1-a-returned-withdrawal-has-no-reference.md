@@ -1,5 +1,6 @@
 # TV1: A returned withdrawal reaches the feed with no reference
 
+Component: wallet service
 Status: fixed
 Tests: `a_returned_withdrawal_keeps_its_reference_though_the_indexer_lacks_its_request`
 

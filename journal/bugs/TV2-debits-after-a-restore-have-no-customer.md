@@ -1,5 +1,6 @@
 # TV2: After a restore, the guide's back end never debits the customers paid since the backup
 
+Component: tests
 Status: fixed
 Tests: `scripts/test-exchange`, whose `close` checks each debit's customer
 

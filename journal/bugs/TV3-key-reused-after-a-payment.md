@@ -1,5 +1,6 @@
 # TV3: Python's `pay_all` raises `KeyReused` after it has paid an order of that call
 
+Component: wallet service
 Status: fixed
 Tests: `test_a_reused_key_after_an_attempt_with_no_answer_leaves_the_batch_in_doubt`
 

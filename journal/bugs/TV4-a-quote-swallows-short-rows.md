@@ -1,5 +1,6 @@
 # TV4: `pay-batch` skips the rows after an unclosed quote, if they lack their last cells
 
+Component: wallet service
 Status: fixed
 Tests: `a_quote_takes_in_no_row_that_leaves_out_its_last_cells`
 

@@ -1,5 +1,6 @@
 # TV5: TypeScript's second `MayHaveLandedError` names no request
 
+Component: TypeScript client
 Status: fixed
 Tests: `every error about a payment in doubt names each request that may have made it`
 

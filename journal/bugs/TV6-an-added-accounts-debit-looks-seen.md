@@ -1,5 +1,6 @@
 # TV6: A webhook's replay sends an added account's debit under an id that was seen
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `an_added_accounts_transfer_to_an_earlier_one_is_a_new_event`
 

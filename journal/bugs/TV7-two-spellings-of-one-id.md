@@ -1,5 +1,6 @@
 # TV7: `--id 00101` and then `--id 101` can pay twice on Keelchain
 
+Component: wallet
 Status: fixed
 Tests: `an_id_with_no_leading_zeros_finishes_the_payment_that_had_them`
 

@@ -1,5 +1,6 @@
 # TW1: A sequencer that took its seat by a replacement started beside its running twin
 
+Component: rules
 Status: fixed
 Tests: `a_newcomers_twin_is_refused_though_its_state_is_from_before_the_seat`
 

@@ -1,5 +1,6 @@
 # TW2: After Quay loses blocks, a repeated `send --id` exits 0 and pays nothing
 
+Component: wallet
 Status: fixed
 Tests: `an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word`
 

@@ -1,5 +1,6 @@
 # TW3: After a rotation, the owner was told to send a bond to the old key
 
+Component: rules
 Status: fixed
 Tests: `no_bond_is_asked_for_a_key_that_has_rotated`, and `OperatorBondShort` in `deploy/prometheus/alerts.test.yml`
 

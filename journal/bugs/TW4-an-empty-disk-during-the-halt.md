@@ -1,5 +1,6 @@
 # TW4: After an upgrade's halt, Quay never resumed if it needed a sequencer with an empty disk
 
+Component: operating and upgrading
 Status: fixed
 Tests: `a_sequencer_that_lost_its_disk_during_the_halt_makes_up_the_quorum`
 

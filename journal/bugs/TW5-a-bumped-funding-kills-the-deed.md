@@ -1,5 +1,6 @@
 # TW5: Raising the funding's fee kills the deed, and a new one pays again
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_funding_whose_fee_is_raised_still_founds_the_bridge`
 

@@ -1,5 +1,6 @@
 # TX1: A declined payer's copy is retried every 0.2 seconds for ever
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `the_pauses_grow_while_only_a_transfers_second_copy_is_declined`
 

@@ -1,5 +1,6 @@
 # TX2: A later row's quote joins two rows, and a postal address is refused
 
+Component: wallet service
 Status: fixed
 Tests: `a_quote_that_a_later_row_closes_joins_no_rows`, `a_cell_of_several_lines_that_is_quoted_rightly_is_read`
 

@@ -1,5 +1,6 @@
 # TX3: After lost blocks, an interrupted `withdraw` takes a stranger's payout for its own
 
+Component: wallet
 Status: fixed
 Tests: `an_interrupted_withdrawal_that_quay_has_lost_is_not_called_made`
 

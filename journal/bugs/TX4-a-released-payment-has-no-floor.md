@@ -1,5 +1,6 @@
 # TX4: A payment from b1c5baa3's file gets a floor only from `status`
 
+Component: wallet
 Status: fixed
 Tests: `a_payment_from_a_released_file_gets_its_floor_from_any_command_that_sees_it`
 

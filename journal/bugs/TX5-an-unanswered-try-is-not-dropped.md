@@ -1,5 +1,6 @@
 # TX5: A try that had no answer is not listed as dropped, and its key pays twice
 
+Component: TypeScript client
 Status: fixed
 Tests: `a marked payment is not sent beside another copy's payment of its key`
 

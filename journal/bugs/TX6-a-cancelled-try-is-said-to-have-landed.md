@@ -1,5 +1,6 @@
 # TX6: After `giveUp`, every payment says that the cancelled try has landed
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

@@ -1,5 +1,6 @@
 # TX7: A repeated `--id` is called paid while Quay is below the wallet's floor
 
+Component: wallet
 Status: fixed
 Tests: `an_id_is_not_called_paid_while_every_node_answers_from_below_the_wallets_floor`
 

@@ -1,5 +1,6 @@
 # TX8: The example exchange crashes on the books that b1c5baa3's example wrote
 
+Component: wallet service
 Status: fixed
 Tests: `test_the_first_releases_books_take_a_debit_that_has_no_reference`
 

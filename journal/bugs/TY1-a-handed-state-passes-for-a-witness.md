@@ -1,5 +1,6 @@
 # TY1: An operator that was handed the final state passes for one that was following
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_operator_that_was_handed_the_final_state_is_no_witness_that_nothing_followed`
 

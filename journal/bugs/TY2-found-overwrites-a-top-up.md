@@ -1,5 +1,6 @@
 # TY2: After a bump, `ceremony found` writes its old copy over the deed
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_deed_whose_funding_is_bumped_is_refused_until_it_follows_and_keeps_its_other_changes`
 

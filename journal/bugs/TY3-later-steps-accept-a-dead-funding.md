@@ -1,5 +1,6 @@
 # TY3: A refounding's later steps accept a deed whose funding was replaced
 
+Component: founding and recovery
 Status: fixed
 Tests: `a_deed_whose_funding_is_bumped_is_refused_until_it_follows_and_keeps_its_other_changes`
 

@@ -1,5 +1,6 @@
 # TY6: `ceremony accept` fails on a Keelchain node with no index of spenders
 
+Component: founding and recovery
 Status: fixed
 Tests: none of its own
 

@@ -1,5 +1,6 @@
 # TZ1: After a plan takes another sealer, an honest snapshot is refused as rewritten
 
+Component: signing
 Status: fixed
 Tests: `a_snapshot_may_change_a_plans_sealers_but_not_its_sweep`
 

@@ -1,5 +1,6 @@
 # U1: Converting a backup made it pass for the original
 
+Component: operating and upgrading
 Status: fixed
 Tests: `only_a_folder_that_is_converted_while_quay_cant_have_gone_on_passes_for_the_original`
 

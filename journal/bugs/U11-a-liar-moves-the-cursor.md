@@ -1,5 +1,6 @@
 # U11: A lying indexer hides a payment for good while the honest one is away
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment that is hidden while the honest indexer is away is found when that returns`
 

@@ -1,5 +1,6 @@
 # U13: A sequencer without its original raises no alarm until nearly a quorum answers
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_sequencer_without_its_original_says_so_though_no_peer_answers`
 

@@ -1,5 +1,6 @@
 # U15: One peer's flood can take the links' thread, and cheats' free duties can fill most of a block
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `padded_copies_of_an_unsweep_that_is_due_get_little_of_a_block`, `a_peer_gets_only_so_many_bytes_decrypted_in_a_second_and_a_burst_of_blocks_at_once`
 

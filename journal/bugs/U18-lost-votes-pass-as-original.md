@@ -1,5 +1,6 @@
 # U18: A folder that has lost its last votes counts as an original
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_log_that_has_lost_its_last_vote_or_its_file_is_not_whole`
 

@@ -1,5 +1,6 @@
 # U19: `ferry web` couldn't reach a replacement sequencer
 
+Component: web app
 Status: fixed
 Tests: `the_way_to_a_seat_leads_to_the_sequencer_that_has_taken_it`
 

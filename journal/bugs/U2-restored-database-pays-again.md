@@ -1,5 +1,6 @@
 # U2: A restored database pays a pending or forgotten key again
 
+Component: wallet service
 Status: fixed
 Tests: `a_backup_of_pending_payouts_learns_which_were_paid_and_which_cancelled`, `a_lost_database_is_noticed_and_no_address_goes_to_a_second_customer`, `its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing`, `of_all_stored_orders_that_are_sent_again_only_the_one_that_never_landed_is_paid`
 

@@ -1,5 +1,6 @@
 # U23: A stalling leader shrinks the budget
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `a_leader_that_stalls_has_nobody_turned_away_from_a_quay_with_room_to_spare`, `a_load_that_was_carried_is_stopped_too_if_the_stall_lasts_or_the_load_grows`
 

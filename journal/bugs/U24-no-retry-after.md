@@ -1,5 +1,6 @@
 # U24: A request that a full queue refused was not told when to try again
 
+Component: API and Rust client
 Status: fixed
 Tests: `a_node_with_no_room_says_when_to_try_again`
 

@@ -1,5 +1,6 @@
 # U25: Repeating the founding command begins a second chain
 
+Component: founding and recovery
 Status: fixed
 Tests: `repeating_the_founding_command_makes_no_second_original`, `a_quorum_that_repeats_its_first_start_begins_no_second_chain`
 

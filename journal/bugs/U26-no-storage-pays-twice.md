@@ -1,5 +1,6 @@
 # U26: With no storage, a retry after a crash pays twice
 
+Component: TypeScript client
 Status: fixed
 Tests: `programs that share no storage pay a key once, and are all told of that payment`
 

@@ -1,5 +1,6 @@
 # U27: A payee is paid twice by a mended amount, at a second address, or when a coin returns
 
+Component: TypeScript client
 Status: fixed
 Tests: `one that could stand for either of two rejected payments waits until they expire`, `a payment that was given up can't be mined beside one to its payee's second address`, `nothing is paid on Keelchain under a key`, `nothing_is_paid_on_keelchain_under_a_new_id`, and the rest of `markers.rs` and `markers.test.ts`
 

@@ -1,5 +1,6 @@
 # U29: The books count Quay's fees as taken out
 
+Component: operator
 Status: fixed
 Tests: `the_fees_of_its_owners_withdrawal_are_costs`
 

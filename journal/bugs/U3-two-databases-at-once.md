@@ -1,5 +1,6 @@
 # U3: Two databases that take the same keys at once both pay
 
+Component: wallet service
 Status: fixed
 Tests: `each_key_is_paid_once_or_never_and_every_final_answer_is_true`, `a_key_is_paid_once_whatever_the_nonce_and_however_much_later`
 

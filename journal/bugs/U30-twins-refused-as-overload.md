@@ -1,5 +1,6 @@
 # U30: The test of twins failed once, with a transfer refused as overload
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `three_sequencers_run_as_twins` showed it, and N590's tests show its likely cause
 

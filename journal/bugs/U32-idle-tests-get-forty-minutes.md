@@ -1,5 +1,6 @@
 # U32: A hung test was given forty minutes
 
+Component: tests
 Status: fixed
 Tests: every run of `scripts/test`
 

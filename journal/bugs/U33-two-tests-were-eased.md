@@ -1,5 +1,6 @@
 # U33: Two tests were eased
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `six_lost_disks_of_twelve_wait_for_an_owners_consent_and_lose_nothing`, `old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is_said_without_it`
 

@@ -1,5 +1,6 @@
 # U34: Operators' calls to each other can be read on the way
 
+Component: operator
 Status: fixed
 Tests: `a_link_cant_read_what_one_operator_asks_another`, `nobody_on_a_link_can_stand_in_for_an_attester`, `shares_are_read_from_the_holder_of_the_peers_key_and_from_no_other`
 

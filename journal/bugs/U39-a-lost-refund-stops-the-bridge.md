@@ -1,5 +1,6 @@
 # U39: A lost Refund or donation stopped the bridge for good
 
+Component: rules
 Status: fixed
 Tests: `the_bridge_goes_on_without_a_donation_that_a_deep_reorg_took_for_good`, `a_quorum_can_give_up_a_lost_refund_but_no_minted_sweep`, `a_donation_that_is_given_up_leaves_quays_stock`, `a_lot_whose_stake_tree_quay_gave_up_begins_no_escape_and_is_due_a_migration`
 

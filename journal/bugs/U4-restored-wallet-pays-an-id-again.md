@@ -1,5 +1,6 @@
 # U4: A restored wallet pays a used `--id` again
 
+Component: wallet service
 Status: fixed
 Tests: `a_wallet_that_is_restored_from_its_words_pays_no_id_again`, `nothing_is_paid_on_keelchain_under_a_new_id`
 

@@ -1,5 +1,6 @@
 # U42: Shedding tests were eased
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `nine_withdrawals_in_ten_get_in_though_they_alone_nearly_fill_the_blocks`, `while_crossings_keep_blocks_slow_only_a_few_transfers_get_in`, `a_caller_waits_no_longer_for_a_flood_from_its_own_address`, `with_the_veto_off_it_restocks_after_a_burst_that_takes_all_of_its_stock`
 

@@ -1,5 +1,6 @@
 # U43: An outside check was eased
 
+Component: indexer and webhooks
 Status: fixed
 Tests: `a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_no_alarm` shows the one case that still stands
 

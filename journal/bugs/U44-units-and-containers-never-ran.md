@@ -1,5 +1,6 @@
 # U44: Units and containers never ran
 
+Component: operating and upgrading
 Status: fixed
 Tests: `bin/ferryd/tests/deploy.rs` checks the files. The runs below were by hand, and CI doesn't repeat them
 

@@ -1,5 +1,6 @@
 # U5: A node that lags rejects requests which have landed, or could
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_node_that_may_be_behind_rejects_nothing_for_want_of_a_balance`
 

@@ -1,5 +1,6 @@
 # U6: A client says "rejected" of a payment that a paused node lands later
 
+Component: storage and syncing
 Status: fixed
 Tests: `a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected`, `a request that one node holds is not called rejected on the others' word`
 

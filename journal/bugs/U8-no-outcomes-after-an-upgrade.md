@@ -1,5 +1,6 @@
 # U8: After an upgrade a sequencer serves no earlier outcome
 
+Component: storage and syncing
 Status: fixed
 Tests: `outcomes_from_before_a_snapshot_are_proven_until_they_are_pruned`
 

@@ -1,5 +1,6 @@
 # U9: A default relay whose index began late raises no alarm
 
+Component: indexer and webhooks
 Status: not a bug
 Tests: `a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_no_alarm`
 

@@ -1,5 +1,6 @@
 # UA1: After a repeated call, a payment that was given up lands with no warning
 
+Component: TypeScript client
 Status: fixed
 Tests: none of its own, since [payments on Keelchain take no key](../keelchain-keys.md#taking-the-keys-off)
 

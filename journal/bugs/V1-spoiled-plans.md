@@ -1,5 +1,6 @@
 # V1: A cheating sequencer burns every operator's stake outputs by spoiling its own plans
 
+Component: operator
 Status: fixed
 Tests: `spoiled_plans_that_have_a_deposit_in_common_share_a_stake_output`, `spoiled_plans_of_one_lot_deny_no_large_lot_its_escape`, `spoiled_plans_of_eight_lots_leave_an_operator_with_600_coins_in_every_lot`, `spoiled_plans_of_eight_lots_tie_up_no_more_than_a_quarter_of_its_coins`, `cheats_with_some_200_coins_cant_keep_an_operator_with_1200_out_of_a_users_lots`
 

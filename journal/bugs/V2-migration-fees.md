@@ -1,5 +1,6 @@
 # V2: Migration fees that can't be planned make slow blocks, and multiply the stake target
 
+Component: rules
 Status: fixed
 Tests: `two_coins_of_migration_fees_make_no_slow_block`, `nor_do_fees_that_are_too_small_for_their_migration`, `a_thousand_migration_fees_ask_for_no_more`, `cheats_with_some_200_coins_cant_keep_an_operator_with_1200_out_of_a_users_lots`
 

@@ -1,5 +1,6 @@
 # V3: Free offers hide Payouts from Quay, which then confirms any number of withdrawals
 
+Component: rules
 Status: fixed
 Tests: `offers_that_are_never_sent_dont_turn_admission_off`, `offers_that_are_never_sent_dont_make_quotes_say_that_nobody_pays`, `one_operator_pays_a_full_queue_in_time_behind_five_rounds_that_a_reorg_undid`
 

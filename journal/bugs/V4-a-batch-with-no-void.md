@@ -1,5 +1,6 @@
 # V4: A reorg of one block leaves a batch a baton that can't pay for its Void
 
+Component: rules
 Status: fixed
 Tests: `a_void_that_a_reorg_brings_back_leaves_the_next_batch_its_own`, `so_does_one_at_tenfold_fees_in_a_lane_that_has_had_voids_before`, `a_refill_that_a_reorg_takes_leaves_the_next_batch_its_void`
 

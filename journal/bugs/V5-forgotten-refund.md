@@ -1,5 +1,6 @@
 # V5: With production's settings Quay forgets a deposit before its Refund is buried
 
+Component: rules
 Status: fixed
 Tests: `with_the_defaults_it_ends_as_refunded`, `so_does_one_that_is_refunded_in_the_last_block_of_the_two_days_after_its_timeout`, `even_the_shortest_history_waits_for_a_mined_refund_to_be_buried`
 

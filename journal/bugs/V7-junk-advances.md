@@ -1,5 +1,6 @@
 # V7: Junk advances keep withdrawals out for 44 fees a block
 
+Component: sequencer and consensus
 Status: fixed
 Tests: `advances_that_are_refused_at_a_glance_hold_up_no_withdrawal`, `it_advances_no_deposit_that_earns_less_than_the_offer_costs`
 

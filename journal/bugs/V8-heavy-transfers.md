@@ -1,5 +1,6 @@
 # V8: A valid block of transfers can write 151 MB
 
+Component: rules
 Status: fixed
 Tests: `no_valid_block_of_transfers_writes_ten_times_the_largest_block`
 

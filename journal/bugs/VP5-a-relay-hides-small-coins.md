@@ -1,5 +1,6 @@
 # VP5: A relay hides small coins, and the wallet doesn't say so
 
+Component: TypeScript client
 Status: fixed
 Tests: `a_relay_hides_no_small_coin_from_a_balance_a_payment_or_a_refund`, `a_large_scan_comes_whole_in_pages_unless_a_least_amount_is_asked_for`, `a relay is asked to leave small outputs out only by a scan that wants none`, `holdings say so if the mempool couldn't be read`
 

@@ -1,5 +1,6 @@
 # W1: The TypeScript wallet forgets a rejected payment when another takes its nonce
 
+Component: TypeScript client
 Status: fixed
 Tests: `nor when a payment to someone else was rejected after it`, `until then that payee is not paid again, though others are`
 

@@ -1,5 +1,6 @@
 # W10: With Quay down, a restored wallet's `status` misses a refundable deposit
 
+Component: wallet
 Status: fixed
 Tests: `with_quay_down_a_restored_wallets_status_shows_the_deposit_that_refund_finds`
 

@@ -1,5 +1,6 @@
 # W11: An open page keeps showing a deposit address that is no longer safe
 
+Component: web app
 Status: fixed
 Tests: `an open page gives out no address while a new key's roster is not announced`
 

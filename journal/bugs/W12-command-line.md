@@ -1,5 +1,6 @@
 # W12: Seven lesser faults of `ferry wallet`
 
+Component: wallet
 Status: fixed
 Tests: `a_refund_that_fails_is_not_reported_as_nothing_due`, `status_shows_what_it_can_while_keelchain_is_down`, `no_wait_returns_while_keelchain_is_down`, `a_change_of_speed_that_costs_a_fee_is_confirmed_first`, `encrypt_does_not_claim_to_change_a_passphrase_that_it_reads_from_one_file`, `a_uri_gives_the_amount_or_agrees_with_it`
 

@@ -1,5 +1,6 @@
 # W13: A node's quote can put words on the page that confirms a withdrawal
 
+Component: web app
 Status: fixed
 Tests: `a node's quote can't put words on the page that confirms a withdrawal`
 

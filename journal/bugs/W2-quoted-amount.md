@@ -1,5 +1,6 @@
 # W2: The examples sign the amount that a node's quote gives
 
+Component: TypeScript client
 Status: fixed
 Tests: `the guide's withdrawal pays what was asked, whatever a quote says`, `a lie in any one field is caught, or changes only what is a node's word`, `an indexer can't give a payment twice, page for ever, or give words for an amount`
 

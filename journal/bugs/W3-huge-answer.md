@@ -1,5 +1,6 @@
 # W3: One node's answer can exhaust a TypeScript program's memory
 
+Component: TypeScript client
 Status: fixed
 Tests: `an operator's answer can't end the program that asks`, `an answer that never ends, or that is all empty objects, is hung up on`
 

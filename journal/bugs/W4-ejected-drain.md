@@ -1,5 +1,6 @@
 # W4: An ejected operator can never take out its stake outputs
 
+Component: operating and upgrading
 Status: fixed
 Tests: `an_ejected_operator_gets_all_its_coins_out_by_cash_and_drain`
 

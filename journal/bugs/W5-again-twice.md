@@ -1,5 +1,6 @@
 # W5: A command with `--again` pays twice when it is repeated as its error advises
 
+Component: wallet
 Status: fixed
 Tests: `a_command_with_again_that_is_run_again_as_its_error_says_pays_once`, `a_command_knows_its_own_payment_whether_it_has_again_or_all`, `a_command_for_all_with_again_does_not_pass_over_its_own_rejected_payment`
 

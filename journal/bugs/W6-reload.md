@@ -1,5 +1,6 @@
 # W6: After a reload the web wallet hides a payment that it is still sending
 
+Component: web app
 Status: fixed
 Tests: `a payment that was interrupted by a reload is not made twice unawares`, `a payment that had no answer, and is then turned down, is reported`, `until then that payee is not paid again, though others are`
 

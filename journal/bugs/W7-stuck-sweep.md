@@ -1,5 +1,6 @@
 # W7: The TypeScript client takes an honest answer about a stuck Sweep for a lie
 
+Component: TypeScript client
 Status: fixed
 Tests: `a deposit whose signed Sweep waits for fees to fall can be read to its end`
 

@@ -1,5 +1,6 @@
 # W8: A withdrawal to a taproot address that is no point makes the account unreadable in TypeScript
 
+Component: web app
 Status: fixed
 Tests: `an old withdrawal to a taproot address that is no point leaves the wallet usable`, `a withdrawal to a taproot address that is no point is refused, here and by Quay`
 

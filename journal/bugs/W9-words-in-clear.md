@@ -1,5 +1,6 @@
 # W9: `encrypt` can leave a wallet's words in the clear
 
+Component: wallet
 Status: fixed
 Tests: `encrypting_after_interrupted_commands_leaves_no_words_in_the_clear`, `encrypting_through_a_link_leaves_no_words_in_the_clear`
 

@@ -1,5 +1,6 @@
 # WW1: A stuck deposit has no way out
 
+Component: TypeScript client
 Status: fixed
 Tests: `a payment of all the coins is sped up out of its amount`, `a payment that waits can be given up, and one that is mined can't`, `a stuck deposit of all the coins is sped up and given up, and a dropped payment is shown so`
 

@@ -1,5 +1,6 @@
 # WW2: A restored wallet cant bump
 
+Component: wallet
 Status: fixed
 Tests: `a restored wallet speeds up a payment that waits`, `a_payment_that_another_copy_has_lowered_is_made`
 

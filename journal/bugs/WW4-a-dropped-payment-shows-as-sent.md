@@ -1,5 +1,6 @@
 # WW4: A dropped payment shows as sent
 
+Component: TypeScript client
 Status: fixed
 Tests: `each payment is listed as it stands, and stays listed once it is settled`, `a stuck deposit of all the coins is sped up and given up, and a dropped payment is shown so`
 

@@ -1,5 +1,6 @@
 # WW5: Locking the wallet leaves it open in other tabs
 
+Component: web app
 Status: fixed
 Tests: `locking the wallet in one tab locks it in all, whichever page they show`
 

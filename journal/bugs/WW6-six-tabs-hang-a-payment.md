@@ -1,5 +1,6 @@
 # WW6: With six tabs open, a payment hung
 
+Component: web app
 Status: fixed
 Tests: `with more tabs open than the browser has connections, each pays and is told`
 

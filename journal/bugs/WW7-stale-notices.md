@@ -1,5 +1,6 @@
 # WW7: The web wallet kept notices that were no longer true
 
+Component: web app
 Status: fixed
 Tests: `a timeline follows its crossing through a fee bump and a reorg`, `a payment that ends while its user is on another page is reported when they return`
 

@@ -1,5 +1,6 @@
 # WX1: The explorer hid a standstill
 
+Component: web app
 Status: fixed
 Tests: `the explorer and the overview say so when the operators, and then Quay, have stopped`
 

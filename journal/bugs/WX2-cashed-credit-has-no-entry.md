@@ -1,5 +1,6 @@
 # WX2: Cashed credit has no entry in the books
 
+Component: operator
 Status: fixed
 Tests: `cashed_credit_is_a_dated_repayment`
 

@@ -1,5 +1,6 @@
 # WX3: A lost bond is left out of the last day's profit
 
+Component: operator
 Status: fixed
 Tests: `a_lost_bond_counts_in_the_last_day_only_for_a_day`
 

@@ -1,5 +1,6 @@
 # WX4: A lender's export has no dates
 
+Component: lender
 Status: fixed
 Tests: `its_export_dates_every_change`
 

@@ -1,5 +1,6 @@
 # WX5: The explorer showed neither the amount nor the fee of a refund
 
+Component: web app
 Status: fixed
 Tests: `the explorer shows what a refund gave back, and its fee`
 

@@ -1,5 +1,6 @@
 # WX6: A lender's console hid a halt
 
+Component: web app
 Status: fixed
 Tests: `a console shows its books to whoever has its token, and to nobody else`
 

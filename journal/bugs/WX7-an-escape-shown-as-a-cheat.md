@@ -1,5 +1,6 @@
 # WX7: The overview showed Quay's own vetoed Escape as a cheat's claim
 
+Component: web app
 Status: fixed
 Tests: `the overview tells of Quay's own vetoed Escape as cancelled`
 

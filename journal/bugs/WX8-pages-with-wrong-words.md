@@ -1,5 +1,6 @@
 # WX8: Pages had wrong words
 
+Component: web app
 Status: fixed
 Tests: `a queued withdrawal is cancelled, and a batched one offers no such thing`, `a devnet's controls follow what another browser does`
 
