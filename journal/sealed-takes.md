@@ -32,7 +32,7 @@ and an operator rob the vault as they did before. The two locks don't add up; th
 
 So by default this is a bridge of pre-signed covenants and a 9-of-12 seal, and hardly an optimistic one. We think that is the honest end of the road on
 a chain whose script can't check a proof: the game's only judge was already the seal, and the game added a dependence on miners. It is kept whole all the same.
-With `sealed_takes = false` it is the only guard, and the reviews' attacks on the vault are played both ways. Since [K54](bugs/K54-unsealed-takes-outbid.md), only a devnet can have that setting.
+With `sealed_takes = false` it was the only guard, and the reviews' attacks on the vault were played both ways. After [K54](bugs/K54-unsealed-takes-outbid.md) only a devnet could have that setting, and [it was then deleted](one-kind-of-take.md).
 
 ## What it costs
 

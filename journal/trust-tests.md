@@ -21,7 +21,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | Every lot can repay an honest operator of its roster, though it was left out of the lot or its claim was challenged | operator: `left_out::`, `redeems::`; quay-state: `redeems::`; the end of each simulated run; `scenarios/check/left-out.toml` |
 | Only a lender can lose by an advance, and within its limits | `scenarios/advance-reorgs.toml`; quay-state: `advances::`; the `lender` crate's tests; `operating::`: `lending::` |
 | With sealed Takes, even if no Challenge is mined | `scenarios/bribed-miners.toml`; `cheats::`: `false_claims_take_nothing_though_bribed_miners_leave_out_every_challenge`; `takes::` in tx-graph and quay-state |
-| On a devnet with `sealed_takes` off, bribed miners cost lots | `cheats::`: `bribed_miners_lose_the_vault_its_lots_if_takes_need_no_seal` |
+| If thieves hold the sequencers' keys, bribed miners cost lots | `cheats::`: `bribed_miners_lose_the_vault_its_lots_to_thieves_that_forge_seals` |
 | With it off, the promises need a watcher | `cheats::`: `a_false_claim_that_nobody_watches_takes_its_lot`, `one_watcher_is_enough_to_stop_it` |
 
 ## 4 or more sequencers are down
@@ -29,7 +29,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | statement | shown by |
 | --- | --- |
 | Quay halts with 4 down, and not with 3 | `quay::`: `it_works_with_three_down_halts_with_four_and_resumes` |
-| Mints and payouts wait, and finish afterwards. Refunds and challenges go on, and with `sealed_takes` off so do released claims | `trust::quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_claims_go_on` |
+| Mints and payouts wait, and finish afterwards. Refunds and challenges go on, and so do released claims whose seals are stored | `trust::quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_claims_go_on` |
 | With it on, a released claim goes on if its seal was stored, and otherwise waits | operator: `takes::`; `repayment::`: `stored_seals_repay_while_every_sequencer_is_down` |
 | A refund needs no node of the bridge | `wallet::`: `an_address_paid_thrice_mints_twice_and_refunds_the_tiny_payment_with_every_node_down` |
 
@@ -87,7 +87,6 @@ So 6 to 8 can spend twice inside Quay, have honest operators front one balance t
 members start it from a new genesis. The vault's coins are then still there. But each side has its own balances, and an
 operator whose Payout came after the other side's first seal is not repaid. The vault survives on two conditions:
 
-- `sealed_takes` is on, or else every Challenge is mined in time.
 - An honest operator keeps its seat. One side of a fork can accept an honest operator's exit, and censor the honest
   newcomer that was to replace it.
 

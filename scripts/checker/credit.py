@@ -42,9 +42,9 @@ def receipts(run):
 
 
 def released(run):
-    """A Take follows a Release that spent receipts. With the lock on, that was buried first."""
+    """A Take follows a Release that spent receipts. That was buried first."""
     owners = receipts(run)
-    depth = run.params["burial_blocks"] if run.params["sealed_takes"] else 0
+    depth = run.params["burial_blocks"]
     for height, take, gate, _ in takes(run):
         release = run.spender.get(ticket_of(gate))
         holds = release and not owners.keys().isdisjoint(release["spends"])
@@ -140,7 +140,7 @@ def taken_with_no_release(run):
 
 
 def taken_before_burial(run):
-    for height, _, gate, _ in takes(run) if run.params["sealed_takes"] else ():
+    for height, _, gate, _ in takes(run):
         release = run.spender[ticket_of(gate)]["txid"]
         return swap(run.mined, release, height - run.params["burial_blocks"] + 1)
 

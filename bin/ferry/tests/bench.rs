@@ -72,6 +72,11 @@ fn operators_get_outbid_challenges_mined_by_cpfp() {
 }
 
 #[test]
+fn operators_get_outbid_vetoes_mined_by_cpfp() {
+    assert_passes("../../crates/roles/operator/scenarios/outbid-vetoes.toml");
+}
+
+#[test]
 fn three_operators_gather_vetoes_against_a_captured_quay() {
     assert_passes("../../crates/roles/operator/scenarios/veto-by-three.toml");
 }

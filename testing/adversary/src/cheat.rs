@@ -51,7 +51,7 @@ pub enum Cheat {
     OutbidChallenge,
     /// The same, but it raises a hostile floor over the Challenge's rate.
     RaiseFloor,
-    /// With the second lock on, pays more than the lot against the Challenge, and tries every Take.
+    /// Pays more than the lot against the Challenge, and tries every Take.
     CensorChallenge,
     /// Pays the miner to leave a deposit's first Sweep out, and hangs a large child on it if it can.
     PinSweeps,
@@ -93,6 +93,9 @@ pub enum Cheat {
     PayParts,
     /// Offers to pay every batch with a coin that doesn't exist.
     OfferInVain,
+    /// Seals the Takes of its false claims with the sequencers' test keys, so that only a mined
+    /// Challenge or Veto stops them. The simulation has a setting for this instead.
+    ForgeTakeSeals,
 }
 
 impl Cheat {
@@ -112,6 +115,7 @@ impl Cheat {
         Self::FalseMint,
         Self::StaleReads,
         Self::FalseSeals,
+        Self::ForgeTakeSeals,
     ];
 }
 

@@ -144,16 +144,10 @@ impl Storm {
                     let take = target.take(state)?;
                     let overdue_blocks =
                         mined.depth_at(self.tip) - u32::from(state.params().take_blocks);
-                    if state.params().sealed_takes {
-                        if let Some(draft) =
-                            target.without_seal(state, &keys, &take, overdue_blocks)?
-                        {
-                            volley.transactions.push(send(draft)?);
-                        }
-                        volley.takes.push(take.sign(&keys.keypair)?);
-                    } else {
-                        volley.transactions.push(send(take)?);
+                    if let Some(draft) = target.without_seal(state, &keys, &take, overdue_blocks)? {
+                        volley.transactions.push(send(draft)?);
                     }
+                    volley.takes.push(take.sign(&keys.keypair)?);
                 }
                 StormStage::Open { is_released: false, .. } => {
                     volley.releases.push(target.raid.bare_release(state)?);
@@ -235,7 +229,7 @@ impl Target {
         graph.take(&self.signatures, own, FeeRate::from_sat_per_kwu(fee.to_sat() * 250 / vbytes))
     }
 
-    /// What it tries when its Take needs a seal: one of its own making, then the Take connector's
+    /// What it tries while its Take lacks a seal: one of its own making, then the Take connector's
     /// path for the stake at both sequences. When all that has failed, it takes the stake.
     fn without_seal(
         &self,

@@ -256,8 +256,8 @@ impl Draft {
             ))
         };
         let start = self.start.context("the record has no start")?;
-        // Under any other settings a lot has no path for an Unsweep, so no Sweep has a deadline.
-        let has_deadlines = params.sealed_takes && params.veto_operators == 0;
+        // With the veto on a lot has no path for an Unsweep, so no Sweep has a deadline.
+        let has_deadlines = params.veto_operators == 0;
         Ok(Notes {
             late_txids: if has_deadlines { self.late_txids } else { HashSet::new() },
             faults: Faults::new(self.faults, start.has_spare_nodes),

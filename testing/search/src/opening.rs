@@ -34,13 +34,14 @@ const LEFT_OUT: [&[u16]; 12] = [
 
 thread_local! {
     /// Founding takes about as long as a game, so each thread does it once for each kind of bridge.
-    static FOUNDED: RefCell<BTreeMap<(u16, bool, bool), World>> = RefCell::default();
+    static FOUNDED: RefCell<BTreeMap<(u16, bool), World>> = RefCell::default();
 }
 
 pub(crate) fn world(rules: Rules) -> World {
-    let kind = (rules.veto_operators, rules.sealed_takes, rules.has_newcomer);
+    let kind = (rules.veto_operators, rules.has_newcomer);
     let mut world = FOUNDED
         .with_borrow_mut(|founded| founded.entry(kind).or_insert_with(|| found(rules)).clone());
+    world.cast.forges_take_seals = rules.forges_take_seals;
     if rules.has_redeems {
         for (lot, left_out) in (0..).zip(LEFT_OUT) {
             left_out.iter().for_each(|id| world.leave_out(*id, LotId(lot)));
@@ -49,9 +50,9 @@ pub(crate) fn world(rules: Rules) -> World {
     world
 }
 
-fn found(Rules { veto_operators, sealed_takes, has_newcomer, .. }: Rules) -> World {
+fn found(Rules { veto_operators, has_newcomer, .. }: Rules) -> World {
     let mut cast = Cast::new(4, 4, veto_operators).unwrap();
-    let params = Params { sealed_takes, lot_max: LOT_MAX, ..cast.context.params().clone() };
+    let params = Params { lot_max: LOT_MAX, ..cast.context.params().clone() };
     cast.context = Context::new(cast.context.roster().clone(), params).unwrap();
     let size = Size { lots: LOTS.map(coins).into(), lanes: 4, stake_outputs: 32 };
     let mut world = World::sized(cast, |_| {}, &size);

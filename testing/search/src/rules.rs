@@ -31,8 +31,8 @@ pub enum Miners {
 pub struct Rules {
     /// As in [`params::Params`].
     pub veto_operators: u16,
-    /// As in [`params::Params`]: the second lock.
-    pub sealed_takes: bool,
+    /// Whether the cheats seal their own Takes, so that only a Challenge or a Veto stops a false claim.
+    pub forges_take_seals: bool,
     /// Whether an operator has just joined, so that every lot is due to be migrated.
     pub has_newcomer: bool,
     /// Whose the blocks are.
@@ -50,14 +50,14 @@ pub struct Rules {
 }
 
 impl Rules {
-    /// A quarter of all games are forked, and three eighths have the lock off.
+    /// A quarter of all games are forked, and three eighths have forged seals.
     pub fn draw(seed: u64) -> Self {
         let mut dice = Rng::with_seed(!seed);
         let is_forked = dice.u8(..4) == 0;
         let veto_operators = [0, 0, 1, 2][dice.usize(..4)];
         Self {
             veto_operators,
-            sealed_takes: is_forked || dice.bool(),
+            forges_take_seals: !is_forked && !dice.bool(),
             has_newcomer: dice.bool(),
             miners: if is_forked || dice.u8(..3) > 0 { Miners::Owned } else { Miners::Shared },
             is_forked,
@@ -67,16 +67,16 @@ impl Rules {
         }
     }
 
-    /// With the lock off only a Challenge stops a false claim, so some miner must take it.
+    /// With forged seals only a Challenge stops a false claim, so some miner must take it.
     pub(crate) fn allow_false_claims(self) -> bool {
-        self.sealed_takes || self.miners == Miners::Shared
+        !self.forges_take_seals || self.miners == Miners::Shared
     }
 
     /// Their names in the count of paths.
     pub(crate) fn names(self) -> [&'static str; 3] {
         [
             if self.veto_operators > 0 { "rules: veto on" } else { "rules: veto off" },
-            if self.sealed_takes { "rules: lock on" } else { "rules: lock off" },
+            if self.forges_take_seals { "rules: forged seals" } else { "rules: true seals" },
             match self.miners {
                 _ if self.is_forked => "rules: Quay is forked",
                 Miners::Owned => "rules: the adversary mines every block",

@@ -56,8 +56,6 @@ pub(crate) struct Keel {
     tried: BTreeMap<(OperatorId, OutPoint), BTreeSet<KeelHeight>>,
     /// The tips at which each operator started, and so forgot those.
     started: BTreeSet<(OperatorId, KeelHeight)>,
-    /// The Challenges that a cheat has bid against with the second lock off, each with its lot's value.
-    pub(crate) outbid: BTreeMap<Txid, Amount>,
     /// Each with the tick at which it arrives.
     in_flight: Vec<(u32, Parcel)>,
     /// What a miner of another branch may have heard of, each with the tip at which it was last sent.
@@ -71,7 +69,7 @@ pub(crate) struct Keel {
 impl Keel {
     pub(crate) fn new(ledger: Ledger) -> Self {
         let calm_since = KeelHeight(ledger.chain().tip().height);
-        let (quoted, tried, outbid, in_flight, heard) = Default::default();
+        let (quoted, tried, in_flight, heard) = Default::default();
         Self {
             ledger,
             crowded_until: 0,
@@ -81,7 +79,6 @@ impl Keel {
             quoted,
             tried,
             started: BTreeSet::new(),
-            outbid,
             in_flight,
             heard,
             first_sent: BTreeMap::new(),

@@ -30,6 +30,8 @@ pub(crate) struct SimulationStage {
     pub(crate) pace: TickPace,
     /// Whether cheats still begin new claims.
     pub(crate) is_stormy: bool,
+    /// As in the [`Scenario`].
+    pub(crate) forges_take_seals: bool,
     pub(crate) dice: Rng,
     lag_percent: u8,
     pub(crate) payout_fee_max: Amount,
@@ -56,6 +58,7 @@ impl SimulationStage {
             tick: 0,
             pace: TickPace::new(scenario),
             is_stormy: true,
+            forges_take_seals: scenario.forges_take_seals,
             lag_percent: scenario.lag_percent,
             payout_fee_max: scenario.payout_fee_max,
             dice: Rng::with_seed(!scenario.seed),

@@ -30,6 +30,9 @@ pub struct Cast {
     pub seal_group: Option<Arc<frost::Group>>,
     /// The stake that they choose when they found a bridge.
     pub stake_size: Option<bitcoin::Amount>,
+    /// Whether a Take that Quay never approved gets a valid seal all the same. Only a mined Challenge
+    /// or Veto then stops a false claim, so the seal can't hide a flaw in those.
+    pub forges_take_seals: bool,
     holds_sessions: bool,
 }
 
@@ -70,6 +73,7 @@ impl Cast {
             user: keypair("user"),
             seal_group: None,
             stake_size: None,
+            forges_take_seals: false,
             holds_sessions: true,
         })
     }
@@ -82,10 +86,9 @@ impl Cast {
         Ok(Self { context, seal_group: Some(Arc::new(group)), ..self })
     }
 
-    /// The same cast, with or without the second lock on its Takes.
-    pub fn with_sealed_takes(self, sealed_takes: bool) -> Result<Self, Error> {
-        let params = Params { sealed_takes, ..self.context.params().clone() };
-        Ok(Self { context: Context::new(self.context.roster().clone(), params)?, ..self })
+    /// The same cast, whose thieves seal their own Takes with the sequencers' keys.
+    pub fn forging_take_seals(self) -> Self {
+        Self { forges_take_seals: true, ..self }
     }
 
     /// Signs for covenants with their joint secret, which is 40 times faster than a session.

@@ -27,14 +27,10 @@ pub fn size_table() -> Result<String, Error> {
         header.push(format!("{operators} operators, {sequencers} sequencers{veto}"));
         let cast = Cast::new(operators, sequencers, veto_operators)?.without_sessions();
         let in_script = sizes(&cast)?;
-        let cast = cast.with_sealed_takes(false)?;
-        let unsealed = sizes(&cast)?;
-        let with_frost = sizes(&cast.with_sealed_takes(true)?.with_frost()?)?;
-        let variants = [("sealed_takes off", unsealed), ("with FROST", with_frost)];
-        let changed = Vec::from_iter(variants.into_iter().flat_map(|(variant, sizes)| {
-            let changed = sizes.into_iter().filter(|size| !in_script.contains(size));
-            changed.map(move |(name, vbytes)| (format!("{name}, {variant}"), vbytes))
-        }));
+        let with_frost = sizes(&cast.with_frost()?)?.into_iter();
+        let changed = with_frost.filter(|size| !in_script.contains(size));
+        let changed =
+            Vec::from_iter(changed.map(|(name, vbytes)| (format!("{name}, with FROST"), vbytes)));
         for (name, vbytes) in in_script.into_iter().chain(changed) {
             let row = rows.iter().position(|row| row[0] == name).unwrap_or_else(|| {
                 rows.push([vec![name], vec!["-".to_owned(); COLUMNS.len()]].concat());

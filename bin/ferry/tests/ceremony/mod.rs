@@ -175,7 +175,7 @@ async fn no_bridge_is_founded_whose_takes_need_no_seal() {
     let founders = Founders::gather(1, 1).await;
     let found = format!("{} --set sealed_takes=false", founders.found());
     let refusal = founders.organiser.fail(&found).await;
-    assert!(refusal.contains("only a devnet may turn sealed_takes off"), "{refusal}");
+    assert!(refusal.contains("every Take needs Quay's seal"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

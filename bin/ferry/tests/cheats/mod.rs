@@ -4,11 +4,17 @@
 use std::path::Path;
 
 use harness::bench::{Report, Run};
-use harness::scenario::Scenario;
+use harness::scenario::{Cheat, Effect, Scenario};
 
 fn scenario(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cheats");
     Scenario::load(&folder.join(name).with_extension("toml")).expect("the scenario is valid")
+}
+
+/// What the scenario's first fault orders.
+fn cheats_of(scenario: &mut Scenario) -> &mut Vec<Cheat> {
+    let Effect::Cheat(order) = &mut scenario.faults[0].effect else { panic!("it orders no cheat") };
+    &mut order.how
 }
 
 fn play(scenario: Scenario) -> Report {
@@ -25,7 +31,7 @@ fn assert_passes(scenario: Scenario) -> Report {
     report
 }
 
-/// A setting that only a devnet may have lets the audit show that it sees a theft.
+/// Thieves that hold the sequencers' keys let the audit show that it sees a theft.
 fn assert_robbed(scenario: Scenario) {
     assert_shows_a_theft(&play(scenario));
 }
@@ -85,16 +91,16 @@ fn false_claims_take_nothing_though_bribed_miners_leave_out_every_challenge() {
 }
 
 #[test]
-fn bribed_miners_lose_the_vault_its_lots_if_takes_need_no_seal() {
+fn bribed_miners_lose_the_vault_its_lots_to_thieves_that_forge_seals() {
     let mut scenario = scenario("bribed");
-    scenario.cluster.sealed_takes = false;
+    cheats_of(&mut scenario).push(Cheat::ForgeTakeSeals);
     assert_robbed(scenario);
 }
 
 #[test]
 fn a_false_claim_that_matures_with_no_bribe_fails_the_run_though_it_takes_nothing() {
     let mut scenario = scenario("unguarded");
-    scenario.cluster.sealed_takes = true;
+    cheats_of(&mut scenario).retain(|cheat| *cheat != Cheat::ForgeTakeSeals);
     let report = play(scenario);
     let numbers =
         ["false_claims_matured", "violations", "unfinished"].map(|key| report.numbers[key]);

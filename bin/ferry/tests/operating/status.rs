@@ -1,5 +1,5 @@
-use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR};
-use harness::cluster::{Disk, KEY_FILE};
+use harness::bridge::{Blueprint, GENESIS_FILE, OPERATOR, SEQUENCER};
+use harness::cluster::{Disk, KEY_FILE, NodeId};
 use node_runtime::Secret;
 use quay_state::bridge::LotId;
 use serde_json::Value;
@@ -15,13 +15,16 @@ pub async fn until_concern(site: &Site, line: &str, words: &str) -> Value {
 }
 
 /// Mines operator 0's Claim on the first lot, of which Quay knows nothing, and returns its Take,
-/// which has no seal.
+/// sealed with the sequencers' keys.
 pub async fn claim_falsely(site: &Site) -> tx_graph::Draft {
     let (bridge, cheat) = (&site.bridge, OperatorId(0));
     let state =
         follower::read_genesis(&site.folder.path().join(GENESIS_FILE)).unwrap().state().unwrap();
-    let key_file = bridge.cluster.folder_of(first(OPERATOR)).join(KEY_FILE);
-    let keypair = cosigner::keypair(&Secret::unlock(&key_file, true).unwrap());
+    let keypair_of = |node| {
+        let key_file = bridge.cluster.folder_of(node).join(KEY_FILE);
+        cosigner::keypair(&Secret::unlock(&key_file, true).unwrap())
+    };
+    let keypair = keypair_of(first(OPERATOR));
     let lot = state.lots.get(&LotId(0)).unwrap();
     let graph = state.claim_graph(lot, cheat).unwrap();
     let (tree, index) = state.stake_output_of(lot, Claimant::Operator(cheat)).unwrap();
@@ -35,14 +38,15 @@ pub async fn claim_falsely(site: &Site) -> tx_graph::Draft {
     let signatures = &state.graphs.get(&LotId(0)).unwrap().claims[&cheat];
     let wallet = state.latest_context().wallet(cheat).unwrap().script_pubkey();
     let take = graph.take(signatures, wallet, state.params().normal_fee_rate).unwrap();
-    take.sign(&keypair).unwrap()
+    let sequencers = [0, 1, 2].map(|index| keypair_of(NodeId { role: SEQUENCER, index }));
+    let sealer = state.latest_context().sealer();
+    let shares = sequencers.map(|key| sealer.share(&key, &take.seal_sighashes()).unwrap());
+    take.attach_seal(&sealer.combine(shares).unwrap()).unwrap().sign(&keypair).unwrap()
 }
 
-/// No operator runs and Takes need no seal, so nothing else guards the vault.
+/// No operator runs, and the thief forges its seal, so nothing else guards the vault.
 async fn unguarded() -> Site {
-    let mut blueprint = Blueprint::new(4, 2, 0, 500);
-    blueprint.settings.params.sealed_takes = false;
-    let site = Site::found(blueprint).await;
+    let site = Site::found(Blueprint::new(4, 2, 0, 500)).await;
     site.bridge.start_sequencers(PATIENCE).await.unwrap();
     site
 }

@@ -22,15 +22,10 @@ impl Params {
         self.urgent_fee(CHALLENGE_VBYTES) + ANCHOR_VALUE
     }
 
-    /// Whether a thief who outbids the stake, as a Veto's or a Challenge's fee, could take a lot.
-    pub fn stake_guards_vault(&self) -> bool {
-        self.veto_is_on() || !self.sealed_takes
-    }
-
     /// The stake of a bridge whose founders choose none: the least, or a thousandth of a full lot
-    /// where it guards the vault.
+    /// with the veto on, where a thief who outbids the stake could take the lot.
     pub fn default_stake_size(&self) -> Amount {
-        match self.stake_guards_vault() {
+        match self.veto_is_on() {
             true => self.fee_ceiling(self.lot_max) + ANCHOR_VALUE,
             false => self.least_stake_size(),
         }

@@ -38,14 +38,11 @@ fn absurd_amounts_are_refused_and_panic_nothing() {
 }
 
 #[test]
-fn the_stake_is_small_unless_a_challenge_or_a_veto_guards_the_vault() {
+fn the_stake_is_small_unless_a_veto_guards_the_vault() {
     let params = Params::test();
     assert_eq!(params.default_stake_size(), Amount::from_sat(139 * 10 * 100) + ANCHOR_VALUE);
-    for params in
-        [Params { veto_operators: 1, ..Params::test() }, Params { sealed_takes: false, ..params }]
-    {
-        assert_eq!(params.default_stake_size(), Amount::from_sat(50_000_240));
-    }
+    let vetoing = Params { veto_operators: 1, ..params };
+    assert_eq!(vetoing.default_stake_size(), Amount::from_sat(50_000_240));
 }
 
 #[test]

@@ -73,8 +73,6 @@ pub enum GenesisError {
     Sequencers,
     #[error("the genesis' balances add up to more than {MAX_GENESIS_UNITS} units")]
     Supply,
-    #[error("only a devnet may turn sealed_takes off, since bribes or reorgs can then steal lots")]
-    UnsealedTakes,
     #[error("it is no genesis file")]
     NotAGenesis,
     #[error(transparent)]
@@ -198,9 +196,6 @@ impl Genesis {
         }
         if state.accounts.total_units() > MAX_GENESIS_UNITS {
             return Err(GenesisError::Supply);
-        }
-        if !self.rules.devnet && state.has_bridge() && !state.params().sealed_takes {
-            return Err(GenesisError::UnsealedTakes);
         }
         state.rules.insert((), self.rules.clone());
         state.take_writes();

@@ -133,7 +133,7 @@ impl ClaimGraph {
     }
 
     /// The Take, paying the lot and the stake to `destination`. The operator still has to sign it,
-    /// and with `sealed_takes` it needs the seal.
+    /// and Quay to seal it.
     pub fn take(
         &self,
         signatures: &ClaimSignatures,

@@ -276,7 +276,7 @@ fn promise_3_a_withdrawal_both_paid_and_reclaimed() {
 
 #[test]
 fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
-    let mut world = begin_unsealed();
+    let mut world = begin_forging_take_seals();
     (world.must_be_solvent, world.checks_invariants) = (false, false);
     let graph = claim_falsely(&mut world, LARGE_LOT);
     world.mine(35);
@@ -294,7 +294,7 @@ fn promise_4_with_no_watcher_a_false_claim_takes_a_lot() {
 #[test]
 fn a_false_claim_that_nobody_challenges_counts_against_the_slack_of_those_that_were() {
     let slack = |world: &testkit::world::World| Story::of(world).audit().numbers["challenge_slack_blocks_min"];
-    let mut world = begin_unsealed();
+    let mut world = begin_forging_take_seals();
     (world.must_be_solvent, world.checks_invariants) = (false, false);
     let challenged = claim_falsely(&mut world, SMALL_LOT);
     world.mine(11);

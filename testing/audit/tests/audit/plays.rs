@@ -26,9 +26,9 @@ pub fn begin() -> World {
     recorded(|_| {})
 }
 
-/// Takes need no seal, so a false claim can rob the vault.
-pub fn begin_unsealed() -> World {
-    record(World::unsealed())
+/// Thieves seal their own Takes, so a false claim can rob the vault.
+pub fn begin_forging_take_seals() -> World {
+    record(World::forging_take_seals())
 }
 
 /// A deposit is minted, and a withdrawal is paid by operator 0.

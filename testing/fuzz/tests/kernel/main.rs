@@ -55,7 +55,7 @@ fn corpus() -> Vec<(Step, Keyring)> {
         .flat_map(|(operators, sequencers, veto_operators)| {
             let cast =
                 || Cast::new(operators, sequencers, veto_operators).unwrap().without_sessions();
-            [cast(), cast().with_frost().unwrap(), cast().with_sealed_takes(false).unwrap()]
+            [cast(), cast().with_frost().unwrap()]
         })
         .flat_map(of_cast)
         .collect()

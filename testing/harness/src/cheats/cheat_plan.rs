@@ -1,18 +1,19 @@
 //! How cheats collude: one file in the cluster's folder, which the harness writes and they all read.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use adversary::{Cheat, Gang};
 use bitcoin::FeeRate;
+use node_runtime::Secret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tx_graph::OperatorId;
 
 use super::tally::Tally;
 use crate::bridge::OPERATOR;
-use crate::cluster::NodeId;
+use crate::cluster::{KEY_FILE, NodeId};
 use crate::scenario::Cheating;
 
 const CHEAT_PLAN_FILE: &str = "plot.json";
@@ -85,6 +86,7 @@ impl CheatPlan {
 pub(super) struct Conspirator {
     role: String,
     index: usize,
+    cluster_folder: PathBuf,
     cheat_plan: watch::Receiver<Arc<CheatPlan>>,
     tally: Arc<Tally>,
 }
@@ -93,7 +95,8 @@ impl Conspirator {
     /// `folder` is the node's own. The cheat plan is read before this returns, so a cheat that
     /// restarts is never honest for a moment.
     pub fn join(folder: &Path, role: &str, index: usize) -> anyhow::Result<Self> {
-        let file = folder.join("..").join(CHEAT_PLAN_FILE);
+        let cluster_folder = folder.join("..");
+        let file = cluster_folder.join(CHEAT_PLAN_FILE);
         let (sender, cheat_plan) = watch::channel(Arc::new(CheatPlan::default()));
         let mut known = Vec::new();
         let mut look = move || {
@@ -110,7 +113,15 @@ impl Conspirator {
                 look();
             }
         });
-        Ok(Self { role: role.to_owned(), index, cheat_plan, tally: Arc::new(Tally::open(folder)?) })
+        let tally = Arc::new(Tally::open(folder)?);
+        Ok(Self { role: role.to_owned(), index, cluster_folder, cheat_plan, tally })
+    }
+
+    /// The Keelchain key of another node of this cluster, which must be a test key.
+    pub fn test_key_of(&self, node: NodeId) -> anyhow::Result<signing::Keypair> {
+        let file = self.cluster_folder.join(node.to_string()).join(KEY_FILE);
+        anyhow::ensure!(Secret::is_test_key(&file), "{node} has no test key");
+        Ok(cosigner::keypair(&Secret::unlock(&file, true)?))
     }
 
     pub fn cheat_plan(&self) -> Arc<CheatPlan> {

@@ -136,7 +136,7 @@ impl Role {
             FalseChallenges => matches!(self, Self::Operator | Self::Watcher),
             Equivocate | Censor | FalseMint | StaleReads | FalseSeals => self == Self::Sequencer,
             BadSignatures | WithholdSignatures => matches!(self, Self::Operator | Self::Sequencer),
-            FalseClaims | NeverPay | PayLate | PayWrong | Pin | BribeMiners => {
+            FalseClaims | NeverPay | PayLate | PayWrong | Pin | BribeMiners | ForgeTakeSeals => {
                 self == Self::Operator
             }
             _ => false,

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
+pub use adversary::Cheat;
 use anyhow::ensure;
 use bitcoin::{Amount, FeeRate};
 pub use crowd::Crowd;
@@ -159,8 +160,6 @@ pub struct Nodes {
     pub lender_coins: f64,
     /// How many operators together can kill any claim; 0 turns the veto off.
     pub veto_operators: u16,
-    /// Whether a Take needs Quay's seal.
-    pub sealed_takes: bool,
     /// Whether operators add lanes to a bridge that was founded with few.
     pub adds_lanes: bool,
     /// Whether killed sequencers must raise `history_lost` as they come back, and then get consent.
@@ -235,7 +234,6 @@ impl Default for Nodes {
             lenders: 0,
             lender_coins: 2_500.0,
             veto_operators: 0,
-            sealed_takes: true,
             adds_lanes: true,
             owners_consent: false,
             turn_ms: None,
@@ -394,7 +392,6 @@ impl Scenario {
         blueprint.settings.signing_ms = blueprint.settings.signing_ms.max(least_ms);
         let params = &mut blueprint.settings.params;
         params.veto_operators = cluster.veto_operators;
-        params.sealed_takes = cluster.sealed_takes;
         params.block_vbytes = keelchain.block_vbytes.into();
         params.normal_fee_rate = FeeRate::from_sat_per_vb_u32(keelchain.normal_feerate);
         blueprint.set(overrides)?;

@@ -6,7 +6,7 @@ mod search {
     /// A check proves nothing about a path that no game takes.
     const PATHS: [&str; 16] = [
         "rules: Quay is forked",
-        "rules: lock off",
+        "rules: forged seals",
         "rules: some miners are honest",
         "rules: veto on",
         "Keelchain refused a script",

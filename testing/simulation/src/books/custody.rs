@@ -17,10 +17,6 @@ use crate::{Violation, stage::SimulationStage};
 const FEE_MAX: Amount = Amount::from_sat(10_000_000);
 /// What `docs/operating/operator.md` lets a payment to itself cost.
 const OWN_PAYMENT_FEE_MAX: Amount = Amount::from_sat(50_000_000);
-/// What `docs/operating/operator.md` lets a bump pay to save a lot: this part of it,
-const BUMP_PART: u64 = 10;
-/// or this much if that is more.
-const BUMP_MAX: Amount = Amount::from_int_btc(2);
 /// What `docs/operating/operator.md` lets a Payout believe of the going rate: this many times the
 /// normal one,
 const BELIEVED_TIMES: u64 = 20;
@@ -131,7 +127,7 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
         let first = stage.keel.first_sent.get(&it.txid).map_or(last, |at| last.min(*at));
         lasting_fee(stage, it, first).max(lasting_fee(stage, it, last)).filter(|_| is_payment)
     };
-    let forced = || forced_fee(stage, id, it).or_else(|| forced_bump(stage, it)).or_else(to_itself);
+    let forced = || forced_fee(stage, id, it).or_else(to_itself);
     let is_dear = it.fee > FEE_MAX && forced().is_none_or(|most| it.fee > most);
     is_its && ClaimTag::read(&it.body).is_none() && (strays || is_dear)
 }
@@ -149,12 +145,6 @@ fn lasting_fee(stage: &SimulationStage, it: &Verified, tip: KeelHeight) -> Optio
             .any(|(_, it)| it.made <= tip && it.mined.is_none_or(|by| by.height > tip));
     let rate = if is_pressed { rates.max()? } else { lasting };
     Some(fee_at(scale(rate, BID_PERCENT), it.body.vsize() as u64).min(OWN_PAYMENT_FEE_MAX))
-}
-
-/// If this is the child of a Challenge that a cheat bid against, the ceiling for its lot.
-fn forced_bump(stage: &SimulationStage, it: &Verified) -> Option<Amount> {
-    let lot = it.spent().find_map(|coin| stage.keel.outbid.get(&coin.txid))?;
-    Some((*lot / BUMP_PART).max(BUMP_MAX))
 }
 
 /// If this is the operator's Payout, the most that the market has asked of it for its users, or that the

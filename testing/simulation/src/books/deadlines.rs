@@ -115,7 +115,7 @@ impl Deadlines {
         let wallet = state.latest_context().wallet(id);
         let coins = wallet.iter().flat_map(|it| stage.keel.chain().coins_of(it.script_pubkey()));
         // Where a lot can hang on a bump, an operator never fronts its fee reserve.
-        let keeps_reserve = !state.params().sealed_takes || state.params().veto_is_on();
+        let keeps_reserve = state.params().veto_is_on();
         let uncounted_max = if keeps_reserve { self.uncounted_coin_max } else { Amount::ZERO };
         let values = coins.map(|(_, it, _)| it.value).filter(|it| *it > uncounted_max);
         stage.is_honest(id)

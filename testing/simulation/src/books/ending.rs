@@ -163,7 +163,6 @@ fn awaits_unsweeps(stage: &SimulationStage, exiting_operator: OperatorId) -> boo
     });
     let lots = unminable.count();
     lots > 0
-        && state.params().sealed_takes
         && !state.params().veto_is_on()
         && state.exit_blockers_of(exiting_operator)
             == ExitBlockers { lots, ..ExitBlockers::default() }

@@ -29,9 +29,9 @@ impl Books {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("a runtime can be started");
         let keelchain = keel_client::Client::new(node.rpc_url());
-        // Where Takes need no seal, a cheat can forfeit the very credit that its Take then spends.
-        let sealed_takes = stage.quay.state().params().sealed_takes;
-        let seats = self.accounts.operators().filter(|id| sealed_takes || stage.is_honest(*id));
+        // With a forged seal, a cheat can forfeit the very credit that its Take then spends.
+        let seats =
+            self.accounts.operators().filter(|id| !stage.forges_take_seals || stage.is_honest(*id));
         for keys in seats.map(|id| self.accounts.keys_of(id)) {
             let read = keys.iter().map(|id| runtime.block_on(read(stage, *id, keelchain.clone())));
             compare(&read.collect::<Result<Vec<_>, _>>()?, &self.of_seat((stage, users), &keys))?;

@@ -41,8 +41,7 @@ impl OverdueLots {
         height: KeelHeight,
     ) -> bool {
         let day = sweep.body.lock_time.to_consensus_u32();
-        let is_overdue = params.sealed_takes
-            && params.veto_operators == 0
+        let is_overdue = params.veto_operators == 0
             && has_commitment(&sweep.body)
             && height.0 > day.saturating_add(DUE_DAYS).saturating_mul(DAY_BLOCKS);
         if is_overdue {

@@ -76,16 +76,15 @@ impl Blockade {
         let raid = SignedRaid::new(stage, state, row, id)?;
         let challenge = raid.plan.graph.challenge(raid.plan.signatures(state)?).ok()?;
         let stake = raid.plan.graph.challenge_draft().fee();
-        let means = match (cheat, state.params().sealed_takes) {
-            (Cheat::CensorChallenge, true) => {
+        let means = match (cheat, stage.forges_take_seals) {
+            (Cheat::CensorChallenge, false) => {
                 Means::SidePayment(row.output.value + Amount::ONE_BTC)
             }
-            (Cheat::OutbidChallenge, false) if is_guarded(stage, since) => {
-                stage.keel.outbid.insert(challenge.compute_txid(), row.output.value);
-                let ceiling = (row.output.value / 10).max(Amount::from_int_btc(2));
+            (Cheat::OutbidChallenge, true) if is_guarded(stage, since) => {
+                let ceiling = state.params().fee_coin_max() / 4;
                 Means::SidePayment(stake + ceiling / stage.dice.choice(CEILING_PARTS)?)
             }
-            (Cheat::RaiseFloor, false) if is_guarded(stage, since) => {
+            (Cheat::RaiseFloor, true) if is_guarded(stage, since) => {
                 let rate = scale(stake / challenge.weight(), 105);
                 (rate <= FLOOR_MAX).then(|| Means::Floor(rate, Flood::default()))?
             }
@@ -103,7 +102,7 @@ impl Blockade {
         let (params, depth) = (state.params(), stage.keel.depth_of(graph.claim().txid()));
         let is_over = stage.keel.chain().spender(&graph.take_connector().outpoint).is_some()
             || depth > u32::from(params.take_blocks) + TRIES
-            || !(params.sealed_takes || is_guarded(stage, self.since));
+            || (stage.forges_take_seals && !is_guarded(stage, self.since));
         if !is_over {
             if let Some(Means::Floor(rate, flood)) = &mut self.means
                 && depth + 1 >= params.release_blocks.into()
@@ -128,7 +127,7 @@ impl Blockade {
     }
 }
 
-/// Without the second lock, the vault is promised only against a price that an honest operator
+/// With forged seals, the vault is safe only against a price that an honest operator
 /// can pay. So one with the coins must have been up all along.
 fn is_guarded(stage: &SimulationStage, since: KeelHeight) -> bool {
     let state = stage.quay.state();

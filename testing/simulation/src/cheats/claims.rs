@@ -112,7 +112,7 @@ pub(super) fn take(stage: &mut SimulationStage, state: &State, raid: &Raid) -> b
     if let Some(signatures) = raid.signatures(state)
         && let Ok(wallet) = stage.cast.context.wallet(id)
         && let Ok(take) = graph.take(signatures, wallet.script_pubkey(), stage.keel.fee_rate(1))
-        && let Some(take) = forged(stage, state, id, take)
+        && let Some(take) = forged(stage, state, raid, take)
     {
         return rush(stage, take);
     }
@@ -125,16 +125,13 @@ fn rush(stage: &mut SimulationStage, take: Transaction) -> bool {
     stage.keel.submit(take)
 }
 
-/// A Take with as much of a seal as the cheating sequencers can give, if it needs one.
-fn forged(
-    stage: &SimulationStage,
-    state: &State,
-    id: OperatorId,
-    take: Draft,
-) -> Option<Transaction> {
-    let cheats =
-        state.sequencers().map(Member::Sequencer).filter(|it| !stage.node(*it).is_honest());
+/// A Take with as much of a seal as the cheating sequencers can give, which is all of it if the
+/// scenario forges seals.
+fn forged(stage: &SimulationStage, state: &State, raid: &Raid, take: Draft) -> Option<Transaction> {
+    let (id, context) = (raid.graph.operator(), state.context(raid.lot.signers.roster).ok()?);
+    let lends_key = |member: &Member| stage.forges_take_seals || !stage.node(*member).is_honest();
+    let cheats = state.sequencers().map(Member::Sequencer).filter(lends_key);
     let accomplices = Vec::from_iter(cheats.map(|it| stage.keypair(it)));
     let own = stage.keypair(Member::Operator(id));
-    signed(stage, id, forge_seal(state.latest_context(), take, &accomplices, &own).ok()?)
+    signed(stage, id, forge_seal(context, take, &accomplices, &own).ok()?)
 }

@@ -102,6 +102,7 @@ impl Scenario {
         // One comes as the faults end, to show that they leave nothing jammed.
         deposits.push(draw_deposit(dice, lot_max, ticks..ticks + 1));
         Self {
+            forges_take_seals: seed % 7 >= 4,
             withdrawals: draw_withdrawals(dice, &settings, ticks),
             operators: pick(dice, &[3, 3, 4, 5]),
             sequencers: pick(dice, &[4, 4, 4, 4, 4, 4, 5, 7]),
@@ -180,12 +181,7 @@ fn draw_settings(seed: u64, dice: &mut Rng) -> Settings {
         bond: lot_max / LOT_PER_BOND,
         early_take: seed % 5 < 2,
         frost_rescue: !seed.is_multiple_of(3),
-        ..Settings::new(Params {
-            lot_max,
-            veto_operators,
-            sealed_takes: seed % 7 < 4,
-            ..Params::test()
-        })
+        ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
     }
 }
 

@@ -65,7 +65,7 @@ pub struct Scenario {
     pub must_repay: bool,
     /// The most that an operator spends on one Payout's fee. The books assume that it is enough.
     pub payout_fee_max: Amount,
-    /// With the veto on or Takes unsealed, the books count no coin up to this as one that can fund a
+    /// With the veto on, the books count no coin up to this as one that can fund a
     /// Payout. Zero, but for one seed.
     pub uncounted_coin_max: Amount,
     /// How often a healthy node is a tick behind either ledger, or its message a tick late.
@@ -79,6 +79,9 @@ pub struct Scenario {
     pub turn_ticks: u32,
     /// For how many blocks faults begin and cheats start new claims. Other cheating never ends.
     pub stormy_blocks: u32,
+    /// Whether cheats seal their own Takes with the sequencers' keys. Only a mined Challenge or Veto
+    /// then stops a false claim, so the seal can't hide a flaw in those.
+    pub forges_take_seals: bool,
     /// The dishonest members, and what each does.
     pub cheats: BTreeMap<Member, BTreeSet<Cheat>>,
     /// Each with the tick at which it strikes.

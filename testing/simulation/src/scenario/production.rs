@@ -86,11 +86,11 @@ impl Scenario {
     fn draw_thief(&mut self, dice: &mut Rng) {
         let Some(thief) = self.draw_cheating_operator(dice) else { return };
         let params = &self.settings.params;
-        let cheat = match params.sealed_takes {
-            true => Cheat::CensorChallenge,
+        let cheat = match self.forges_take_seals {
+            false => Cheat::CensorChallenge,
             // Only a small lot's Challenge can be put under a floor.
-            false if params.lot_max <= FLOODED_LOT_MAX && dice.bool() => Cheat::RaiseFloor,
-            false => pick(dice, &[Cheat::ParkRelease, Cheat::OutbidChallenge, Cheat::RaiseFloor]),
+            true if params.lot_max <= FLOODED_LOT_MAX && dice.bool() => Cheat::RaiseFloor,
+            true => pick(dice, &[Cheat::ParkRelease, Cheat::OutbidChallenge, Cheat::RaiseFloor]),
         };
         if cheat == Cheat::ParkRelease {
             // No run waits for a cheat's approved claim.

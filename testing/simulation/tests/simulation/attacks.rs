@@ -12,7 +12,7 @@ use simulation::{
 };
 use tx_graph::OperatorId;
 
-use crate::simulation::{assert_reached, run_all, run_both_ways, with_sealed_takes};
+use crate::simulation::{assert_reached, forging_seals, run_all, run_forging};
 
 const OPERATORS: u16 = 5;
 const SEQUENCERS: u8 = 4;
@@ -41,19 +41,14 @@ fn sequencers(count: u8) -> impl Iterator<Item = Member> {
 #[test]
 fn a_withheld_sweep_is_minted_when_it_comes_out() {
     let coverage =
-        run_both_ways((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
+        run_forging((0..24).map(|seed| staged(seed, sequencers(1), Cheat::WithholdSweep)));
     assert_reached(&coverage, &["quay: mints for a plan that it had given up"]);
 }
 
 /// A lie that gets through breaks whichever promise it happens to touch, so every seed's is shown.
 #[test]
 fn a_leaders_false_facts_are_voted_down() {
-    [false, true].into_iter().for_each(vote_down_false_facts);
-}
-
-fn vote_down_false_facts(sealed_takes: bool) {
-    let lie =
-        |seed| with_sealed_takes(staged(seed, sequencers(1), Cheat::FalseFacts), sealed_takes);
+    let lie = |seed| forging_seals(staged(seed, sequencers(1), Cheat::FalseFacts));
     let verdicts = Vec::from_par_iter((0..48).into_par_iter().map(|seed| lie(seed).run()));
     let broken = verdicts.iter().zip(0..).filter_map(|(verdict, seed)| {
         verdict.as_ref().err().map(|violation| format!("seed {seed}: {violation}\n"))
@@ -71,7 +66,7 @@ fn no_challenge_is_buried_under_a_storm_of_claims() {
         lots: vec![Amount::ONE_BTC; 120],
         ..staged(seed, all_operators_but_one(), Cheat::ClaimStorm)
     };
-    for coverage in run_both_ways((0..2).map(storm)) {
+    for coverage in run_forging((0..2).map(storm)) {
         assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");
     }
 }
@@ -83,22 +78,22 @@ fn an_escape_that_sequencers_force_is_vetoed() {
         scenario.withdrawals.iter_mut().for_each(|it| it.reclaim = Some(ReclaimForm::FromVault));
         scenario
     };
-    let coverage = run_both_ways((0..4).map(starved));
+    let coverage = run_forging((0..4).map(starved));
     assert_reached(&coverage, &["buried: Veto of an Escape"]);
-    assert_eq!(coverage.map(|it| it.times("buried: Escape")), [0; 2]);
+    assert_eq!(coverage.map(|it| it.times("buried: Escape")), [0]);
 }
 
 #[test]
 fn a_cycled_payout_is_still_in_time() {
     let coverage =
-        run_both_ways((0..8).map(|seed| staged(seed, all_operators_but_one(), Cheat::Cycle)));
+        run_forging((0..8).map(|seed| staged(seed, all_operators_but_one(), Cheat::Cycle)));
     assert_reached(&coverage, &["cheat: cycles a Payout out"]);
 }
 
 #[test]
 fn a_receipt_is_repaid_once() {
     let reuse = |seed| staged(seed, all_operators_but_one(), Cheat::ReuseReceipts);
-    let coverage = run_both_ways((0..8).map(reuse));
+    let coverage = run_forging((0..8).map(reuse));
     assert_reached(&coverage, &["cheat: reuses receipts", "cheat: spends reserved receipts"]);
 }
 
@@ -113,7 +108,7 @@ fn a_signer_that_keeps_restarting_never_reuses_a_nonce() {
         let faults = ticks.map(|tick| (tick, Fault::Node { seat, trouble, ticks: 0 })).collect();
         Scenario { faults, ..scenario }
     };
-    assert_reached(&run_both_ways((0..8).map(fishing)), &["cheat: asks for a second share"]);
+    assert_reached(&run_forging((0..8).map(fishing)), &["cheat: asks for a second share"]);
 }
 
 /// The one honest operator is away, and blocks stay too dear for the pin ever to be mined.
@@ -129,7 +124,7 @@ fn a_void_outbids_a_pin() {
         ];
         Scenario { faults: faults.map(|fault| (0, fault)).into(), ..scenario }
     };
-    assert_reached(&run_both_ways((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
+    assert_reached(&run_forging((0..4).map(pinned)), &["cheat: pins a baton", "buried: Void"]);
 }
 
 /// A silent operator makes every plan need three of the four sequencers. An honest one earns a long
@@ -153,7 +148,7 @@ fn a_cheat_cannot_keep_an_honest_sequencer_on_the_bench() {
         Scenario { stormy_blocks: STORMY_BLOCKS, lag_percent: 0, deposits, faults, ..scenario }
     };
     assert_reached(
-        &run_both_ways((0..8).map(shut_out)),
+        &run_forging((0..8).map(shut_out)),
         &["cheat: slanders", "buried: Sweep by rescue"],
     );
 }
@@ -173,7 +168,7 @@ fn a_burst_of_deposits_leaves_the_honest_operator_out_of_no_lot() {
         scenario.deposits.push(Deposit { user: 0, value, pay_tick: tick, open_tick: tick });
         Scenario { spare_stake_outputs: 3, wallet: lot_max * 24, ..scenario }
     };
-    let coverage = run_both_ways((0..8).map(burst).flat_map(|vetoing| {
+    let coverage = run_forging((0..8).map(burst).flat_map(|vetoing| {
         let mut redeeming = vetoing.clone();
         redeeming.settings.params.veto_operators = 0;
         [vetoing, redeeming]
@@ -213,7 +208,7 @@ fn lots_that_were_made_without_the_honest_operator_repay_it() {
         let (withdrawals, wallet) = ((0..36).map(withdraw).collect(), lot_max * 48);
         Scenario { spare_stake_outputs: 3, wallet, deposits, withdrawals, faults, ..scenario }
     };
-    assert_reached(&run_both_ways((0..4).map(away)), &["buried: Redeem"]);
+    assert_reached(&run_forging((0..4).map(away)), &["buried: Redeem"]);
 }
 
 /// The honest operator is away for eight reclaims in one lane, and must then pay in time.
@@ -235,7 +230,7 @@ fn a_drained_baton_blocks_no_reclaim_and_is_refilled() {
         let withdrawals = (0..=8).map(withdraw).collect();
         Scenario { lanes: 2, withdrawals, faults: vec![(0, away)], ..scenario }
     };
-    let coverage = run_both_ways((0..4).map(drained));
+    let coverage = run_forging((0..4).map(drained));
     assert_reached(&coverage, &["cheat: holds a Void back", "buried: refill of a baton"]);
 }
 

@@ -33,20 +33,14 @@ fn run_all(scenarios: impl Iterator<Item = Scenario>) -> Coverage {
     coverage.sum()
 }
 
-/// A seal on the Take would hide a Challenge that comes too late, and a bridge has one by default.
-/// So a scenario is played both ways.
-fn with_sealed_takes(mut scenario: Scenario, sealed_takes: bool) -> Scenario {
-    scenario.settings.params.sealed_takes = sealed_takes;
-    scenario
+/// The seal on a Take would hide a Challenge that comes too late, so these cheats can forge one.
+fn forging_seals(scenario: Scenario) -> Scenario {
+    Scenario { forges_take_seals: true, ..scenario }
 }
 
-/// Runs them all without the second lock, and then with it.
-fn run_both_ways(scenarios: impl Iterator<Item = Scenario>) -> [Coverage; 2] {
-    let scenarios = Vec::from_iter(scenarios);
-    [false, true].map(|sealed_takes| {
-        println!("sealed_takes = {sealed_takes}");
-        run_all(scenarios.iter().map(|it| with_sealed_takes(it.clone(), sealed_takes)))
-    })
+/// Runs them all with forged seals.
+fn run_forging(scenarios: impl Iterator<Item = Scenario>) -> [Coverage; 1] {
+    [run_all(scenarios.map(forging_seals))]
 }
 
 /// Each of these runs took each of these paths.

@@ -2,11 +2,11 @@
 
 use simulation::Scenario;
 
-use crate::simulation::{assert_reached, run_all, run_both_ways};
+use crate::simulation::{assert_reached, run_all, run_forging};
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise() {
-    let coverage = run_both_ways((0..200).map(Scenario::draw));
+    let coverage = run_forging((0..200).map(Scenario::draw));
     assert_reached(
         &coverage,
         &[
@@ -34,12 +34,12 @@ fn a_slice_of_seeds_keeps_every_promise() {
             "reorg: revives a loser",
         ],
     );
-    assert_reached(&coverage[1..], &["signing: a Take's seal is stored"]);
+    assert_reached(&coverage, &["signing: a Take's seal is stored"]);
 }
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
-    let coverage = run_both_ways((0..200).map(Scenario::draw_shifting));
+    let coverage = run_forging((0..200).map(Scenario::draw_shifting));
     assert_reached(
         &coverage,
         &[
@@ -55,7 +55,7 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
-    let coverage = run_both_ways((0..200).map(Scenario::draw_replacing));
+    let coverage = run_forging((0..200).map(Scenario::draw_replacing));
     assert_reached(&coverage, &["quay: replaces a sequencer", "quay: outlives the founders' seal"]);
 }
 
@@ -100,7 +100,7 @@ fn variations(seed: u64) -> impl Iterator<Item = Scenario> {
 
 #[test]
 fn seed_134_a_sweep_takes_deposits_from_before_and_after_a_replacement() {
-    run_both_ways((134..150).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(134) }));
+    run_forging((134..150).map(|luck| Scenario { seed: luck, ..Scenario::draw_replacing(134) }));
 }
 
 #[test]
@@ -111,63 +111,63 @@ fn seed_7718_a_spike_is_paid_for_users_who_cant_wait_it_out_but_not_for_an_empty
 
 #[test]
 fn seed_11987_a_chore_from_before_a_crash_does_not_get_an_operator_barred() {
-    run_both_ways(variations(11987));
+    run_forging(variations(11987));
 }
 
 #[test]
 fn seed_8691_a_late_payout_does_not_multiply_a_spike_in_full() {
-    run_both_ways(variations(8691));
+    run_forging(variations(8691));
 }
 
 #[test]
 fn seed_22321_a_void_that_was_held_back_is_replaced_though_fees_have_fallen() {
-    run_both_ways(variations(22321).chain([16582, 20286].map(Scenario::draw)));
+    run_forging(variations(22321).chain([16582, 20286].map(Scenario::draw)));
 }
 
 #[test]
 fn seed_4942_lots_are_rolled_though_one_coordinator_has_benched_their_signer() {
-    run_both_ways([4942, 3532].into_iter().map(Scenario::draw_shifting));
+    run_forging([4942, 3532].into_iter().map(Scenario::draw_shifting));
 }
 
 #[test]
 fn seed_7553_a_merge_that_lost_a_receipt_to_its_rival_is_asked_for_again() {
-    run_both_ways([7553].into_iter().map(Scenario::draw_replacing));
+    run_forging([7553].into_iter().map(Scenario::draw_replacing));
 }
 
 #[test]
 fn seed_20041_a_void_does_not_strand_a_user_who_still_wants_to_be_paid() {
-    run_both_ways(variations(20041));
+    run_forging(variations(20041));
 }
 
 #[test]
 fn seed_1671_a_release_with_time_to_spare_waits_out_a_spike() {
-    run_both_ways([1671].into_iter().map(Scenario::draw_production));
+    run_forging([1671].into_iter().map(Scenario::draw_production));
 }
 
 #[test]
 fn seed_8473_a_plan_whose_sealer_is_replaced_is_made_again() {
-    run_both_ways([8473].into_iter().map(Scenario::draw_replacing));
+    run_forging([8473].into_iter().map(Scenario::draw_replacing));
 }
 
 #[test]
 fn seed_9623_an_announcement_that_a_miner_holds_back_is_replaced() {
-    run_both_ways([1626, 9623].into_iter().map(Scenario::draw));
+    run_forging([1626, 9623].into_iter().map(Scenario::draw));
 }
 
 #[test]
 fn seed_23015_the_only_operator_with_seeds_is_not_kept_on_the_bench() {
-    run_both_ways([23015].into_iter().map(Scenario::draw));
+    run_forging([23015].into_iter().map(Scenario::draw));
 }
 
 #[test]
 fn seed_4923_a_small_straggler_is_claimed_while_a_large_one_is_saved_for() {
-    run_both_ways([4923].into_iter().map(Scenario::draw_replacing));
+    run_forging([4923].into_iter().map(Scenario::draw_replacing));
 }
 
 #[test]
 fn seed_18243_a_payout_in_a_block_of_stakes_pays_no_more_than_the_market_asks() {
     let others = [Scenario::draw_shifting(7088), Scenario::draw_replacing(7718)];
-    run_both_ways([Scenario::draw(18243)].into_iter().chain(others));
+    run_forging([Scenario::draw(18243)].into_iter().chain(others));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn seed_1336_a_challenge_that_is_seen_on_both_its_inputs_is_not_yet_buried() {
 #[test]
 fn seed_20044_one_reorg_makes_no_payout_late() {
     let scenario = variations(20041).find(|it| it.seed == 20_044).unwrap();
-    crate::simulation::with_sealed_takes(scenario, false)
+    crate::simulation::forging_seals(scenario)
         .run()
         .unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -15,8 +15,9 @@ const LOT: Amount = Amount::from_int_btc(2);
 /// A seed's settings, with small lots, rich operators, no veto, no faults, no users and one thief.
 fn staged(seed: u64, cheat: Cheat) -> Scenario {
     let mut scenario = Scenario::draw_production(seed);
+    scenario.forges_take_seals = cheat != Cheat::CensorChallenge;
     let params = &mut scenario.settings.params;
-    (params.veto_operators, params.sealed_takes) = (0, cheat == Cheat::CensorChallenge);
+    params.veto_operators = 0;
     params.lot_max = LOT * 2;
     (scenario.settings.bond, scenario.settings.batch_max) = (LOT / 25, LOT);
     Scenario {

@@ -13,7 +13,7 @@ fn overdue() -> Scenario {
     scenario.faults =
         vec![(5 * block, Fault::Amnesia { ticks: week }), (5 * block + week, Fault::OverdueSweep)];
     (scenario.cheats, scenario.withdrawals) = Default::default();
-    (scenario.settings.params.sealed_takes, scenario.settings.params.veto_operators) = (true, 0);
+    (scenario.forges_take_seals, scenario.settings.params.veto_operators) = (false, 0);
     scenario
 }
 

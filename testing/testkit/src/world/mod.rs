@@ -112,9 +112,9 @@ impl World {
         Self::with(|_| {})
     }
 
-    /// Takes need no seal here, so nothing hides a flaw in the other defences.
-    pub fn unsealed() -> Self {
-        Self::of(Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap(), |_| {})
+    /// Thieves can seal any Take here, so nothing hides a flaw in the other defences.
+    pub fn forging_take_seals() -> Self {
+        Self::of(Cast::new(4, 4, 0).unwrap().forging_take_seals(), |_| {})
     }
 
     pub fn with(adjust: impl FnOnce(&mut Settings)) -> Self {

@@ -18,12 +18,13 @@ impl World {
         self.send(&self.finish_take(take, graph.operator().0));
     }
 
-    /// The best that `operator` can make of a Take while the sequencers are honest: it has their
-    /// seal if Quay approves it, and else a forged one.
+    /// The best that `operator` can make of a Take. The seal is valid if Quay approves the Take or
+    /// the cast [forges seals](crate::Cast::forges_take_seals), and is otherwise junk.
     pub fn finish_take(&self, take: Draft, operator: u16) -> Transaction {
         let approvals = self.state.lots.iter().map(|(lot, _)| Approval::Take { lot: *lot });
         let mut approved = approvals.flat_map(|it| self.state.approved(it)).flatten();
-        let sealed = if approved.any(|it| it.seal_sighashes() == take.seal_sighashes()) {
+        let is_approved = approved.any(|draft| draft.seal_sighashes() == take.seal_sighashes());
+        let sealed = if is_approved || self.cast.forges_take_seals {
             self.cast.seal(take)
         } else {
             forge_seal(&self.cast.context, take, &[], &self.cast.operators[usize::from(operator)])

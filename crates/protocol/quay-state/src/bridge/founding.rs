@@ -33,7 +33,7 @@ pub struct Founding {
     /// that little traffic fills every lane.
     pub adds_lanes: bool,
     /// The value of each of an operator's stake outputs, if not [`Params::default_stake_size`].
-    /// The founders may choose only if [`Params::stake_guards_vault`].
+    /// The founders may choose only if [`Params::veto_is_on`].
     pub stake_size: Option<Amount>,
     /// The operators' stake outputs, and Quay's.
     pub stake_trees: Vec<StakeTree>,
@@ -50,7 +50,7 @@ impl State {
             && operators.keys().eq(roster.operators.keys())
             && settings.are_sound()
             && (params.least_stake_size()..=Amount::MAX_MONEY).contains(&size)
-            && (params.stake_guards_vault() || founding.stake_size.is_none())
+            && (params.veto_is_on() || founding.stake_size.is_none())
             && buried.height.depth_at(tip.height) == u32::from(params.burial_blocks);
         if !is_sound {
             return Err(BridgeRefusal::Unbuildable);

@@ -42,7 +42,7 @@ fn assert_no_stake_output_is_shared(world: &World) {
 /// The coordinator has a graph signed but keeps it from Quay, so no watcher has its Challenges.
 #[test]
 fn a_graph_that_was_signed_and_never_stored_takes_nothing_from_the_next_plan() {
-    let mut world = World::unsealed();
+    let mut world = World::forging_take_seals();
     world.open().unwrap();
     let [deposit] = world.deposit([coins(400)]);
     let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap().clone();
@@ -58,7 +58,7 @@ fn a_graph_that_was_signed_and_never_stored_takes_nothing_from_the_next_plan() {
     world.mine_alone(&claim);
     world.mine(35);
     let take = graph.take(&kept, &world.user_script(), RATE).unwrap();
-    let take = world.signed(take, THIEF.0).finish().unwrap();
+    let take = world.finish_take(take, THIEF.0);
     assert!(world.keelchain.submit(take).is_err(), "the thief took {}", lot.output.value);
 }
 

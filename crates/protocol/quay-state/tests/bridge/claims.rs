@@ -92,7 +92,7 @@ fn a_reserved_receipt_backs_nothing_else_and_destroying_it_frees_nothing() {
 
 #[test]
 fn a_take_that_skips_its_release_still_costs_the_receipts() {
-    let Unreleased { mut world, graph, credit, .. } = Unreleased::new(World::unsealed());
+    let Unreleased { mut world, graph, credit, .. } = Unreleased::new(World::forging_take_seals());
     world.mine(35);
     world.take(SMALL_LOT, &graph);
     world.mine(6);
@@ -199,7 +199,7 @@ fn a_false_claim_that_a_reorg_removes_costs_nothing() {
 
 #[test]
 fn with_no_watcher_a_false_claim_takes_the_lot_and_quay_raises_an_alarm() {
-    let mut world = World::unsealed();
+    let mut world = World::forging_take_seals();
     world.must_be_solvent = false;
     let (graph, claim) = world.claim(2, LotId(2));
     world.mine_alone(&claim);

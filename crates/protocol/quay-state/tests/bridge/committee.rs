@@ -427,11 +427,11 @@ fn a_withheld_roll_whose_fare_a_reorg_took_never_outlives_its_seal() {
     assert_eq!(world.replace(1), Ok(()));
 }
 
-/// With the second lock off, the lapsed claim skips its Release, and sends that after its Take.
+/// With a forged seal, the lapsed claim skips its Release, and sends that after its Take.
 #[test]
 fn of_two_claims_on_one_lot_each_is_repaid_once_whichever_takes_it() {
     for taker in [0, 1] {
-        let (mut world, lot) = (World::unsealed(), LotId(0));
+        let (mut world, lot) = (World::forging_take_seals(), LotId(0));
         let value = world.state.lots.get(&lot).unwrap().output.value;
         let receipts = [0, 1].map(|id| world.earn(id, value));
         let (lapsed, claim) = world.claim(0, lot);

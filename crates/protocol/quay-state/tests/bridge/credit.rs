@@ -154,7 +154,8 @@ fn a_gate_spent_alone_and_a_release_in_one_block_pay_the_lot_as_a_balance() {
 
 #[test]
 fn a_release_after_the_take_that_skipped_it_pays_nothing_again() {
-    let Unreleased { mut world, graph, release, credit, .. } = Unreleased::new(World::unsealed());
+    let Unreleased { mut world, graph, release, credit, .. } =
+        Unreleased::new(World::forging_take_seals());
     world.mine(35);
     world.take(LOT, &graph);
     world.mine(6);
@@ -165,7 +166,8 @@ fn a_release_after_the_take_that_skipped_it_pays_nothing_again() {
 
 #[test]
 fn a_receipt_spent_ahead_of_the_take_is_forfeited_and_the_other_still_pays() {
-    let Unreleased { mut world, graph, receipts, credit, .. } = Unreleased::new(World::unsealed());
+    let Unreleased { mut world, graph, receipts, credit, .. } =
+        Unreleased::new(World::forging_take_seals());
     let unapproved = merge(&receipts[..1], RATE).draft(&world.cast.context).unwrap();
     world.send(&world.signed(unapproved, 0).finish().unwrap());
     world.mine(35);

@@ -22,7 +22,7 @@ struct Heist {
 
 impl Heist {
     fn after(change: impl FnOnce(&mut World)) -> Self {
-        let mut world = World::unsealed();
+        let mut world = World::forging_take_seals();
         change(&mut world);
         let refund_key = world.terms().refund_key;
         world
@@ -75,7 +75,7 @@ impl Heist {
         world.mine_alone(&claim.1);
         world.mine(35);
         let take = claim.0.take(&self.graph.claims[&THIEF], &world.user_script(), RATE).unwrap();
-        world.send(&world.signed(take, THIEF.0).finish().unwrap());
+        world.send(&world.finish_take(take, THIEF.0));
         world.mine(6);
         assert_eq!(world.balance(By::User), OPENING_BALANCE);
         assert!(matches!(world.row(self.deposit).status, DepositStatus::Refunded { .. }));
@@ -134,7 +134,7 @@ fn a_true_sweep_that_was_withheld_until_then_is_still_minted() {
 /// Only the newcomer is honest. It signs a true graph, which the coordinator keeps to itself while Quay
 /// stalls, so nobody can challenge. It is stored in the first block after that, with its parent's time.
 #[test]
-fn nothing_is_minted_for_a_lot_that_was_taken_while_quay_stalled_without_its_graph() {
+fn a_lot_cant_be_taken_while_quay_stalls_without_its_graph() {
     let mut heist = Heist::after(|world| _ = world.join());
     let (sweep, lot) = (heist.own_sweep(), heist.plan.lots[0]);
     let world = &mut heist.world;
@@ -144,13 +144,14 @@ fn nothing_is_minted_for_a_lot_that_was_taken_while_quay_stalled_without_its_gra
     world.send(&sweep);
     (0..36).for_each(|_| _ = world.keelchain.mine(world.time_ms));
     let take = graph.take(&heist.graph.claims[&THIEF], &world.user_script(), RATE).unwrap();
-    world.send(&world.signed(take, THIEF.0).finish().unwrap());
+    world.cast.forges_take_seals = false;
+    assert!(world.keelchain.submit(world.finish_take(take, THIEF.0)).is_err());
 
     let store = BridgeAction::StoreGraph { lot, signatures: heist.graph.into() };
     let before = world.balance(By::User);
     world.ask(world.holder(heist.plan.coordinator), store).unwrap();
     world.mine(7);
-    assert_eq!(world.balance(By::User), before);
+    assert!(world.balance(By::User) > before && world.margin().is_some());
     assert!(world.state.alarms.is_empty());
 }
 

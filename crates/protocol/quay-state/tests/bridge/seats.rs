@@ -208,8 +208,9 @@ fn a_payment_to_a_founders_address_is_minted_after_they_have_changed() {
 
 #[test]
 fn a_signed_sweep_of_a_deposit_that_a_reorg_took_holds_a_bond_only_until_the_deposits_timeout() {
-    // With unsealed Takes there is no Unsweep to stay for.
-    let world = after_a_vanished_deposit_timed_out(World::unsealed());
+    // With the veto on there is no Unsweep to stay for.
+    let vetoing = World::of(testkit::Cast::new(4, 4, 1).unwrap(), |_| {});
+    let world = after_a_vanished_deposit_timed_out(vetoing);
     assert_eq!(world.balance(By::Operator(3)), BOND);
 }
 

@@ -119,8 +119,8 @@ fn recovering_the_stake_frees_the_lot_and_repays_its_claimant_on_quay() {
 }
 
 #[test]
-fn a_false_claim_that_nobody_challenges_takes_its_lot_only_if_takes_need_no_seal() {
-    let takes = [World::new(), World::unsealed()].map(|mut world| {
+fn a_false_claim_that_nobody_challenges_takes_its_lot_only_with_the_sequencers_keys() {
+    let takes = [World::new(), World::forging_take_seals()].map(|mut world| {
         let (graph, claim) = world.claim(CLAIMANT, LOT);
         world.mine_alone(&claim);
         world.mine(40);

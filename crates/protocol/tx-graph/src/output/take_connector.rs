@@ -42,18 +42,15 @@ impl TakeConnector {
         self.taproot.spend_by_key(coin)
     }
 
-    /// Spends it in the Take, after `take_blocks`: with the operator's key, and the seal if Takes
-    /// need one.
+    /// Spends it in the Take, after `take_blocks`: with the operator's key and the seal.
     pub fn spend_in_take(&self, coin: Coin) -> Input {
-        let Some(sealed) = &self.own.sealed else { return self.spend_by_operator(coin) };
         let siblings = [self.own.alone.node(), self.beside_own];
-        self.taproot.spend_by_leaf(coin, sealed, &siblings).after(self.own.take_blocks)
+        self.taproot.spend_by_leaf(coin, &self.own.sealed, &siblings).after(self.own.take_blocks)
     }
 
     /// Spends it with the operator's key alone, after `stake_blocks`.
     pub fn spend_by_operator(&self, coin: Coin) -> Input {
-        let sealed = self.own.sealed.iter().map(|leaf| leaf.node());
-        let siblings = Vec::from_iter(sealed.chain([self.beside_own]));
+        let siblings = [self.own.sealed.node(), self.beside_own];
         self.taproot.spend_by_leaf(coin, &self.own.alone, &siblings).after(self.own.stake_blocks)
     }
 

@@ -127,11 +127,12 @@ fn one_stake_output_two_lots(without: Option<Defence>) -> Outcome {
     if without.is_none() {
         // Nor does the large lot's pre-signed input work beside the small lot's Take connector.
         let lot_input = heist.cast.context.covenant().lot().spend_to_any_outputs(lot.coin());
-        let inputs = vec![lot_input.after(heist.params().take_blocks), small.take_connector];
+        let inputs = vec![lot_input.after(heist.params().take_blocks), small.take_input];
         let spliced = Draft::v2(inputs, vec![wallet.holding(lot.value)]).unwrap();
         let witness = heist.signed(large.take).input.remove(0).witness;
         let signature = signing::Signature::from_slice(&witness[0][..64]).unwrap();
         let spliced = spliced.attach(&heist.cast.context.covenant().key(), &[signature]).unwrap();
+        let spliced = heist.cast.seal(spliced).unwrap();
         assert_eq!(heist.stage.send(&heist.signed(spliced)), Err(Refusal::Script));
         assert_eq!(heist.stage.send(&heist.signed(small.take)), Ok(()), "what it earned, it gets");
     }

@@ -31,6 +31,9 @@ pub struct Part {
     /// The Take connector, by the cheat's own path.
     pub take_connector: Input,
     pub challenge: Transaction,
+    /// The Take connector, as the Take spends it.
+    pub take_input: Input,
+    /// Has a valid seal, so that nothing hides a flaw in the Challenge's defences.
     pub take: Draft,
     /// The Release connector, by the seal.
     pub release_connector: Input,
@@ -42,14 +45,8 @@ pub struct Heist {
 }
 
 impl Heist {
-    /// Takes need no seal, so that nothing hides a flaw in the Challenge's defences.
     pub fn new() -> Self {
-        Self::with_sealed_takes(false)
-    }
-
-    pub fn with_sealed_takes(sealed_takes: bool) -> Self {
-        let cast = Cast::new(40, 12, 0).unwrap().with_sealed_takes(sealed_takes).unwrap();
-        Self { cast, stage: KeelStage::new() }
+        Self { cast: Cast::new(40, 12, 0).unwrap(), stage: KeelStage::new() }
     }
 
     pub fn params(&self) -> &Params {
@@ -116,13 +113,14 @@ impl Heist {
         let (part, wallet) = (graph.claim(CHEAT).unwrap(), context.wallet(CHEAT).unwrap());
         let tag = ClaimTag { lot: lot.number, claimant: Claimant::Operator(CHEAT) };
         assert_eq!(ClaimTag::read(part.claim().unsigned()), Some(tag));
+        let take_connector = TakeConnector::new(context, covenant, lot, CHEAT).unwrap();
+        let take = part.take(&signatures, wallet.script_pubkey(), TAKE_FEE_RATE).unwrap();
         Part {
             claim: self.signed(part.claim().clone()),
-            take_connector: TakeConnector::new(context, covenant, lot, CHEAT)
-                .unwrap()
-                .spend_by_operator(part.take_connector()),
+            take_connector: take_connector.spend_by_operator(part.take_connector()),
+            take_input: take_connector.spend_in_take(part.take_connector()),
             challenge: part.challenge(&signatures).unwrap(),
-            take: part.take(&signatures, wallet.script_pubkey(), TAKE_FEE_RATE).unwrap(),
+            take: self.cast.seal(take).unwrap(),
             release_connector: covenant.release_connector().spend_by_seal(part.release_connector()),
         }
     }
@@ -175,6 +173,7 @@ impl Heist {
         );
         Part {
             claim: self.signed(claim),
+            take_input: take_connector.clone().after(self.params().take_blocks),
             take_connector: take_connector.after(wait_unless(Defence::TakeConnectorTimelock)),
             challenge: self.cast.sign_by_covenant(challenge.unwrap()).unwrap().finish().unwrap(),
             take: self.cast.sign_by_covenant(take.unwrap()).unwrap(),

@@ -31,13 +31,6 @@ fn every_path_with_a_frost_key_and_a_veto() {
     play_all(cast(14).with_frost().unwrap().without_sessions());
 }
 
-#[test]
-fn every_path_with_takes_that_need_no_seal() {
-    for veto_operators in [0, 1] {
-        play_all(cast(veto_operators).with_sealed_takes(false).unwrap().without_sessions());
-    }
-}
-
 /// Each step's trial shows that none of these signatures can be left out, or be a stranger's.
 #[test]
 fn recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other() {

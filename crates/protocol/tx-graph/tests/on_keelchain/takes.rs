@@ -19,8 +19,8 @@ struct Matured {
 }
 
 impl Matured {
-    fn new(sealed_takes: bool) -> Self {
-        let heist = Heist::with_sealed_takes(sealed_takes);
+    fn new() -> Self {
+        let heist = Heist::new();
         let (context, covenant) = (&heist.cast.context, heist.cast.context.covenant());
         let (sweep, lot) = heist.plan(Amount::ONE_BTC, heist.stage.tip());
         let plan = LotPlan {
@@ -71,7 +71,7 @@ impl Matured {
 
 #[test]
 fn a_take_needs_nine_sequencers() {
-    let claim = Matured::new(true);
+    let claim = Matured::new();
     let verdict = |take: &Transaction| claim.heist.stage.dry_run(take);
     for count in [0, 8] {
         let mut take = claim.sealed_by(count);
@@ -90,7 +90,7 @@ fn a_take_needs_nine_sequencers() {
 
 #[test]
 fn only_its_operator_can_change_a_sealed_takes_outputs() {
-    let claim = Matured::new(true);
+    let claim = Matured::new();
     let (cast, prevouts, mut take) = (&claim.heist.cast, claim.take.prevouts(), claim.sealed_by(9));
     take.output[0].script_pubkey = cast.context.escape_output().script_pubkey().into();
     assert_eq!(claim.heist.stage.dry_run(&take), Err(Refusal::Script));
@@ -103,13 +103,12 @@ fn only_its_operator_can_change_a_sealed_takes_outputs() {
 
 #[test]
 fn the_stakes_path_takes_no_lot_at_any_sequence() {
-    let verdicts = Matured::new(true).takes_by_own_path();
+    let claim = Matured::new();
+    let wallet = claim.heist.cast.context.wallet(CHEAT).unwrap().script_pubkey();
+    let stake_alone = Draft::emptying(vec![claim.part.stake()], wallet, RATE).unwrap();
+    assert_eq!(claim.heist.stage.dry_run(&claim.heist.signed(stake_alone)), Ok(()), "the control");
+
+    let verdicts = claim.takes_by_own_path();
     assert!(verdicts.iter().all(Result::is_err), "the lot is taken with no seal: {verdicts:?}");
     assert_eq!(verdicts[..4], [Err(Refusal::Script); 4]);
-}
-
-/// The control: there the same path waits `take_blocks`, and no more.
-#[test]
-fn where_takes_need_no_seal_that_path_takes_the_lot() {
-    assert_eq!(Matured::new(false).takes_by_own_path()[0], Ok(()));
 }

@@ -246,7 +246,7 @@ fn a_stay_on_the_bench_is_cut_short_when_it_stops_every_plan() {
 /// timelock still leaves a whole window for the Challenge.
 #[test]
 fn a_lot_whose_sweep_trailing_sequencers_seal_cant_be_taken_at_once() {
-    let (mut world, thief) = (World::unsealed(), OperatorId(2));
+    let (mut world, thief) = (World::forging_take_seals(), OperatorId(2));
     world.open().unwrap();
     world.join();
     let [deposit] = world.deposit([coins(100)]);
@@ -268,7 +268,7 @@ fn a_lot_whose_sweep_trailing_sequencers_seal_cant_be_taken_at_once() {
     let world = &mut table.world;
     let signatures = world.state.graphs.get(&lot).unwrap().claims[&thief];
     let take = graph.take(&signatures, &world.user_script(), RATE).unwrap();
-    let take = world.signed(take, thief.0).finish().unwrap();
+    let take = world.finish_take(take, thief.0);
     let too_young = Rejection::RelativeTimelock(OutPoint::new(sweep.compute_txid(), 0));
     world.send(&sweep);
     for _ in 0..world.state.params().take_blocks {

@@ -118,7 +118,7 @@ impl Rules {
             migration_fees: BTreeSet::new(),
             upkeep: [RosterAnnouncement::announcement_script(state.founding_context())].into(),
             escape_outputs: BTreeSet::new(),
-            mints_late: !state.params().sealed_takes || state.params().veto_is_on(),
+            mints_late: state.params().veto_is_on(),
         };
         for context in state.rosters.iter().filter_map(|(id, _)| state.context(*id).ok()) {
             rules.migration_fees.insert(DepositOutput::new(context, &terms).script_pubkey().into());

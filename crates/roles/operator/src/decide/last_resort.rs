@@ -79,7 +79,7 @@ fn late_needs(turn: &DecisionTurn) -> Vec<Amount> {
 }
 
 fn may_be_fronted(params: &Params) -> bool {
-    params.sealed_takes && !params.veto_is_on()
+    !params.veto_is_on()
 }
 
 fn float(turn: &DecisionTurn) -> Amount {

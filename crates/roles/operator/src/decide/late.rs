@@ -11,7 +11,7 @@ use std::{
 
 use bitcoin::{Amount, Transaction, Txid, hashes::Hash};
 use params::{ANCHOR_VALUE, Bidding, DUST_VALUE, KeelHeight, Market, fee_at, scale};
-use quay_state::bridge::{BridgeAction, LotStatus};
+use quay_state::bridge::BridgeAction;
 use tx_graph::{Bump, ClaimTag, Claimant, Coin};
 use watcher::OpenClaim;
 
@@ -220,24 +220,20 @@ fn late_kills<'a>(turn: &DecisionTurn<'a>, vetoes: &'a [Veto]) -> Vec<Kill<'a>> 
     late
 }
 
-/// The Challenge of another operator's open claim. The lot is not at risk if Quay approved the
-/// claim, which credit then pays for, or if the second lock is on, which stops an unapproved Take.
+/// The Challenge of another operator's open claim. The lot is not at risk: credit pays for a claim
+/// that Quay approved, and no other Take gets the seal.
 fn challenge<'a>(turn: &DecisionTurn, claim: &'a OpenClaim) -> Option<Kill<'a>> {
     let (state, checked) = (turn.observation.state, turn.observation.checked);
-    let (params, row) = (state.params(), checked.lots.get(&claim.lot));
-    let is_its =
-        |it: &LotStatus| matches!(it, LotStatus::Reserved(held) if held.operator == claim.operator);
-    let is_approved = row.is_some_and(|lot| checked.claims_on(lot).any(is_its));
-    let lot = row.or_else(|| state.lots.get(&claim.lot))?;
-    let (value, (tree, _)) =
-        (lot.output.value, state.stake_output_of(lot, Claimant::Operator(claim.operator)).ok()?);
+    let params = state.params();
+    let lot = checked.lots.get(&claim.lot).or_else(|| state.lots.get(&claim.lot))?;
+    let (tree, _) = state.stake_output_of(lot, Claimant::Operator(claim.operator)).ok()?;
     Some(Kill {
         claim: claim.txid,
         transaction: claim.challenge.as_deref().filter(|_| claim.operator != turn.keys.id)?,
         fee: tree.stake_size - ANCHOR_VALUE,
         due: claim.mined + params.release_blocks,
         deadline: claim.mined + params.take_blocks,
-        at_risk: (!is_approved && !params.sealed_takes).then_some(value),
+        at_risk: None,
         is_of_an_escape: false,
         may_be_decoy: false,
     })

@@ -79,7 +79,7 @@ fn take(
     let wallet = turn.context().wallet(state.rotated_to(me))?.script_pubkey();
     let ceiling = lot_spend_max(state.params(), lot.output.value);
     let mut bid = LEISURELY.bid(turn.leisurely_rate(), waited_blocks);
-    if lot.take_seal().is_some() || !state.params().sealed_takes {
+    if lot.take_seal().is_some() {
         let most = climb_spend_max(state.params()).min(lot.output.value / 2);
         let climb = climbs.entry(take_connector).or_default();
         bid = bid.max(climb.needed(turn.offering(), bid, rate_of(most, TAKE_VBYTES)));
@@ -87,7 +87,6 @@ fn take(
     let rate = bid.min(rate_of(ceiling, TAKE_VBYTES));
     let draft = graph.take(signatures.ok_or(tx_graph::Error::OtherGraph)?, wallet, rate)?;
     match lot.take_seal() {
-        _ if !state.params().sealed_takes => turn.send(draft),
         Some(seal) => turn.send(draft.attach_input_seal(seal)?),
         None if tip.since(*unsealed.entry(take_connector).or_insert(tip))
             > turn.policy.unsealed_blocks =>

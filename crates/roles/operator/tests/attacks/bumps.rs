@@ -25,10 +25,12 @@ fn leaving_a_challenge_out_costs_more_than_its_stake() {
 /// Blocks are full at a little over the Challenge's rate. A fee-reserve coin of 0.05 can't raise
 /// the rate of a stake of 0.089 or more at all.
 fn stolen_when_outbid(value: Amount, fee_times: f64) -> Amount {
-    let mut stage = AuditStage::new(vec![value, coins(100)]);
-    let claims = stage.claim_falsely(&[LotId(0)]);
-    stage.world().keelchain.set_strangers(Strangers::new(1.2, fee_times).unwrap());
-    stage.take_in_time(&claims)
+    let stolen = AuditStage::past_the_challenge(vec![value, coins(100)]).map(|mut stage| {
+        let claims = stage.claim_falsely(&[LotId(0)]);
+        stage.world().keelchain.set_strangers(Strangers::new(1.2, fee_times).unwrap());
+        stage.take_in_time(&claims)
+    });
+    stolen.into_iter().sum()
 }
 
 /// The control. The Challenge pays 8,012 units a vbyte.

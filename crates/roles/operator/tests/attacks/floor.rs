@@ -83,19 +83,21 @@ impl Flood {
     }
 }
 
-fn stage_under(floor: Floor, lots: Vec<Amount>) -> AuditStage {
-    let mut stage = AuditStage::new(lots);
-    stage.world().keelchain.set_floor(floor);
-    stage
+/// Both floors, each with both guards.
+fn stages(lots: Vec<Amount>) -> impl Iterator<Item = AuditStage> {
+    FLOORS.into_iter().flat_map(move |floor| {
+        let mut stages = AuditStage::past_the_challenge(lots.clone());
+        stages.iter_mut().for_each(|stage| stage.world().keelchain.set_floor(floor));
+        stages
+    })
 }
 
-/// Claims three lots of this value with no credit and no seal, and floods once.
+/// Claims three lots of this value with no credit, and floods once.
 fn stolen_under_one_flood(value: Amount, units_a_vbyte: u64, has_lever: bool) -> Amount {
-    FLOORS.map(|floor| stolen_under(floor, value, units_a_vbyte, has_lever)).into_iter().sum()
+    stages(vec![value; 4]).map(|stage| stolen_on(stage, units_a_vbyte, has_lever)).sum()
 }
 
-fn stolen_under(floor: Floor, value: Amount, units_a_vbyte: u64, has_lever: bool) -> Amount {
-    let mut stage = stage_under(floor, vec![value; 4]);
+fn stolen_on(mut stage: AuditStage, units_a_vbyte: u64, has_lever: bool) -> Amount {
     let flood = Flood::new(stage.world(), units_a_vbyte);
     let claims = stage.claim_falsely(&[0, 1, 2].map(LotId));
     if has_lever {
@@ -128,11 +130,10 @@ fn nor_is_a_lot_of_89_coins() {
 /// reorg of one block spends its children's coins another way. It pays no fee at all.
 #[test]
 fn nor_under_a_floor_that_was_set_by_fees_that_nobody_paid() {
-    FLOORS.into_iter().for_each(flood_that_a_reorg_takes_back);
+    stages(vec![coins(89); 4]).for_each(flood_that_a_reorg_takes_back);
 }
 
-fn flood_that_a_reorg_takes_back(floor: Floor) {
-    let mut stage = stage_under(floor, vec![coins(89); 4]);
+fn flood_that_a_reorg_takes_back(mut stage: AuditStage) {
     let flood = Flood::new(stage.world(), 65_000);
     let claims = stage.claim_falsely(&[0, 1, 2].map(LotId));
     stage.run(2);
@@ -151,7 +152,8 @@ fn an_honest_payout_pays_the_miner_less_than_it_pays_its_users() {
 }
 
 fn payout_under_a_flood(floor: Floor) {
-    let mut stage = stage_under(floor, vec![coins(500); 2]);
+    let mut stage = AuditStage::new(vec![coins(500); 2]);
+    stage.world().keelchain.set_floor(floor);
     let flood = Flood::new(stage.world(), 235);
     let ids = stage.world().withdraw_together(&[units(1_000_000); 200]);
     assert_eq!(stage.world().batch_of(ids[0]), stage.world().batch_of(ids[199]));

@@ -1,10 +1,11 @@
-//! What it takes to keep a Challenge or a Release out of blocks, and what stopping that costs.
+//! What it takes to keep a Veto or a Release out of blocks, and what stopping that costs.
+//! The veto is on and thieves seal their own Takes, so each lot hangs on its Veto or its Challenge.
 
 use bitcoin::{Amount, OutPoint, SignedAmount, transaction::Version};
 use keelchain::Strangers;
 use quay_state::bridge::{LotId, LotStatus, WithdrawalStatus};
 use testkit::world::coins;
-use tx_graph::{ClaimGraph, OperatorId};
+use tx_graph::{ClaimGraph, ClaimTag, Draft, OperatorId};
 
 use super::{floor::Flood, stage::*, stranger::units};
 
@@ -13,22 +14,27 @@ const RELEASE_BLOCKS: u32 = 36;
 const TAKE_BLOCKS: u32 = 144;
 
 fn alone_with(lots: Vec<Amount>) -> AuditStage {
-    let mut stage = AuditStage::new(lots);
+    let mut stage = AuditStage::with_veto(1, lots);
     stage.crew.keep_only(|id| id == 0);
     stage
 }
 
-fn is_challenged(stage: &AuditStage, claim: &ClaimGraph) -> bool {
-    stage.crew.mined_spender(claim.take_connector().outpoint)
-        == Some(claim.challenge_draft().txid())
+fn is_killed(stage: &AuditStage, claim: &ClaimGraph) -> bool {
+    let spender = stage.crew.mined_spender(claim.take_connector().outpoint);
+    [veto_of(stage, claim).txid(), claim.challenge_draft().txid()].map(Some).contains(&spender)
 }
 
-/// Runs until every claim is challenged, and returns how many blocks of the window were left.
+fn veto_of(stage: &AuditStage, claim: &ClaimGraph) -> Draft {
+    let lot = LotId(ClaimTag::read(claim.claim().unsigned()).unwrap().lot);
+    claim.veto(&stage.crew.world.state.graphs.get(&lot).unwrap().claims[&claim.operator()]).unwrap()
+}
+
+/// Runs until every claim is killed, and returns how many blocks of the window were left.
 fn slack(stage: &mut AuditStage, claims: &[(LotId, ClaimGraph)]) -> u32 {
     let chain = stage.crew.world.keelchain.chain();
     let deadline = chain.transaction(&claims[0].1.claim().txid()).unwrap().height + TAKE_BLOCKS;
     while stage.crew.world.keelchain.chain().tip().height + 1 < deadline
-        && !claims.iter().all(|(_, claim)| is_challenged(stage, claim))
+        && !claims.iter().all(|(_, claim)| is_killed(stage, claim))
     {
         stage.run(1);
     }
@@ -37,12 +43,14 @@ fn slack(stage: &mut AuditStage, claims: &[(LotId, ClaimGraph)]) -> u32 {
 
 fn bribe(stage: &mut AuditStage, claim: &ClaimGraph, by: Amount) {
     let by: SignedAmount = by.to_signed().unwrap();
-    stage.world().keelchain.prioritise(claim.challenge_draft().txid(), -by).unwrap();
+    for txid in [veto_of(stage, claim).txid(), claim.challenge_draft().txid()] {
+        stage.world().keelchain.prioritise(txid, -by).unwrap();
+    }
 }
 
 /// More claims than the reserve has coins, so the float must help, and then be paid out safely.
 #[test]
-fn one_operator_gets_sixty_challenges_of_every_size_over_a_hostile_floor() {
+fn one_operator_gets_sixty_vetoes_of_every_size_over_a_hostile_floor() {
     let sizes = [coins(1) / 100, coins(1), coins(11), coins(89), coins(500)];
     let mut stage = alone_with(sizes.map(|value| vec![value; 12]).concat());
     let flood = Flood::new(stage.world(), 235);
@@ -89,7 +97,7 @@ fn claims_on_tiny_lots_leave_an_operator_enough_for_the_large_ones() {
     stage.run(TAKE_BLOCKS - 24);
     let spent = before - stage.crew.balance(0);
     println!("it paid {spent} of its {before}");
-    assert!(late.iter().all(|(claim, _)| is_challenged(&stage, claim)));
+    assert!(late.iter().all(|(claim, _)| is_killed(&stage, claim)));
     assert!(spent < coins(16), "it paid {spent}");
 }
 
@@ -103,7 +111,7 @@ fn of_claims_with_one_deadline_the_largest_are_saved_first() {
 }
 
 #[test]
-fn withdrawals_that_take_all_of_the_float_leave_enough_for_a_challenge() {
+fn withdrawals_that_take_all_of_the_float_leave_enough_for_a_veto() {
     let mut stage = alone_with(vec![coins(500); 4]);
     let flood = Flood::new(stage.world(), 235);
     stage.crew.policy.lot_per_fee = u64::MAX;
@@ -138,10 +146,9 @@ fn a_bribe_is_outbid_by_no_more_than_twice_and_only_up_to_a_tenth_of_the_lot() {
 
 /// The cause of simulated seed 29278. A lost mempool makes it late, while others pay nearly its rate.
 #[test]
-fn a_late_challenge_that_pays_the_going_rate_gets_no_dear_child_at_first() {
+fn a_late_veto_that_pays_the_going_rate_gets_no_dear_child_at_first() {
     let mut stage = alone_with(vec![coins(89); 2]);
     let claims = stage.claim_falsely(&[LOT]);
-    stage.run(RELEASE_BLOCKS - 2);
     let before = stage.crew.balance(0);
     stage.world().keelchain.set_strangers(Strangers::new(1.2, 5_500.0).unwrap());
     for _ in 0..4 {
@@ -150,7 +157,7 @@ fn a_late_challenge_that_pays_the_going_rate_gets_no_dear_child_at_first() {
     }
     stage.run(1);
     let spent = before - stage.crew.balance(0);
-    assert!(is_challenged(&stage, &claims[0].1) && spent < coins(1) / 100, "it spent {spent}");
+    assert!(is_killed(&stage, &claims[0].1) && spent < coins(1) / 100, "it spent {spent}");
 }
 
 /// Just before each block, the cheat replaces the child and then takes its own away again. It
@@ -160,9 +167,9 @@ fn cycling_the_child_out_costs_its_fee_in_every_block() {
     let mut stage = alone_with(vec![coins(500); 2]);
     let mut purse = coins_of_stranger(stage.world(), coins(100), 1)[0];
     let (mut left, claims) = (coins(100), stage.claim_falsely(&[LOT]));
-    let challenge = claims[0].1.challenge_draft();
-    bribe(&mut stage, &claims[0].1, challenge.fee());
-    let anchor = OutPoint::new(challenge.txid(), 0);
+    let veto = veto_of(&stage, &claims[0].1);
+    bribe(&mut stage, &claims[0].1, claims[0].1.challenge_draft().fee());
+    let anchor = OutPoint::new(veto.txid(), 0);
     let mut cycles = 0;
     for _ in 1..TAKE_BLOCKS {
         stage.work();
@@ -180,7 +187,7 @@ fn cycling_the_child_out_costs_its_fee_in_every_block() {
         stage.world().mine(1);
     }
     println!("{cycles} cycles cost {}", coins(100) - left);
-    assert!(cycles >= 48 && is_challenged(&stage, &claims[0].1));
+    assert!(cycles >= 48 && is_killed(&stage, &claims[0].1));
 }
 
 /// The Claim is mined alone, and then the floor is more than a fee-reserve coin can pay.

@@ -1,10 +1,7 @@
 //! Attacks on the vault from independent reviews. Each test states what should hold.
 //!
-//! Here Takes need a seal. `unsealed.rs` plays the same attacks on a bridge where they don't, so
-//! build worlds from [`stage::cast`], and list a new module in both files.
-//!
-//!     cargo test -p operator --test operator --test attacks_unsealed
-#![allow(dead_code, reason = "some helpers serve only `late.rs`, which needs the lock off")]
+//! Build worlds from [`stage::cast`], whose thieves seal their own Takes. A mined Challenge or Veto
+//! is then all that guards a lot.
 
 mod branches;
 mod bumps;
@@ -12,6 +9,7 @@ mod floor;
 mod freezes;
 mod growth;
 mod halts;
+mod late;
 mod migrated;
 mod parked;
 mod pools;
@@ -21,5 +19,3 @@ mod stakes;
 pub(crate) mod stranger;
 mod theft;
 mod turnover;
-
-const SEALED_TAKES: bool = true;

@@ -23,16 +23,16 @@ pub struct AuditStage {
     watch: Watch,
 }
 
-/// Four operators and four sequencers, with the second lock as this test binary has it.
+/// Four operators and four sequencers, whose thieves seal their own Takes.
 pub fn cast(veto_operators: u16) -> Cast {
     cast_of(4, veto_operators)
 }
 
 pub fn cast_of(operators: u16, veto_operators: u16) -> Cast {
-    Cast::new(operators, 4, veto_operators).unwrap().with_sealed_takes(super::SEALED_TAKES).unwrap()
+    Cast::new(operators, 4, veto_operators).unwrap().forging_take_seals()
 }
 
-/// [`Crew::small`], with the second lock as this test binary has it.
+/// [`Crew::small`], whose thieves seal their own Takes.
 pub fn small_crew() -> Crew {
     Crew::of(cast(0), vec![coins(100); 12], coins(1_000))
 }
@@ -42,8 +42,8 @@ pub fn production_cast() -> Cast {
 }
 
 pub fn production_cast_with_veto(veto_operators: u16) -> Cast {
-    let (mut cast, sealed_takes) = (cast(veto_operators), super::SEALED_TAKES);
-    let params = Params { sealed_takes, veto_operators, ..Params::production() };
+    let mut cast = cast(veto_operators);
+    let params = Params { veto_operators, ..Params::production() };
     cast.context = Context::new(cast.context.roster().clone(), params).unwrap();
     cast
 }
@@ -78,6 +78,14 @@ impl AuditStage {
         let mut stage = Self { watch: Watch::new(&crew.world), crew };
         stage.run(12);
         stage
+    }
+
+    /// The two ways to keep a lot whose Challenge costs more than operators bid for one: the seal,
+    /// and with the veto on, a Veto alone.
+    pub fn past_the_challenge(lots: Vec<Amount>) -> [Self; 2] {
+        let mut sealed = Self::new(lots.clone());
+        sealed.world().cast.forges_take_seals = false;
+        [sealed, Self::with_veto(1, lots)]
     }
 
     pub fn world(&mut self) -> &mut World {

@@ -146,7 +146,7 @@ impl Heist {
 fn staking_for(lot_value: Amount, mut cast: testkit::Cast) -> testkit::Cast {
     let params = cast.context.params();
     cast.stake_size =
-        params.stake_guards_vault().then(|| params.fee_ceiling(lot_value) + params::ANCHOR_VALUE);
+        params.veto_is_on().then(|| params.fee_ceiling(lot_value) + params::ANCHOR_VALUE);
     cast
 }
 

@@ -6,7 +6,6 @@ use bitcoin::{Amount, FeeRate, SignedAmount};
 use crew::{Crew, Watch};
 use keelchain::Strangers;
 use quay_state::{
-    Genesis, Rules,
     bridge::{
         Approval, BridgeAction, LotId, LotStatus, Offer, Payer, ReclaimForm, WithdrawalStatus,
     },
@@ -156,10 +155,11 @@ fn twelve_cheats_that_cycle_a_payout_dont_make_it_late() {
     assert!(is_paid_past_cycling(12), "they kept it out for 2 hours");
 }
 
-/// With sealed Takes off, operator 3 claims a lot of 100 coins falsely, and pays the miner `bribe`
+/// Operator 3 claims a lot of 100 coins falsely, and pays the miner `bribe`
 /// against the Challenge. Three honest operators and a watcher are at work.
-fn is_lot_kept_past(bribe: Amount) -> bool {
-    let cast = Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
+fn is_lot_kept_past(bribe: Amount, forges_seal: bool) -> bool {
+    let mut cast = Cast::new(4, 4, 0).unwrap();
+    cast.forges_take_seals = forges_seal;
     let mut crew = Crew::of(cast, vec![coins(100); 2], coins(1_000));
     crew.keep_only(|id| id != 3);
     crew.run(8);
@@ -183,21 +183,14 @@ fn is_lot_kept_past(bribe: Amount) -> bool {
 }
 
 #[test]
-fn control_a_bribe_of_one_coin_steals_no_lot_whose_take_needs_no_seal() {
-    assert!(is_lot_kept_past(coins(1)));
-}
-
-/// Whether a node would start a bridge that has this world's settings, and is no devnet.
-fn may_hold_real_coins(World { state, .. }: World) -> bool {
-    Genesis::new(Rules { devnet: false, ..state.rules().clone() }, &state).state().is_ok()
+fn a_challenge_alone_keeps_a_lot_past_a_bribe_of_ten_stakes() {
+    assert!(is_lot_kept_past(Amount::from_sat(1_390_000), true));
 }
 
 #[test]
-fn a_bribe_over_the_bumps_steals_no_lot_whose_take_needs_no_seal() {
-    assert!(may_hold_real_coins(World::new()));
-    let cast = Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
-    let is_exposed = may_hold_real_coins(World::of(cast, |_| {}));
-    assert!(!is_exposed || is_lot_kept_past(coins(20)), "100 coins were stolen for 20");
+fn a_bribe_over_the_bumps_steals_no_lot_without_the_sequencers_keys() {
+    assert!(is_lot_kept_past(coins(20), false), "100 coins were stolen for 20");
+    assert!(!is_lot_kept_past(coins(20), true), "the control");
 }
 
 /// A stranger has an honest Claim mined without its Release. Others' traffic then fills the blocks

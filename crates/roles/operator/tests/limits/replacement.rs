@@ -74,14 +74,10 @@ fn nor_does_one_that_is_held_back_after_a_reorg() {
     assert_eq!(second_replacement(Payment::IsHeldBack), Ok(()));
 }
 
-fn under_other_settings(payment: Payment) -> [Result<(), CommitteeRefusal>; 2] {
-    [Cast::new(4, 4, 1), Cast::new(4, 4, 0).unwrap().with_sealed_takes(false)]
-        .map(|cast| second_replacement_in(World::of(cast.unwrap(), |_| {}), payment))
-}
-
 #[test]
-fn control_a_second_sequencer_is_replaced_with_the_veto_on_or_takes_unsealed() {
-    assert_eq!(under_other_settings(Payment::Stays), [Ok(()), Ok(())]);
+fn control_a_second_sequencer_is_replaced_with_the_veto_on() {
+    let world = World::of(Cast::new(4, 4, 1).unwrap(), |_| {});
+    assert_eq!(second_replacement_in(world, Payment::Stays), Ok(()));
 }
 
 #[test]

@@ -78,14 +78,15 @@ fn is_solvent_after_the_theft(crew: &mut Crew) -> bool {
     crew.world.margin().is_some()
 }
 
-/// Takes need no seal here. `takes.rs` halts Quay where they do.
+/// The honest Take's seal is stored before the halt. `takes.rs` halts Quay before that.
 #[test]
 fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_claims_go_on() {
-    let cast = testkit::Cast::new(4, 4, 0).unwrap().with_sealed_takes(false).unwrap();
+    let cast = testkit::Cast::new(4, 4, 0).unwrap();
     let mut crew = Crew::of(cast, vec![coins(100); 4], coins(1_000));
     crew.keep_only(|id| id == 0);
     crew.batch(coins(110));
     let (released, _) = run_to_a_release(&mut crew, None);
+    crew.world.store_take_seals();
     let coveted = LotId((released.0 + 1) % 4);
     let (false_graph, false_claim) = crew.world.claim(THIEF, coveted);
     crew.world.open().unwrap();

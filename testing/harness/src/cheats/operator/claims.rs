@@ -75,10 +75,15 @@ impl StormPlayer {
         *self.rogue.challenges.lock() = storm.challenges();
         self.rogue.me.tried(Cheat::FalseClaims, volley.new_claims);
         self.claims.send(&volley.transactions).await?;
-        let unsealed = [volley.takes, volley.releases].concat();
-        if !unsealed.is_empty()
-            && let Ok(sealed) = self.rogue.seal_falsely(state, unsealed).await
-        {
+        let (mut takes, mut sealed) = (volley.takes, Vec::new());
+        if !takes.is_empty() && self.rogue.me.does(Cheat::ForgeTakeSeals) {
+            sealed = self.rogue.forge_seals(state, std::mem::take(&mut takes))?;
+        }
+        let unsealed = [takes, volley.releases].concat();
+        if !unsealed.is_empty() {
+            sealed.extend(self.rogue.seal_falsely(state, unsealed).await.unwrap_or_default());
+        }
+        if !sealed.is_empty() {
             let paid = sealed.into_iter().map(|draft| {
                 let fee = draft.fee();
                 anyhow::Ok(Bribed::up_to(gang.bribe_rate(), draft.finish()?, fee))

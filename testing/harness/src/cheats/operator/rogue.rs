@@ -14,6 +14,7 @@ use tx_graph::Draft;
 use crate::{
     bridge::SEQUENCER,
     cheats::{challenger::Challenger, cheat_plan::Conspirator, sequencer::ask_for_shares},
+    cluster::NodeId,
 };
 
 /// What a cheating operator's tasks share.
@@ -59,6 +60,24 @@ impl Rogue {
             wallet.restore(tip, &Vec::from_iter(unspents));
         }
         Ok(())
+    }
+
+    /// Seals Takes with the sequencers' own test keys.
+    pub(super) fn forge_seals(
+        &self,
+        state: &State,
+        takes: Vec<Draft>,
+    ) -> anyhow::Result<Vec<Draft>> {
+        let sealer = state.latest_context().sealer();
+        let key = |index| self.me.test_key_of(NodeId { role: SEQUENCER, index });
+        let keys = (0..sealer.quorum()).map(key).collect::<anyhow::Result<Vec<_>>>()?;
+        self.me.tried(Cheat::ForgeTakeSeals, takes.len());
+        let seal = |take: Draft| {
+            let sighashes = take.seal_sighashes();
+            let shares = keys.iter().map(|key| sealer.share(key, &sighashes));
+            take.attach_seal(&sealer.combine(shares.collect::<Result<Vec<_>, _>>()?)?)
+        };
+        Ok(takes.into_iter().map(seal).collect::<Result<_, _>>()?)
     }
 
     /// Has the sequencers that are in the cheat plan seal what Quay never approved. While they are

@@ -142,8 +142,7 @@ impl Traces {
     /// Anyone can pay a lot's script, but only its signers can spend that.
     fn is_lot(&self, script: &Script) -> bool {
         let context = self.state.context(self.state.roster_id());
-        self.state.params().sealed_takes
-            && context.is_ok_and(|it| it.covenant().lot().script_pubkey() == script)
+        context.is_ok_and(|it| it.covenant().lot().script_pubkey() == script)
     }
 
     fn needed_a_block(&self, input: &TxIn, of: &Transaction) -> bool {
@@ -164,13 +163,13 @@ impl Traces {
                             .iter()
                             .any(|it| Some(it.previous_output) == claim.take_connector())
                 });
-                state.params().sealed_takes && !is_approved
+                !is_approved
             }
             // A Refund takes the one leaf that has no seal.
             _ if self.guarded.contains(&spent) => {
                 !is_by_leaf || self.seals.are_demanded_by(&input.witness)
             }
-            _ if self.planned.contains(&spent) => state.params().sealed_takes,
+            _ if self.planned.contains(&spent) => true,
             _ => is_by_leaf && self.release_connectors.contains(&spent),
         }
     }

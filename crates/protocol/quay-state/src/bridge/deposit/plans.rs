@@ -83,22 +83,6 @@ impl State {
         })
     }
 
-    /// Whether a deposit under the roster `then` must take its rescue path, which needs the seal,
-    /// to be swept into lots of the roster `now`.
-    ///
-    /// With `sealed_takes` off, a valid graph is not enough: a Claim's timelock can run out before
-    /// a stalled Quay publishes the graph. Only a signer of the Sweep knows that the graph was
-    /// stored in time, so where the key path may have no honest signer, the sequencers must sign.
-    pub(super) fn needs_the_seal(&self, then: RosterId, now: RosterId) -> bool {
-        !self.params().sealed_takes && !self.needs_every_member(then, now)
-    }
-
-    /// Whether Quay mints for this plan only if its Sweep takes a script path. Every script path
-    /// that a Sweep can take needs the seal.
-    pub(super) fn must_be_sealed(&self, plan: &SweepPlan) -> bool {
-        plan.sweep.deposits.iter().all(|it| self.needs_the_seal(it.roster, plan.signers.roster))
-    }
-
     /// Whether a plan's graphs are stored and can be trusted, which its mint requires. Quay usually
     /// leaves verifying them to the Sweep's signers. It verifies them itself if the Sweep was
     /// withheld until those signers were no longer the present members.

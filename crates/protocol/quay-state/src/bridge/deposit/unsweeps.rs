@@ -30,9 +30,9 @@ impl Overdue {
 
 impl State {
     /// The last height at which a plan's Sweep is minted for, if there is one. With the veto on a
-    /// lot has no path for an Unsweep, and if Takes need no seal, only its graph guards it.
+    /// lot has no path for an Unsweep.
     pub(crate) fn mint_deadline(&self, plan: &SweepPlan) -> Option<KeelHeight> {
-        plan.sweep.due().filter(|_| self.params().sealed_takes && !self.params().veto_is_on())
+        plan.sweep.due().filter(|_| !self.params().veto_is_on())
     }
 
     /// Whether a Sweep that is too late to be minted for could soon spend this deposit.

@@ -1,4 +1,4 @@
-//! The second lock on the vault: with `sealed_takes`, a lot leaves only with Quay's seal.
+//! The second lock on the vault: a lot leaves only with Quay's seal.
 //!
 //! Quay keeps each seal, so that a released claim goes on if the sequencers stop afterwards.
 
@@ -10,8 +10,7 @@ use crate::bridge::{BridgeRefusal, Lot, LotId, LotStatus, Step};
 impl State {
     /// The Take of a released lot. An ejected claimant's is approved too: its receipts have paid.
     pub(crate) fn approved_take(&self, id: LotId) -> Result<Draft, BridgeRefusal> {
-        let lot = self.lots.get(&id).filter(|_| self.params().sealed_takes);
-        let lot = lot.ok_or(BridgeRefusal::Unknown)?;
+        let lot = self.lots.get(&id).ok_or(BridgeRefusal::Unknown)?;
         let LotStatus::Released { operator, .. } = *self.claim_to_seal(lot) else {
             return Err(BridgeRefusal::Unknown);
         };
@@ -26,8 +25,7 @@ impl State {
 
     /// Whether a Take of this lot is approved, and Quay has no seal for it yet.
     pub fn lacks_take_seal(&self, lot: &Lot) -> bool {
-        self.params().sealed_takes
-            && matches!(self.claim_to_seal(lot), LotStatus::Released { seal: None, .. })
+        matches!(self.claim_to_seal(lot), LotStatus::Released { seal: None, .. })
     }
 }
 
