@@ -179,7 +179,7 @@ impl Connection {
             let answer = caller.clone().call(router.clone(), request.map(Body::new));
             answer.map(Ok::<_, Infallible>)
         });
-        let socket = TokioIo::new(meter.on(stream));
+        let socket = TokioIo::new(meter.on(stream, &payer));
         let serving = Box::pin(
             drain.watch(protocols(payer.clone()).serve_connection(socket, service).into_owned()),
         );

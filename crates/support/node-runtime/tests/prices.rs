@@ -11,7 +11,8 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::routing::any;
 use axum::{Extension, Router};
-use node_runtime::{Caller, Shutdown};
+use node_runtime::{Caller, Limits, Shutdown};
+use tokio::sync::Notify;
 
 #[global_allocator]
 static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, usize::MAX);
@@ -25,6 +26,7 @@ const SETTINGS: u8 = 4;
 const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
 const UNKNOWN: u8 = 0x77;
+const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const WHOLE: u8 = END_STREAM | END_HEADERS;
@@ -66,18 +68,31 @@ fn at_once(window: u32, count: u32, each: impl Fn(u32) -> Vec<u8>) -> Vec<Vec<u8
 struct Server {
     address: SocketAddr,
     witness: Caller,
+    /// Told of each call of `/count`.
+    counted: Arc<Notify>,
+}
+
+/// Takes nearly all of the budget, and keeps it after being hung up on, as a call that is slow to end does.
+async fn hog(Extension(caller): Extension<Caller>) {
+    let spare_bytes = Limits::MEMBER.budget_bytes - caller.server_held_bytes();
+    std::mem::forget(caller.charge(spare_bytes - (256 << 10)).await.unwrap());
+    std::future::pending().await
 }
 
 impl Server {
     async fn start() -> Self {
         let seen = Arc::new(OnceLock::new());
         let note = seen.clone();
+        let counted = Arc::new(Notify::new());
+        let count = counted.clone();
         let drip = || futures::stream::repeat(Ok::<_, Infallible>("x"));
         let sit = async |_held: Request| std::future::pending::<()>().await;
         let routes = Router::new()
             .route("/", any(async || "hello"))
             .route("/sit", any(sit))
             .route("/drip", any(async move || Body::from_stream(drip())))
+            .route("/count", any(async move || count.notify_one()))
+            .route("/hog", any(hog))
             .route("/who", any(async move |Extension(it): Extension<Caller>| _ = note.set(it)));
         let listener = node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
@@ -86,7 +101,7 @@ impl Server {
         while seen.get().is_none() {
             tokio::task::yield_now().await;
         }
-        Self { address, witness: seen.get().unwrap().clone() }
+        Self { address, witness: seen.get().unwrap().clone(), counted }
     }
 
     async fn until_empty(&self) {
@@ -125,16 +140,19 @@ async fn play(address: SocketAddr, parts: &[Vec<u8>]) -> TcpStream {
     socket.set_nonblocking(true).unwrap();
     socket.set_nodelay(true).unwrap();
     for part in parts {
-        let mut rest = &part[..];
-        while !rest.is_empty() {
-            match socket.write(rest) {
-                Ok(length) => rest = &rest[length..],
-                Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
-            }
-            settle(&mut socket).await;
-        }
+        send(&mut socket, part).await;
     }
     socket
+}
+
+async fn send(socket: &mut TcpStream, mut rest: &[u8]) {
+    while !rest.is_empty() {
+        match socket.write(rest) {
+            Ok(length) => rest = &rest[length..],
+            Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+        }
+        settle(socket).await;
+    }
 }
 
 fn uses() -> Vec<(&'static str, Vec<Vec<u8>>)> {
@@ -219,4 +237,38 @@ async fn each_connection_is_charged_what_it_costs_and_plain_use_little_more() {
     };
     let open = Vec::from_iter(idle.iter_mut().map(is_open));
     assert!(open[49] && open.contains(&false), "{open:?}");
+
+    a_call_that_waits_for_room_holds_none_of_its_body().await;
+}
+
+async fn a_call_that_waits_for_room_holds_none_of_its_body() {
+    let server = Server::start().await;
+    server.until_empty().await;
+    // An earlier call pays for the frames' slots and buffers, so the later one adds nothing to the price.
+    let frames = [frame(DATA, 0, 1, &[0]).repeat(40), frame(DATA, END_STREAM, 1, &[0; 16_384])];
+    let earlier = [head(1, END_HEADERS, "/", &[]), frames.concat()].concat();
+    let mut socket = play(server.address, &[preface(WIDE), frame(SETTINGS, ACK, 0, &[]), earlier]).await;
+
+    let greedy = tokio::net::TcpSocket::new_v4().unwrap();
+    greedy.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut greedy = greedy.connect(server.address).await.unwrap().into_std().unwrap();
+    greedy.write_all(b"GET /hog HTTP/1.1\r\n\r\n").unwrap();
+    while server.witness.server_held_bytes() < Limits::MEMBER.budget_bytes / 2 {
+        tokio::task::yield_now().await;
+    }
+
+    let content_length = [&[0x0f, 0x0d, 7][..], b"1000000"].concat();
+    let body = frame(DATA, 0, 3, &[0; 16_384]).repeat(32);
+    let call = [head(3, END_HEADERS, "/", &content_length), body].concat();
+    let before = ALLOCATOR.allocated();
+    send(&mut socket, &call).await;
+    let cost = ALLOCATOR.allocated().saturating_sub(before);
+    assert!(cost < 64 << 10, "a call that waits for room holds {} KiB", cost >> 10);
+
+    // The wait ends in a refusal, and the connection is then read again.
+    while server.witness.server_refusals() == 0 {
+        tokio::task::yield_now().await;
+    }
+    send(&mut socket, &head(5, WHOLE, "/count", &[])).await;
+    server.counted.notified().await;
 }

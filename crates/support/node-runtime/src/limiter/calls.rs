@@ -120,7 +120,7 @@ impl Caller {
         (mut head, body): (Parts, Body),
         share: Share,
     ) -> Result<Response, Refusal> {
-        let mut share = self.collect(share).await.ok_or(Refusal::NoRoom)?;
+        let mut share = self.collect_before_body(share).await?;
         let body = tokio::time::timeout(BODY_TIMEOUT, self.read(body, &mut share)).await;
         let body = body.map_err(|_| Refusal::Slow)??;
         let decoding = self.pay(decoding_bytes(body.len())).await?;
@@ -153,12 +153,19 @@ impl Caller {
             if length > whole.capacity() {
                 // Spare room is memory too, so the call pays for it.
                 let room = length.max(announced).max(2 * whole.capacity()).min(BODY_BYTES_MAX);
-                share.merge(self.pay(room - whole.capacity()).await?);
+                let more = self.reserve(room - whole.capacity()).ok_or(Refusal::NoRoom)?;
+                share.merge(self.collect_before_body(more).await?);
                 whole.reserve_exact(room - whole.len());
             }
             whole.extend_from_slice(&chunk);
         }
         Ok(whole.into())
+    }
+
+    /// Waits for the room that `share` needs, while no more of the call's body is read.
+    async fn collect_before_body(&self, share: Share) -> Result<Share, Refusal> {
+        let _pause = share.permit.is_none().then(|| self.line.backpressure.pause());
+        self.collect(share).await.ok_or(Refusal::NoRoom)
     }
 
     /// Runs a route's code in this caller's time slices and worker places.

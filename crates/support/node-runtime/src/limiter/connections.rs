@@ -8,13 +8,14 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::Caller;
 use super::footprint::Footprint;
+use super::{Caller, Line};
 
 /// A connection's socket, which notes what passes, and reads only so much in one turn.
 pub(crate) struct Metered<S> {
     socket: S,
     meter: Meter,
+    line: Arc<Line>,
 }
 
 /// What has passed over a [`Metered`] socket.
@@ -22,8 +23,8 @@ pub(crate) struct Metered<S> {
 pub(crate) struct Meter(Arc<Mutex<Footprint>>);
 
 impl Meter {
-    pub(crate) fn on<S>(&self, socket: S) -> Metered<S> {
-        Metered { socket, meter: self.clone() }
+    pub(crate) fn on<S>(&self, socket: S, caller: &Caller) -> Metered<S> {
+        Metered { socket, meter: self.clone(), line: caller.line.clone() }
     }
 
     /// Drives `serving`, which uses the metered socket, until it ends or `caller` can't pay for it.
@@ -56,6 +57,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.line.backpressure.poll_may_read(context));
         if self.meter.0.lock().is_turn_over() {
             context.waker().wake_by_ref();
             return Poll::Pending;

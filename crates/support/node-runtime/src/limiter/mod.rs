@@ -7,6 +7,7 @@
 //! Greed is memory times how long it is held. By memory alone, a few parties that sat on all of it
 //! would make an honest follower the greediest whenever its next block was a large one.
 
+mod backpressure;
 mod calls;
 mod connections;
 mod footprint;
@@ -27,6 +28,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{cmp::Reverse, task::Poll};
 
+use backpressure::Backpressure;
 pub use calls::{BODY_BYTES_MAX, decoding_bytes};
 pub(crate) use connections::Meter;
 use footprint::CONNECTION_BYTES;
@@ -111,6 +113,7 @@ struct Line {
     /// When its last call came.
     called_at: Mutex<Instant>,
     hung_up: CancellationToken,
+    backpressure: Backpressure,
 }
 
 /// A server's connections and its budget.
@@ -277,6 +280,7 @@ impl Limiter {
             opened_at: Instant::now(),
             called_at: Mutex::new(Instant::now()),
             hung_up: CancellationToken::new(),
+            backpressure: Backpressure::default(),
         });
         account.lines.insert(line.serial, line.clone());
         self.arrivals.notify_one();
