@@ -3,6 +3,9 @@
 //! A node that is behind, or on a losing branch, answers "unspent" and "no such transaction" as
 //! readily as any other. So each call here goes to one node in one request, between two checks that
 //! the block is in that node's best chain.
+//!
+//! This needs one node to run a batch's calls in order, as Keelchain's does. JSON-RPC 2.0 doesn't
+//! promise that, so `docs/operating/deploying.md` forbids a proxy that splits batches.
 
 use crate::client::transaction_of;
 use crate::error::found;

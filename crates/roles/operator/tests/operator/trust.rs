@@ -86,6 +86,7 @@ fn quay_halted_mints_and_payouts_wait_while_refunds_challenges_and_released_clai
     crew.keep_only(|id| id == 0);
     crew.batch(coins(110));
     let (released, _) = run_to_a_release(&mut crew, None);
+    crew.world.mine(crew.world.state.params().burial_blocks);
     crew.world.store_take_seals();
     let coveted = LotId((released.0 + 1) % 4);
     let (false_graph, false_claim) = crew.world.claim(THIEF, coveted);

@@ -1,0 +1,36 @@
+# One kind of Take
+
+## The problem
+
+`sealed_takes = false` made a bridge whose Takes needed no seal. Since [K54](bugs/K54-unsealed-takes-outbid.md) only a devnet could have it, and its one use was to stop the seal from hiding a flaw in the Challenge.
+Yet 14 production files branched on it. It had its own script, a larger stake, a rule that some Sweeps be sealed, dearer bumps and no Unsweep. So the tests that used it played a bridge that nobody could run,
+the operator's 2,600 lines of attacks were compiled twice, and each new design would have had to serve it too.
+
+## What was chosen
+
+The setting is gone. A test that wants the Challenge to stand alone gives its thieves the sequencers' keys, with which they seal their own Takes. The bridge under test is then the one that ships.
+
+| where | how |
+| --- | --- |
+| A bridge in memory | `Cast::forging_take_seals`, `World::forging_take_seals` |
+| The simulation and the search | `forges_take_seals`, drawn by the same seeds that drew the setting |
+| A cluster | The cheat `forge_take_seals`, which reads the sequencers' test keys |
+
+A thief that can forge is strictly stronger than one that can't, so what was played both ways is now played once, with forgery.
+
+**The byte stays.** A network's id and its rosters' origin are hashes over the parameters, and every bridge's have `true` there. `AlwaysSealed` writes that byte and refuses `false`.
+
+| not chosen | why |
+| --- | --- |
+| Drop the field, and convert stored rows | Every genesis, every hash of an origin and both clients would need two encodings for ever, to save one byte. |
+| Keep the field, and refuse `false` at the founding | The branches would stay, untested. |
+| Bid for a Challenge as for a Veto, up to a tenth of the lot | The old tests would have passed unchanged. But a real operator would spend coins on a lot that the seal already guards, and [N876](bugs/N876-a-dear-challenge-with-no-rival.md) would reach real bridges. |
+
+## What the tests lost
+
+An operator bids at most 0.025 coin for a Challenge, and up to a tenth of the lot for a Veto. With the setting, a Challenge got the Veto's bids. So the tests of dear bids (`attacks::late`, `attacks::floor`, `attacks::bumps`, `outbid-vetoes`)
+now run with the veto on, which is where that code runs in production. `outbid-challenges` and the simulation's side payments keep the Challenge as the only guard, at prices under its own ceiling.
+
+## Wrong guesses
+
+We expected the simulation to find thefts once the Challenge had only its small stake and its calm bids. None of the seeds in CI did. One seed that was expected to fail, 1009398, stopped failing.
