@@ -34,3 +34,6 @@ now run with the veto on, which is where that code runs in production. `outbid-c
 ## Wrong guesses
 
 We expected the simulation to find thefts once the Challenge had only its small stake and its calm bids. None of the seeds in CI did. One seed that was expected to fail, 1009398, stopped failing.
+
+`outbid-challenges` was first set to 400 times the normal rate, where a child of 0.025 coin seemed enough. No Challenge was mined, and the forging thieves took 13 lots. We had left out the cheats' pin,
+a child of 1,000 vbytes that costs 0.034 coin to replace at that rate. At 200 times it costs 0.017, and the going rate is still twice what a stake pays.

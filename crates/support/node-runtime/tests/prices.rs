@@ -247,7 +247,8 @@ async fn a_call_that_waits_for_room_holds_none_of_its_body() {
     // An earlier call pays for the frames' slots and buffers, so the later one adds nothing to the price.
     let frames = [frame(DATA, 0, 1, &[0]).repeat(40), frame(DATA, END_STREAM, 1, &[0; 16_384])];
     let earlier = [head(1, END_HEADERS, "/", &[]), frames.concat()].concat();
-    let mut socket = play(server.address, &[preface(WIDE), frame(SETTINGS, ACK, 0, &[]), earlier]).await;
+    let mut socket =
+        play(server.address, &[preface(WIDE), frame(SETTINGS, ACK, 0, &[]), earlier]).await;
 
     let greedy = tokio::net::TcpSocket::new_v4().unwrap();
     greedy.bind(([127, 0, 0, 2], 0).into()).unwrap();

@@ -22,7 +22,12 @@ pub(crate) struct Overlay {
 impl Overlay {
     pub(crate) fn on(file: File) -> io::Result<Self> {
         let file_length = file.metadata()?.len();
-        Ok(Self { file, file_length: file_length.into(), length: file_length.into(), writes: Mutex::default() })
+        Ok(Self {
+            file,
+            file_length: file_length.into(),
+            length: file_length.into(),
+            writes: Mutex::default(),
+        })
     }
 }
 

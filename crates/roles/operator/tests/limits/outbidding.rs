@@ -5,10 +5,8 @@ use std::collections::BTreeSet;
 use bitcoin::{Amount, FeeRate, SignedAmount};
 use crew::{Crew, Watch};
 use keelchain::Strangers;
-use quay_state::{
-    bridge::{
-        Approval, BridgeAction, LotId, LotStatus, Offer, Payer, ReclaimForm, WithdrawalStatus,
-    },
+use quay_state::bridge::{
+    Approval, BridgeAction, LotId, LotStatus, Offer, Payer, ReclaimForm, WithdrawalStatus,
 };
 use testkit::{
     Cast,
