@@ -9,7 +9,6 @@
 mod file;
 mod header;
 mod memory;
-mod overlay;
 mod pages;
 mod reads;
 mod rows;

@@ -10,7 +10,6 @@ use redb::backends::FileBackend;
 use redb::{Builder, Database, StorageBackend};
 
 use crate::memory::Memory;
-use crate::overlay::Overlay;
 use crate::pages::{Damage, Watched};
 use crate::reads::Reads;
 use crate::rows::{self, LOSS};
@@ -106,15 +105,6 @@ impl Store {
     pub fn copy_of(path: &Path) -> Result<Self, Error> {
         let file = File::open(path).map_err(|it| error(path, it))?;
         Self::on(Memory::copy_of(&file).map_err(|it| error(path, it))?.0)
-    }
-
-    /// One row of the file, which stays as it is. This checks every page, and mends nothing.
-    pub fn peek(path: &Path, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let overlay = File::open(path).and_then(Overlay::on).map_err(|it| error(path, it))?;
-        let database = open_on(overlay, true).map_err(|it| error(path, it))?;
-        let row = contain(|| rows::get(&database, table, key));
-        abandon(Some(database));
-        row.map_err(|it| error(path, it))
     }
 
     /// A row's value.
