@@ -2,7 +2,7 @@
 
 Component: founding and recovery
 Status: fixed
-Tests: `the_last_releases_deed_gives_the_genesis_that_it_gave_then`
+Tests: `an_earlier_releases_deed_gives_the_genesis_that_it_gave_then`
 
 An independent review of the promises noted that an upgrade "loses nothing", and that a member is restored from the deed, while each release refused the one before's.
 

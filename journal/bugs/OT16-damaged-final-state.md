@@ -2,7 +2,7 @@
 
 Component: operating and upgrading
 Status: fixed
-Tests: `a_replica_whose_final_state_is_damaged_starts_again_from_the_genesis`
+Tests: `a_converted_replica_whose_checkpoint_is_damaged_starts_again_from_the_genesis`
 
 ## How it showed
 
@@ -18,3 +18,5 @@ Since [OT4](OT4-rebuild-after-the-upgrade.md) the file isn't read after the firs
 A missing file is still an error. Passing over that too would let a rebuild that forgot the file start quietly from the genesis.
 
 Its test was seen to fail without the fix, and the first case passes on real processes.
+
+Since [rules 5](../rules-5.md) no replica reads that file.

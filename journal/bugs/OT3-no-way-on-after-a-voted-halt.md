@@ -2,7 +2,7 @@
 
 Component: operating and upgrading
 Status: fixed
-Tests: `each_node_converts_its_own_folder_and_the_bridge_goes_on_whole`, `a_stopped_nodes_folder_gives_the_state_for_a_refounding`
+Tests: `each_node_converts_its_own_folder_and_the_bridge_goes_on_whole_from_rules_3`, `a_stopped_nodes_folder_gives_the_state_for_a_refounding`
 
 ## How it showed
 

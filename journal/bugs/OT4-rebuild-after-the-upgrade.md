@@ -2,7 +2,7 @@
 
 Component: operating and upgrading
 Status: fixed
-Tests: `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state`
+Tests: `a_converted_replica_serves_nothing_that_its_header_misnames_and_goes_on_from_the_next_block`
 
 ## How it showed
 
@@ -17,3 +17,5 @@ A converted replica started from `final-state` until its first checkpoint, which
 The first block under new rules is flushed before anyone is told of it, and is followed by a checkpoint. That costs one checkpoint for each upgrade. Before that block the file is the only state, so the runbook names it too.
 
 Its test was seen to fail without the fix, and the first case passes on real processes.
+
+Since [rules 5](../rules-5.md) the conversion writes a checkpoint itself, and no replica reads `final-state`.

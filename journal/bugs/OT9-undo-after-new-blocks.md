@@ -2,7 +2,7 @@
 
 Component: operating and upgrading
 Status: fixed
-Tests: `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state`
+Tests: `a_backup_poured_over_a_converted_folder_is_refused`
 
 ## How it showed
 
@@ -17,3 +17,5 @@ It looked at the replica's log, which a sequencer flushes only every 80 blocks o
 That of [OT4](OT4-rebuild-after-the-upgrade.md): the first block is flushed before anyone hears of it.
 
 Its test was seen to fail without the fix, and the first case passes on real processes.
+
+Since [rules 5](../rules-5.md) there is no `--undo`.

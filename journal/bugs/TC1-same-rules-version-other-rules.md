@@ -2,7 +2,7 @@
 
 Component: operating and upgrading
 Status: fixed
-Tests: `a_node_on_an_unconverted_folder_says_what_to_run`, `each_node_converts_its_own_folder_and_the_bridge_goes_on_whole`
+Tests: `a_node_on_an_unconverted_folder_says_what_to_run`, `each_node_converts_its_own_folder_and_the_bridge_goes_on_whole_from_rules_3`
 
 ## How it showed
 

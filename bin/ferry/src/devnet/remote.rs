@@ -1,6 +1,6 @@
 //! `ferry devnet mine`, `faucet` and `node`, which ask a devnet that is running.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail};
 use bitcoin::{Address, Amount, Denomination, address::NetworkUnchecked};
@@ -29,12 +29,8 @@ pub enum Command {
         #[command(subcommand)]
         fault: Option<NodeFault>,
     },
-    /// Convert a devnet that the earlier release kept. It must not be running.
-    Upgrade {
-        /// That release's `ferry`.
-        #[arg(long, value_name = "PROGRAM")]
-        old: PathBuf,
-    },
+    /// Convert a devnet that an earlier release kept, and has halted as docs/operating/upgrading.md says.
+    Upgrade,
 }
 
 fn parse_coins(text: &str) -> anyhow::Result<Amount> {
@@ -43,7 +39,7 @@ fn parse_coins(text: &str) -> anyhow::Result<Amount> {
 
 pub(super) async fn run(folder: &Path, command: &Command) -> anyhow::Result<()> {
     let (act, done) = match command {
-        Command::Upgrade { old } => return super::upgrade::run(folder, old).await,
+        Command::Upgrade => return super::upgrade::run(folder).await,
         Command::Mine { blocks } => {
             let plural = if *blocks == 1 { "" } else { "s" };
             (json!({ "act": "mine", "blocks": blocks }), format!("Mined {blocks} block{plural}."))

@@ -1,65 +1,44 @@
-//! `ferry devnet upgrade`: every owner's steps of an upgrade, for a devnet that was kept.
+//! `ferry devnet upgrade`: converts every node of a kept devnet.
 
-use std::{path::Path, time::Duration};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use harness::bridge::{KEELCHAIN, SEQUENCER};
-use harness::cluster::{CONFIG_FILE, Cluster, Disk, NodeId};
-use harness::quay::RELAY;
+use harness::bridge::{GENESIS_FILE, KEELCHAIN};
+use harness::cluster::CONFIG_FILE;
 use inspect::upgrade::{self, Arguments};
+use quay_state::Genesis;
 
 use super::folder::Folder;
 
-const RELAY_PATIENCE: Duration = Duration::from_secs(600);
+/// Only the release that made a devnet's blocks can execute them, so that release has to save the last state.
+const NOT_HALTED: &str = "the vote has not halted this devnet. Halt it with the release that kept it, \
+    as \"A kept devnet\" in docs/operating/upgrading.md says";
 
-/// Runs the devnet in `dir` with the `old` program, which alone can execute its blocks. Then it
-/// halts Quay, and converts each node.
-pub(super) async fn run(dir: &Path, old: &Path) -> anyhow::Result<()> {
-    let not_kept = || format!("{} holds no kept devnet", dir.display());
-    ensure!(Folder::is_kept(dir), not_kept());
-    let (folder, kept) = Folder::claim(dir, true)?;
-    let kept = kept.with_context(not_kept)?;
-    let old = old.canonicalize().with_context(|| format!("can't find {}", old.display()))?;
-    let bridge = kept.bridge.reopen(old, &folder.path, kept.shape.blueprint()?).await?;
-    let (cluster, mut nodes) = (&bridge.cluster, bridge.cluster.nodes());
-    nodes.retain(|it| it.role != KEELCHAIN);
-    let config = |id| cluster.folder_of(id).join(CONFIG_FILE);
-    bridge.start_nodes().await?;
-    // An index that missed a block could never get it.
-    let relays = cluster.nodes_of(RELAY);
-    cluster.start(&relays, Disk::Kept)?;
-    cluster.wait_ready(&relays, RELAY_PATIENCE).await?;
-
-    let sequencers = cluster.nodes_of(SEQUENCER);
-    let halting = &sequencers[params::quorum(sequencers.len()) - 1..];
-    stop(cluster, halting).await?;
-    let from = upgrade::fetch_only(config(sequencers[0])).await?;
-    // Fetching is also what marks a sequencer's folder as the original.
-    for id in &sequencers[1..] {
-        upgrade::fetch_only(config(*id)).await?;
+/// Converts the devnet in `dir`, which the earlier release has halted by the vote.
+pub(super) async fn run(dir: &Path) -> anyhow::Result<()> {
+    ensure!(Folder::is_kept(dir), "{} holds no kept devnet", dir.display());
+    let (folder, _) = Folder::claim(dir, true)?;
+    let genesis = Genesis::from_owned_file(std::fs::read(folder.path.join(GENESIS_FILE))?)?;
+    if genesis.earlier_version().is_none() {
+        println!("This release made that devnet, so it needs no converting.");
+        return Ok(());
     }
-    nodes.retain(|it| !halting.contains(it));
-    stop(cluster, &nodes).await?;
-    nodes.extend(halting);
-    // The first sequencer goes last, since converting it removes the file.
-    nodes.sort_by_key(|it| *it == sequencers[0]);
-    for id in nodes {
-        upgrade::run(Arguments {
-            config: config(id),
-            from: Some(from.clone()),
-            has_stopped_all: true,
-        })
-        .await?;
+    let mut configs = Vec::<PathBuf>::new();
+    for node in std::fs::read_dir(&folder.path)? {
+        let node = node?;
+        if !node.file_name().to_string_lossy().starts_with(KEELCHAIN) {
+            configs.extend(Some(node.path().join(CONFIG_FILE)).filter(|file| file.exists()));
+        }
+    }
+    configs.sort();
+    let mut states = configs.iter().filter_map(|file| upgrade::final_state_of(file).transpose());
+    let last = states.next().context(NOT_HALTED)??;
+    // Some nodes may have stopped just short of the halt.
+    let from = folder.path.join("final-state");
+    std::fs::write(&from, last.to_file())?;
+    for config in configs {
+        upgrade::run(Arguments { config, from: Some(from.clone()), accept_gap: true }).await?;
     }
     println!("Go on with `ferry devnet --keep`.");
-    Ok(())
-}
-
-/// Lets the nodes write their last blocks, and waits until they are gone.
-async fn stop(cluster: &Cluster, nodes: &[NodeId]) -> anyhow::Result<()> {
-    cluster.terminate(nodes)?;
-    while nodes.iter().any(|id| cluster.is_running(*id)) {
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
     Ok(())
 }

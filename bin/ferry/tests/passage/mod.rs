@@ -2,6 +2,9 @@
 //! docs/operating/upgrading.md.
 
 mod addresses;
+mod devnets;
+mod keepsakes;
+mod late_indexer;
 mod lots;
 mod payouts;
 mod refusals;

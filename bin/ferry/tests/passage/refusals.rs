@@ -20,6 +20,7 @@ async fn a_node_on_an_unconverted_folder_says_what_to_run() {
             assert!(refusal.contains("run `ferryd upgrade --config FILE`"), "{refusal}");
         }
         assert!(town.upgrade("o2", "").await.unwrap_err().contains("no node answers"));
+        town.remove_flush("o0");
         let findings = town.party("o0").output("doctor --config operator.toml", &[]).await;
         assert!(findings.contains("an earlier release's copy of Quay"), "{findings}");
     }
@@ -30,6 +31,7 @@ async fn that_refusal_names_both_versions_and_touches_no_file() {
     let town = Town::stored_by("2212981f");
     let (party, data) = (town.party("o0"), town.party("o0").folder.join("data"));
     let before = files_in(&data);
+    town.remove_flush("o0");
     let refusal = party.fail(&start_line("o0")).await;
     assert!(refusal.contains("of version 2, and this release has version 3"), "{refusal}");
     let after = files_in(&data);

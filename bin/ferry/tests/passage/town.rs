@@ -105,6 +105,12 @@ impl Town {
         self.party(name).attempt(&format!("upgrade --config {}.toml {flags}", role(name))).await
     }
 
+    /// Takes the old setting `flush` out of a node's configuration, as its owner may do by hand.
+    pub fn remove_flush(&self, name: &str) {
+        let (party, file) = (self.party(name), format!("{}.toml", role(name)));
+        party.write(&file, &party.read(&file).replace("flush =", "# flush ="));
+    }
+
     /// Keelchain, which mines only on demand.
     pub fn start_keelchain(&self) -> Child {
         let keelchain = self.party("keelchain");

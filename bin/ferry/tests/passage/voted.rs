@@ -54,6 +54,10 @@ async fn go_on_whole(town: &Town) {
     alice.run(&format!("wallet send --yes 1 {till} --id capital-of-till")).await;
     alice.run(&format!("wallet send --yes 0.07 {bob} --memo unfinished --id unfinished")).await;
     town.party("bob").run("wallet withdraw 0.1 --yes").await;
+    // Keelchain lost its mempool as it stopped.
+    if let Some(txid) = town.stored["keelchain_payments"]["unmined"]["answer"]["txid"].as_str() {
+        alice.run(&format!("wallet bump {txid} --yes")).await;
+    }
     alice.run("wallet deposit 1 --yes").await;
     let transfers = town.get("relay", &history_of("transfer")).await;
     assert_eq!(items(&transfers).len(), items(&old[history_of("transfer")]).len() + 1);
@@ -109,6 +113,7 @@ async fn a_stopped_nodes_folder_gives_the_state_for_a_refounding() {
             format!("ceremony state --old-network network.json --config {role}.toml --out last");
         town.party(name).attempt(&line).await
     };
+    town.remove_flush("o0");
     let unconverted = state_at("o0", "operator").await.unwrap();
     assert!(town.upgrade("s0", "").await.unwrap().starts_with(&unconverted));
     assert_eq!(state_at("s0", "sequencer").await.unwrap(), unconverted);

@@ -137,7 +137,6 @@ fn shorten_its_log(captors: &Captors) -> std::path::PathBuf {
     let shorten = |line: &str| match line.split_once(" = ") {
         Some(("history_bytes", _)) => "history_bytes = 60000\n".to_owned(),
         Some(("checkpoint_bytes", _)) => "checkpoint_bytes = 2000\n".to_owned(),
-        Some(("flush", _)) => "flush = \"every_block\"\n".to_owned(),
         _ => format!("{line}\n"),
     };
     let config = String::from_iter(std::fs::read_to_string(&file).unwrap().lines().map(shorten));

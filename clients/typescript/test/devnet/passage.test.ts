@@ -1,4 +1,4 @@
-// Wallets that release bb0feab3 stored open on its bridge, once that is converted. It uses no devnet.
+// Wallets that each release stored open on that release's bridge, once it is converted. It uses no devnet.
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
@@ -7,21 +7,25 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "n
 import { createServer } from "node:http2";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { afterEach, beforeEach, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Bridge, ExpiredError, Keys } from "../../src/index.ts";
 import { until } from "../devnet.ts";
 
-const ARCHIVE = fileURLToPath(new URL("../../../../../stored/bb0feab3.tar.xz", import.meta.url));
+const STORED = fileURLToPath(new URL("../../../../../stored", import.meta.url));
 const ROLES = { s0: "sequencer", s1: "sequencer", s2: "sequencer", o0: "operator", relay: "relay" };
 const run = promisify(execFile);
-const town = mkdtempSync(join(tmpdir(), "passage-"));
+let town = "";
 const json = (path: string) => JSON.parse(readFileSync(join(town, path), "utf8"));
 const nodes: ChildProcess[] = [];
 
-after(async () => {
-  await Promise.all(nodes.map((it) => it.kill("SIGKILL") && once(it, "exit")));
+beforeEach(() => {
+  town = mkdtempSync(join(tmpdir(), "passage-"));
+});
+
+afterEach(async () => {
+  await Promise.all(nodes.splice(0).map((it) => it.kill("SIGKILL") && once(it, "exit")));
   rmSync(town, { recursive: true });
 });
 
@@ -51,8 +55,9 @@ function replayTheHalt(party: string) {
   }).listen(Number(port), host);
 }
 
-async function convertAndStart(): Promise<void> {
-  const halted = ["s0", "s1"].map(replayTheHalt);
+async function convertAndStart(release: string): Promise<void> {
+  // The later releases' nodes saved the final state themselves.
+  const halted = release === "bb0feab3" ? ["s0", "s1"].map(replayTheHalt) : [];
   await Promise.all(halted.map((it) => once(it.unref(), "listening")));
   for (const [party, role] of Object.entries(ROLES)) {
     await run("ferry", ["upgrade", "--config", `${role}.toml`], as(party));
@@ -65,10 +70,15 @@ async function convertAndStart(): Promise<void> {
   }
 }
 
-test("stored wallets keep their coins and history, and settle their unfinished payments", async () => {
-  await run("tar", ["-xf", ARCHIVE, "-C", town]);
+for (const release of ["bb0feab3", "b1c5baa3", "2212981f"]) {
+  test(`wallets that ${release} stored keep their coins and history, and settle their unfinished payments`, () =>
+    useStoredWallets(release));
+}
+
+async function useStoredWallets(release: string): Promise<void> {
+  await run("tar", ["-xf", join(STORED, `${release}.tar.xz`), "-C", town]);
   move();
-  await convertAndStart();
+  await convertAndStart(release);
   const { accounts, addresses, answers } = json("answers.json");
   for (const party of Object.keys(ROLES)) {
     const head = () => fetch(`http://${addresses[party]}/v1/accounts/${accounts.bob}`);
@@ -102,6 +112,21 @@ test("stored wallets keep their coins and history, and settle their unfinished p
 
   const memos = [];
   for await (const payment of bridge.history.payments(accounts.bob)) memos.push(payment.memo);
-  assert.deepEqual(memos, ["invoice-0017", "order 42", "landed, unheard", "the-last"]);
+  const transfers: { to: string; memo: string }[] =
+    answers["/v1/history/items?kind=transfer&limit=100"].items;
+  const listed = transfers.filter(({ to }) => to === accounts.bob).map(({ memo }) => memo);
+  assert.ok(listed.includes("landed, unheard"));
+  assert.deepEqual(memos, listed.reverse());
+
+  if (release === "2212981f") {
+    const balance = await carol.balance();
+    await carol.send(accounts.dave, 20_000_000, "", { key: "capital-of-dave" });
+    assert.equal(await carol.balance(), balance);
+    for (const { key, address, amount, outpoint } of ["buried", "unmined"].map((name) =>
+      json(`carol/${name}.json`),
+    )) {
+      assert.equal(await carol.pay(address, amount, { key }), outpoint);
+    }
+  }
   await carol.send(accounts.bob, 2_000_000, "made again");
-});
+}

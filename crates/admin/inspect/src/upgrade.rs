@@ -15,6 +15,11 @@ use crate::last_state::{each_alone, fetch, halted_at};
 /// Holds a final state that was fetched for a node which is still running, or has yet to be converted.
 const FETCHED_FILE: &str = "final-state.fetched";
 
+const LATE_INDEXER: &str = "this indexer has not reached the block at which the vote halted Quay, and \
+    only the earlier release can index the blocks up to that. Run that release until it raises \
+    `unknown_rules`: \"A node that missed the halt\" in docs/operating/upgrading.md says how, even \
+    after Quay has gone on. Or give --accept-gap";
+
 /// Halt Quay first, as docs/operating/upgrading.md says. Run it as the node's user.
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -26,15 +31,15 @@ pub struct Arguments {
     /// and not from its own folder or its peers. It is checked.
     #[arg(long, value_name = "FILE")]
     pub from: Option<PathBuf>,
-    /// The caller runs every node itself, and has stopped them all. So it needs no vote.
-    #[arg(skip)]
-    pub has_stopped_all: bool,
+    /// Convert an indexer that missed the last blocks, though its history will then lack them.
+    #[arg(long)]
+    pub accept_gap: bool,
 }
 
 /// Converts one node's folder, and says what it did.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config, from, has_stopped_all } = arguments;
-    let node = Subject::of_file(config)?;
+    let Arguments { config, from, accept_gap } = arguments;
+    let node = subject_of(&config)?;
     let folder = node.replica_folder();
     let (shown, old_files) = (folder.display(), folder.join(OLD_FILES_FOLDER));
     let failure = || format!("can't convert {shown}");
@@ -54,11 +59,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("{shown} needs no converting. Start the node.");
         return Ok(());
     };
+    let own = match found {
+        Some(Folder::Old(OldFormat::Version2)) => {
+            let own = converter::last_state(&folder, &genesis).with_context(failure)?;
+            anyhow::ensure!(own.is_some() || node.indexer.is_none() || accept_gap, LATE_INDEXER);
+            own
+        }
+        _ => None,
+    };
     let last = if let Some(file) = from {
         FinalState::read(&file)?.with_context(|| format!("there is no {}", file.display()))?
-    } else if found == Some(Folder::Old(OldFormat::Version2))
-        && let Some(own) = converter::last_state(&folder, &genesis).with_context(failure)?
-    {
+    } else if let Some(own) = own {
         own
     } else {
         fetch_and_keep(&node, &folder.join(FETCHED_FILE)).await.with_context(|| {
@@ -66,13 +77,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         })?
     };
     // Rules 2 had no vote.
-    if !has_stopped_all && (3..RULES_VERSION).contains(&last.rules()) && !last.is_halted_by_vote() {
+    if (3..RULES_VERSION).contains(&last.rules()) && !last.is_halted_by_vote() {
         let _may_not_exist = std::fs::remove_file(folder.join(FETCHED_FILE));
         anyhow::bail!(
             "the vote has not halted Quay at block {}, so it can go on from there under the old \
              rules: start the earlier release again, and wait until it raises `unknown_rules`",
             last.head.header.height
         );
+    }
+    if node.role == Role::Sequencer && found == Some(Folder::Old(OldFormat::Version1)) {
+        copy_votes(&node).await.with_context(failure)?;
     }
     let Converted { head, held } =
         converter::convert(&folder, &genesis, &last).with_context(failure)?;
@@ -95,11 +109,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fetches the final state for the node in `config`, and returns its file.
-pub async fn fetch_only(config: PathBuf) -> anyhow::Result<PathBuf> {
-    let node = Subject::of_file(config)?;
-    let file = node.replica_folder().join(FETCHED_FILE);
-    fetch_and_keep(&node, &file).await.map(|_| file)
+/// Reads a configuration, once the settings that only earlier releases read are out of it.
+fn subject_of(config: &Path) -> anyhow::Result<Subject> {
+    let removed = converter::remove_old_settings(config);
+    for name in removed.with_context(|| format!("can't change {}", config.display()))? {
+        eprintln!("Removed `{name}` from {}, since it is no longer a setting.", config.display());
+    }
+    Subject::of_file(config.to_owned())
+}
+
+/// The state at which the vote halted Quay, if the stopped node in `config` saved it or was converted from it.
+pub fn final_state_of(config: &Path) -> anyhow::Result<Option<FinalState>> {
+    let node = subject_of(config)?;
+    let (folder, Some(genesis)) = (node.replica_folder(), node.genesis_file) else {
+        return Ok(None);
+    };
+    Ok(match Folder::of(&folder)? {
+        Folder::Old(_) => converter::last_state(&folder, &follower::read_genesis(&genesis)?)?,
+        _ => FinalState::read(&folder.join(FINAL_STATE_FILE))?,
+    })
+}
+
+/// Release 0.1.0 kept a sequencer's votes in other files. They are copied before the replica is
+/// converted, so that the sequencer can never start without them.
+async fn copy_votes(node: &Subject) -> anyhow::Result<()> {
+    let _stopped = replica::stopped::lock(&node.replica_folder(), OldFormat::Version1 as u32)?;
+    let (data_dir, seats) = (node.data_dir.clone(), node.network.sequencers.len());
+    tokio::task::spawn_blocking(move || sequencer::copy_earlier_votes(&data_dir, seats)).await?
 }
 
 /// Whether `client`'s nodes prove a block under the new rules.

@@ -15,7 +15,7 @@ use quay_proof::{Committees, Succession};
 use quay_state::{Genesis, QuayHeight};
 use replica::{Head, stopped};
 
-use crate::{Error, FINAL_STATE_FILE, FinalState, OldFormat, old_files::OldFolder};
+use crate::{Error, FINAL_STATE_FILE, FinalState, OldFormat, old_files::OldFolder, rules_4_blocks};
 
 /// Where the old files go, inside the replica's folder.
 pub const OLD_FILES_FOLDER: &str = "before-rules-5";
@@ -136,6 +136,10 @@ fn write_fresh(
         return Err(Error::Unrelated);
     }
     let held = held.height;
+    if let Some(old) = old.filter(|_| last.rules() == 4 && logged == Some(head.header())) {
+        old.move_log_to(&fresh.join(rules_4_blocks::FILE))?;
+        rules_4_blocks::keep(&fresh.join(rules_4_blocks::FILE), last)?;
+    }
     replica::write_folder(fresh, &head, &succession, blocks)?;
 
     let mut file = tempfile::Builder::new().permissions(readable()).tempfile_in(fresh)?;
@@ -160,7 +164,7 @@ fn install(folder: &Path) -> io::Result<()> {
         move_all(folder, &aside, format.files())?;
     }
     move_all(folder, &aside, [FINAL_STATE_FILE])?;
-    move_all(&drafts, folder, [FINAL_STATE_FILE])?;
+    move_all(&drafts, folder, [rules_4_blocks::FILE, FINAL_STATE_FILE])?;
     remove(&drafts)
 }
 

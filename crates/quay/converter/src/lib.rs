@@ -11,6 +11,7 @@
 //! bytes, so those types may gain variants and must keep every old encoding.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod config;
 mod error;
 mod final_state;
 mod folder;
@@ -19,13 +20,16 @@ mod old_files;
 mod old_format;
 mod old_trie;
 mod rows;
+mod rules_4_blocks;
 mod states;
 mod to_rules_3;
 mod to_rules_5;
 
+pub use config::remove_old_settings;
 pub use error::Error;
 pub use final_state::{FINAL_STATE_FILE, FinalState};
 pub use folder::{Converted, Folder, OLD_FILES_FOLDER, convert, last_state};
 pub use old_format::OldFormat;
 pub use rows::Rows;
+pub use rules_4_blocks::Rules4Blocks;
 pub use states::genesis;

@@ -28,6 +28,7 @@ pub struct Replica(pub(crate) Arc<Shared>);
 /// Only `writer` and the lock of a block in `executions` are held while taking another lock or waiting for the disk.
 pub(crate) struct Shared {
     pub(crate) network: Network,
+    pub(crate) folder: Option<std::path::PathBuf>,
     pub(crate) succession: Mutex<Arc<Succession>>,
     pub(crate) options: Options,
     pub(crate) log: Log,
@@ -56,6 +57,11 @@ impl Shared {
 }
 
 impl Replica {
+    /// Where its files are, unless they are simulated.
+    pub fn folder(&self) -> Option<&std::path::Path> {
+        self.0.folder.as_deref()
+    }
+
     /// The network that this is a copy of.
     pub fn network(&self) -> &Network {
         &self.0.network

@@ -191,6 +191,7 @@ impl Replica {
         let is_new = rows == 0 && !log.has_been_written()?;
         Ok(Self(Arc::new(Shared {
             network,
+            folder: folder.map(Path::to_owned),
             succession: Mutex::new(Arc::new(succession)),
             old_blocks: OldBlocks::open(folder, is_new, options.old_blocks_after),
             options,

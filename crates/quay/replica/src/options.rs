@@ -3,20 +3,16 @@
 use std::num::NonZeroU32;
 
 use quay_state::QuayHeight;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 /// When confirmed blocks reach the disk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Flush {
     /// Before anyone is told of them. Blocks that arrive together are flushed together.
-    // The aliases are in the configuration files that bb0feab3 shipped and wrote.
-    #[serde(alias = "lazily", alias = "rarely")]
     EveryBlock,
     /// In groups. A crash loses those above [`crate::Replica::durable_height`], so this is only for
     /// a replica whose blocks are on the same disk already, as a sequencer's are. No configuration
     /// can choose it: a follower's blocks may be the last copy.
-    #[serde(skip_deserializing)]
     Lazily,
 }
 
@@ -24,7 +20,8 @@ pub enum Flush {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
-    /// When confirmed blocks reach the disk.
+    /// When confirmed blocks reach the disk. The node's role sets it.
+    #[serde(skip_serializing, deserialize_with = "no_setting")]
     pub flush: Flush,
     /// How much of the block log to keep. A request's outcome can be looked up for as long as its
     /// block is kept. Blocks after the last checkpoint are kept whatever this says.
@@ -53,6 +50,12 @@ pub struct Options {
     /// would misjudge a real release's blocks. See `journal/changing-the-rules.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pretend_rules: Option<NonZeroU32>,
+}
+
+/// Earlier releases wrote `flush` into configurations, so it is the first thing that an unconverted
+/// node is refused for.
+fn no_setting<'de, D: Deserializer<'de>>(_: D) -> Result<Flush, D::Error> {
+    Err(D::Error::custom(format!("remove `flush`, or {}", params::formats::RUN_UPGRADE)))
 }
 
 impl Default for Options {

@@ -7,6 +7,7 @@
 //! loses only certificates that came after the last vote, as it would if they had been slow to arrive.
 //! See `journal/syncs-in-a-row.md`.
 
+mod earlier;
 mod files;
 mod found_size;
 #[cfg(test)]
@@ -17,10 +18,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_codec::RangeCfg;
-use commonware_runtime::{Blob, Metrics, ReadOptions, Storage};
+use commonware_runtime::{Metrics, ReadOptions, Storage};
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
+pub use self::earlier::copy_earlier_votes;
 use self::found_size::FoundSize;
 use crate::rejoin::{LogEnd, Memory};
 use crate::scheme::UnsavedVote;
@@ -71,7 +73,7 @@ impl<E: Storage + Metrics> VoteLog<E> {
         unsaved_vote: UnsavedVote,
         memory: Memory,
     ) -> Result<Self, Error> {
-        let [partition, released_partition] = stores.vote_logs(epoch);
+        let [partition, _] = stores.vote_logs(epoch);
         let now_bytes = size_bytes(&context, &partition).await?;
         let found = FoundSize::note(context.child("found"), &partition, now_bytes).await?;
         let config = Config {
@@ -114,9 +116,8 @@ impl<E: Storage + Metrics> VoteLog<E> {
         }
 
         let (journal, unsaved) = (Some(journal), BTreeSet::new());
-        let mut log =
+        let log =
             Log { epoch, journal, files, sections, unsaved, unsaved_vote, memory, damaged_from };
-        log.take_over(&context, &released_partition).await?;
         Ok(Self(Arc::new(log.into())))
     }
 }
@@ -148,21 +149,6 @@ async fn size_bytes(disk: &impl Storage, partition: &str) -> Result<u64, Error> 
 }
 
 impl<E: Storage + Metrics> Log<E> {
-    /// Moves in the files that bb0feab3 kept on the disk. After a crash it is simply done again.
-    async fn take_over(&mut self, disk: &E, partition: &str) -> Result<(), Error> {
-        let names = names_in(disk, partition).await?;
-        for name in &names {
-            let (file, size_bytes) = disk.open(partition, name).await?;
-            let bytes = file.read_at(0, size_bytes as usize, ReadOptions::default()).await?;
-            *self.change(&Bytes::copy_from_slice(name)) = bytes.coalesce().as_ref().to_vec();
-            self.save().await?;
-        }
-        if !names.is_empty() {
-            disk.remove(partition, None).await?;
-        }
-        Ok(())
-    }
-
     fn change(&mut self, name: &Bytes) -> &mut Vec<u8> {
         self.unsaved.insert(name.clone());
         self.files.entry(name.clone()).or_default()

@@ -1,7 +1,7 @@
 use commonware_runtime::deterministic::{
     self, Context, FaultConfig, PartialWriteMode, WriteConfig,
 };
-use commonware_runtime::{Runner, Supervisor, WriteOptions};
+use commonware_runtime::{Blob, Runner, Supervisor, WriteOptions};
 use commonware_utils::Probability;
 
 use super::*;
@@ -162,14 +162,15 @@ fn damage_still_shows_after_a_crash_that_follows_the_cut() {
 }
 
 #[test]
-fn the_last_releases_votes_are_moved_in() {
+fn the_first_releases_votes_are_copied_in() {
     deterministic::Runner::default().start(async |context| {
         let [_, released] = partitions();
         fill(&context, &released, 5, b'a').await;
         fill(&context, &released, 6, b'b').await;
         for _ in 0..2 {
+            let stores = Stores::new("test", 12);
+            earlier::copy(context.child("upgrade"), &stores, 0, &released).await.unwrap();
             assert_eq!(Run::start(&context).await.views().await, [(5, b'a'), (6, b'b')]);
-            assert!(names_in(&context, &released).await.unwrap().is_empty());
         }
     });
 }

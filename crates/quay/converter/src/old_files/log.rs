@@ -37,6 +37,17 @@ pub(super) fn blocks(format: OldFormat, log: &Store) -> Result<Vec<CarriedBlock>
     Ok(blocks)
 }
 
+/// A block's encoding, and its certificate if it has one.
+type Encoded = (Vec<u8>, Option<Certificate>);
+
+/// The block at `height` in a log of version 2, unless an earlier upgrade carried it there.
+pub(crate) fn whole_block(log: &Store, height: u64) -> Result<Option<Encoded>, Error> {
+    let Some(row) = log.get(BLOCKS, &height.to_be_bytes())? else { return Ok(None) };
+    let ((certificate, _, carried_ids), block) =
+        codec::decode_prefix::<(_, Vec<Outcome>, Option<Vec<RequestId>>)>(&row)?;
+    Ok(carried_ids.is_none().then(|| (block.to_vec(), certificate)))
+}
+
 fn carried(format: OldFormat, row: &[u8]) -> Result<CarriedBlock, Error> {
     let ((certificate, outcomes), rest) =
         codec::decode_prefix::<(Option<Certificate>, Vec<Outcome>)>(row)?;

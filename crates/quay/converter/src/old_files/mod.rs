@@ -10,6 +10,7 @@ use replica::CarriedBlock;
 use store::Store;
 use tempfile::TempDir;
 
+pub(crate) use self::log::whole_block;
 use crate::{Error, FINAL_STATE_FILE, FinalState, OldFormat};
 
 /// A stopped replica's old files. They are read from copies, since opening a store may write to it.
@@ -44,6 +45,12 @@ impl<'a> OldFolder<'a> {
             }
         }
         Ok(FinalState::read(&self.folder.join(FINAL_STATE_FILE)).unwrap_or_default())
+    }
+
+    /// Moves the copy that [`OldFolder::log`] read to `file`.
+    pub(crate) fn move_log_to(&self, file: &Path) -> Result<(), Error> {
+        let [name, ..] = self.format.files();
+        Ok(fs::rename(self.copies.path().join(name), file)?)
     }
 
     /// The log's handovers and blocks, oldest first.

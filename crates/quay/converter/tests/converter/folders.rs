@@ -29,7 +29,9 @@ fn a_conversion_that_was_cut_short_at_any_step_is_finished_and_starts_no_node_me
         let old = stopped::files(version).into_iter().filter(|name| aside.join(name).exists());
         let mut moves = Vec::from(new.map(|name| (drafts.join(&name), folder.join(name))));
         moves.extend(old.map(|name| (folder.join(&name), aside.join(name))));
-        moves.push((drafts.join("final-state"), folder.join("final-state")));
+        let last_files = ["rules-4-blocks.redb", "final-state"].into_iter();
+        let last_files = last_files.filter(|name| folder.join(name).exists());
+        moves.extend(last_files.map(|name| (drafts.join(name), folder.join(name))));
         for done in 0..moves.len() {
             fs::create_dir(&drafts).unwrap();
             moves[done..].iter().for_each(|(from, to)| fs::rename(to, from).unwrap());

@@ -302,8 +302,7 @@ fn every_configuration_flushes_every_block() {
     let config: operator::Config = toml::from_str(example).unwrap();
     assert_eq!(config.replica.flush, replica::Flush::EveryBlock);
     for written in ["every_block", "lazily", "rarely"] {
-        let options: replica::Options = toml::from_str(&format!("flush = '{written}'")).unwrap();
-        assert_eq!(options.flush, replica::Flush::EveryBlock);
+        assert!(toml::from_str::<replica::Options>(&format!("flush = '{written}'")).is_err());
     }
 }
 
