@@ -17,8 +17,8 @@ const FETCHED_FILE: &str = "final-state.fetched";
 
 const LATE_INDEXER: &str = "this indexer has not reached the block at which the vote halted Quay, and \
     only the earlier release can index the blocks up to that. Run that release until it raises \
-    `unknown_rules`: \"A node that missed the halt\" in docs/operating/upgrading.md says how, even \
-    after Quay has gone on. Or give --accept-gap";
+    `unknown_rules`. It can catch up even after Quay has gone on: see \"A node that missed the last \
+    block\" in docs/operating/upgrading.md. Or give --accept-gap";
 
 /// Halt Quay first, as docs/operating/upgrading.md says. Run it as the node's user.
 #[derive(Debug, clap::Args)]
