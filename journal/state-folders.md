@@ -31,7 +31,7 @@ The cost was about 300 lines of imports and headings, and some fields that were 
 | Private fields, and a getter for each table | Every read in the workspace changes, and several names are taken by methods |
 | A wrapper that derefs to the tables | Airtight, but every method would belong to a second type with a second name |
 | Editing methods that a feature makes public | Cargo merges features, so a build of the whole workspace would allow edits everywhere |
-| **Editing methods private to the crate, and a trait for tests** | Chosen. A test must enable `forge` and import `Forge`. `scripts/check-dependencies` fails if either program enables it |
+| **Editing methods private to the crate, and a trait for tests** | Chosen. A test must import `Forge`. It was behind a feature until [that cost a second build](build-time.md). `scripts/check-dependencies` fails if a program's own code names it |
 
 A genesis is made with `GenesisBuilder`, which starts empty. We expected to need a type for the veto's partial states too, but
 [one veto path](one-veto-path.md) deleted those.

@@ -11,7 +11,6 @@ mod ordinary_spends;
 mod size_table;
 mod stories;
 mod story;
-#[cfg(feature = "world")]
 pub mod world;
 
 pub use cast::{Cast, keypair};

@@ -1,4 +1,7 @@
-//! Lets tests edit a state by hand, as a captured Quay could. No program that ships enables this.
+//! Lets tests edit a state by hand, as a captured Quay could.
+//!
+//! `scripts/check-dependencies` fails if anything but a test names these traits. A Cargo feature would
+//! hide them too, but then tests would compile every crate above this one a second time.
 
 use bitcoin::Amount;
 

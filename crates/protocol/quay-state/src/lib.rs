@@ -25,7 +25,6 @@ mod empty_accounts;
 mod execution;
 mod expiry;
 mod fate;
-#[cfg(feature = "forge")]
 mod forge;
 mod generation;
 mod genesis;
@@ -61,7 +60,7 @@ pub use codec::Blob;
 pub use execution::{Effects, Execution, InvalidBody};
 pub use expiry::{Day, Expiry, MAX_LIFETIME, USUAL_LIFETIME};
 pub use fate::Fate;
-#[cfg(feature = "forge")]
+#[doc(hidden)]
 pub use forge::{Forge, ForgeCoins};
 pub use generation::Generation;
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};

@@ -189,13 +189,11 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     }
 }
 
-#[cfg(feature = "forge")]
 thread_local! {
     pub(crate) static ROWS_VISITED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
 fn count_visit<Row>(_: &Row) {
-    #[cfg(feature = "forge")]
     ROWS_VISITED.set(ROWS_VISITED.get() + 1);
 }
 
