@@ -62,3 +62,19 @@ On 2 cores and 24 GiB the scripts let the parts take turns, but no pass has been
 - The first form of the steps ran each as `step NAME || status=1`. Bash ignores `set -e` in everything under an `||`, even in a background subshell that sets it again, so a failed clippy followed by a good rustdoc would have passed. A five-line trial showed it. Steps are now only ever started in the background, and waited for.
 - The overlap is chosen by free memory as well as cores. A first trial on a machine that others were filling chose to take turns, rightly, and looked like a hang.
 - Incremental builds are large: 6 GiB for the whole workspace, and as much again each time a crate's list of dependencies changes. `cargo clean` gets it back.
+
+## No compiler beside a timed test
+
+CI then refused two of four submissions, each time through a full-size scenario. Those start first, which was just when the lints and the shipped build were still running, unpinned.
+Idle priority keeps a compiler off a busy core, but not out of the shared cache or the memory bus, and [`bad_week`'s worst runs](runs/bad-week.md) had compilers beside them.
+
+Now `scripts/test` has a barrier. The Rust build, the lints, the examples in comments and the clients' `tsc` and `prettier` all end before any timed test begins. Only the tests that just compute may start sooner.
+The lints lost their idle priority, since everything waits for them. The shipped build [compiles nothing now](build-time.md), which pays for the wait.
+
+| not chosen | why |
+| --- | --- |
+| Confine the compilers to the clients' six cores | They would still share the cache and the memory bus with the scenarios. |
+| Give the timed tests all 32 threads, and let `scripts/pin` queue them behind the clients | A test's wait for cores would count against its time limit, and a scenario would hold idle cores while it gathered eight. |
+
+The script's order and exit status were tried with stand-ins for cargo and npm, on 32 cores and on 2, with each of seven steps failing in turn.
+What still compiles late is esbuild, which bundles the web app's test files on the clients' own cores just before they run.
