@@ -59,6 +59,8 @@ pub enum Rejection {
     KeyUsed,
     #[error("only a transfer or a withdrawal can have a key")]
     NotAPayment,
+    #[error("that nonce is one of an old wallet service's, whose payouts have no keys: upgrade it")]
+    UnkeyedPayout,
 }
 
 impl Rejection {
@@ -74,6 +76,7 @@ impl Rejection {
                 | Self::Expired { .. }
                 | Self::KeyUsed
                 | Self::NotAPayment
+                | Self::UnkeyedPayout
         )
     }
 }
@@ -151,6 +154,12 @@ impl State {
         }
         if request.expiry_s.has_passed(self.time_ms) {
             return Err(Rejection::Expired { expiry_s: request.expiry_s });
+        }
+        if Nonce::UNKEYED_PAYOUTS.contains(&request.nonce.0)
+            && request.action.key().is_none()
+            && request.action.terms().is_some()
+        {
+            return Err(Rejection::UnkeyedPayout);
         }
         let authority = self.authority(request).ok_or(Rejection::Unauthorized)?;
         let runs_max = match authority {

@@ -143,6 +143,7 @@ impl Execution {
             let budget = match action {
                 BridgeAction::OpenAddress { .. }
                 | BridgeAction::OpenAddressFor { .. }
+                | BridgeAction::OpenLabelledAddress(_)
                 | BridgeAction::Cancel { .. }
                 | BridgeAction::Withdraw { .. }
                 | BridgeAction::WithdrawWithoutDeadline { .. }

@@ -27,7 +27,8 @@ impl Nonce {
     pub const OWNERS: Self = Self(3 << 51);
 
     /// Those of a wallet service's payouts from before payment keys. An account keeps its last run
-    /// among these, since nothing else tells a new database that it lacks such payouts.
+    /// among these, since nothing else tells a new database that it lacks such payouts. No payment
+    /// without a key may have one any more, so a database that has them all goes on having them all.
     pub const UNKEYED_PAYOUTS: Range<u64> = 5 << 50..(5 << 50) + (1 << 32);
 
     /// One that no hot key can spend, given random bits. JavaScript's numbers hold it.
@@ -180,9 +181,12 @@ impl Nonces {
         self.read(<[Run]>::len)
     }
 
-    /// How many of its runs are unexpired at `time_ms`.
+    /// How many of its runs can't make room at `time_ms`: the unexpired, and the one kept for good.
     pub(crate) fn live_run_count(&self, time_ms: u64) -> usize {
-        self.read(|runs| runs.iter().filter(|run| !run.expiry.has_passed(time_ms)).count())
+        self.read(|runs| {
+            let kept = last_unkeyed_run(runs);
+            runs.iter().filter(|run| !run.expiry.has_passed(time_ms) || Some(**run) == kept).count()
+        })
     }
 
     /// Whether a block dated `time_ms` can spend `nonce` and begin no unexpired run past `runs_max`.
@@ -212,14 +216,17 @@ impl Nonces {
         }
     }
 
-    /// If `nonce` would begin a run past [`MAX_NONCE_RUNS`], takes out the run that expired first.
+    /// If `nonce` would begin a run past [`MAX_NONCE_RUNS`], takes out the run that expired first,
+    /// but never the one that is kept for good.
     pub(crate) fn spill_for(&mut self, nonce: Nonce) -> Option<Run> {
         let Packed::Many(record) = &mut self.0 else { return None };
         if record.runs.len() < MAX_NONCE_RUNS || neighbours(&record.runs, nonce) != (None, None) {
             return None;
         }
         let Record { known_from, runs } = Arc::make_mut(record);
-        let run = runs.remove((0..runs.len()).min_by_key(|at| runs[*at].expiry)?);
+        let kept = last_unkeyed_run(runs);
+        let others = (0..runs.len()).filter(|at| Some(runs[*at]) != kept);
+        let run = runs.remove(others.min_by_key(|at| runs[*at].expiry)?);
         *known_from = run.known_after().max(*known_from);
         Some(run)
     }

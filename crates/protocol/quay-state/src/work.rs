@@ -116,7 +116,9 @@ impl Request {
             Action::CloseKey { .. } => (Share::Keys, TRANSFER_US),
             Action::SetPolicy(_) => (Share::Keys, DUTY_US + self.size_bytes() as u64),
             Action::Bridge(
-                BridgeAction::OpenAddress { .. } | BridgeAction::OpenAddressFor { .. },
+                BridgeAction::OpenAddress { .. }
+                | BridgeAction::OpenAddressFor { .. }
+                | BridgeAction::OpenLabelledAddress(_),
             ) => (Share::Addresses, ADDRESS_US),
             Action::Bridge(
                 BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },

@@ -18,6 +18,12 @@ fn asking(ledger: &Ledger, nonce: u64, action: Action) -> Request {
     Request { fee: FEE + key_fee(FEE), action, ..ledger.request(nonce, START_S + 9 * MONTH_S) }
 }
 
+/// Spends a nonce that a payment with no key may not have.
+fn closing(ledger: &Ledger, nonce: u64, expiry_s: u32) -> Request {
+    let action = Action::CloseKey { key: PaymentKey::named(payee(), &nonce.to_string()) };
+    Request { fee: FEE + key_fee(FEE), action, ..ledger.request(nonce, expiry_s) }
+}
+
 fn row(ledger: &Ledger) -> Option<KeyUse> {
     let row = ledger.state.read(KEY.row(ledger.model.account).bytes());
     row.map(|it| codec::decode(&it).unwrap())
@@ -103,14 +109,40 @@ fn only_the_leading_zeros_of_a_number_make_no_other_key() {
 #[test]
 fn an_account_still_shows_its_payouts_from_before_keys_when_it_is_old_busy_or_empty() {
     let (mut ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS.start);
-    let nonces = (0..NONCE_RUNS_KEPT as u64).map(|it| 2 * it).chain([old]);
+    let nonces = (0..NONCE_RUNS_KEPT as u64).map(|it| 2 * it);
     ledger.block(START_S, &ledger.requests(nonces, START_S + 60)).unwrap();
+    ledger.block(START_S, &[closing(&ledger, old, START_S + 60)]).unwrap();
     let (later_s, all) = (START_S + 2 * MONTH_S, ledger.state.balance(&ledger.model.account) - FEE);
     let last =
         Request { action: Action::transfer(payee(), all), ..ledger.request(99, later_s + 60) };
     ledger.block(later_s, &[last]).unwrap();
     ledger.block(later_s + 2 * MONTH_S, &[]).unwrap();
     assert_eq!([0, old].map(|it| ledger.nonces().is_spent(Nonce(it))), [false, true]);
+}
+
+#[test]
+fn the_nonces_of_payouts_from_before_keys_pay_nothing_without_one() {
+    let (ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS);
+    let admit = |nonce, action| ledger.state.admit(&asking(&ledger, nonce, action));
+    let unkeyed = payment(1).plain().clone();
+    let nonces = [old.start - 1, old.start, old.end - 1, old.end];
+    assert_eq!(
+        nonces.map(|nonce| admit(nonce, unkeyed.clone()).is_ok()),
+        [true, false, false, true]
+    );
+    assert_eq!(admit(old.start, payment(1)), Ok(()));
+}
+
+#[test]
+fn an_account_that_fills_all_its_runs_still_shows_its_payouts_from_before_keys() {
+    let (mut ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS.start);
+    ledger.block(START_S, &[closing(&ledger, old, START_S + 60)]).unwrap();
+    let nonces = (1..MAX_NONCE_RUNS as u64).map(|run| 2 * run);
+    for requests in ledger.requests(nonces, START_S + 120).chunks(512) {
+        ledger.block(START_S, requests).unwrap();
+    }
+    ledger.block(START_S + 180, &[ledger.request(1 << 20, START_S + 240)]).unwrap();
+    assert_eq!([2, old].map(|nonce| ledger.nonces().is_spent(Nonce(nonce))), [false, true]);
 }
 
 fn refounded(sides: &[State]) -> State {
@@ -138,7 +170,7 @@ fn a_refounding_keeps_the_key_of_another_sides_withdrawal_but_not_of_its_transfe
 #[test]
 fn a_refounding_keeps_the_nonces_of_payouts_that_had_no_key() {
     let (mut ledger, old) = (Ledger::new(), Nonce::UNKEYED_PAYOUTS.start);
-    let requests = [1, old, old + 1].map(|nonce| ledger.request(nonce, START_S + MONTH_S));
+    let requests = [1, old, old + 1].map(|nonce| closing(&ledger, nonce, START_S + MONTH_S));
     ledger.block(START_S, &requests).unwrap();
     let state = refounded(&[ledger.state]);
     let nonces = &state.accounts.get(&ledger.model.account).expect("its nonces are gone").nonces;

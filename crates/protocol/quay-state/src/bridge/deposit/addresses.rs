@@ -163,6 +163,7 @@ impl Step<'_> {
         let oldest = unpaid.or_else(|| self.address_order.range(PAID..).next()).map(|(_, id)| *id);
         if let Some(address) = oldest.and_then(|id| self.addresses.remove(&id)) {
             self.delist(address.serial);
+            self.address_labels.remove(&AddressId::of(address.roster, &address.terms));
             // An owner who paid to turn `fast` off has paid for the row that keeps it off.
             if let Some(id) = oldest.filter(|_| address.fast) {
                 self.fast_openings.remove(&id);
