@@ -10,7 +10,7 @@ use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::query::Query;
 use sqlx::sqlite::SqliteConnectOptions;
 use sqlx::{
-    Any, AnyConnection, AssertSqlSafe, ConnectOptions, Connection, Executor, SqlSafeStr,
+    Any, AnyConnection, AssertSqlSafe, ConnectOptions, Connection, Executor, Row, SqlSafeStr,
     Transaction,
 };
 use tokio::time::timeout;
@@ -58,6 +58,9 @@ const SQLITE_LOG_BYTES_MAX: u64 = 256 << 20;
 /// next write tries again.
 const SQLITE_EMPTY_LOG: &str =
     "PRAGMA busy_timeout = 250; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000";
+/// The same as the index is closed, with the usual 5 s for readers. It gives the log's pages, and how
+/// many of them it has moved.
+const SQLITE_LAST_CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 /// SQLite reads nothing of a file until it is asked a question.
 const OWNER: &str = "SELECT network FROM archive";
 const SQLITE_PROBE: &str = "SELECT COUNT(*) FROM sqlite_schema";
@@ -177,12 +180,19 @@ impl Index {
         Ok(())
     }
 
-    /// Ends all use of an SQLite index, and leaves the whole of it in its one file.
+    /// Ends all use of an SQLite index, and leaves the whole of it in its one file. It fails if another
+    /// program's read, such as a backup, keeps that from being done.
     pub async fn close(&self) -> Result<(), Error> {
         if self.log_file.is_some() {
             self.readers.close().await;
-            self.settle().await?;
+            let checkpoint = self.writer.fetch_one(SQLITE_LAST_CHECKPOINT).await;
             self.writer.close().await;
+            let row = checkpoint?;
+            let (pages, moved): (i64, i64) = (row.try_get(1)?, row.try_get(2)?);
+            if pages < 0 || moved < pages {
+                let why = "another program is reading it; keep its -wal file with it";
+                return Err(sqlx::Error::Io(std::io::Error::other(why)).into());
+            }
         }
         Ok(())
     }
@@ -303,6 +313,29 @@ mod tests {
         let refusal = open().await.err().unwrap().to_string();
         let versions = format!("version 99, and this release has version {}", MIGRATIONS.len());
         assert!(refusal.contains(&versions) && refusal.contains("run the release"), "{refusal}");
+    }
+
+    #[tokio::test]
+    async fn a_close_waits_for_a_reader_and_leaves_the_file_whole() {
+        for reader_ends in [true, false] {
+            let folder = tempfile::tempdir().unwrap();
+            let file = folder.path().join("index");
+            let index = Index::open(&file, NetworkId([0; 32])).await.unwrap();
+            let mut backup = SqliteConnectOptions::new().filename(&file).connect().await.unwrap();
+            backup.execute("BEGIN; SELECT * FROM archive").await.unwrap();
+            index.writer.execute("CREATE TABLE last_write (one INTEGER)").await.unwrap();
+            let end_backup = async {
+                if reader_ends {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                    backup.execute("ROLLBACK").await.unwrap();
+                }
+            };
+            assert_eq!(tokio::join!(index.close(), end_backup).0.is_ok(), reader_ends);
+            if reader_ends {
+                let alone = SqliteConnectOptions::new().filename(&file).immutable(true);
+                alone.connect().await.unwrap().execute("SELECT * FROM last_write").await.unwrap();
+            }
+        }
     }
 
     #[tokio::test]
