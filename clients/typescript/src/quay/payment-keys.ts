@@ -6,6 +6,7 @@ import { FerryError, KeyUsedError, MayHaveLandedError } from "../errors.ts";
 import type { Hex } from "../types.ts";
 import type { Confirmed, Quay } from "./client.ts";
 import { blob, digest, id32, text } from "./codec.ts";
+import { lookalikeFault } from "./lookalikes.ts";
 import { type Action, withdrawalIn } from "./requests.ts";
 import { row, type Row } from "./rows.ts";
 
@@ -23,8 +24,7 @@ type KeyUse =
 export type KeyStanding = KeyUse | { is: "unpaid"; height: number };
 
 export class PaymentKey {
-  /** All that Quay sees of it. */
-  readonly digest: Hex;
+  readonly #digest: Hex;
   readonly #row: Row<KeyUse>;
 
   constructor(
@@ -37,8 +37,8 @@ export class PaymentKey {
     }
     // A spreadsheet saves 00101 as 101, so those are one key.
     const canonical = name.replace(/^0+(?=[0-9]+$)/, "");
-    this.digest = hex.encode(digest("quay/payment-key", id32(account), text(canonical)));
-    const place = digest("quay/payment-key/row", id32(account), id32(this.digest));
+    this.#digest = hex.encode(digest("quay/payment-key", id32(account), text(canonical)));
+    const place = digest("quay/payment-key/row", id32(account), id32(this.#digest));
     this.#row = row(228, [blob(place)], (from) =>
       from.variant<KeyUse>(
         () => ({ is: "closed" }),
@@ -57,9 +57,24 @@ export class PaymentKey {
     );
   }
 
+  /** All that Quay sees of it, for a new request. */
+  get digest(): Hex {
+    this.#checkName();
+    return this.#digest;
+  }
+
+  /** A name that only looks like another is refused, unless an earlier release used it. */
   async standing(): Promise<KeyStanding> {
     const read = await this.quay.read([this.#row]);
-    return read.get(this.#row) ?? { is: "unpaid", height: read.header.height };
+    const used = read.get(this.#row);
+    if (used) return used;
+    this.#checkName();
+    return { is: "unpaid", height: read.header.height };
+  }
+
+  #checkName(): void {
+    const fault = lookalikeFault(this.name);
+    if (fault !== null) throw new FerryError(`the key ${fault}`);
   }
 
   /** How it made this payment, or null while it is unpaid. It throws if it was used in another way. */
