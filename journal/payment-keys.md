@@ -45,7 +45,7 @@ So `paid` and `failed` are each one Merkle proof, and a client needs no lock, no
 
 Its requests had no keys, so nothing on Quay names them. A pending one is judged by its nonce as before, is never sent again, and gets a keyed request once it is proven dead.
 Deleting the check of nonces outright was the plan, but a lost database and a back end that sends every order again would then have paid all the old ones twice, which the release refused.
-So the check stays, once in each database's life, with `--forget-old-keys` for an owner who has no copy left.
+So the check stays, [once Quay takes no more such payouts](old-services.md), with `--forget-old-keys` for an owner who has no copy left.
 
 Publishing the old keys was weighed and dropped. It would spend two fees a key unasked, and a row that says "paid earlier" on a hot key's word is no proof.
 So two copies that had already diverged under version 1 are as unsafe for those old keys as they were.

@@ -86,5 +86,5 @@ With commits shared, a whole run of 10,000 addresses, 10,000 deposits and 5,000 
 
 ## The guide, through a restore
 
-The guide to running an exchange now also restores a backup that knows of no payout, between the crash and the change of key. It passed three times of three.
+The guide to running an exchange now also restores a backup that knows of no payout, between the crash and the change of key. It passed three times of three. It has since been changed to [know of no customer either](customers-on-quay.md).
 Its back end had matched debits to orders by each entry's `payout`. A restored service can list a debit before it is sent that order again, and an entry never changes, so the back end now goes by each payout's `request`.

@@ -47,9 +47,9 @@ def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> 
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(about["url"] + "/openapi.json") as answer:
         schemas = json.load(answer)["components"]["schemas"]
-    for name in ["Order", "Part", "Payout", "Entry", "Status"]:
+    for name in ["Order", "Part", "Payout", "Entry", "Status", "Stray"]:
         assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
-    for name in ["PayoutState", "Cause"]:
+    for name in ["PayoutState", "Cause", "StrayReason"]:
         assert set(get_args(getattr(ferrybridge, name))) == set(schemas[name]["enum"])
 
 
@@ -69,6 +69,10 @@ def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> 
     addresses = client.addresses(references)
     assert len(set(addresses.values())) == len(references)
     assert client.address(references[-1]) == addresses[references[-1]]
+
+
+def test_a_service_with_no_stray_deposits_lists_none(client: Client) -> None:
+    assert list(client.stray_deposits()) == []
 
 
 def test_a_refusal_is_told_from_no_answer(client: Client, about: dict[str, str]) -> None:

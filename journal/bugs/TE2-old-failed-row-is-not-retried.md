@@ -1,7 +1,8 @@
 # TE2: A file's row that failed under version 1 is never tried again
 
-Status: no fix possible
-Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`, `a_files_failed_row_is_tried_again_though_its_database_took_calls`
+Component: Wallet service
+Status: a limit
+Tests: `a_files_failed_row_is_tried_again_and_its_own_program_can_write_no_more`, `a_files_failed_row_stays_failed_if_a_call_may_have_been_told_so`
 
 ## How it showed
 
@@ -14,13 +15,13 @@ The migration kept every `failed` final on purpose, since [a call may have been 
 ## Fix
 
 Such rows become `stopped` if the database has no payout from a call. Otherwise they stay `failed` and need a new id, since paying twice is worse.
-A failure of version 1 has no closed key on Quay, so only its own database holds to it.
+A failure of version 1 has no closed key on Quay, until [the database closes it](VA2-restore-pays-an-old-failure.md).
 
 Its test was not seen to fail. The case that first showed it passes.
 
-## What is left open
+## What is left
 
-A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. The second test is expected to fail.
+A row of `pay-batch` that failed under b1c5baa3 is never tried again, if its database also took payouts by calls. The answer is true, since the row was never paid, so this is a step of the upgrade.
 
 No fix seems possible. A call that was told of a row's failure changed nothing in a database of version 1, so the two histories leave the same file. In one the row is still owed, and in the other its payee has been paid under a new key.
 

@@ -1,7 +1,8 @@
 # U17: A replaced key takes refunds
 
-Status: open
-Tests: `a_replaced_key_cant_take_a_deposit_that_times_out` (expected to fail), `a_stolen_hot_key_cant_spend_the_fee_for_its_own_rotation`
+Component: Wallet service
+Status: fixed
+Tests: `a_hot_key_is_the_refund_key_of_no_address`, `customers_move_off_a_replaced_hot_key_and_their_old_addresses_are_still_credited`, `an_address_keeps_its_refund_key_when_its_owner_is_replaced`, `a_stolen_hot_key_cant_spend_the_fee_for_its_own_rotation`
 
 ## How it showed
 
@@ -17,7 +18,7 @@ A free rotation was weighed. But its fee is signed hours ahead, offline, and his
 
 A hot key can't spend the last few least fees of its account. The owners can.
 
-## What is left open
+## What no fix can reach
 
 The refund key is in the address's script, where Quay has no say, and a Refund is promised to need nobody else. We see no fix that keeps that promise.
 It takes a deposit that goes unswept for two days. Customers' addresses avoid it by taking their refund keys from a cold wallet.
@@ -26,8 +27,14 @@ A second reader tried three ways round. A script can't fix where a Refund goes, 
 
 The same reader followed a lead that the reserve may not pay for a larger policy. It doesn't, and needn't: `rotate` puts one key in another's place, which keeps the size, and the thief can take nothing that is paid in after that.
 
-A second review found that the argument stands for a replaced owner, but that a cure for a hot key remains untried. So it stays open.
+That leaves an address that was given out before its key was replaced, which is in the [limits](../../docs/limits.md).
 
-## Where it stands
+## No new address has such a key
 
-We see no fix for a replaced owner, and the one for a hot key has not been tried. It was read again on 2027-01-09, and no cure was built.
+An independent test showed that the service went on giving new customers addresses that a replaced hot key could refund. Its default descriptor was its first wallet's, and it refused any other.
+
+- A wallet whose key is not an owner's shows no deposit address, unless an outside signer has its refund key.
+- The service records which key's words a descriptor came from, and checks the policy before each address. It takes a new descriptor, and goes on crediting the addresses of earlier ones.
+- Earlier databases don't say whose their descriptor is. If the account has a policy and the descriptor isn't the running wallet's, its owner must name one once.
+
+Putting the descriptor in the account's policy was weighed. It needs a new row and an owners' ceremony, and a policy could still name a hot wallet's.

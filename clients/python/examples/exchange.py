@@ -8,9 +8,10 @@ import json
 import os
 import sqlite3
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
-from ferrybridge import Client, Order, coins, units
+from ferrybridge import Client, Entry, Order, coins, units
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS postings (entry INTEGER PRIMARY KEY, customer TEXT, change INTEGER);
@@ -78,10 +79,25 @@ def pay(file: str) -> None:
         orders = {it.key: it.order for it in payouts if it.state == "pending"}
 
 
+def check_deposits(entries: Iterable[Entry]) -> None:
+    """The books can add up though a customer's coins are credited to nobody."""
+    for entry in entries:
+        if entry.cause in ("mint", "advance"):
+            if entry.reference is None:
+                sys.exit(f"the deposit {entry.id} has no customer")
+            # The service may have learnt the customer after the entry was posted.
+            with books:
+                name = "UPDATE postings SET customer = ? WHERE entry = ? AND customer IS NULL"
+                books.execute(name, (entry.reference, entry.number))
+    for stray in wallet.stray_deposits():
+        print(f"{stray.reference} paid {coins(stray.value)} coins that need a refund: {stray.reason}")
+
+
 def close(file: str) -> None:
     statement = wallet.statement()
     post_entries()
     Path(file).write_text(json.dumps(statement.document))
+    check_deposits(statement.entries)
     ordered = sorted(books.execute("SELECT id, amount FROM orders"))
     orders = saved_orders()
     keys = {it.request: it.key for it in wallet.pay_all(orders)}

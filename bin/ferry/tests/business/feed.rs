@@ -107,10 +107,8 @@ async fn a_transfer_of_nothing_has_no_number_in_any_copy_of_the_feed() {
     firm.receive(0, "nothing").await;
     firm.receive(500, "ann").await;
     let statement = firm.user.run("statement").await;
-    assert_eq!(
-        (&statement["entries"][1]["number"], &statement["entries"][1]["memo"]),
-        (&json!(2), &json!("ann"))
-    );
+    let memos = statement["entries"].as_array().unwrap().iter().map(|entry| &entry["memo"]);
+    assert_eq!(Vec::from_iter(memos), ["capital", "ann"]);
     firm.user.run(&format!("verify {}", firm.write("all.json", statement))).await;
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::Amount;
+use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use harness::{
     bridge::{PUBLIC_FILE, Wallets},
     playground,
@@ -84,6 +84,13 @@ impl Firm {
         assert!(
             until(async || self.quay.submit(request.clone()).await.ok()).await.value.is_accepted()
         );
+    }
+
+    pub async fn pay_on_keelchain(&self, address: &Value, units: u64) {
+        let address: Address<NetworkUnchecked> = serde_json::from_value(address.clone()).unwrap();
+        let script_pubkey = address.assume_checked_ref().script_pubkey();
+        let output = TxOut { value: Amount::from_sat(units), script_pubkey };
+        self.town.bridge.controls.fund(&[output]).await.unwrap();
     }
 
     pub async fn balance_of(&self, account: AccountAddress) -> u64 {

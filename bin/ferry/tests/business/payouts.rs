@@ -65,7 +65,7 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     other.token = "0".repeat(64);
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
     assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
-    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 8);
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 9);
     other.token =
         std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");
@@ -123,7 +123,11 @@ async fn a_payout_waits_out_a_rotation_and_its_requests_expiry() {
     let new = Server::start(&heir, "").await;
     let paid = new.api.payout_when("a", |it| it["state"] != "pending").await;
     assert_eq!((&paid["state"], firm.balance_of(payee(0)).await), (&json!("paid"), 1_000));
-    assert_eq!(new.api.addresses(json!(["ann"])).await, address);
+    assert_ne!(new.api.addresses(json!(["ann"])).await, address, "the old key could refund it");
+    firm.pay_on_keelchain(&address[0], 1_000_000).await;
+    let feed_of_ann =
+        async || new.api.get("/v1/feed?reference=ann").await["entries"].get(0).cloned();
+    assert_eq!(until(feed_of_ann).await["cause"], "mint");
 }
 
 #[tokio::test(flavor = "multi_thread")]

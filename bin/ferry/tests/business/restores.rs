@@ -73,7 +73,7 @@ async fn no_address_goes_to_two_customers_after_failed_calls_or_from_two_databas
     first.api.addresses(json!(["zoe"])).await;
     // As two calls for 1,000 addresses leave it, if they fail.
     let file = first.about["database"].as_str().unwrap();
-    super::firm::run_sql(file, "UPDATE account SET next_address = 2002".into()).await;
+    super::firm::run_sql(file, "UPDATE descriptors SET next_number = 2002".into()).await;
     let ann = first.api.addresses(json!(["ann"])).await;
     for call in 0..3 {
         let references = Vec::from_iter((0..1_000).map(|nth| format!("{call}-{nth}")));

@@ -1,13 +1,95 @@
 //! A database of version 1, whose requests had no keys, still pays each key once.
 
 use quay_client::wall_clock_ms;
-use quay_state::{Action, Amount, Expiry, Nonce, USUAL_LIFETIME};
+use quay_state::{Action, Amount, Expiry, Nonce, PaymentKey, USUAL_LIFETIME};
 use serde_json::json;
 
 use super::firm::{Firm, Server, payee, run_sql};
 
 const SCHEMA: &str = include_str!("../../../../crates/roles/wallet-service/src/schema.sql");
+const SCHEMA_2: &str = include_str!("../../../../crates/roles/wallet-service/src/schema_2.sql");
 const FIRST_NONCE: u64 = 5 << 50;
+
+/// Spends one of version 1's nonces on 1,000 units for the payee. Quay no longer takes such a payout
+/// with no key, so this one has a key that no test sends.
+async fn spend(firm: &Firm, nonce: u64) {
+    let (key, network) = (firm.user.key(), firm.quay.network());
+    let action = Action::transfer(payee(0).id(), Amount::from_sat(1_000))
+        .under(PaymentKey::named(key.id(), &format!("nonce {nonce}")));
+    let slot = (Nonce(nonce), Expiry::after(wall_clock_ms(), USUAL_LIFETIME));
+    let request = key.sign_until(network.id, slot, network.fee * 2, action);
+    assert!(firm.quay.submit(request).await.unwrap().value.is_accepted());
+}
+
+/// Writes a database with one payout, `a`, and then runs the statements in `more`. Returns its path.
+async fn with_one_payout(firm: &Firm, (origin, state): (&str, &str), more: &str) -> String {
+    let (network, account, file) =
+        (firm.quay.network().id, firm.user.key().id(), firm.user.file("old.sqlite"));
+    let body = json!({
+        "payout": {
+            "key": "a", "order": { "to": payee(0), "amount": 1_000 }, "state": state,
+            "created_ms": 1, "parts": [],
+        },
+        "origin": origin, "nonce": FIRST_NONCE, "is_cancelled": false,
+    });
+    let next_nonce = FIRST_NONCE + 1;
+    let sql = format!(
+        "{SCHEMA} INSERT INTO account (network, account, next_nonce)
+            VALUES ('{network}', '{account}', {next_nonce});
+        INSERT INTO payouts (key, state, body) VALUES ('a', '{state}', '{body}'); {more}"
+    );
+    run_sql(&file, sql).await;
+    file
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_that_version_2_found_whole_refuses_if_the_old_service_has_paid_since() {
+    let firm = Firm::start().await;
+    spend(&firm, FIRST_NONCE).await;
+    let found_whole = format!("{SCHEMA_2} UPDATE account SET unkeyed_end = NULL");
+    let file = with_one_payout(&firm, ("api", "paid"), &found_whole).await;
+    let (rows, copy) = (rows_of_a(&firm), firm.user.file("copy.sqlite"));
+    std::fs::copy(&file, &copy).unwrap();
+    firm.user.run(&format!("pay-batch {rows} --database {copy}")).await;
+
+    spend(&firm, FIRST_NONCE + 1).await;
+    let refusal = firm.user.fail(&format!("pay-batch {rows} --database {file}")).await;
+    assert!(refusal.contains("lacks 1 of the payouts"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_that_had_failed_is_not_paid_by_an_older_backup() {
+    let firm = Firm::start().await;
+    let file = with_one_payout(&firm, ("api", "failed"), "").await;
+    let order = json!({ "to": payee(0), "amount": 1_000 });
+    let server = Server::start(&firm.user, &format!("--database {file}")).await;
+    assert_eq!(server.api.get("/v1/payouts/a").await["state"], "failed");
+    server.api.pay("a, again", &order).await.unwrap();
+    server.api.payout_when("a, again", |it| it["state"] == "paid").await;
+    assert_eq!(server.api.get("/v1/payouts/a").await["state"], "failed");
+    drop(server);
+
+    let restored = Server::start(&firm.user, "").await;
+    restored.api.pay("a", &order).await.unwrap();
+    let ended = restored.api.payout_when("a", |payout| payout["state"] != "pending").await;
+    assert_eq!((&ended["state"], firm.balance_of(payee(0)).await), (&json!("failed"), 1_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_a_file_that_it_left_unfinished_is_in_the_totals() {
+    let firm = Firm::start().await;
+    let file = with_one_payout(&firm, ("file", "pending"), "").await;
+    let command = format!("pay-batch {} --database {file}", rows_of_a(&firm));
+    let said = firm.user.run_unagreed(&command).await;
+    assert_eq!(firm.balance_of(payee(0)).await, 0, "{said}");
+    let plan = firm.user.run(&command).await["plan"].take();
+    assert_eq!(plan["transfers"], json!({ "rows": 1, "amount": 1_000 }));
+    assert_eq!(firm.balance_of(payee(0)).await, 1_000);
+}
+
+fn rows_of_a(firm: &Firm) -> String {
+    firm.write("rows.csv", format!("id,address,coins\na,{},0.00001", payee(0)))
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing() {
@@ -16,10 +98,11 @@ async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing()
     let (expiry_s, amount) =
         (Expiry::after(wall_clock_ms(), USUAL_LIFETIME), Amount::from_sat(1_000));
     let order = json!({ "to": payee(0), "amount": 1_000 });
-    // Its state in the file, whether that has its request, whether that landed, and how it must end.
+    // Its state in the file, whether that has its request, whether its nonce is spent, and how it must
+    // end. `passage::payouts` has a pending one whose own request had landed.
     let payouts = [
         ("paid", true, true, "paid"),
-        ("pending", true, true, "paid"),
+        ("pending", true, true, "unknown"),
         ("pending", false, true, "unknown"),
         ("pending", false, false, "paid"),
         ("failed", false, false, "failed"),
@@ -47,7 +130,7 @@ async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing()
             "INSERT INTO payouts (key, state, body) VALUES ('k{nonce}', '{state}', '{body}');"
         );
         if has_landed {
-            assert!(firm.quay.submit(request).await.unwrap().value.is_accepted());
+            spend(&firm, nonce).await;
         }
     }
     run_sql(&file, sql).await;
@@ -67,38 +150,24 @@ async fn its_payouts_are_made_once_and_a_database_that_lacks_them_pays_nothing()
 /// A database in which a file's row has failed, and after it one call's payout for each of `calls`.
 /// Returns it, and the command that runs the file again.
 async fn with_a_failed_row(firm: &Firm, calls: &[&str]) -> (String, String) {
-    let (network, account, file) =
-        (firm.quay.network().id, firm.user.key().id(), firm.user.file("old.sqlite"));
-    let body = json!({
-        "payout": {
-            "key": "a", "order": { "to": payee(0), "amount": 1_000 }, "state": "failed",
-            "created_ms": 1, "parts": [],
-        },
-        "origin": "file", "nonce": FIRST_NONCE, "is_cancelled": false,
-    });
-    let mut sql = format!(
-        "{SCHEMA} INSERT INTO account (network, account) VALUES ('{network}', '{account}');
-        INSERT INTO payouts (key, state, body) VALUES ('a', 'failed', '{body}');"
-    );
-    for key in calls {
-        sql += &format!(
-            "INSERT INTO payouts (key, state, body) VALUES ('{key}', 'failed',
-                json_set('{body}', '$.payout.key', '{key}', '$.origin', 'api'));"
-        );
-    }
-    run_sql(&file, sql).await;
-    let rows = firm.write("rows.csv", format!("id,address,coins\na,{},0.00001", payee(0)));
-    let command = format!("pay-batch {rows} --database {file}");
+    let copy_as_call = |key| {
+        format!(
+            "INSERT INTO payouts (key, state, body) SELECT '{key}', 'failed',
+                json_set(body, '$.payout.key', '{key}', '$.origin', 'api') FROM payouts WHERE key = 'a';"
+        )
+    };
+    let calls = String::from_iter(calls.iter().map(copy_as_call));
+    let file = with_one_payout(firm, ("file", "failed"), &calls).await;
+    let command = format!("pay-batch {} --database {file}", rows_of_a(firm));
     (file, command)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the row was not tried again")] // Known issue TE2.
-async fn a_files_failed_row_is_tried_again_though_its_database_took_calls() {
+async fn a_files_failed_row_stays_failed_if_a_call_may_have_been_told_so() {
     let firm = Firm::start().await;
     let (_, command) = with_a_failed_row(&firm, &["b"]).await;
-    firm.user.start(&command).wait().await.unwrap();
-    assert!(firm.balance_of(payee(0)).await > 0, "the row was not tried again");
+    assert!(firm.user.fail(&command).await.contains("1 failed"));
+    assert_eq!(firm.balance_of(payee(0)).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

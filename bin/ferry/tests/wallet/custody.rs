@@ -36,9 +36,10 @@ async fn after_a_rotation_the_old_address_mints_and_only_the_new_key_spends() {
     old.run(&format!("rotate {}", key_of(&new).await)).await;
     pay_address(&town, &address, 200_000_000).await;
     new.until("balance", |it| units(&it["quay"]) > 299_000_000).await;
-    for command in [&send, "withdraw 1", "deposit"] {
+    for command in [&send, "withdraw 1"] {
         assert!(old.fail(command).await.contains("policy doesn't let"), "{command}");
     }
+    assert!(old.fail("deposit").await.contains("not an owner"));
     new.run(&send).await;
     assert_eq!(on_quay(&bob).await, 250_000_000);
     assert_ne!(new.run("deposit").await["address"], address, "its refund key is new");

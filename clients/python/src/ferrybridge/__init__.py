@@ -3,7 +3,18 @@
 from .amounts import coins, units
 from .calls import Client
 from .errors import KeyReused, ServiceError, Unavailable
-from .models import Cause, Entry, Order, Part, Payout, PayoutState, Statement, Status
+from .models import (
+    Cause,
+    Entry,
+    Order,
+    Part,
+    Payout,
+    PayoutState,
+    Statement,
+    Status,
+    Stray,
+    StrayReason,
+)
 
 __all__ = [
     "Cause",
@@ -17,6 +28,8 @@ __all__ = [
     "ServiceError",
     "Statement",
     "Status",
+    "Stray",
+    "StrayReason",
     "Unavailable",
     "coins",
     "units",

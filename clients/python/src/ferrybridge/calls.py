@@ -3,6 +3,7 @@
 import json
 import ssl
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict
 from datetime import date
@@ -10,7 +11,16 @@ from typing import TypeVar
 from urllib.parse import quote
 
 from .errors import ServiceError
-from .models import Entry, Order, Payout, PayoutState, Statement, Status, known_fields
+from .models import (
+    Entry,
+    Order,
+    Payout,
+    PayoutState,
+    Statement,
+    Status,
+    Stray,
+    known_fields,
+)
 from .transport import Transport
 
 _ITEMS_A_CALL = 1_000
@@ -34,7 +44,7 @@ class Client:
         self._call = Transport(url, token, patience_s, tls).call
 
     def status(self) -> Status:
-        """The balance, the payouts under way, and anything that holds the service up."""
+        """The balance, the payouts under way, and anything that needs attention."""
         return Status(**known_fields(Status, self._call("/v1/status")))
 
     def address(self, reference: str) -> str:
@@ -42,11 +52,21 @@ class Client:
         return self.addresses([reference])[reference]
 
     def addresses(self, references: Iterable[str]) -> dict[str, str]:
-        """The deposit address of each of any number of customers."""
+        """The deposit address of each of any number of customers. It warns if a deposit would wait."""
         found: dict[str, str] = {}
         for some in _in_calls(references):
-            found.update(zip(some, self._call("/v1/addresses", body={"references": some})["addresses"]))
+            answer = self._call("/v1/addresses", body={"references": some})
+            found.update(zip(some, answer["addresses"]))
+            for warning in answer.get("warnings", ()):
+                warnings.warn(warning, stacklevel=2)
         return found
+
+    def stray_deposits(self) -> Iterator[Stray]:
+        """The payments to customers' addresses that are too small, too large or timed out."""
+        after = None
+        while page := self._call("/v1/stray-deposits", {"after": after})["deposits"]:
+            yield from (Stray(**known_fields(Stray, stray)) for stray in page)
+            after = page[-1]["id"]
 
     def pay(self, key: str, order: Order, *, wait_s: int = _WAIT_S) -> Payout:
         """Pays once for each `key`. It waits up to `wait_s` for Quay, and may return one that is pending."""

@@ -6,6 +6,7 @@ from typing import Any, Literal
 Json = dict[str, Any]
 PayoutState = Literal["pending", "accepted", "paid", "failed", "returned", "partly_returned", "unknown", "stopped"]
 Cause = Literal["transfer", "advance", "mint", "withdrawal", "reclaim", "fee", "adjustment"]
+StrayReason = Literal["too_small", "too_large", "timed_out"]
 
 
 def known_fields(model: Any, answer: Json) -> Json:
@@ -75,6 +76,20 @@ class Entry:
     @classmethod
     def from_json(cls, answer: Json) -> "Entry":
         return cls(**known_fields(cls, answer))
+
+
+@dataclass(frozen=True)
+class Stray:
+    """A payment to a customer's address that will not be minted. Only `refund_key` can take it back."""
+
+    id: str
+    value: int
+    reference: str | None
+    reason: StrayReason
+    refund_height: int
+    refund_key: str
+    descriptor: str
+    number: int
 
 
 @dataclass(frozen=True)

@@ -11,9 +11,10 @@ use sqlx::{
     ConnectOptions, Executor, Sqlite, SqlitePool, Transaction,
     sqlite::{SqliteConnectOptions, SqliteJournalMode, SqlitePoolOptions, SqliteSynchronous},
 };
+use tokio::time::{Instant, sleep};
 
-/// As `schema_2.sql` sets it.
-const VERSION: i64 = 2;
+/// As `schema_3.sql` sets it.
+const VERSION: i64 = 3;
 const READERS: u32 = 4;
 /// Indexes by id are touched at random, and SQLite's own 2 MiB holds little of one.
 const READER_CACHE_KIB: u32 = 16 << 10;
@@ -23,8 +24,9 @@ const WRITER_CACHE_KIB: u32 = 256 << 10;
 const ROWS_READ_AHEAD: usize = 4_096;
 /// A long read joins this many bodies into each row, as every row wakes the thread that waits for it.
 pub(crate) const BODIES_A_ROW: usize = 4_096;
-/// How long a write waits for that of another process.
+/// How long a write waits for that of another process, and a stop for a reader.
 const LOCK_PATIENCE: Duration = Duration::from_secs(60);
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(50);
 
 const DAMAGED: &str = "a row of the database is damaged";
 
@@ -77,10 +79,13 @@ impl Database {
         if version < 2 {
             write.execute(include_str!("schema_2.sql")).await?;
         }
+        if version < 3 {
+            write.execute(include_str!("schema_3.sql")).await?;
+        }
         // Another copy of this file may have gone on from the stored nonce.
-        let count = sqlx::query("UPDATE account SET next_keyed_nonce = ?");
+        let count = sqlx::query("UPDATE service SET next_keyed_nonce = ?");
         count.bind(Nonce::first(rand::random()).0.cast_signed()).execute(&mut *write).await?;
-        let select = sqlx::query_as::<_, (String, String)>("SELECT network, account FROM account");
+        let select = sqlx::query_as::<_, (String, String)>("SELECT network, account FROM service");
         let found = select.fetch_one(&mut *write).await?;
         ensure!(
             found == owner,
@@ -92,9 +97,25 @@ impl Database {
     /// Moves all that is in SQLite's log into the file itself, so that the file alone can be copied.
     pub async fn close(&self) -> anyhow::Result<()> {
         self.readers.close().await;
-        let moved = self.writer.execute("PRAGMA wal_checkpoint(PASSIVE)").await;
+        let moved = self.move_log().await;
         self.writer.close().await;
-        moved.map(drop).context("can't close the database; keep its -wal file with it")
+        moved.context("can't close the database; keep its -wal file with it")
+    }
+
+    /// SQLite moves only what no reader, such as a backup, still needs as it was. A checkpoint that waits
+    /// for readers would stop other processes' payouts meanwhile, so this one is repeated instead.
+    async fn move_log(&self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        loop {
+            let checkpoint =
+                sqlx::query_as("PRAGMA wal_checkpoint(PASSIVE)").fetch_one(&self.writer);
+            let (is_busy, pages, moved): (bool, i64, i64) = checkpoint.await?;
+            if !is_busy && moved == pages {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < LOCK_PATIENCE, "another program is still reading it");
+            sleep(CHECKPOINT_PAUSE).await;
+        }
     }
 
     /// Begins a transaction that no other, in any process, writes beside. Its commit is synced.

@@ -7,7 +7,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `payouts` | pays each idempotency key once |
-//! | `addresses` | gives each customer a deposit address |
+//! | `customers` | gives each customer a deposit address, and knows whose each is |
 //! | `feed` | lists each change of the balance, and proves the list |
 //! | `statement`, `reserves` | make documents that others can check |
 //! | `batch` | reads and writes spreadsheets |
@@ -15,13 +15,15 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod account;
-mod addresses;
 mod batch;
 pub mod cli;
+mod customers;
 mod database;
 mod feed;
 mod history;
 mod http;
+mod invalid;
+mod names;
 mod payouts;
 mod reserves;
 mod statement;

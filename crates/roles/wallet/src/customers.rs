@@ -8,7 +8,11 @@ use std::{collections::HashMap, ops::Range};
 use bitcoin::{Amount, FeeRate, Psbt, ScriptBuf, secp256k1::rand};
 use futures::{StreamExt, TryStreamExt, stream};
 use params::{KeelHeight, Params};
-use quay_state::{AccountId, AccountKey, bridge::AddressId, keys};
+use quay_state::{
+    AccountId, AccountKey, Action, Blob,
+    bridge::{AddressId, BridgeAction, LabelledOpening},
+    keys,
+};
 use rayon::prelude::*;
 use tx_graph::{Coin, DepositTerms, Refund, RosterAnnouncement, RosterId};
 
@@ -36,6 +40,24 @@ pub struct StrayPayment {
     /// The Keelchain height from which it can be refunded.
     pub refund_height: KeelHeight,
     roster: RosterAnnouncement,
+}
+
+/// Which addresses an opening may label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Labelling {
+    /// Any that has no label.
+    Always,
+    /// Only one that nobody has opened. Of two callers that race for an address, one labels it.
+    IfClosed,
+}
+
+/// What Quay has of an address.
+#[derive(Clone, Copy)]
+struct Standing {
+    is_open: bool,
+    /// Whether it is closed, or soon could be.
+    is_due: bool,
+    has_label: bool,
 }
 
 impl Customers {
@@ -75,7 +97,7 @@ impl Customers {
     /// Works on every customer's terms, on all cores.
     async fn map<T: Send + 'static>(
         &self,
-        indexes: Range<u32>,
+        indexes: Vec<u32>,
         work: impl Fn(DepositTerms) -> T + Send + Sync + 'static,
     ) -> Vec<T> {
         let customers = self.clone();
@@ -91,27 +113,84 @@ impl Bridge {
         &self,
         customers: &Customers,
         roster: RosterId,
-        indexes: Range<u32>,
+        indexes: impl IntoIterator<Item = u32, IntoIter: ExactSizeIterator>,
     ) -> Result<Vec<DepositAddress>, Error> {
+        let indexes = indexes.into_iter();
         self.check_address_count(indexes.len())?;
         let context = self.roster(roster).await?.context()?.clone();
-        Ok(customers.map(indexes, move |terms| DepositAddress::new(roster, &context, terms)).await)
+        Ok(customers
+            .map(indexes.collect(), move |terms| DepositAddress::new(roster, &context, terms))
+            .await)
     }
 
     /// Opens those of `addresses` that are closed, and renews those that soon could be. Quay then
     /// finds earlier payments too, unless they can be refunded already. Returns how many needed it.
     pub async fn open_all(&self, addresses: &[DepositAddress]) -> Result<usize, Error> {
+        self.open_by(addresses, false, |nth, row| row.is_due.then(|| addresses[nth].renewal()))
+            .await
+    }
+
+    /// As [`Self::open_all`], and leaves each address's `label` on Quay, unless it has one. `label` is
+    /// given a place in `addresses`.
+    pub async fn open_labelled(
+        &self,
+        addresses: &[DepositAddress],
+        label: impl Fn(usize) -> Blob,
+        labelling: Labelling,
+    ) -> Result<usize, Error> {
+        let only_if_closed = labelling == Labelling::IfClosed;
+        let opening = |nth: usize, row: Standing| {
+            let DepositAddress { roster, terms, .. } = addresses[nth];
+            let (account, refund_key) = (AccountId(terms.account), terms.refund_key);
+            let is_wanted =
+                if only_if_closed { !row.is_open } else { row.is_due || !row.has_label };
+            is_wanted.then(|| {
+                let label = label(nth);
+                let opening =
+                    LabelledOpening { account, roster, refund_key, label, only_if_closed };
+                BridgeAction::OpenLabelledAddress(opening.into()).into()
+            })
+        };
+        self.open_by(addresses, !only_if_closed, opening).await
+    }
+
+    /// Sends the `opening` that each address needs, if any, and returns how many it sent.
+    async fn open_by(
+        &self,
+        addresses: &[DepositAddress],
+        reads_labels: bool,
+        opening: impl Fn(usize, Standing) -> Option<Action>,
+    ) -> Result<usize, Error> {
         self.check_address_count(addresses.len())?;
-        let signer = &self.quay.signer(AccountKey::from_seed(rand::random()));
+        if addresses.is_empty() {
+            return Ok(0);
+        }
+        let (signer, opening) =
+            (&self.quay.signer(AccountKey::from_seed(rand::random())), &opening);
         let opened =
             self.quay.read(&keys::counters(&())).await?.value.unwrap_or_default().addresses;
         let open_batch = |first: usize| async move {
             let batch = &addresses[first..addresses.len().min(first + ADDRESSES_A_BATCH)];
-            let keys = Vec::from_iter(batch.iter().map(DepositAddress::row));
+            let ids = Vec::from_iter(
+                batch.iter().map(|address| AddressId::of(address.roster, &address.terms)),
+            );
+            let rows =
+                self.quay.read_many(&Vec::from_iter(ids.iter().map(keys::addresses))).await?.value;
+            let labels = match reads_labels {
+                true => {
+                    self.quay
+                        .read_many(&Vec::from_iter(ids.iter().map(keys::address_labels)))
+                        .await?
+                        .value
+                }
+                false => vec![None; ids.len()],
+            };
             let mut openings = Vec::new();
-            for (address, row) in batch.iter().zip(self.quay.read_many(&keys).await?.value) {
-                if row.is_none_or(|row| row.is_renewable(opened, self.settings())) {
-                    openings.push(self.send_opening(signer.sign(Amount::ZERO, address.renewal())));
+            for (nth, (row, label)) in (first..).zip(rows.into_iter().zip(labels)) {
+                let (is_open, has_label) = (row.is_some(), label.is_some());
+                let is_due = row.is_none_or(|row| row.is_renewable(opened, self.settings()));
+                if let Some(action) = opening(nth, Standing { is_open, is_due, has_label }) {
+                    openings.push(self.send_opening(signer.sign(Amount::ZERO, action)));
                 }
             }
             Ok(futures::future::try_join_all(openings).await?.len())
@@ -123,46 +202,8 @@ impl Bridge {
             .await
     }
 
-    /// Opens these customers' addresses, and returns the numbers of those that nobody else has opened,
-    /// under any roster. Of two callers that race for a number, at most one gets it.
-    pub async fn open_first(
-        &self,
-        customers: &Customers,
-        roster: RosterId,
-        indexes: Range<u32>,
-    ) -> Result<Vec<u32>, Error> {
-        let addresses = self.customer_addresses(customers, roster, indexes.clone()).await?;
-        let closed = self.closed_under(roster, indexes.zip(addresses).collect()).await?;
-        let signer = self.quay.signer(AccountKey::from_seed(rand::random()));
-        let requests =
-            Vec::from_iter(closed.iter().map(|it| signer.sign(Amount::ZERO, it.1.renewal())));
-        let are_new =
-            futures::future::try_join_all(requests.into_iter().map(|it| self.send_opening(it)))
-                .await?;
-        let mut won =
-            Vec::from_iter(closed.into_iter().zip(are_new).filter(|it| it.1).map(|it| it.0));
-        for other in 0..=self.current_roster().await?.0 {
-            if other != roster.0 && !won.is_empty() {
-                won = self.closed_under(RosterId(other), won).await?;
-            }
-        }
-        Ok(won.into_iter().map(|it| it.0).collect())
-    }
-
-    async fn closed_under(
-        &self,
-        roster: RosterId,
-        numbered: Vec<(u32, DepositAddress)>,
-    ) -> Result<Vec<(u32, DepositAddress)>, Error> {
-        let keys = Vec::from_iter(
-            numbered.iter().map(|it| keys::addresses(&AddressId::of(roster, &it.1.terms))),
-        );
-        let rows = self.quay.read_many(&keys).await?.value;
-        Ok(numbered.into_iter().zip(rows).filter(|it| it.1.is_none()).map(|it| it.0).collect())
-    }
-
     /// Whether any of these customers has an open address, under any roster.
-    pub async fn is_any_open(&self, customers: &Customers, indexes: &[u32]) -> Result<bool, Error> {
+    async fn is_any_open(&self, customers: &Customers, indexes: &[u32]) -> Result<bool, Error> {
         for roster in (0..=self.current_roster().await?.0).map(RosterId) {
             let id = |index| AddressId::of(roster, &customers.terms(index));
             let keys = Vec::from_iter(indexes.iter().map(|it| keys::addresses(&id(*it))));
@@ -201,7 +242,8 @@ impl Bridge {
         self.check_address_count(indexes.len())?;
         let params = self.settings().params.clone();
         let refund_blocks = params.refund_blocks;
-        let scripts = customers.map(indexes.clone(), move |it| roster.address(&params, &it)).await;
+        let scripts =
+            customers.map(indexes.clone().collect(), move |it| roster.address(&params, &it)).await;
         let (index_of, mut strays) =
             (HashMap::<_, _>::from_iter(scripts.iter().zip(indexes)), Vec::new());
         for scripts in scripts.chunks(SCRIPTS_A_SCAN) {

@@ -15,6 +15,7 @@ mod error;
 mod indexers;
 mod keys;
 mod link;
+pub mod lookalikes;
 mod markers;
 mod paying;
 mod policies;
@@ -26,7 +27,7 @@ mod withdrawals;
 mod words;
 
 pub use bridge::Bridge;
-pub use customers::{Customers, StrayPayment};
+pub use customers::{Customers, Labelling, StrayPayment};
 pub use deposits::{DepositAddress, DepositProgress};
 pub use descriptor::Descriptor;
 pub use error::Error;

@@ -31,6 +31,13 @@ pub enum Warning {
     NobodyPays,
 }
 
+impl Warning {
+    /// Whether no crossing can move at all.
+    pub fn is_standstill(self) -> bool {
+        matches!(self, Self::QuayHalted | Self::DeepReorg | Self::QuayBehind)
+    }
+}
+
 impl fmt::Display for Warning {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {

@@ -62,7 +62,10 @@ impl Plan {
         let earlier: HashMap<_, _> =
             earlier.iter().rev().map(|it| ((&it.order.to, it.order.amount), it)).collect();
         let mut plan = Self { balance: outlook.balance(), ..Self::default() };
-        let (mut faults, mut first_lines) = (Vec::new(), HashMap::new());
+        let named = Vec::from_iter(rows.iter().map(|row| (row.key.as_str(), &row.order)));
+        let faults = account.new_names().await?.faults(&named).await?.into_iter();
+        let mut faults = Vec::from_iter(faults.map(|(place, fault)| (rows[place].line, fault)));
+        let mut first_lines = HashMap::new();
         for Row { line, key, order, .. } in rows {
             if let Some(Standing { payout, is_repeated, is_owed }) = standing.get(key) {
                 let (amount, to) = (coins(Amount::from_sat(payout.order.amount)), &payout.order.to);
@@ -97,6 +100,7 @@ impl Plan {
                 plan.repeats.push(Repeat { line: *line, of, is_recent: false });
             }
         }
+        faults.sort();
         refuse_lines(&faults).map(|()| plan)
     }
 

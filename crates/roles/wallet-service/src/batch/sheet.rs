@@ -7,7 +7,10 @@ use bitcoin::Amount;
 use csv::{ReaderBuilder, StringRecord};
 
 use super::{amounts::coins_in, dates::may_be_rewritten};
-use crate::payouts::{Order, canonical_key, check_name};
+use crate::{
+    names::check_name,
+    payouts::{Order, canonical_key},
+};
 
 const BYTES_MAX: u64 = 64 << 20;
 const ROWS_MAX: usize = 100_000;

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::OnceLock,
 };
 
 use anyhow::Context as _;
@@ -15,10 +15,10 @@ use crate::{
     account::Account,
     database::{Database, json},
     history::{CHANGES_AT_ONCE, History},
-    payouts::{Outlook, Sender, check_unkeyed_payouts},
+    payouts::{Outlook, check_unkeyed_payouts},
 };
 
-const UNREACHABLE: &str = "can't reach Quay; is the bridge running?";
+pub(super) const UNREACHABLE: &str = "can't reach Quay; is the bridge running?";
 
 /// As in [`wallet::cli::Arguments`].
 pub(super) struct Context {
@@ -68,10 +68,22 @@ pub(super) struct Place {
 }
 
 impl Place {
+    /// Opens the account, and connects to Quay.
+    pub async fn open(
+        &self,
+        context: &Context,
+        public: Public,
+        id: AccountId,
+    ) -> anyhow::Result<Account> {
+        let (account, _) = self.open_offline(context, public, id).await?;
+        account.bridge.quay.refresh().await.context(UNREACHABLE)?;
+        account.check_rules().await.map(|()| account)
+    }
+
     /// Opens the account, and says where its database is. The name leaves out the wallet's, so that a
     /// rotated key finds the same one, and the network's, so that a refounded bridge is refused and
     /// doesn't quietly start with no references.
-    pub async fn open(
+    pub async fn open_offline(
         &self,
         context: &Context,
         public: Public,
@@ -83,7 +95,6 @@ impl Place {
         let file = self.database.clone().unwrap_or(wallet.with_file_name(name));
         let account = Account::open(public, id, &file, self.changes_at_once).await?;
         context.database.get_or_init(|| account.database.clone());
-        account.bridge.quay.refresh().await.context(UNREACHABLE)?;
         Ok((account, file))
     }
 }
@@ -100,16 +111,12 @@ pub(super) struct Paying {
 
 impl Paying {
     /// Fails unless this key and this database may pay from the account.
-    pub async fn sender(
-        &self,
-        account: &Account,
-        keys: &Keys,
-    ) -> anyhow::Result<(Arc<Sender>, Outlook)> {
-        let Account { bridge, history, journal, address, database, .. } = account.clone();
-        check_unkeyed_payouts(&database, &bridge.quay, address.id(), self.forget_old_keys).await?;
+    pub async fn check(&self, account: &Account, keys: &Keys) -> anyhow::Result<Outlook> {
+        let Account { bridge, address, database, .. } = account;
+        check_unkeyed_payouts(database, &bridge.quay, address.id(), self.forget_old_keys).await?;
         let outlook = Outlook::read(&bridge.quay, address.id()).await?;
         outlook.check_key(keys.account.public_key())?;
-        Ok((Sender::new(keys.account.clone(), bridge, history, journal), outlook))
+        Ok(outlook)
     }
 }
 

@@ -41,10 +41,11 @@ impl PayBatch {
         let check = |order| Order { fee_max, ..order }.checked(&public.network, &public.settings);
         let mut rows = read_rows(&self.file, check).with_context(unpaid)?;
         let keys = context.keys()?;
-        let (account, _) = self.paying.place.open(context, public, keys.account.id()).await?;
-        let (sender, outlook) = self.paying.sender(&account, &keys).await?;
+        let account = self.paying.place.open(context, public, keys.account.id()).await?;
+        let (outlook, sender) = (self.paying.check(&account, &keys).await?, account.sender(&keys));
         let (journal, keys) =
             (&account.journal, Vec::from_iter(rows.iter().map(|it| it.key.clone())));
+        sender.look_up_unkeyed(&keys).await.with_context(unpaid)?;
         let used = KeyRows::read(&account.bridge, account.address.id(), &keys)
             .await
             .with_context(unpaid)?;
@@ -69,7 +70,7 @@ impl PayBatch {
         let is_unknown =
             journal.payouts(&keys).await?.iter().any(|it| it.state == PayoutState::Unknown);
         let settled = if is_unknown { account.feed.catch_up().await } else { Ok(()) };
-        if let Err(why) = settled.and(track(journal, &account.history).await) {
+        if let Err(why) = settled.and(track(journal, &account.history, None).await) {
             eprintln!("Some rows may have come further than the results show: {why:#}");
         }
         let payouts = journal.payouts(&keys).await?;

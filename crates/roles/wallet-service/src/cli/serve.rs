@@ -1,18 +1,21 @@
 //! `ferry wallet serve`.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use node_runtime::{Certificate, Monitor, logs};
 use quay_state::AccountAddress;
 use serde_json::json;
-use wallet::{Descriptor, cli::WalletFile};
+use wallet::{Descriptor, Keys, cli::WalletFile};
 
-use super::context::{Context, Paying};
+use super::context::{Context, Paying, UNREACHABLE};
 use crate::{
-    addresses::AddressBook,
-    http::{Service, Tokens, router},
+    account::{Account, EarlierRules},
+    customers::AddressBook,
+    http::{Service, Started, Tokens, router},
 };
+
+const START_PAUSE: Duration = Duration::from_secs(1);
 
 /// The arguments of `ferry wallet serve`.
 #[derive(Debug, clap::Args)]
@@ -30,9 +33,11 @@ pub struct Serve {
     #[arg(long, value_name = "FILE")]
     watch_token_file: Option<PathBuf>,
     /// The wallet whose keys can refund customers' stray deposits: tr([fingerprint/86h/1h/0h]tpub…/0/*).
-    /// The first start fixes it for good. By default it is this wallet's.
+    /// The database keeps it. By default it is this wallet's, if that is an owner of the account. A hot
+    /// key's is never used. Name a new one to change every customer's address; a new database needs the
+    /// earlier ones too, named first.
     #[arg(long, value_name = "DESCRIPTOR")]
-    refund_descriptor: Option<Descriptor>,
+    refund_descriptor: Vec<Descriptor>,
     /// Serve this account with no wallet file and no key. It does all but payouts.
     #[arg(long, value_name = "ACCOUNT")]
     watch_only: Option<AccountAddress>,
@@ -48,7 +53,7 @@ impl Serve {
     pub(super) async fn run(self, context: &Context) -> anyhow::Result<()> {
         logs::init(&logs::LogConfig::default())?;
         node_runtime::outlive_hangups()?;
-        let files = self.tls_certificate.zip(self.tls_key);
+        let files = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             files.map(|(certificate_file, key_file)| tls::Config { certificate_file, key_file });
         ensure!(
@@ -61,15 +66,21 @@ impl Serve {
             Some(account) => (account.on(&public.network)?, None),
             None => WalletFile::load(&context.wallet).map(|it| (it.1.account.id(), Some(it)))?,
         };
-        let (account, database) = self.paying.place.open(context, public, id).await?;
-        account.bridge.check_network_file().await?;
-        let sender = match &wallet {
-            Some((_, keys)) => Some(self.paying.sender(&account, keys).await?.0),
-            None => None,
+        let (account, database) = self.paying.place.open_offline(context, public, id).await?;
+        let sender = wallet.as_ref().map(|(_, keys)| account.sender(keys));
+        let service = Service::new(account.clone(), sender);
+        let try_to_start = async || match self.start(&account, wallet.as_ref()).await {
+            Err(error) if !may_pass(&error) => Err(error),
+            tried => {
+                service.note_start(tried);
+                Ok(())
+            }
         };
-        let addresses = AddressBook::open(&account, self.refund_descriptor, wallet).await?;
-        let paying = self.token_file.unwrap_or(database.with_extension("token"));
-        let watching = self.watch_token_file.unwrap_or(database.with_extension("watch-token"));
+        // The first try comes before listening, so that a refusal is the first thing that it prints.
+        try_to_start().await?;
+        let paying = self.token_file.clone().unwrap_or(database.with_extension("token"));
+        let watching =
+            self.watch_token_file.clone().unwrap_or(database.with_extension("watch-token"));
         let tokens = Tokens::load(&paying, &watching)?;
         let (listener, shutdown) =
             (node_runtime::listen(self.listen)?, node_runtime::shutdown_on_signal()?);
@@ -88,13 +99,46 @@ impl Serve {
                 "token_file": paying, "watch_token_file": watching,
             }),
         );
-        let service = Service::new(account, addresses, sender);
         let routes = router(service.clone(), tokens);
         let serving =
             node_runtime::spawn(node_runtime::serve_with(listener, certificate, routes, shutdown));
+        let work = async {
+            while !service.has_started() {
+                tokio::time::sleep(START_PAUSE).await;
+                try_to_start().await?;
+            }
+            match service.work().await {}
+        };
         tokio::select! {
-            never = service.work() => match never {},
+            refused = work => refused,
             stopped = serving => Ok(stopped?),
         }
     }
+
+    /// All that a start needs from Quay.
+    async fn start(
+        &self,
+        account: &Account,
+        wallet: Option<&(WalletFile, Keys)>,
+    ) -> anyhow::Result<Started> {
+        let Account { address, bridge, database, .. } = account;
+        bridge.quay.refresh_if_up().await.context(UNREACHABLE)?;
+        account.check_rules().await?;
+        bridge.check_network_file().await?;
+        if let Some((_, keys)) = wallet {
+            self.paying.check(account, keys).await?;
+        }
+        let addresses =
+            AddressBook::open((address.id(), bridge, database), &self.refund_descriptor, wallet)
+                .await?;
+        Ok(Started { addresses, new_names: account.new_names().await? })
+    }
+}
+
+/// Whether a start failed only because Quay is down, or has yet to be upgraded.
+fn may_pass(error: &anyhow::Error) -> bool {
+    use quay_client::Error::Unavailable;
+    error.is::<EarlierRules>()
+        || matches!(error.downcast_ref(), Some(Unavailable(_)))
+        || matches!(error.downcast_ref(), Some(wallet::Error::Quay(Unavailable(_))))
 }

@@ -34,7 +34,7 @@ impl Arguments {
             Some(account) => account.on(&public.network)?,
             None => context.keys()?.account.id(),
         };
-        let (account, _) = self.place.open(context, public, id).await?;
+        let account = self.place.open(context, public, id).await?;
         let statement =
             Statement::of(&account, period, u32::MAX).await?.map_err(anyhow::Error::msg)?;
         if !statement.is_whole && self.to.is_some() {

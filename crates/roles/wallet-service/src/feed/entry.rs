@@ -1,12 +1,13 @@
 //! One line of the feed.
 
 use indexer::history::Cause;
-use quay_state::{Digest, RequestId};
+use quay_state::RequestId;
 use serde::{Deserialize, Serialize};
 use tx_graph::DepositTerms;
 use utoipa::ToSchema;
 
-/// One change of the balance. It is final, and is never changed or removed.
+/// One change of the balance. It is final, and is never removed. Only a deposit's missing `reference`
+/// can change, if its customer becomes known.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Entry {
     /// Its place in the feed, counted from 1. Numbers only rise, and leap at a refounding.
@@ -45,7 +46,7 @@ pub(crate) struct Entry {
     pub proven: bool,
     /// Of a deposit's address, for finding its reference.
     #[serde(skip)]
-    pub terms: Option<Digest>,
+    pub terms: Option<DepositTerms>,
 }
 
 impl Entry {
@@ -61,9 +62,4 @@ impl Entry {
     pub fn public(&self) -> Self {
         Self { number: 0, reference: None, payout: None, terms: None, ..self.clone() }
     }
-}
-
-/// Names a customer's addresses under every roster.
-pub(crate) fn terms_id(terms: &DepositTerms) -> Digest {
-    Digest::of("wallet/terms", terms)
 }

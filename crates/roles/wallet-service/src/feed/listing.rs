@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Context;
-use quay_state::Digest;
+use tx_graph::DepositTerms;
 
 use super::{doubt::Doubt, entry::Entry};
 
@@ -52,7 +52,7 @@ impl Listing {
         self.earlier.iter_mut().try_for_each(Seek::rewind)?;
         let reader = |file| serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter();
         let (mut earlier, mut last) = (self.earlier.map(reader), Some(self.last));
-        let whole = |part: Vec<(Entry, Option<Digest>)>| {
+        let whole = |part: Vec<(Entry, Option<DepositTerms>)>| {
             part.into_iter().map(|(entry, terms)| Entry { terms, ..entry }).collect()
         };
         Ok(std::iter::from_fn(move || match earlier.as_mut().and_then(Iterator::next) {

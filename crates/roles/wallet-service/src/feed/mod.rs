@@ -14,6 +14,6 @@ mod proving;
 mod stored;
 
 pub(crate) use checkpoint::Checkpoint;
-pub(crate) use entry::{Entry, terms_id};
+pub(crate) use entry::Entry;
 pub(crate) use proving::Span;
 pub(crate) use stored::Feed;

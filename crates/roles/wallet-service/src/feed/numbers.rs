@@ -15,28 +15,33 @@ const NUMBERS_A_BLOCK: u64 = 100_000;
 
 pub(super) struct Numbers {
     last: u64,
-    /// The height of the first block that no earlier release made.
-    new_rules_from: u64,
+    /// The generation's numbers are above this.
+    floor: u64,
 }
 
 impl Numbers {
     /// For a feed whose `last` number is 0 if it is empty.
-    pub fn after(last: u64, generation: Generation, new_rules_from: u64) -> Self {
-        Self { last: last.max(u64::from(generation.0) * NUMBERS_A_GENERATION), new_rules_from }
+    pub fn after(last: u64, generation: Generation) -> Self {
+        let floor = u64::from(generation.0) * NUMBERS_A_GENERATION;
+        Self { last: if last == 0 { floor } else { last }, floor }
     }
 
-    /// The next change with its number. A change of nothing has none, since it leaves the account's row
-    /// as it was, and only some copies of a feed would see it. Release b1c5baa3 numbered those that it
-    /// saw, and only its own database shows which, so the numbers leap at each that it could have seen.
+    /// The next change with its number.
+    ///
+    /// A change of nothing has none. Release b1c5baa3 numbered those that it happened to see, before
+    /// and after Quay's upgrade, and only its own database shows which. So the numbers leap at each.
     pub fn give(&mut self, entry: Entry) -> Option<Entry> {
-        if entry.change != 0 {
-            self.last += 1;
-            return Some(Entry { number: self.last, ..entry });
+        let leap = FIRST_LEAP + entry.height * NUMBERS_A_BLOCK;
+        if entry.change == 0 {
+            self.last = self.last.max(leap);
+            return None;
         }
-        if entry.height < self.new_rules_from {
-            self.last = self.last.max(FIRST_LEAP + entry.height * NUMBERS_A_BLOCK);
+        // That release counted a refounded bridge's entries from 1, and its backups end at different ones.
+        if self.last < self.floor {
+            self.last = self.floor + leap;
         }
-        None
+        self.last += 1;
+        Some(Entry { number: self.last, ..entry })
     }
 }
 
@@ -60,17 +65,23 @@ mod tests {
     #[test]
     fn a_rebuilt_feed_has_no_number_that_b1c5baa3_may_have_given_to_another_entry() {
         let (changes, first) = ([5, 0, 5, 0, 5, 5], Generation(0));
-        assert_eq!(numbers(Numbers::after(0, first, 1), 1, &changes), [1, 2, 3, 4]);
-        let rebuilt = numbers(Numbers::after(0, first, 6), 1, &changes);
+        let rebuilt = numbers(Numbers::after(0, first), 1, &changes);
         assert_eq!(rebuilt[0], 1);
         assert!(rebuilt[1] >= FIRST_LEAP && rebuilt.is_sorted_by(|one, other| one < other));
         // A backup from that release, which had numbered the first change of nothing.
-        assert_eq!(numbers(Numbers::after(3, first, 6), 4, &changes[3..]), rebuilt[2..]);
+        assert_eq!(numbers(Numbers::after(3, first), 4, &changes[3..]), rebuilt[2..]);
     }
 
     #[test]
     fn a_refounded_bridges_feed_begins_above_every_earlier_number() {
-        let old = numbers(Numbers::after(0, Generation(0), u64::MAX), 500_000_000, &[0, 5]);
-        assert!(numbers(Numbers::after(0, Generation(1), 1), 1, &[5])[0] > old[0]);
+        let old = numbers(Numbers::after(0, Generation(0)), 500_000_000, &[0, 5]);
+        assert!(numbers(Numbers::after(0, Generation(1)), 1, &[5])[0] > old[0]);
+    }
+
+    #[test]
+    fn two_backups_of_a_refounded_bridges_first_feed_give_no_number_to_different_entries() {
+        let older = numbers(Numbers::after(1, Generation(1)), 2, &[5, 5, 5]);
+        let newer = numbers(Numbers::after(3, Generation(1)), 4, &[5]);
+        assert!(!older[..2].contains(&newer[0]));
     }
 }

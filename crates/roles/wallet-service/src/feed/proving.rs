@@ -18,7 +18,7 @@ use super::{
     balances::{Tally, bring_forward_old_credit, is_old_credit, put_needed_credits_first},
     checkpoint::Checkpoint,
     doubt::Doubt,
-    entry::{Entry, terms_id},
+    entry::Entry,
     listing::Listing,
 };
 use crate::{
@@ -334,8 +334,7 @@ impl Span<'_> {
         let address = self.bridge.address(row.roster, row.terms).await?.address();
         (entry.address, entry.proven) = (Some(address.to_string()), true);
         if entry.change > 0 && is_own {
-            (entry.fee, entry.terms) =
-                (units(row.value) - entry.change, Some(terms_id(&row.terms)));
+            (entry.fee, entry.terms) = (units(row.value) - entry.change, Some(row.terms));
         }
         Ok(())
     }

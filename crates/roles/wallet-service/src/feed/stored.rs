@@ -1,18 +1,18 @@
 //! The feed on disk: adding to it, and reading it.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use anyhow::Context;
 use indexer::history::Cause;
 use quay_proof::CertifiedHeader;
-use quay_state::{AccountId, QuayHeight, keys};
-use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
+use quay_state::{AccountId, QuayHeight};
+use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_scalar};
 use wallet::Bridge;
 
 use super::{
     checkpoint::Checkpoint, entry::Entry, listing::Listing, numbers::Numbers, proving::Span,
 };
 use crate::{
+    customers::{references_of, terms_id},
     database::{BODIES_A_ROW, Database, json, parse_all, parse_joined},
     history::History,
     payouts::{Journal, PayoutState},
@@ -32,7 +32,6 @@ pub(crate) struct Feed {
     journal: Journal,
     /// Held while it is extended, so that one process doesn't prove a span twice.
     turn: Arc<tokio::sync::Mutex<()>>,
-    new_rules_from: tokio::sync::OnceCell<u64>,
 }
 
 impl Feed {
@@ -43,12 +42,11 @@ impl Feed {
         database: Database,
         journal: Journal,
     ) -> anyhow::Result<Self> {
-        let select = query_scalar("SELECT value FROM account, json_each(handovers)");
+        let select = query_scalar("SELECT value FROM service, json_each(handovers)");
         let handovers: Vec<CertifiedHeader> =
             parse_all(select.fetch_all(&database.readers).await?)?;
         bridge.quay.resume(&handovers, QuayHeight(newest(&database.readers).await?.height))?;
-        let (turn, new_rules_from) = <_>::default();
-        Ok(Self { account, bridge, history, database, journal, turn, new_rules_from })
+        Ok(Self { account, bridge, history, database, journal, turn: <_>::default() })
     }
 
     /// Extends the feed to Quay's newest block.
@@ -66,15 +64,16 @@ impl Feed {
                 true => Listing::default(),
                 false => span.entries(Some(&self.database)).await?,
             };
-            let new_rules_from = self.new_rules_from().await?;
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
                 let last = last_number(&mut *write).await?;
-                let mut numbers = Numbers::after(last, history.generation, new_rules_from);
+                let mut numbers = Numbers::after(last, history.generation);
                 for part in listed.into_parts()? {
                     let entries = part?.into_iter().filter_map(|it| numbers.give(it));
-                    append(&mut write, entries.map(Entry::without_hearsay).collect()).await?;
+                    let mut entries = Vec::from_iter(entries.map(Entry::without_hearsay));
+                    self.name_customers(&mut write, &mut entries).await?;
+                    append(&mut write, &entries).await?;
                 }
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
@@ -82,13 +81,24 @@ impl Feed {
         }
     }
 
-    /// The height of the first block that no earlier release made.
-    async fn new_rules_from(&self) -> anyhow::Result<u64> {
-        let read = async || {
-            let row = self.bridge.quay.read(&keys::first_under_rules_4(&())).await?.value;
-            anyhow::Ok(row.context("Quay has made no block since its upgrade")?.0)
-        };
-        self.new_rules_from.get_or_try_init(read).await.copied()
+    /// Gives deposits their references, and notes those that have none.
+    async fn name_customers(
+        &self,
+        write: &mut SqliteConnection,
+        entries: &mut [Entry],
+    ) -> anyhow::Result<()> {
+        let terms = entries.iter().filter_map(|entry| entry.terms).collect();
+        let references = references_of(write, (&self.bridge, self.account), terms).await?;
+        let mut unnamed = Vec::new();
+        for entry in entries {
+            if let Some(id) = entry.terms.as_ref().map(terms_id) {
+                entry.reference = references.get(&id).cloned();
+                unnamed.extend(entry.reference.is_none().then_some((entry.number, id)));
+            }
+        }
+        let note = "INSERT INTO unnamed_deposits SELECT value ->> 0, value ->> 1 FROM json_each(?)";
+        query(note).bind(json(&unnamed)).execute(write).await?;
+        Ok(())
     }
 
     /// Extends the feed to a block that is dated `time_ms` or later, and returns its checkpoint.
@@ -116,7 +126,7 @@ impl Feed {
         let insert = "INSERT INTO checkpoints VALUES (?1 ->> 'height', ?1 ->> 'time_ms', ?1)";
         query(insert).bind(json(new)).execute(&mut *write).await?;
         let handovers = json(self.bridge.quay.succession().since(0));
-        query("UPDATE account SET handovers = ?").bind(handovers).execute(write).await?;
+        query("UPDATE service SET handovers = ?").bind(handovers).execute(write).await?;
         Ok(())
     }
 
@@ -238,18 +248,7 @@ async fn last_number(from: impl SqliteExecutor<'_>) -> sqlx::Result<u64> {
     query_scalar("SELECT COALESCE(MAX(number), 0) FROM entries").fetch_one(from).await
 }
 
-/// Gives deposits their references, and stores the entries.
-async fn append(write: &mut SqliteConnection, mut entries: Vec<Entry>) -> anyhow::Result<()> {
-    let terms = json(&Vec::from_iter(entries.iter().filter_map(|it| it.terms)));
-    let select =
-        "SELECT terms, reference FROM addresses WHERE terms IN (SELECT value FROM json_each(?))";
-    let references: HashMap<String, String> =
-        query_as(select).bind(terms).fetch_all(&mut *write).await?.into_iter().collect();
-    for entry in &mut entries {
-        if let Some(terms) = entry.terms {
-            entry.reference = references.get(&terms.to_string()).cloned();
-        }
-    }
+async fn append(write: &mut SqliteConnection, entries: &[Entry]) -> anyhow::Result<()> {
     for entries in entries.chunks(ENTRIES_AN_INSERT) {
         // A failure ends the whole transaction, so SQLite needn't copy each page to undo one statement.
         let mut insert = QueryBuilder::new("INSERT OR FAIL INTO entries ");

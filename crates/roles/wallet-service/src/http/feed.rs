@@ -35,7 +35,8 @@ pub(super) struct Status {
     time_ms: u64,
     /// How many payouts are `pending`, `accepted` and `unknown`.
     payouts: BTreeMap<String, u32>,
-    /// What is holding the service up. `/health` answers 503 while there is anything.
+    /// What needs attention: a halt of Quay, overdue payouts, deposits that have timed out, or whatever
+    /// holds the service up. `/health` answers 503 while there is anything.
     problems: Vec<String>,
 }
 
@@ -86,6 +87,7 @@ pub(super) struct Entries {
     responses((status = 200, body = Entries), (status = "default", body = Problem)),
 )]
 pub(super) async fn entries(service: Shared, Query(asked): Query<Following>) -> Answer<Entries> {
+    service.started()?;
     let (limit, deadline) = (page_size(asked.limit)?, Instant::now() + patience(asked.wait_s)?);
     let (after, reference) = (asked.after.unwrap_or(0), asked.reference.as_deref());
     let Account { feed, bridge, .. } = &service.account;
@@ -142,6 +144,7 @@ pub(super) struct Period {
     responses((status = 200, body = Statement), (status = "default", body = Problem)),
 )]
 pub(super) async fn statement(service: Shared, Query(period): Query<Period>) -> Answer<Statement> {
+    service.started()?;
     let period =
         period_ms(period.from.as_deref(), period.to.as_deref()).map_err(Problem::invalid)?;
     let statement = Statement::of(&service.account, period, STATEMENT_ENTRIES_MAX).await?;

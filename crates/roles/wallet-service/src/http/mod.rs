@@ -2,6 +2,7 @@
 
 mod access;
 mod addresses;
+mod duties;
 mod feed;
 mod payouts;
 mod problem;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 pub(crate) use access::Tokens;
 use axum::{Json, Router, http::StatusCode, middleware, routing::get};
 use problem::{Code, Problem};
-pub(crate) use service::Service;
+pub(crate) use service::{Service, Started};
 use utoipa::openapi::{
     ComponentsBuilder, InfoBuilder, OpenApiBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
@@ -37,6 +38,7 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(payouts::payout))
         .routes(routes!(payouts::cancel))
         .routes(routes!(addresses::addresses))
+        .routes(routes!(addresses::strays))
         .routes(routes!(feed::entries))
         .routes(routes!(feed::statement))
         .split_for_parts();

@@ -11,8 +11,9 @@ use super::{
     problem::{Answer, Body, Code, Path, Problem, Query, at_most},
     service::{ITEMS_MAX, Service, Shared, page_size, patience},
 };
-use crate::payouts::{
-    Conflict, KeyRows, Order, Origin, Payout, PayoutState, canonical_key, check_name,
+use crate::{
+    names::{check_name, check_new_name},
+    payouts::{Conflict, KeyRows, Order, Origin, Payout, PayoutState, canonical_key},
 };
 
 /// How long a call waits for Quay to say whether its keys are new.
@@ -54,7 +55,7 @@ pub(super) struct Payouts {
 #[utoipa::path(
     post,
     path = "/v1/payouts",
-    params(("Idempotency-Key" = String, Header, description = "Your own id for the payment: 1 to 200 bytes of UTF-8"), Waiting),
+    params(("Idempotency-Key" = String, Header, description = "Your own id for the payment: 1 to 200 bytes of UTF-8, with no invisible or look-alike characters"), Waiting),
     request_body = Order,
     responses((status = 200, body = Payout), (status = "default", body = Problem)),
 )]
@@ -107,6 +108,10 @@ async fn make(
     let (keys, patience) =
         (Vec::from_iter(orders.iter().map(|it| it.key.clone())), patience(waiting.wait_s)?);
     let orders: Vec<_> = orders.into_iter().map(check).collect::<Result<_, _>>()?;
+    let named = Vec::from_iter(orders.iter().map(|(key, order)| (key.as_str(), order)));
+    if let Some((place, fault)) = service.started()?.new_names.faults(&named).await?.first() {
+        return Err(Problem::invalid(format!("the payout {}: {fault}", keys[*place])));
+    }
     let reused = |keys: Vec<String>| {
         Problem::new(Code::KeyReused, format!("these keys name other payouts: {}", keys.join(", ")))
     };
@@ -157,7 +162,10 @@ pub(super) async fn payout(service: Shared, Path(key): Path<String>) -> Answer<P
         return Ok(Json(found));
     }
     Err(match KeyRows::read(&account.bridge, account.address.id(), &keys).await?.get(&keys[0]) {
-        None => Problem::new(Code::NotFound, "no payout has that key"),
+        None => match check_new_name("that key", &keys[0]) {
+            Ok(()) => Problem::new(Code::NotFound, "no payout has that key"),
+            Err(fault) => Problem::invalid(fault),
+        },
         Some(_) => Problem::new(
             Code::KeyReused,
             "Quay has settled that key, and this database lacks its order; send the order again",

@@ -12,6 +12,8 @@ use axum::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::invalid::Invalid;
+
 pub(super) type Answer<T> = Result<Json<T>, Problem>;
 
 /// Why a call failed.
@@ -70,7 +72,7 @@ impl IntoResponse for Problem {
 
 impl From<anyhow::Error> for Problem {
     fn from(error: anyhow::Error) -> Self {
-        let is_for_good = error.is::<crate::addresses::TooManyAddresses>();
+        let is_for_good = error.is::<Invalid>();
         Self::new(if is_for_good { Code::Invalid } else { Code::Unavailable }, error)
     }
 }
@@ -106,7 +108,7 @@ mod tests {
     #[test]
     fn only_a_failure_that_can_pass_says_to_try_again() {
         let status = |error: anyhow::Error| Problem::from(error).into_response().status();
-        assert_eq!(status(anyhow::anyhow!(crate::addresses::TooManyAddresses(250_000))), 422);
+        assert_eq!(status(anyhow::anyhow!(Invalid("too many addresses".into()))), 422);
         assert_eq!(status(anyhow::anyhow!("no node answers")), 503);
     }
 }

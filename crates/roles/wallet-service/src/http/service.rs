@@ -1,22 +1,23 @@
-//! What the routes share, and the work that goes on between calls.
+//! What the routes and the duties share.
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
-
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-
-use super::problem::{Problem, at_most};
-use crate::{
-    account::Account,
-    addresses::AddressBook,
-    payouts::{Sender, track},
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
 };
 
-const DUTY_PAUSE: Duration = Duration::from_millis(500);
-/// A duty that takes longer than this counts as a problem until it ends.
-const DUTY_PATIENCE: Duration = Duration::from_secs(60);
-const RENEWAL_EVERY: Duration = Duration::from_secs(3_600);
-const PAYOUTS: &str = "payouts";
+use parking_lot::Mutex;
+use wallet::Warning;
+
+use super::problem::{Code, Problem, at_most};
+use crate::{
+    account::Account,
+    customers::{AddressBook, Strays},
+    payouts::{NewNames, Sender},
+};
+
+pub(super) const PAYOUTS: &str = "payouts";
+const START: &str = "start";
 const WAIT_S_MAX: u64 = 30;
 pub(super) const ITEMS_MAX: u32 = 1_000;
 
@@ -24,16 +25,40 @@ pub(super) type Shared = axum::extract::State<Arc<Service>>;
 
 pub(crate) struct Service {
     pub(super) account: Account,
-    pub(super) addresses: AddressBook,
     /// A watch-only service has none.
     pub(super) sender: Option<Arc<Sender>>,
+    started: OnceLock<Started>,
     /// Why each duty last failed, until it works again.
     problems: Mutex<BTreeMap<&'static str, String>>,
+    pub(super) deposit_warnings: Mutex<Vec<Warning>>,
+    /// As of the last search of Keelchain.
+    pub(super) strays: Mutex<Option<Strays>>,
+}
+
+/// What the service has once Quay has answered, and the checks of a start have passed.
+pub(crate) struct Started {
+    pub addresses: AddressBook,
+    pub new_names: NewNames,
 }
 
 impl Service {
-    pub fn new(account: Account, addresses: AddressBook, sender: Option<Arc<Sender>>) -> Arc<Self> {
-        Arc::new(Self { account, addresses, sender, problems: Mutex::default() })
+    pub fn new(account: Account, sender: Option<Arc<Sender>>) -> Arc<Self> {
+        let (started, problems, deposit_warnings, strays) = <_>::default();
+        Arc::new(Self { account, sender, started, problems, deposit_warnings, strays })
+    }
+
+    /// Takes in a try at starting. Until one succeeds, calls that need Quay get 503.
+    pub fn note_start(&self, tried: anyhow::Result<Started>) {
+        self.note(START, tried.map(|started| _ = self.started.set(started)));
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.started.get().is_some()
+    }
+
+    pub(super) fn started(&self) -> Result<&Started, Problem> {
+        let waiting = || Problem::new(Code::Unavailable, self.problems().join("; "));
+        self.started.get().ok_or_else(waiting)
     }
 
     pub(super) fn problems(&self) -> Vec<String> {
@@ -42,66 +67,16 @@ impl Service {
         duties.into_iter().chain(held_up).map(|(duty, why)| format!("{duty}: {why}")).collect()
     }
 
-    /// Does its duties.
-    pub async fn work(&self) -> Infallible {
-        let Account { bridge, history, journal, feed, .. } = &self.account;
-        let (mut tracked_at, mut renewed) = (None, None);
-        let follow = self.keep_doing("feed", async || feed.catch_up().await);
-        let send = self.keep_doing(PAYOUTS, async || match &self.sender {
-            Some(sender) => sender.send(journal.pending_keys().await?).await,
-            None => Ok(()),
-        });
-        let track = self.keep_doing("withdrawals", async || {
-            // A withdrawal ends with a Keelchain block, or else with a credit.
-            let now = Some((bridge.seen_by_quay().await?.buried, feed.count_reclaims().await?));
-            if tracked_at != now {
-                track(journal, history).await?;
-                tracked_at = now;
+    /// Keeps a duty's failure as a problem, and logs when one begins and ends.
+    pub(super) fn note(&self, duty: &'static str, done: anyhow::Result<()>) {
+        match done.map_err(|error| format!("{error:#}")) {
+            Ok(()) if self.problems.lock().remove(duty).is_some() => {
+                tracing::info!(duty, "it works again");
             }
-            Ok(())
-        });
-        let renew = self.keep_doing("addresses", async || {
-            let newest = bridge.current_roster().await?;
-            let is_due =
-                |(roster, at): (_, Instant)| roster != newest || at.elapsed() > RENEWAL_EVERY;
-            if renewed.is_none_or(is_due) {
-                let roster = bridge.roster_to_pay().await?;
-                if renewed.is_none_or(|(last, at)| last != roster || at.elapsed() > RENEWAL_EVERY) {
-                    self.addresses.renew(roster).await?;
-                    renewed = Some((roster, Instant::now()));
-                }
+            Err(why) if self.problems.lock().insert(duty, why.clone()).is_none() => {
+                tracing::warn!(duty, "{why}");
             }
-            Ok(())
-        });
-        tokio::join!(follow, send, track, renew).0
-    }
-
-    async fn keep_doing(
-        &self,
-        name: &'static str,
-        mut duty: impl AsyncFnMut() -> anyhow::Result<()>,
-    ) -> Infallible {
-        loop {
-            let mut doing = pin!(duty());
-            let done = match timeout(DUTY_PATIENCE, &mut doing).await {
-                Ok(done) => done,
-                Err(_) => {
-                    let why = format!("it has been busy for over {} s", DUTY_PATIENCE.as_secs());
-                    tracing::warn!(duty = name, "{why}");
-                    self.problems.lock().entry(name).or_insert(why);
-                    doing.await
-                }
-            };
-            match done.map_err(|error| format!("{error:#}")) {
-                Ok(()) if self.problems.lock().remove(name).is_some() => {
-                    tracing::info!(duty = name, "it works again");
-                }
-                Err(why) if self.problems.lock().insert(name, why.clone()).is_none() => {
-                    tracing::warn!(duty = name, "{why}");
-                }
-                _ => {}
-            }
-            sleep(DUTY_PAUSE).await;
+            _ => {}
         }
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{
     order::{Order, canonical_key},
     payout::{Payout, PayoutState},
-    record::{Origin, Record},
+    record::{Origin, Record, UNKEYED_NONCES},
 };
 use crate::database::{BODIES_A_ROW, Database, json, parse_all, parse_joined};
 
@@ -206,6 +206,14 @@ impl Journal {
         Ok(query_scalar(select).fetch_all(&self.database.readers).await?)
     }
 
+    /// The keys of the payouts that version 1 called failed, and that Quay has not shown as closed.
+    pub(super) async fn unkeyed_failures(&self) -> anyhow::Result<Vec<String>> {
+        let select = "SELECT key FROM payouts WHERE state = 'failed' \
+            AND body ->> 'nonce' >= ? AND body ->> 'nonce' < ?";
+        let [start, end] = [UNKEYED_NONCES.start, UNKEYED_NONCES.end].map(u64::cast_signed);
+        Ok(query_scalar(select).bind(start).bind(end).fetch_all(&self.database.readers).await?)
+    }
+
     /// The keys that the service has to carry out.
     pub async fn pending_keys(&self) -> anyhow::Result<Vec<String>> {
         let select = "SELECT key FROM payouts WHERE state = 'pending' \
@@ -250,7 +258,7 @@ async fn commit(
     let before = read(&mut *write, keys).await?.into_iter();
     let before = HashMap::from_iter(before.map(|it| (canonical_key(&it.payout.key), it)));
     let next_nonce =
-        query_scalar("SELECT next_keyed_nonce FROM account").fetch_one(&mut *write).await?;
+        query_scalar("SELECT next_keyed_nonce FROM service").fetch_one(&mut *write).await?;
     let mut rows = Rows { records: before.clone(), next_nonce };
     apply(&mut rows);
     let changed = rows.records.iter().filter(|(key, it)| before.get(*key) != Some(it));
@@ -262,7 +270,7 @@ async fn commit(
         DO UPDATE SET state = excluded.state, request = excluded.request, body = excluded.body";
     query(upsert).bind(json(&changed)).execute(&mut *write).await?;
     let count =
-        query("UPDATE account SET next_keyed_nonce = ?").bind(rows.next_nonce.cast_signed());
+        query("UPDATE service SET next_keyed_nonce = ?").bind(rows.next_nonce.cast_signed());
     count.execute(&mut *write).await?;
     Ok(write.commit().await?)
 }

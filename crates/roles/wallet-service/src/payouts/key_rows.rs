@@ -60,7 +60,8 @@ impl KeyRows {
             return Ok(Vec::new());
         }
         let (keys, bridge) = (Vec::from_iter(self.0.keys().cloned()), bridge.clone());
-        let learnt = journal.update(keys, move |record, _| {
+        let learnt = journal.update(keys, move |record, new_nonce| {
+            record.reopen_unkeyed_failure(new_nonce);
             let (order, row) = (&record.payout.order, self.0[&canonical_key(&record.payout.key)]);
             let parts = bridge.settings().part_count(Amount::from_sat(order.amount));
             record.learn(row, order.terms(bridge.quay.network()), parts);

@@ -6,6 +6,7 @@
 
 mod journal;
 mod key_rows;
+mod new_names;
 mod order;
 mod outlook;
 mod payout;
@@ -16,10 +17,11 @@ mod unkeyed;
 
 pub(crate) use journal::{Conflict, Journal, Standing};
 pub(crate) use key_rows::KeyRows;
-pub(crate) use order::{Order, canonical_key, check_name};
+pub(crate) use new_names::NewNames;
+pub(crate) use order::{Order, canonical_key};
 pub(crate) use outlook::{Fees, Outlook};
 pub(crate) use payout::{Payout, PayoutState};
 pub(crate) use record::Origin;
 pub(crate) use sender::Sender;
-pub(crate) use tracking::track;
+pub(crate) use tracking::{Overdue, track};
 pub(crate) use unkeyed::check_unkeyed_payouts;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wallet::Link;
 
-const NAME_BYTES_MAX: usize = 200;
+use crate::names::check_name;
 
 /// A payment to make.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -97,15 +97,4 @@ impl Order {
 /// What a payout is found by.
 pub(crate) fn canonical_key(key: &str) -> String {
     quay_state::PaymentKey::canonical(key).to_owned()
-}
-
-/// Checks an idempotency key or a reference, which is called `what` in the error.
-pub(crate) fn check_name(what: &str, name: &str) -> anyhow::Result<()> {
-    ensure!(
-        (1..=NAME_BYTES_MAX).contains(&name.len())
-            && !name.contains(char::is_control)
-            && name.trim() == name,
-        "{what} takes 1 to {NAME_BYTES_MAX} bytes, on one line, with no space at either end"
-    );
-    Ok(())
 }

@@ -83,9 +83,9 @@ impl Record {
         UNKEYED_NONCES.contains(&self.nonce.0)
     }
 
-    /// Whether a sender would pay it, unless Quay has its key.
+    /// Whether a sender may pay it, unless Quay has its key.
     pub fn is_owed(&self) -> bool {
-        self.payout.state == PayoutState::Pending && !self.is_given_up && !self.is_unkeyed()
+        self.payout.state == PayoutState::Pending && !self.is_given_up
     }
 
     /// Whether `order` begins afresh under this one's key.
@@ -168,6 +168,15 @@ impl Record {
                 payout.state = Unknown;
                 payout.reason = Some("the bridge that this one replaces accepted its key".into());
             }
+        }
+    }
+
+    /// Lets the row of its key settle a payout that version 1 called failed, which closed no key. Call
+    /// [`Self::learn`] next.
+    pub fn reopen_unkeyed_failure(&mut self, new_nonce: impl FnOnce() -> Nonce) {
+        if self.payout.state == PayoutState::Failed && self.is_unkeyed() {
+            (self.payout.state, self.is_given_up) = (PayoutState::Pending, true);
+            (self.attempt, self.nonce) = (None, new_nonce());
         }
     }
 

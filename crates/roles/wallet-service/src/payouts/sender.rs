@@ -10,7 +10,7 @@ use quay_state::{
     AccountKey, Action, Fate, Rejection, Request, USUAL_LIFETIME, key_fee, transfer_fee,
 };
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{OnceCell, Semaphore, watch},
     time::{Instant, sleep},
 };
 use wallet::Bridge;
@@ -47,13 +47,24 @@ pub(crate) struct Sender {
     places: Semaphore,
     outlook: tokio::sync::Mutex<Option<Sighting>>,
     trouble: Mutex<Option<String>>,
+    failed_keys_closed: OnceCell<()>,
 }
 
 impl Sender {
     pub fn new(key: AccountKey, bridge: Bridge, history: History, journal: Journal) -> Arc<Self> {
-        let (sending, outlook, trouble) = <_>::default();
+        let (sending, outlook, trouble, failed_keys_closed) = <_>::default();
         let places = Semaphore::new(IN_FLIGHT_MAX);
-        Arc::new(Self { key, bridge, history, journal, sending, places, outlook, trouble })
+        Arc::new(Self {
+            key,
+            bridge,
+            history,
+            journal,
+            sending,
+            places,
+            outlook,
+            trouble,
+            failed_keys_closed,
+        })
     }
 
     /// Works on these payouts in the background for as long as they are pending.
@@ -68,6 +79,30 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    /// Closes the keys of payouts that failed before Quay kept keys. No payout is signed until that is
+    /// done, since any may take the place of one of those.
+    pub async fn close_failed_keys(&self) -> anyhow::Result<()> {
+        let close = || unkeyed::close_failed_keys(&self.key, &self.journal, &self.bridge);
+        self.failed_keys_closed.get_or_try_init(close).await.copied()
+    }
+
+    /// Finds out what came of the requests with no key that these payouts have. It sends nothing.
+    pub async fn look_up_unkeyed(&self, keys: &[String]) -> anyhow::Result<()> {
+        for mut record in self.journal.records(keys).await? {
+            self.hear_of_unkeyed(&mut record).await?;
+        }
+        Ok(())
+    }
+
+    async fn hear_of_unkeyed(&self, record: &mut Record) -> anyhow::Result<()> {
+        if record.payout.state != PayoutState::Pending || !record.is_unkeyed() {
+            return Ok(());
+        }
+        let (outlook, clients) = (self.outlook().await?, (&self.bridge, &self.history));
+        let news = unkeyed::news_of(record, self.key.id(), &outlook, clients).await?;
+        self.hear(record, news).await
     }
 
     /// Returns once it works on none of these.
@@ -101,22 +136,27 @@ impl Sender {
             if record.is_given_up != was_given_up {
                 pause = PAUSE_MIN;
             }
-            sleep(pause).await;
+            sleep(pause.min(self.time_left(&record).await.unwrap_or(pause))).await;
             pause = PAUSE_MAX.min(2 * pause);
         }
         *self.trouble.lock() = None;
         self.sending.lock().remove(&canonical_key(&record.payout.key));
     }
 
+    /// How long until Quay can show that the payout's request has expired, if it hasn't yet.
+    async fn time_left(&self, record: &Record) -> Option<Duration> {
+        let expiry_ms =
+            record.attempt.filter(|attempt| attempt.fails_at_expiry)?.expiry_s.time_ms();
+        let left_ms = expiry_ms.checked_sub(self.outlook().await.ok()?.time_ms)?;
+        Some(Duration::from_millis(left_ms) + OUTLOOK_LIFETIME)
+    }
+
     /// Sends the payout's request once, and records the answer.
     async fn step(&self, record: &mut Record) -> anyhow::Result<()> {
         let (outlook, keys) = (self.outlook().await?, vec![record.payout.key.clone()]);
-        if record.is_unkeyed() {
-            let clients = (&self.bridge, &self.history);
-            let news = unkeyed::news_of(record, self.key.id(), &outlook, clients).await?;
-            self.hear(record, news).await?;
-        }
+        self.hear_of_unkeyed(record).await?;
         if record.needs_a_request() {
+            self.close_failed_keys().await?;
             let lifetime = record.payout.request.map_or(FIRST_LIFETIME, |_| USUAL_LIFETIME);
             let fees = || outlook.fees_of(&record.payout.order, &self.bridge);
             let attempt = Attempt {

@@ -3,29 +3,36 @@
 
 use std::{iter::successors, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bitcoin::Amount;
+use futures::{StreamExt, stream};
 use quay_client::Client;
-use quay_state::{AccountId, Expiry, Fate, Nonce, Request, transfer_fee};
+use quay_state::{
+    AccountId, AccountKey, Action, Expiry, Fate, Nonce, Request, key_fee, transfer_fee,
+};
 use sqlx::{Executor, query_scalar};
 use wallet::Bridge;
 
 use super::{
+    journal::Journal,
+    key_rows::{KeyRows, on_quay},
     outlook::Outlook,
     record::{News, Record, UNKEYED_NONCES},
 };
 use crate::{database::Database, history::History};
 
+const CLOSINGS_AT_ONCE: usize = 256;
+
 /// Fails if Quay has executed such payouts that this database lacks, since their keys would count as
-/// new. None is made any more, so a database that has passed once, or is told to `forget`, isn't
-/// checked again.
+/// new. Quay must be under this release's rules, which reject any more of them. So a database that has
+/// passed once, or is told to `forget`, isn't checked again.
 pub(crate) async fn check_unkeyed_payouts(
     database: &Database,
     quay: &Client,
     account: AccountId,
     forget: bool,
 ) -> anyhow::Result<()> {
-    let end = query_scalar("SELECT unkeyed_end FROM account").fetch_one(&database.readers);
+    let end = query_scalar("SELECT unkeyed_end FROM service").fetch_one(&database.readers);
     let Some(end): Option<u64> = end.await? else { return Ok(()) };
     let nonces = quay.account(&account).await?.value.nonces;
     let unused = query_scalar("SELECT nonce FROM unused_nonces").fetch_all(&database.readers);
@@ -40,8 +47,37 @@ pub(crate) async fn check_unkeyed_payouts(
          is left, add --forget-old-keys, and never send those keys again"
     );
     let mut write = database.write().await?;
-    write.execute("UPDATE account SET unkeyed_end = NULL; DELETE FROM unused_nonces").await?;
+    write.execute("UPDATE service SET unkeyed_end = NULL; DELETE FROM unused_nonces").await?;
     Ok(write.commit().await?)
+}
+
+/// Closes the keys of the payouts that version 1 called failed. Until then only this database holds to
+/// those failures, and an older backup would pay the keys.
+pub(super) async fn close_failed_keys(
+    key: &AccountKey,
+    journal: &Journal,
+    bridge: &Bridge,
+) -> anyhow::Result<()> {
+    let (account, fee) = (key.id(), bridge.quay.network().fee);
+    let still_open = async || {
+        let rows = KeyRows::read(bridge, account, &journal.unkeyed_failures().await?).await?;
+        rows.settle(journal, bridge).await?;
+        journal.unkeyed_failures().await
+    };
+    let (open, signer) = (still_open().await?, bridge.quay.signer(key.clone()));
+    let close = |name: String| {
+        let closing = Action::CloseKey { key: on_quay(account, &name) };
+        bridge.carry_out(signer.sign(fee + key_fee(fee), closing))
+    };
+    let answers: Vec<_> =
+        stream::iter(open).map(close).buffer_unordered(CLOSINGS_AT_ONCE).collect().await;
+    // A closing may have been rejected because another copy's was quicker.
+    let left = still_open().await?.len();
+    let unclosed = || format!("can't close the keys of {left} payouts that failed before rules 4");
+    match answers.into_iter().find_map(Result::err) {
+        Some(why) if left > 0 => Err(why).with_context(unclosed),
+        _ => Ok(()),
+    }
 }
 
 /// What came of such a payout's request, unless that can still land. It is never sent again.

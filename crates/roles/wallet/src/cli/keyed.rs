@@ -16,7 +16,7 @@ use super::{
     record::{Made, Payment},
     running::Running,
 };
-use crate::Error;
+use crate::{Error, lookalikes};
 
 const IS_PAID: &str = "Quay has accepted this payment under that --id already, so nothing is sent.";
 const IS_LOST: &str = "nothing was sent, and Quay no longer shows that --id as paid. It has forked or dropped \
@@ -34,6 +34,19 @@ impl Session {
     /// What this command's `--id` adds to its request's fee.
     pub(super) fn fee_of_id(&self) -> Amount {
         self.key.map_or(Amount::ZERO, |_| key_fee(self.bridge.quay.network().fee))
+    }
+
+    /// Fails if `id` only looks like another, unless an earlier release has paid it or begun to.
+    pub(super) async fn check_new_id(&mut self, id: &str) -> anyhow::Result<()> {
+        let Err(fault) = lookalikes::check(id) else { return Ok(()) };
+        self.online().await?;
+        let is_on_quay = match self.key {
+            Some(key) => self.bridge.quay.read(&key.row(self.signer.id())).await?.value.is_some(),
+            None => false,
+        };
+        let is_begun = self.unreported().iter().any(|record| record.asked.id == self.asked.id);
+        ensure!(is_on_quay || is_begun, "nothing was sent: that --id {fault}");
+        Ok(())
     }
 
     /// It fails if the `--id` was used for anything but a payment of `size` to the payee of `action`.

@@ -101,13 +101,18 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         command => {
             let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
             (session.asked.again, session.asks_first) = (again, !yes);
-            if let Some(id) = id {
+            if let Some(id) = &id {
                 let is_on_quay = !matches!(command, Command::Pay { .. } | Command::Deposit(_));
-                session.name_payment(&id, command.order()?, is_on_quay)?;
+                session.name_payment(id, command.order()?, is_on_quay)?;
             }
             let mut report = match session.earlier_result().await? {
                 Some(report) => report,
-                None => in_session(&mut session, command).await?,
+                None => {
+                    if let Some(id) = &id {
+                        session.check_new_id(id).await?;
+                    }
+                    in_session(&mut session, command).await?
+                }
             };
             if session.is_resumed {
                 report.json["resumed"] = true.into();
@@ -139,7 +144,9 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Deposit(Deposit { amount: Some(size), quote: true, .. }) => {
             session.quote_deposit(size).await
         }
-        Command::Deposit(deposit) => session.online().await?.deposit(deposit).await,
+        Command::Deposit(deposit) => {
+            session.online().await?.check_refund_key().await?.deposit(deposit).await
+        }
         Command::Send { amount, to, memo } => session.online().await?.send(to, amount, memo).await,
         Command::Withdraw(withdraw) => session.online().await?.withdraw(withdraw).await,
         Command::Pay { payee, psbt } => session.pay(payee, psbt).await,

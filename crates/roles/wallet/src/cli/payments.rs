@@ -55,6 +55,9 @@ const NO_ID_ON_KEELCHAIN: &str = "nothing was sent: `pay` and `deposit` take no 
 /// After this long, an equal command is as likely to mean a new payment as the old one.
 const RESUMED_WITHIN_MS: u64 = 24 * 60 * 60 * 1000;
 
+/// Far more than any number is written with.
+const LEADING_ZEROS_MAX: usize = 200;
+
 pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64)
 }
@@ -198,10 +201,16 @@ impl Session {
         is_on_quay: bool,
     ) -> anyhow::Result<()> {
         // Spellings of one key are one id, but files of b1c5baa3 have ids as they were typed.
-        let [typed, canonical] =
-            [id, PaymentKey::canonical(id)].map(|it| sha256::Hash::hash(it.as_bytes()));
-        let is_kept_as_typed = self.memories().any(|it| it.named.has(typed));
-        let hash = *self.asked.id.insert(if is_kept_as_typed { typed } else { canonical });
+        let (canonical, hash_of) =
+            (PaymentKey::canonical(id), |id: &str| sha256::Hash::hash(id.as_bytes()));
+        let is_number = canonical.bytes().all(|byte| byte.is_ascii_digit());
+        let padded = (1..=LEADING_ZEROS_MAX)
+            .filter(|_| is_number)
+            .map(|count| "0".repeat(count) + canonical);
+        let mut spellings =
+            [id, canonical].map(hash_of).into_iter().chain(padded.map(|id| hash_of(&id)));
+        let kept = spellings.find(|hash| self.memories().any(|memory| memory.named.has(*hash)));
+        let hash = *self.asked.id.insert(kept.unwrap_or(hash_of(canonical)));
         self.key = is_on_quay.then(|| PaymentKey::named(self.signer.id(), id));
         ensure!(
             self.memory().named.has(hash) || self.memories().all(|it| !it.named.has(hash)),

@@ -8,10 +8,13 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid};
+use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid, XOnlyPublicKey};
 use keel_client::Client;
 use params::{KeelHeight, fee_at};
-use quay_state::bridge::{ReclaimForm, WithdrawalId};
+use quay_state::{
+    bridge::{CrossingId, ReclaimForm, WithdrawalId},
+    keys,
+};
 use serde_json::json;
 use tx_graph::{Coin, DepositTerms, Refund, RosterAnnouncement};
 
@@ -119,7 +122,11 @@ impl Session {
         } else if let Err(unread) = posted {
             eprintln!("Warning: {unread:#}");
         }
+        let own = BTreeSet::from_iter(owners.iter().map(|(terms, _)| terms.refund_key));
+        let others = tokio::time::timeout(QUAY_PATIENCE, self.for_other_keys(&own)).await;
+        let others = others.ok().and_then(Result::ok).unwrap_or_default();
         let if_none = match next {
+            None if !others.is_empty() => "This wallet's keys can refund no deposit.".into(),
             Some(due) => format!("No deposit has timed out. The first will at block {due}."),
             None => "No deposit is due for a refund: none is waiting to be swept.".into(),
         };
@@ -127,7 +134,45 @@ impl Session {
         if !failed.is_empty() {
             report.json["not_refunded"] = json!(failed);
         }
+        if !others.is_empty() {
+            others.iter().for_each(|line| report.text += &format!("\n{}", line.text));
+            report.json["for_other_keys"] = others.into_iter().map(|line| line.json).collect();
+        }
         Ok(report)
+    }
+
+    /// The account's deposits that won't be minted, and whose refund keys are not among `own`. Only
+    /// Quay can name those, and a node names only so many of an account's deposits.
+    async fn for_other_keys(&self, own: &BTreeSet<XOnlyPublicKey>) -> anyhow::Result<Vec<Report>> {
+        use DepositProgress::{Refundable, Unsweepable};
+        let (bridge, mut lines) = (&self.bridge, Vec::new());
+        let outpoints = bridge.quay.deposits_of(self.signer.id()).await?.into_iter();
+        let outpoints = Vec::from_iter(outpoints.filter_map(|cursor| match cursor.id() {
+            CrossingId::Deposit(outpoint) => Some(outpoint),
+            _ => None,
+        }));
+        let rows =
+            bridge.quay.read_many(&Vec::from_iter(outpoints.iter().map(keys::deposits))).await?;
+        for (deposit, row) in outpoints.into_iter().zip(rows.value) {
+            let Some(row) = row.filter(|row| row.account() == self.signer.id()) else { continue };
+            let (value, refund_key) = (row.value, row.terms.refund_key);
+            if own.contains(&refund_key) {
+                continue;
+            }
+            let when = match bridge.progress_by_row(deposit, Some(row)).await? {
+                Refundable => "now".into(),
+                Unsweepable { refund_height } => format!("from block {refund_height}"),
+                _ => continue,
+            };
+            lines.push(Report {
+                text: format!(
+                    "{deposit}, of {}, can be refunded {when}, but only by the wallet that has the key {refund_key}.",
+                    coins(value)
+                ),
+                json: json!({ "deposit": deposit, "amount": value, "refund_key": refund_key }),
+            });
+        }
+        Ok(lines)
     }
 
     /// The Refund of `deposit` that is in the mempool, unless it pays less than a `named` rate.

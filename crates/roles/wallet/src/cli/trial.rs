@@ -1,4 +1,4 @@
-//! Having an outside wallet sign a Refund before any deposit depends on one.
+//! Who may be a deposit address's refund key: an owner, or an outside wallet that has signed a trial.
 //!
 //! A Refund spends a taproot leaf, and a device that signs only for descriptors registered with it
 //! refuses that. Its owner would learn so only once a deposit had timed out.
@@ -27,7 +27,19 @@ fn check_refunds(keys: &Keys, is_tried: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
+const NO_OWNER: &str = "no deposit address is shown, since this wallet's key is not an owner of the account, \
+                        and could refund deposits even after it was replaced. Use an owner's wallet, or \
+                        restore this one with a cold wallet as its --signer";
+
 impl Session {
+    /// Fails if these words would be an address's refund key, and are a hot or a replaced key's.
+    pub(super) async fn check_refund_key(&mut self) -> anyhow::Result<&mut Self> {
+        let owners = self.bridge.policy(self.signer.id()).await?.owners;
+        let is_outside = self.keys.keypair().is_err();
+        ensure!(is_outside || owners.contains(&self.keys.account.public_key()), NO_OWNER);
+        Ok(self)
+    }
+
     pub(super) fn check_signer_refunds(&mut self) -> anyhow::Result<()> {
         let is_tried = self.memory().signs_refunds;
         check_refunds(&self.keys, is_tried)

@@ -1,0 +1,201 @@
+//! Whose each key of a descriptor is: as the database has it, and as Quay's labels say.
+
+use std::collections::{HashMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quay_state::{AccountId, Blob, Digest, bridge::AddressId, keys};
+use sqlx::{SqliteConnection, query, query_as, query_scalar};
+use tx_graph::{DepositTerms, RosterId};
+use wallet::{Bridge, Customers};
+
+use super::descriptors::Source;
+use crate::{
+    database::{Database, json},
+    history::{CALLS_AT_ONCE, ROWS_A_READ},
+};
+
+/// Names a customer's addresses under every roster.
+pub(crate) fn terms_id(terms: &DepositTerms) -> String {
+    Digest::of("wallet/terms", terms).to_string()
+}
+
+/// What Quay has of the addresses with the same terms, under all rosters.
+#[derive(Clone, Default)]
+struct Opened {
+    is_open: bool,
+    labels: Vec<Blob>,
+}
+
+impl Opened {
+    async fn read(bridge: &Bridge, terms: &[DepositTerms]) -> anyhow::Result<Vec<Self>> {
+        let rosters = (0..=bridge.current_roster().await?.0).map(RosterId);
+        let places = Vec::from_iter(rosters.flat_map(|roster| {
+            terms
+                .iter()
+                .enumerate()
+                .map(move |(place, terms)| (place, AddressId::of(roster, terms)))
+        }));
+        let read = |first: usize| {
+            let places = &places[first..places.len().min(first + ROWS_A_READ)];
+            async move {
+                let rows = Vec::from_iter(places.iter().map(|(_, id)| keys::addresses(id)));
+                let rows = places.iter().zip(bridge.quay.read_many(&rows).await?.value);
+                let open = Vec::from_iter(rows.filter_map(|(place, row)| row.map(|_| *place)));
+                let labels = Vec::from_iter(open.iter().map(|(_, id)| keys::address_labels(id)));
+                let labels = bridge.quay.read_many(&labels).await?.value;
+                anyhow::Ok(Vec::from_iter(open.into_iter().map(|(place, _)| place).zip(labels)))
+            }
+        };
+        let reads = stream::iter((0..places.len()).step_by(ROWS_A_READ)).map(read);
+        let mut opened = vec![Self::default(); terms.len()];
+        for (place, label) in reads.buffer_unordered(CALLS_AT_ONCE).try_concat().await? {
+            opened[place].is_open = true;
+            opened[place].labels.extend(label);
+        }
+        Ok(opened)
+    }
+
+    /// Two copies can each label one key, under different rosters. Such a key is nobody's.
+    fn reference(&self, source: &Source, terms: &DepositTerms) -> Option<String> {
+        let mut read = self.labels.iter().filter_map(|label| source.label_key.open(terms, label));
+        let first = read.next()?;
+        read.all(|other| other == first).then_some(first)
+    }
+}
+
+/// The references of the deposits that have these `terms`, by [`terms_id`]. Quay is asked for those
+/// that the database lacks, which another copy may have given.
+pub(crate) async fn references_of(
+    database: &mut SqliteConnection,
+    (bridge, account): (&Bridge, AccountId),
+    terms: Vec<DepositTerms>,
+) -> anyhow::Result<HashMap<String, String>> {
+    let mut terms =
+        HashMap::<_, _>::from_iter(terms.into_iter().map(|terms| (terms_id(&terms), terms)));
+    let select =
+        "SELECT terms, reference FROM customers WHERE terms IN (SELECT value FROM json_each(?))";
+    let select = query_as(select).bind(json(&Vec::from_iter(terms.keys())));
+    let mut references = HashMap::from_iter(select.fetch_all(&mut *database).await?);
+    terms.retain(|id, _| !references.contains_key(id));
+    if terms.is_empty() {
+        return Ok(references);
+    }
+    let (unknown, sources) =
+        (Vec::from_iter(terms.into_values()), Source::all(database, account).await?);
+    for (terms, opened) in unknown.iter().zip(Opened::read(bridge, &unknown).await?) {
+        let reference = sources.iter().find_map(|source| opened.reference(source, terms));
+        references.extend(reference.map(|reference| (terms_id(terms), reference)));
+    }
+    Ok(references)
+}
+
+/// Those of `references` that have an address.
+pub(crate) async fn known_references(
+    database: &Database,
+    references: &[&str],
+) -> sqlx::Result<HashSet<String>> {
+    let select =
+        "SELECT reference FROM customers WHERE reference IN (SELECT value FROM json_each(?))";
+    let known = query_scalar(select).bind(json(references)).fetch_all(&database.readers).await?;
+    Ok(HashSet::from_iter(known))
+}
+
+/// The customers of one descriptor, by the numbers of their keys.
+pub(super) struct Directory {
+    pub bridge: Bridge,
+    pub database: Database,
+    pub source: Source,
+}
+
+impl Directory {
+    /// A number above all that this database knows to be taken.
+    pub async fn next_number(&self) -> sqlx::Result<u32> {
+        let select = query_scalar("SELECT next_number FROM descriptors WHERE id = ?");
+        select.bind(self.source.id).fetch_one(&self.database.readers).await
+    }
+
+    /// The number of each of `references` that has one. Of two, every copy takes the lower.
+    pub async fn numbers_of(&self, references: &[String]) -> sqlx::Result<HashMap<String, u32>> {
+        let select = "SELECT reference, MIN(number) FROM customers INDEXED BY customers_by_reference \
+            WHERE descriptor = ? AND reference IN (SELECT value FROM json_each(?)) GROUP BY reference";
+        let select = query_as(select).bind(self.source.id).bind(json(references));
+        Ok(HashMap::from_iter(select.fetch_all(&self.database.readers).await?))
+    }
+
+    /// Every customer's number and reference.
+    pub async fn all(&self) -> sqlx::Result<Vec<(u32, String)>> {
+        let select = query_as("SELECT number, reference FROM customers WHERE descriptor = ?");
+        select.bind(self.source.id).fetch_all(&self.database.readers).await
+    }
+
+    /// The numbers below `next` that no customer is known to have: those of failed calls, and those
+    /// that another copy gave with no label, or is giving now.
+    pub async fn unnamed_below(&self, next: u32) -> sqlx::Result<Vec<u32>> {
+        let (id, readers) = (self.source.id, &self.database.readers);
+        let count =
+            query_scalar("SELECT COUNT(*) FROM customers WHERE descriptor = ? AND number < ?");
+        let count: u32 = count.bind(id).bind(next).fetch_one(readers).await?;
+        if count == next - 1 {
+            return Ok(Vec::new());
+        }
+        let select = query_scalar("SELECT number FROM customers WHERE descriptor = ?").bind(id);
+        let named = HashSet::<u32>::from_iter(select.fetch_all(readers).await?);
+        Ok((1..next).filter(|number| !named.contains(number)).collect())
+    }
+
+    pub async fn terms(&self, numbers: Vec<u32>) -> anyhow::Result<Vec<DepositTerms>> {
+        let customers = self.source.customers.clone();
+        let derive = move || numbers.into_iter().map(|number| customers.terms(number)).collect();
+        Ok(tokio::task::spawn_blocking(derive).await?)
+    }
+
+    /// Learns of all the keys that other copies have given. It looks on until so many in a row are
+    /// closed, and over as long a gap as a release may have left once it has found any open.
+    pub async fn catch_up(&self, mut in_a_row: u32) -> anyhow::Result<()> {
+        let mut next = self.next_number().await?;
+        let mut numbers = self.unnamed_below(next).await?;
+        loop {
+            numbers
+                .extend((next..next + in_a_row).chain([next.next_multiple_of(Customers::GAP_MAX)]));
+            self.learn(std::mem::take(&mut numbers)).await?;
+            let now = self.next_number().await?;
+            if now == next {
+                return Ok(());
+            }
+            (next, in_a_row) = (now, Customers::GAP_MAX + 1);
+        }
+    }
+
+    /// Stores what Quay has of these keys. This is the only way in which a customer gets a row.
+    pub async fn learn(&self, numbers: Vec<u32>) -> anyhow::Result<()> {
+        let terms = self.terms(numbers.clone()).await?;
+        let opened = Opened::read(&self.bridge, &terms).await?;
+        let open = Vec::from_iter(
+            numbers.into_iter().zip(terms).zip(opened).filter(|(_, opened)| opened.is_open),
+        );
+        let Some(last) = open.iter().map(|((number, _), _)| *number).max() else { return Ok(()) };
+        let rows = Vec::from_iter(open.iter().filter_map(|((number, terms), opened)| {
+            Some((number, opened.reference(&self.source, terms)?, terms_id(terms)))
+        }));
+        let (id, mut write) = (self.source.id, self.database.write().await?);
+        let insert = "INSERT OR IGNORE INTO customers \
+            SELECT ?, value ->> 0, value ->> 1, value ->> 2 FROM json_each(?)";
+        query(insert).bind(id).bind(json(&rows)).execute(&mut *write).await?;
+        let pass = query("UPDATE descriptors SET next_number = MAX(next_number, ?) WHERE id = ?");
+        pass.bind(last + 1).bind(id).execute(&mut *write).await?;
+        name_deposits(&mut write).await?;
+        Ok(write.commit().await?)
+    }
+}
+
+/// Gives their references to deposits that entered the feed before their customers were known, as
+/// when `statement` was the first to use a new database.
+async fn name_deposits(write: &mut SqliteConnection) -> sqlx::Result<()> {
+    let name = "UPDATE entries SET reference = found.reference, \
+            body = json_set(body, '$.reference', found.reference) \
+        FROM (SELECT entry, reference FROM unnamed_deposits CROSS JOIN customers USING (terms)) AS found \
+        WHERE entries.number = found.entry;
+        DELETE FROM unnamed_deposits \
+        WHERE EXISTS (SELECT 1 FROM customers WHERE customers.terms = unnamed_deposits.terms)";
+    query(name).execute(write).await.map(drop)
+}
