@@ -23,4 +23,5 @@ mod scenarios;
 mod signers;
 mod stalls;
 mod trust;
+mod user_files;
 mod wallet;

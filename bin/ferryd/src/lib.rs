@@ -6,8 +6,9 @@ mod allocator;
 mod closed_output;
 mod keys;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{any::TypeId, path::PathBuf, process::ExitCode};
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{Args, Parser};
 
 /// The nodes of a bridge between Keelchain, a slow base ledger, and Quay, a fast one.
@@ -117,10 +118,23 @@ impl Command {
 pub fn main<Cli: Parser>(run: fn(Cli) -> anyhow::Result<ExitCode>) -> ExitCode {
     allocator::share_pages_between_threads();
     closed_output::is_an_error();
-    run(Cli::parse()).unwrap_or_else(|error| {
+    let mut command = expanding_paths(Cli::command());
+    let parsed = Cli::from_arg_matches_mut(&mut command.get_matches_mut());
+    run(parsed.unwrap_or_else(|error| error.format(&mut command).exit())).unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+/// Has every argument that is a path, of `command` and of its subcommands, take `~` for the home folder.
+fn expanding_paths(command: clap::Command) -> clap::Command {
+    let expanding = |argument: clap::Arg| {
+        if argument.get_value_parser().type_id() != TypeId::of::<PathBuf>() {
+            return argument;
+        }
+        argument.value_parser(PathBufValueParser::new().map(node_runtime::typed_path))
+    };
+    command.mut_args(expanding).mut_subcommands(expanding_paths)
 }
 
 /// For commands that aren't nodes. A node sizes its own runtime.

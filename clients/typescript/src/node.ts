@@ -1,6 +1,7 @@
 // What only Node has: `import { folderStorage } from "@ferrybridge/client/node"`.
 
 import fs from "node:fs";
+import { homedir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { tryLock } from "fs-native-extensions";
@@ -37,12 +38,14 @@ async function lock(folder: string, waitMs: number): Promise<number> {
 /**
  * Storage in a folder, which this program holds until it ends or calls `close`. Two programs that
  * paid from one storage at once could spend one coin twice, or lose each other's records. So this
- * waits up to `waitMs` for another to end, and then throws.
+ * waits up to `waitMs` for another to end, and then throws. A leading `~` is the home folder.
  */
 export async function folderStorage(
   folder: string,
   waitMs = WAIT_MS,
 ): Promise<Storage & { close(): Promise<void> }> {
+  // Earlier releases made a folder named `~`, whose records must still be found.
+  if (!fs.existsSync(folder)) folder = folder.replace(/^~(?=\/|$)/, homedir);
   fs.mkdirSync(folder, { recursive: true, mode: 0o700 });
   const holder = await lock(folder, waitMs);
   let isHeld = true;

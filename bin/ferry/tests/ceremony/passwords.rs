@@ -52,6 +52,8 @@ async fn no_output_log_or_public_file_has_a_password() {
     .map(|(role, own)| {
         operator
             .write(&format!("{role}.toml"), &format!("{}\n{own} = '{}'", common(role), address()));
+        let config = operator.folder.join(format!("{role}.toml"));
+        std::fs::set_permissions(config, PermissionsExt::from_mode(0o600)).unwrap();
         (operator, role)
     });
 
@@ -67,6 +69,8 @@ async fn no_output_log_or_public_file_has_a_password() {
     }
     operator.write("unquoted.toml", &format!("keelchain_url = {nobody}"));
     operator.write("no-list.toml", &format!("upstream = '{nobody}'"));
+    let no_list = operator.folder.join("no-list.toml");
+    std::fs::set_permissions(no_list, PermissionsExt::from_mode(0o600)).unwrap();
     let database = nobody.replace("http", "postgres");
     said.push(
         operator

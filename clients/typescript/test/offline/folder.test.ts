@@ -71,3 +71,11 @@ test("a confirmed payment stays stored until the code that awaited it has run", 
     await storage.close();
   }
 });
+
+test("a tilde in a folder's name is the home folder", async (context) => {
+  const [home, before] = [mkdtempSync(`${tmpdir()}/home`), process.env.HOME];
+  context.after(() => ((process.env.HOME = before), rmSync(home, { recursive: true })));
+  process.env.HOME = home;
+  await (await folderStorage("~/storage")).close();
+  assert.deepEqual(readdirSync(home), ["storage"]);
+});

@@ -15,7 +15,7 @@ pub struct Cookie(Option<PathBuf>);
 impl Cookie {
     /// The file that the environment names, for the node at `url`.
     pub fn from_environment(url: &str) -> Self {
-        Self::new(url, std::env::var_os(COOKIE_VARIABLE).map(PathBuf::from))
+        Self::new(url, std::env::var_os(COOKIE_VARIABLE).map(user_files::typed_path))
     }
 
     /// Only a node on this machine gets a cookie: a URL may come from a stranger's `network.json`.
@@ -33,7 +33,7 @@ impl Cookie {
     pub(crate) fn read(&self) -> Result<Option<(String, String)>, Error> {
         let Some(file) = &self.0 else { return Ok(None) };
         let unusable = |why: String| Error::Login(format!("{}: {why}", file.display()));
-        let text = std::fs::read_to_string(file).map_err(|error| unusable(error.to_string()))?;
+        let text = user_files::read_text(file).map_err(|error| unusable(error.to_string()))?;
         let (user, password) =
             text.trim().split_once(':').ok_or_else(|| unusable("no `user:password`".into()))?;
         Ok(Some((user.to_owned(), password.to_owned())))

@@ -126,7 +126,7 @@ impl Config {
         &self,
         network: &Network,
     ) -> anyhow::Result<(reqwest::Url, Vec<Webhook>, Option<HashSet<AccountId>>)> {
-        let secrets = std::fs::read_to_string(&self.secret_file).context("its `secret_file`")?;
+        let secrets = node_runtime::read_text(&self.secret_file).context("its `secret_file`")?;
         let secrets =
             Vec::from_iter(secrets.split_whitespace().map(|it| it.trim_start_matches("whsec_")));
         ensure!(

@@ -66,7 +66,7 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
             apply(&quay, &secret()?, (seat, peer_address, url), &out)
         }
         Command::Replace { candidacy: file } => {
-            let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&file)?)?);
+            let read = || anyhow::Ok(serde_json::from_str(&node_runtime::read_text(&file)?)?);
             let candidacy: Candidacy =
                 read().with_context(|| format!("can't read {}", file.display()))?;
             println!("{}", describe(&candidacy));

@@ -55,9 +55,9 @@ pub(crate) struct NetworkFile {
 impl NetworkFile {
     pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            let text = std::fs::read(path)?;
-            NETWORK_FILE.check(serde_json::from_slice::<Stamp>(&text)?.version)?;
-            anyhow::Ok(serde_json::from_slice(&text)?)
+            let text = node_runtime::read_text(path)?;
+            NETWORK_FILE.check(serde_json::from_str::<Stamp>(&text)?.version)?;
+            anyhow::Ok(serde_json::from_str(&text)?)
         };
         read().with_context(|| format!("can't use the network file {}", path.display()))
     }

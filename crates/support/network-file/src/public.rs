@@ -75,16 +75,16 @@ impl Public {
 
     /// Reads the JSON file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read(path).with_context(|| {
+        let text = user_files::read_text(path).with_context(|| {
             format!(
                 "can't read the network file {}; start `ferry devnet`, or name one with --network",
                 path.display()
             )
         })?;
         let malformed = || format!("{} is malformed", path.display());
-        let Stamp { version } = serde_json::from_slice(&text).with_context(malformed)?;
+        let Stamp { version } = serde_json::from_str(&text).with_context(malformed)?;
         NETWORK_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
-        let mut public: Self = serde_json::from_slice(&text).with_context(malformed)?;
+        let mut public: Self = serde_json::from_str(&text).with_context(malformed)?;
         for url in public.quay_urls.iter_mut().chain(&mut public.index_urls) {
             url.truncate(url.trim_end_matches('/').len());
         }

@@ -41,4 +41,5 @@ pub use secure::{Certificate, Credentials, ProvenKey};
 pub use tasks::{spawn, watched};
 pub use topics::{Subscription, Topics};
 pub use unreported::Unreported;
+pub use user_files::{read_text, text_of, typed_path};
 pub use watchdog::{OUTAGE_MAX, Watchdog};

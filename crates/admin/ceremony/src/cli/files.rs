@@ -10,7 +10,7 @@ pub(super) const PUBLIC: u32 = 0o644;
 pub(super) const PRIVATE: u32 = 0o600;
 
 pub(super) fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&node_runtime::read_text(path)?)?);
     read().with_context(|| format!("can't read {}", path.display()))
 }
 

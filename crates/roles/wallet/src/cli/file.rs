@@ -99,13 +99,14 @@ impl WalletFile {
 
     /// Reads a wallet, and leaves its words locked.
     pub(super) fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read(path).with_context(|| {
+        let text = node_runtime::read_text(path).with_context(|| {
             format!("can't read the wallet {}; make one with `ferry wallet new`", path.display())
         })?;
-        let Stamp { version } = serde_json::from_slice(&text).with_context(|| damaged(path))?;
+        let Stamp { version } = serde_json::from_str(&text).with_context(|| damaged(path))?;
         WALLET_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
-        let mut file: Self = serde_json::from_slice(&text).with_context(|| damaged(path))?;
-        super::old_requests::rename(&mut file.networks, &text).with_context(|| damaged(path))?;
+        let mut file: Self = serde_json::from_str(&text).with_context(|| damaged(path))?;
+        super::old_requests::rename(&mut file.networks, text.as_bytes())
+            .with_context(|| damaged(path))?;
         Ok(file)
     }
 

@@ -1,7 +1,5 @@
 //! `descriptors`, `broadcast` and `--psbt`: working with a wallet that isn't this one.
 
-use std::path::Path;
-
 use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::{Address, Transaction, TxOut};
@@ -41,7 +39,8 @@ impl Session {
     }
 
     pub(super) async fn broadcast(&mut self, given: &str) -> anyhow::Result<Report> {
-        let bytes = if Path::new(given).is_file() { std::fs::read(given)? } else { given.into() };
+        let file = node_runtime::typed_path(given);
+        let bytes = if file.is_file() { std::fs::read(file)? } else { given.into() };
         let Signed { transaction, spent, fee } = Signed::in_psbt(&bytes)?;
         if self.pass_trial(&transaction, &spent)? {
             let text = "The signer can refund your deposits. Nothing was sent.".into();

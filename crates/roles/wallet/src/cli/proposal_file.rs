@@ -24,9 +24,9 @@ pub(super) struct Proposal {
 impl Proposal {
     pub(super) fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            let text = std::io::read_to_string(File::open(path)?.take(FILE_BYTES_MAX + 1))?;
+            let text = node_runtime::text_of(File::open(path)?.take(FILE_BYTES_MAX + 1))?;
             ensure!(text.len() as u64 <= FILE_BYTES_MAX, "it is far longer than any");
-            Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
+            Ok(serde_json::from_str(&text)?)
         };
         read().with_context(|| {
             format!("can't read {} as a request that --unsigned wrote", path.display())

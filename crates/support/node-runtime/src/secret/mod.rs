@@ -94,7 +94,11 @@ impl fmt::Debug for Secret {
 }
 
 fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, SecretError> {
-    std::fs::read(path).map(Zeroizing::new).map_err(|error| SecretError::Io(path.into(), error))
+    let file = std::fs::read(path).map_err(|error| SecretError::Io(path.into(), error))?;
+    let file = Zeroizing::new(file);
+    // An age file may be binary, so it can't be read as text.
+    let unmarked = file.strip_prefix(user_files::BYTE_ORDER_MARK.as_bytes()).unwrap_or(&file);
+    Ok(Zeroizing::new(unmarked.to_vec()))
 }
 
 /// Only its owner can read it.

@@ -5,13 +5,12 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use age::secrecy::{ExposeSecret, SecretString};
+use user_files::BYTE_ORDER_MARK;
 use zeroize::Zeroizing;
 
 use super::SecretError;
 
 const FILE_VARIABLE: &str = "FERRY_PASSPHRASE_FILE";
-/// Some editors begin each file with it.
-const BYTE_ORDER_MARK: char = '\u{feff}';
 const CHARACTERS_MIN: usize = 12;
 /// Each guess at the passphrase costs 256 MiB and about a second. It is fixed, and not timed on the
 /// spot, so that a file made on a fast machine opens on a slow one.
@@ -52,10 +51,10 @@ impl Passphrase {
 
     /// The first line of a file.
     pub fn read(file: &Path) -> Result<Self, SecretError> {
-        let text = std::fs::read_to_string(file).map(Zeroizing::new).map_err(|error| {
+        let text = user_files::read_text(file).map(Zeroizing::new).map_err(|error| {
             SecretError::NoPassphrase(format!("can't read {}: {error}", file.display()))
         })?;
-        Ok(Self(text.trim_start_matches(BYTE_ORDER_MARK).lines().next().unwrap_or_default().into()))
+        Ok(Self(text.lines().next().unwrap_or_default().into()))
     }
 
     /// An armored age file that holds `plain`.
@@ -89,5 +88,5 @@ impl Passphrase {
 }
 
 fn named_file() -> Option<PathBuf> {
-    std::env::var_os(FILE_VARIABLE).map(PathBuf::from)
+    std::env::var_os(FILE_VARIABLE).map(user_files::typed_path)
 }
