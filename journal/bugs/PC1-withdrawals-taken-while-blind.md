@@ -13,14 +13,14 @@ Quay learnt that it was behind only from facts, and facts need a quorum of sound
 
 ## Fix
 
-A sequencer sends `ReportStall` once its view has been over two blocks ahead of Quay for 4 s, or its node has been of no use for 30 s. There is no room while more reports have stood for 4 s than cheats could make.
+A sequencer sends `ReportStall` once its view has been over two blocks ahead of Quay for 4 s, or its node has been of no use for 30 s, which [is now 3](P75-withdrawals-taken-without-keelchain.md) for a silent node. There is no room while more reports have stood for 4 s than cheats could make.
 A report names a height, and lapses as Quay nears it. A plain flag would have kept withdrawals out for a moment after Quay had caught up.
 
 The audit works out the same from the blocks' requests. The tests were written with the new request, so only the first case was seen to fail without it.
 
 ## Cost
 
-A new request and a new table. While Keelchain itself is down for over 30 s, withdrawals with a deadline are refused too, since no sequencer can tell that from being cut off.
+A new request and a new table. While Keelchain itself is down for that long, withdrawals with a deadline are refused too, since no sequencer can tell that from being cut off.
 
 ## What is left
 

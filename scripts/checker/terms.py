@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from itertools import accumulate
 
-from .promises import PAYOUT_BLOCKS, WAIT_MS_MAX, accounted, has_quorum_for
+from .promises import OUTAGES, PAYOUT_BLOCKS, WAIT_MS_MAX, accounted, has_quorum_for
 from .record import ANCHOR, ENDINGS, is_commitment, swap, tables, variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
@@ -72,13 +72,22 @@ def had_no_room(run):
 
     The least limit is a round and a half. One round of that may be empty batches, which no client
     sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
-    Or Quay had stayed far behind Keelchain, as of one of its last blocks.
+    Or Quay had stayed far behind Keelchain, as of one of its last blocks. Or Keelchain had
+    been out of everyone's reach for as long as that takes, and was hardly back.
     """
     times, lagging = [it["header"]["time_ms"] for it in run.quay], list(lags(run))
 
     def was_behind(sent):
         first = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
         return any(lagging[first:bisect.bisect_right(times, sent["ended_ms"])])
+
+    outages = [it for it in run.lines["fault"] if it["role"] == "keelchain"
+               and set(it["victims"]) <= {0} and variant(it["kind"])[0] in OUTAGES]
+
+    def was_blind(sent):
+        return any(it["from_ms"] + CATCHING_UP_MS <= sent["ended_ms"]
+                   and sent["due_ms"] <= (it["until_ms"] or sent["due_ms"]) + CATCHING_UP_MS
+                   for it in outages)
 
     spans = [(run.tip(sent["ended_ms"]), it["amount"],
               max((height for height, _ in run.paid.get(it["script"], ())), default=NEVER))
@@ -96,7 +105,8 @@ def had_no_room(run):
         sent = entry["sent"]
         own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
-        holds = ahead + own >= min(run.founding["lanes"] - 1, 31) / 2 or was_behind(sent)
+        is_crowded = ahead + own >= min(run.founding["lanes"] - 1, 31) / 2
+        holds = is_crowded or was_behind(sent) or was_blind(sent)
         run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
 
 

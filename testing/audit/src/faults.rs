@@ -64,6 +64,11 @@ impl Faults {
             && !self.during(KEELCHAIN, span_ms).any(is_cut)
     }
 
+    /// Whether Keelchain was down or out of everyone's reach at some moment of the span.
+    pub fn was_keelchain_away(&self, span_ms: RangeInclusive<u64>) -> bool {
+        self.during(KEELCHAIN, span_ms).next().is_some()
+    }
+
     /// The longest that the machine ran, within the span, with a quorum of sound sequencers
     /// throughout. What becomes of Keelchain is no reason for Quay to stop.
     pub fn longest_quorum_ms(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use harness::bridge::{Blueprint, KeelchainNodes, NodeFault, controls_of};
+use harness::bridge::{Blueprint, KEELCHAIN_NODE, KeelchainNodes, NodeFault, controls_of};
 use harness::cluster::NodeId;
 use quay_state::keys;
 
@@ -32,6 +32,12 @@ impl Yard {
         })
         .await;
         deposit
+    }
+
+    async fn has_room(&self, wanted: bool) -> Option<()> {
+        let backlog = self.read(keys::backlog(&())).await?;
+        let room = backlog.withdrawal_room(&self.bridge.blueprint.settings);
+        ((room > bitcoin::Amount::ZERO) == wanted).then_some(())
     }
 
     async fn alarms(&self, member: NodeId) -> Option<Vec<String>> {
@@ -100,11 +106,7 @@ async fn members_with_a_second_node_lose_nothing_when_their_own_sticks_or_dies()
 #[tokio::test(flavor = "multi_thread")]
 async fn there_is_no_room_for_withdrawals_while_too_few_sequencers_follow_keelchain() {
     let yard = Yard::with(own_nodes).await;
-    let has_room = async |wanted: bool| {
-        let backlog = yard.read(keys::backlog(&())).await?;
-        let room = backlog.withdrawal_room(&yard.bridge.blueprint.settings);
-        ((room > bitcoin::Amount::ZERO) == wanted).then_some(())
-    };
+    let has_room = async |wanted: bool| yard.has_room(wanted).await;
     yard.mine(1).await;
     until("room", async || has_room(true).await).await;
     for seat in 0..2 {
@@ -114,4 +116,20 @@ async fn there_is_no_room_for_withdrawals_while_too_few_sequencers_follow_keelch
     until("no room", async || has_room(false).await).await;
     yard.impose(sequencer(0), &[]).await;
     until("room again", async || has_room(true).await).await;
+}
+
+/// The alarm waits 30 seconds, so as to wake nobody for a restart. Withdrawals must not wait for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn there_is_no_room_for_withdrawals_before_a_silent_keelchain_raises_the_alarm() {
+    let yard = Yard::with(|_| {}).await;
+    yard.mine(1).await;
+    until("room", async || yard.has_room(true).await).await;
+    yard.bridge.cluster.pause(&[KEELCHAIN_NODE]).unwrap();
+    until("no room", async || yard.has_room(false).await).await;
+    for seat in 0..4 {
+        let alarms = until("an answer", async || yard.alarms(sequencer(seat)).await).await;
+        assert!(!alarms.contains(&"keelchain_lost".into()), "withdrawals waited for {alarms:?}");
+    }
+    yard.bridge.cluster.resume(&[KEELCHAIN_NODE]).unwrap();
+    until("room again", async || yard.has_room(true).await).await;
 }

@@ -39,7 +39,8 @@ impl Books<'_> {
         }
     }
 
-    /// Likewise for reports of a stall.
+    /// Likewise for reports of a stall, which also count if Keelchain was down while they stood.
+    /// No sequencer can tell that from being cut off.
     fn enter_stalls(&mut self, now_ms: u64) {
         let lag = &mut self.lag;
         let near = lag.learnt + FAR_BEHIND_BLOCKS;
@@ -55,8 +56,12 @@ impl Books<'_> {
         let lasting =
             lag.stalls.values().filter(|(_, since_ms)| since_ms + CATCHING_UP_MS <= now_ms);
         let seats = (0..).map_while(|seat| self.committee.key(SequencerIndex(seat))).count();
-        lag.is_stalled = lasting.count() > seats - params::quorum(seats)
-            && self.chain.height_at(self.notes.confirmed_ms(self.height)) >= near;
+        lag.is_stalled = lasting.count() > seats - params::quorum(seats) && {
+            let confirmed_ms = self.notes.confirmed_ms(self.height);
+            let standing_ms = confirmed_ms.saturating_sub(CATCHING_UP_MS)..=confirmed_ms;
+            self.chain.height_at(confirmed_ms) >= near
+                || self.notes.faults.was_keelchain_away(standing_ms)
+        };
     }
 
     /// Whether Quay refused a withdrawal of these parts for want of room. If no client heard the

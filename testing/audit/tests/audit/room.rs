@@ -1,7 +1,7 @@
 //! A withdrawal that is refused in a block for want of room.
 
 use audit::Findings;
-use audit::record::{Answer, Entry};
+use audit::record::{Answer, Entry, FaultKind};
 use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
 use quay_state::{Action, Body, Nonce, Outcome, codec};
 use testkit::{
@@ -79,8 +79,12 @@ fn is_no_room_caught_after_a_lag_of(gap_blocks: usize) -> bool {
     is_no_room_caught(&world)
 }
 
-fn is_no_room_caught(world: &testkit::world::World) -> bool {
-    let findings = Story::of(world).audit_doctored(|entries| {
+fn is_no_room_caught(world: &World) -> bool {
+    is_no_room_caught_in(&Story::of(world))
+}
+
+fn is_no_room_caught_in(story: &Story) -> bool {
+    let findings = story.audit_doctored(|entries| {
         for entry in entries {
             if let Entry::Submission(sent) = entry
                 && let Answer::Confirmed { outcome, .. } = &mut sent.answer
@@ -122,6 +126,21 @@ fn reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain() {
     world.mine(5);
     world.withdraw(coins(1));
     assert!(is_no_room_caught(&world));
+}
+
+#[test]
+fn an_outage_of_keelchain_excuses_no_room_only_once_enough_sequencers_report_it() {
+    for reporters in [1, 2] {
+        let mut world = begin();
+        let reached = Some(world.state.tip() + 100u32);
+        for seat in 0..reporters {
+            world.ask(By::Sequencer(seat), BridgeAction::ReportStall { reached }).unwrap();
+        }
+        world.mine(5);
+        world.withdraw(coins(1));
+        let story = Story::of(&world).with_fault("keelchain", &[0], FaultKind::Pause);
+        assert_eq!(is_no_room_caught_in(&story), reporters == 1);
+    }
 }
 
 /// Under overload many requests land unheard. Their rows are in no read, and soon in no snapshot.
