@@ -38,12 +38,12 @@ impl StakeTree {
         trees.into_iter().filter_map(|it| Some((it, it.root_value(context).ok()?))).collect()
     }
 
-    /// The largest tree like this one, of at least the first of [`StakeTree::COUNTS`] and under `limit`
-    /// stake outputs, that `root` pays for. With it comes what `root` holds beyond that.
+    /// The largest tree like this one, of under `limit` stake outputs, that `root` pays for. With it
+    /// comes what `root` holds beyond that.
     pub fn bought_by(self, context: &Context, root: Coin, limit: u32) -> Option<(Self, Amount)> {
         let of = |count| Self { root: root.outpoint, count, ..self };
         let surplus = |count| root.value.checked_sub(of(count).root_value(context).ok()?);
-        let (mut paid, mut unpaid) = (Self::COUNTS[0], limit);
+        let (mut paid, mut unpaid) = (1, limit);
         (surplus(paid).is_some() && surplus(unpaid).is_none()).then_some(())?;
         while unpaid - paid > 1 {
             let between = paid.midpoint(unpaid);

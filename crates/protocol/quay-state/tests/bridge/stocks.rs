@@ -64,7 +64,6 @@ fn anyone_can_give_quay_seeds_and_a_lot_escapes_by_one() {
     let mut world = World::sized(testkit::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
     world.open().unwrap();
     let root = quay_root(&world, 12);
-    world.fund(root.script_pubkey.clone(), root.value - Amount::ONE_SAT);
     world.fund(root.script_pubkey, root.value);
     world.mine(4);
     assert_eq!(quay_stake_outputs_left(&world,), 0, "the root is only 5 deep");
@@ -279,12 +278,29 @@ fn a_donation_counts_after_two_replacements_with_no_tree_between_them() {
 }
 
 #[test]
-#[should_panic(expected = "it gave 0 stake outputs")] // Known issue U28.
 fn a_donation_that_is_under_the_least_price_counts() {
-    let mut world = World::new();
-    let had = quay_stake_outputs_left(&world);
-    world.fund(quays_stake_script(&world), price_of(&world, 11));
+    for count in [1, 2, 4, 5, 11] {
+        let mut world = World::new();
+        let had = quay_stake_outputs_left(&world);
+        world.fund(quays_stake_script(&world), price_of(&world, count));
+        world.mine(6);
+        assert_eq!(quay_stake_outputs_left(&world) - had, u64::from(count));
+    }
+}
+
+/// Its Branch and its Escape's Claim pay the same script, each with less than a listed price.
+#[test]
+fn a_lot_escapes_by_a_tree_of_one_stake_output_and_that_makes_no_new_donation() {
+    let size = Size { lots: vec![coins(50); 3], lanes: 3, stake_outputs: 3 };
+    let mut world = World::sized(testkit::Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+    world.fund(quays_stake_script(&world), price_of(&world, 2) - Amount::ONE_SAT);
     world.mine(6);
-    let gained = quay_stake_outputs_left(&world) - had;
-    assert!(gained == 11, "it gave {gained} stake outputs");
+    world.open().unwrap();
+    let [deposit] = world.deposit([coins(400)]);
+    world.sweep(deposit);
+    world.mine(6);
+    let trees = world.state.stake_trees.len();
+    escape(&mut world, coins(5));
+    assert!(world.state.escape_outputs.iter().any(|(_, output)| output.value > coins(390)));
+    assert_eq!((quay_stake_outputs_left(&world), world.state.stake_trees.len()), (0, trees));
 }

@@ -69,7 +69,8 @@ impl State {
         root: Coin,
     ) -> Option<(StakeTree, Amount)> {
         let (present, _) = list.last()?;
-        let is_enough = list.iter().any(|(_, price)| *price <= root.value);
+        // Every stranger's payment comes here, so dust is turned away before any hashing.
+        let is_enough = list.iter().any(|(tree, _)| tree.stake_size < root.value);
         (is_enough && !self.is_in_a_tree(Claimant::Quay, root.outpoint)).then_some(())?;
         let largest = || {
             present.bought_by(self.donation_context_of(roster), root, STAKE_OUTPUTS_PER_TREE_MAX)
