@@ -46,4 +46,5 @@ Quay admits withdrawals by past pace, so those that it accepts as operators run 
 
 ## Where it stands
 
-No fix has been tried for what is left. It was read again on 2027-01-09, and no cure was built.
+Once a batch has gone 5 blocks with no offer, the limit now [follows what operators have been paying](../deadlines-first.md), down to 31 batches. That keeps the 2 hours while they pay about 4 batches a block or more.
+Below that, and for a burst that comes before the shortage shows, accepted withdrawals are still late.

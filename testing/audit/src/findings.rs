@@ -23,6 +23,7 @@ pub const NUMBERS: &[&str] = &[
     "withdrawals_paid",
     "withdrawals_reclaimed",
     "withdrawals_late_excused",
+    "withdrawals_overtaken",
     "honest_requests_refused",
     "unfinished",
     "crossings",

@@ -54,6 +54,7 @@ pub fn check(folder: &Path) -> anyhow::Result<Findings> {
     checks::check_liveness(&books, &answers.waiting_ms, &mut found);
     let mut numbers = Numbers::measure(&books, &vault, answers);
     numbers.set_count("withdrawals_late_excused", excused);
+    numbers.set_count("withdrawals_overtaken", checks::count_overtaken(&books));
     let Statements { checked, closed, wrong: (wrong, misstated) } =
         Statements::check(folder, &books)?;
     numbers.set_count("books_checked", checked);

@@ -19,4 +19,4 @@ pub use snapshots::Closing;
 pub use statements::Statements;
 pub use unsweeps::check_unsweeps;
 pub use vault::Vault;
-pub use withdrawals::check_withdrawals;
+pub use withdrawals::{check_withdrawals, count_overtaken};

@@ -1,5 +1,7 @@
 //! Checks promise 3: that each withdrawal is paid within two hours, and ends in only one way.
 
+use std::collections::BTreeMap;
+
 use bitcoin::Amount;
 use params::Params;
 use quay_state::QuayHeight;
@@ -42,6 +44,28 @@ pub fn check_withdrawals(books: &Books, vault: &Vault, found: &mut Violations) -
         }
     }
     excused
+}
+
+/// How many withdrawals missed their deadline, though one that was due later and is at least as large
+/// was paid by then. Operators had the coins for those, whatever excuses the promise.
+pub fn count_overtaken(books: &Books) -> usize {
+    let parts = books.withdrawals.parts.iter();
+    let parts =
+        Vec::from_iter(parts.map(|part| (part, deadline_of(books, part).1, paid_at(books, part))));
+    let mut largest_ahead_of = BTreeMap::<u32, Amount>::new();
+    for (part, deadline, paid) in &parts {
+        for earlier_deadline in paid.unwrap_or(*deadline)..*deadline {
+            let largest = largest_ahead_of.entry(earlier_deadline).or_default();
+            *largest = part.amount.max(*largest);
+        }
+    }
+    let overtaken = parts.iter().filter(|(part, deadline, paid)| {
+        part.has_deadline
+            && *deadline <= books.chain.height()
+            && paid.is_none_or(|height| height > *deadline)
+            && largest_ahead_of.get(deadline).is_some_and(|largest| *largest >= part.amount)
+    });
+    overtaken.count()
 }
 
 fn paid_at(books: &Books, part: &Part) -> Option<u32> {

@@ -4,6 +4,7 @@ mod backlog;
 mod claims;
 mod coin_maintenance;
 mod credit;
+mod deadlines;
 mod decoys;
 mod deep_reorgs;
 mod faulty_nodes;

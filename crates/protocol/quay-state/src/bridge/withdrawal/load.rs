@@ -6,7 +6,7 @@ use super::{
     BLOCK_BATCHES,
     backlog::{LONE_BLOCKS_A_ROUND, PACE_BLOCKS, UNPROVEN_LANES, clearing_blocks, floor},
     rows::{BATCH_WITHDRAWALS, ESCAPE_LANE, USER_BYTES_MAX},
-    splits::BACKDATED_BLOCKS,
+    splits::{BACKDATED_BLOCKS, LATE_BLOCKS},
     traffic::BLOCKS_AVERAGED,
 };
 use crate::{
@@ -59,8 +59,16 @@ impl State {
         let ceiling = round.min(BLOCK_BATCHES) * rounds;
         let unrecorded = LanePace::default();
         let pace = self.pace.get(&()).unwrap_or(&unrecorded);
-        let (cleared, floor) = (pace.cleared(round, blocks.into()), floor(round));
-        let proven = self.paid_while_behind().map(|paid| paid.max(UNPROVEN_LANES * rounds));
+        let paid = self.paid_while_behind();
+        // Operators that pay and are short of coins will go on at their pace. If none pays, one may
+        // yet come back with coins, and clear the usual least.
+        let unproven = match paid {
+            Some(1..) if self.has_unaffordable_batch() => UNPROVEN_LANES,
+            Some(0) if self.has_unaffordable_batch() => floor(UNPROVEN_LANES),
+            _ => UNPROVEN_LANES * rounds,
+        };
+        let (cleared, floor) = (pace.cleared(round, blocks.into()), floor(round).min(unproven));
+        let proven = paid.map(|paid| paid.max(unproven));
         let cleared = cleared.map(|cleared| cleared.min(proven.unwrap_or(usize::MAX)));
         let (batches, is_lagging) = (self.batches_in_the_way(), self.is_lagging());
         let mut backlog =
@@ -128,6 +136,16 @@ impl State {
         let paid = self.batches.iter().filter(|(id, _)| self.mined_payout(**id).is_some()).count();
         let overdue = self.batches.iter().filter(|(_, it)| self.is_overdue_batch(it));
         (overdue.count() * usize::from(self.params().burial_blocks) > paid).then_some(paid)
+    }
+
+    /// Whether a batch has had no offer, a whole block after every operator that can afford it would
+    /// have made one. Free lanes then add nothing to what can be paid in time.
+    fn has_unaffordable_batch(&self) -> bool {
+        self.batches.iter().any(|(id, batch)| {
+            self.tip().since(batch.made) > LATE_BLOCKS
+                && self.has_found_no_payer(*id, batch)
+                && !batch.is_from_vault()
+        })
     }
 
     fn is_overdue_batch(&self, batch: &Batch) -> bool {
