@@ -2,8 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { hex } from "@scure/base";
 import { HDKey } from "@scure/bip32";
-import { generateMnemonic, mnemonicToSeedSync } from "@scure/bip39";
-import { wordlist } from "@scure/bip39/wordlists/english.js";
+import { mnemonicToSeedSync } from "@scure/bip39";
 import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
 import { FerryError } from "./errors.ts";
@@ -11,18 +10,16 @@ import { type Answer, inBulk, type StartWorker } from "./keelchain/bulk.ts";
 import { type FirstKey, firstKeyOf, TEST_VERSIONS } from "./keelchain/descriptors.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import type { Spent } from "./keelchain/sighash.ts";
+import { needsOf } from "./needs.ts";
 import type { Hex } from "./types.ts";
 import { mnemonicIn } from "./words.ts";
+
+export { newMnemonic } from "./needs.ts";
 
 /** BIP 86's first account, so that any Bitcoin wallet with the mnemonic sees the same coins. */
 const KEELCHAIN_ACCOUNT = "86'/1'/0'";
 /** The secret at this path seeds the account's ed25519 key. */
 const QUAY_PATH = "m/7829'/0'";
-
-/** Twelve new words. */
-export function newMnemonic(): string {
-  return generateMnemonic(wordlist, 128);
-}
 
 /** One user's keys on both ledgers: the same that `ferry wallet` derives. */
 export class Keys {
@@ -63,14 +60,22 @@ export class Keys {
 
   /**
    * With `signer`, an outside wallet's descriptor, the words give only the key on Quay. With
-   * `accountKey`, that key acts for another account, whose policy must name it.
+   * `accountKey`, that key acts for another account, whose policy must name it. It throws if the words
+   * were made for either, and that is left out.
    */
   static fromMnemonic(words: string, signer?: string, accountKey?: Hex): Keys {
-    return new Keys(
-      HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonicIn(words)), TEST_VERSIONS),
-      signer,
-      accountKey,
-    );
+    const mnemonic = mnemonicIn(words);
+    const needs = needsOf(mnemonic);
+    if (needs.account && accountKey === undefined)
+      throw new FerryError(
+        "those words are a key that acts for another account, which must be named",
+      );
+    if (needs.signer && signer === undefined)
+      throw new FerryError(
+        "those words were made for a hardware wallet, so give its descriptor too",
+      );
+    const master = HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonic), TEST_VERSIONS);
+    return new Keys(master, signer, accountKey);
   }
 
   /** The key that signs on Quay. */

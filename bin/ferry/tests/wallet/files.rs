@@ -101,10 +101,27 @@ async fn encrypting_after_interrupted_commands_leaves_no_words_in_the_clear() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the words restore another account")] // Known issue N2103.
-async fn the_words_of_a_key_that_acts_for_an_account_restore_that_account() {
+async fn words_that_need_an_account_or_a_signer_restore_no_other_wallet() {
     let town = Town::with_no_blocks().await;
     let firm = town.user("firm").await;
-    let restored = town.restore("restored", &town.key_for("hot", &firm).await).await;
-    assert!(restored.account() == firm.account(), "the words restore another account");
+    for (user, option, value) in [
+        (town.key_for("hot", &firm).await, "--account", firm.account().to_owned()),
+        (
+            town.user_with_signer("cold", &firm).await,
+            "--signer",
+            firm.keys().descriptor.to_string(),
+        ),
+    ] {
+        let file = user.file(&format!("restored{option}"));
+        let restore = format!("restore --no-passphrase --wallet {file}");
+        let refusal = user.attempt(&restore, user.words()).await.unwrap_err().to_string();
+        assert!(refusal.contains(&format!("made with {option};")), "{refusal}");
+        assert!(!Path::new(&file).exists());
+        let restored =
+            user.attempt(&format!("{restore} {option} {value}"), user.words()).await.unwrap();
+        assert_eq!(
+            [&restored["account"], &restored["keelchain_address"]],
+            [user.account(), user.keelchain_address()]
+        );
+    }
 }

@@ -67,7 +67,7 @@ impl Town {
     }
 
     pub async fn restore(&self, name: &str, of: &User) -> User {
-        self.make(name, "restore --no-passphrase", of.identity["mnemonic"].as_str().unwrap()).await
+        self.make(name, "restore --no-passphrase", of.words()).await
     }
 
     /// A new key that acts for `of`'s account.
@@ -113,6 +113,10 @@ impl Town {
 impl User {
     pub fn account(&self) -> &str {
         self.identity["account"].as_str().unwrap()
+    }
+
+    pub fn words(&self) -> &str {
+        self.identity["mnemonic"].as_str().unwrap()
     }
 
     /// A file beside the wallet's.

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bech32m } from "@scure/base";
 import { accountOf, FerryError, keyOf, Keys, newMnemonic, scriptOf } from "../../src/index.ts";
@@ -47,5 +48,26 @@ test("no address is taken that anyone could spend from", () => {
   ] as const) {
     const program = bech32m.toWords(new Uint8Array(bytes).fill(7));
     assert.throws(() => scriptOf(bech32m.encode("bcrt", [version, ...program])), FerryError);
+  }
+});
+
+test("words that need an account or a signer open no other wallet", () => {
+  const path = new URL("../../../../../testing/wallet-vectors.json", import.meta.url);
+  const { descriptor, accountKey } = Keys.fromMnemonic(newMnemonic());
+  for (const { text, ...needs } of JSON.parse(readFileSync(path, "utf8")).needs) {
+    for (const words of [text, newMnemonic(needs)]) {
+      const opens = (signer?: string, account?: string) => {
+        try {
+          return !!Keys.fromMnemonic(words, signer, account);
+        } catch (error) {
+          assert(error instanceof FerryError);
+          return false;
+        }
+      };
+      assert.deepEqual(
+        [opens(descriptor), opens(undefined, accountKey), opens(descriptor, accountKey)],
+        [!needs.account, !needs.signer, true],
+      );
+    }
   }
 });

@@ -59,7 +59,7 @@ export function Unlock(props: {
         </div>
         {hasForgotten && (
           <>
-            <Notice tone="attention" title="Only your twelve words can bring the wallet back.">
+            <Notice tone="attention" title="Only your words can bring the wallet back.">
               Remove it from this browser, and restore it from them. Without them, removing it loses
               its coins for good.
             </Notice>

@@ -52,7 +52,7 @@ function Backup({ secret, onForget }: Keeping) {
   const { words, signer } = partsOf(secret);
   return (
     <div class="stack">
-      <h3>Your twelve words</h3>
+      <h3>Your words</h3>
       <p class="hint">
         They restore everything, here or with <code>ferry wallet restore</code>. Check your copy
         before you remove the wallet from this browser.

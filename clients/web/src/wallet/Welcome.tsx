@@ -1,7 +1,7 @@
 import { firstKeyOf, mnemonicIn, newMnemonic } from "@ferrybridge/client";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { secretOf } from "../model/saved.ts";
+import { keysIn, secretOf } from "../model/saved.ts";
 import { useSite } from "../site.ts";
 import { Field, Form, useInput } from "../ui/Form.tsx";
 import { useFocus, useTask } from "../ui/hooks.ts";
@@ -12,10 +12,13 @@ import { useNewPassphrase } from "./Passphrase.tsx";
 type OnOpen = (held: { saved: string; secret: string }, isForGood: boolean) => void;
 
 export function Welcome({ onOpen }: { onOpen: OnOpen }) {
-  const [stage, setStage] = useState<"first" | "back" | "create" | "restore">("first");
+  const [stage, setStage] = useState<"first" | "back" | "create" | "create-signer" | "restore">(
+    "first",
+  );
   const onBack = () => setStage("back");
   const heading = useFocus<HTMLHeadingElement>(stage === "back");
-  if (stage === "create") return <Create onOpen={onOpen} onBack={onBack} />;
+  if (stage === "create" || stage === "create-signer")
+    return <Create hasSigner={stage === "create-signer"} onOpen={onOpen} onBack={onBack} />;
   if (stage === "restore") return <Restore onOpen={onOpen} onBack={onBack} />;
   return (
     <div class="welcome">
@@ -31,6 +34,7 @@ export function Welcome({ onOpen }: { onOpen: OnOpen }) {
           Create a wallet
         </Button>
         <Button onClick={() => setStage("restore")}>Restore from twelve words</Button>
+        <Button onClick={() => setStage("create-signer")}>Use a hardware wallet</Button>
       </div>
       <Crossway />
       <ul class="promises">
@@ -90,13 +94,15 @@ function Point({
   );
 }
 
-function Create({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
-  const [words] = useState(newMnemonic);
+function Create(props: { hasSigner: boolean; onOpen: OnOpen; onBack: () => void }) {
+  const { hasSigner, onOpen, onBack } = props;
+  const [words] = useState(() => newMnemonic({ signer: hasSigner }));
   const take = () => words;
   return (
     <Opening
-      title="Write down these twelve words"
+      title={`Write down these ${hasSigner ? "fifteen" : "twelve"} words`}
       action="I have written them down"
+      signerField={hasSigner ? "open" : "none"}
       {...{ take, onOpen, onBack }}
     >
       <p>They are the only way back to your coins, and whoever has them can spend them.</p>
@@ -108,13 +114,19 @@ function Create({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
 function Restore({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
   const input = useInput(mnemonicIn);
   return (
-    <Opening title="Restore a wallet" action="Restore" take={input.take} {...{ onOpen, onBack }}>
+    <Opening
+      title="Restore a wallet"
+      action="Restore"
+      signerField="folded"
+      take={input.take}
+      {...{ onOpen, onBack }}
+    >
       <p>This brings back both balances, your recent activity, and any refund that is due.</p>
       <Field
         label="Twelve words"
         kind="words"
         input={input}
-        hint="In order, with spaces between."
+        hint="In order, with spaces between. If they were made for a hardware wallet, give its descriptor below too."
       />
     </Opening>
   );
@@ -123,13 +135,15 @@ function Restore({ onOpen, onBack }: { onOpen: OnOpen; onBack: () => void }) {
 interface OpeningProps {
   title: string;
   action: string;
+  /** How the field for a hardware wallet's descriptor is shown. */
+  signerField: "none" | "folded" | "open";
   take: () => string | null;
   onOpen: OnOpen;
   onBack: () => void;
   children: ComponentChildren;
 }
 
-function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps) {
+function Opening({ title, action, signerField, take, onOpen, onBack, children }: OpeningProps) {
   const [isForGood, setForGood] = useState(true);
   const [task, passphrase] = [
     useTask(),
@@ -141,6 +155,8 @@ function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps
     const descriptor = words === null ? null : signer.take();
     if (words === null || descriptor === null) return;
     const secret = secretOf(words, descriptor);
+    // This throws if the words need something that was left out.
+    keysIn(secret);
     const saved = await passphrase.seal(secret);
     if (saved !== null) onOpen({ saved, secret }, isForGood);
   };
@@ -152,19 +168,24 @@ function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps
         </h1>
         {children}
         {passphrase.fields}
-        <details class="outside" open={signer.problem !== null || undefined}>
-          <summary>
-            <Icon name="key" />
-            <span>Use a hardware wallet for Keelchain</span>
-            <Icon name="chevron" />
-          </summary>
-          <Field
-            label="Its descriptor"
-            input={signer}
-            placeholder="tr([fingerprint/86h/1h/0h]tpub…/0/*)"
-            hint="It then signs your deposits and refunds, as PSBTs. Keep this with the words: restoring needs both."
-          />
-        </details>
+        {signerField !== "none" && (
+          <details
+            class="outside"
+            open={signerField === "open" || signer.problem !== null || undefined}
+          >
+            <summary>
+              <Icon name="key" />
+              <span>Use a hardware wallet for Keelchain</span>
+              <Icon name="chevron" />
+            </summary>
+            <Field
+              label="Its descriptor"
+              input={signer}
+              placeholder="tr([fingerprint/86h/1h/0h]tpub…/0/*)"
+              hint="It then signs your deposits and refunds, as PSBTs. Keep this with the words: restoring needs both."
+            />
+          </details>
+        )}
         <label class="tick">
           <input type="checkbox" checked={isForGood} onChange={() => setForGood(!isForGood)} />
           <span>
@@ -185,9 +206,14 @@ function Opening({ title, action, take, onOpen, onBack, children }: OpeningProps
 }
 
 export function Words({ words }: { words: string }) {
+  const list = words.split(" ");
   return (
-    <ol class="word-list" aria-label="Twelve words" translate={false}>
-      {words.split(" ").map((word, index) => (
+    <ol
+      class="word-list"
+      aria-label={`${list.length === 12 ? "Twelve" : list.length} words`}
+      translate={false}
+    >
+      {list.map((word, index) => (
         <li key={index}>{word}</li>
       ))}
     </ol>

@@ -96,6 +96,10 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     const user = await arrive(devnet.webUrl);
     const words = await user.createWallet({ signer: outside.descriptor });
     assert.equal(await user.read("Keelchain address"), outside.address);
+    const forgetful = await arrive(devnet.webUrl);
+    await forgetful.restore(words);
+    await forgetful.sees(/made for a hardware wallet, so give its descriptor too/);
+    await forgetful.page.close();
     await user.getTestCoins();
 
     await user.moveFrom("Keelchain");

@@ -100,18 +100,17 @@ export class User {
 
   /** Returns its words. */
   async createWallet(choices: { passphrase?: string; signer?: string } = {}): Promise<string> {
-    await this.press("Create a wallet");
-    const list = this.page.getByRole("list", { name: "Twelve words" });
+    await this.press(choices.signer ? "Use a hardware wallet" : "Create a wallet");
+    const list = this.page.getByRole("list", {
+      name: choices.signer ? "15 words" : "Twelve words",
+    });
     await list.waitFor();
     const words = await list.getByRole("listitem").allInnerTexts();
     if (choices.passphrase) {
       await this.type("Passphrase", choices.passphrase);
       await this.type("Passphrase again", choices.passphrase);
     }
-    if (choices.signer) {
-      await this.press(this.page.locator("summary", { hasText: "hardware wallet" }));
-      await this.type("Its descriptor", choices.signer);
-    }
+    if (choices.signer) await this.type("Its descriptor", choices.signer);
     await this.press("I have written them down");
     return words.join(" ");
   }

@@ -11,6 +11,7 @@ mod file;
 mod keyed;
 mod memory;
 mod named;
+mod needs;
 mod old_requests;
 mod on_keelchain;
 mod outside;
@@ -43,6 +44,7 @@ pub use arguments::{Arguments, Command, Deposit, Making, Payee, Replace, Size, W
 pub use asking::confirm;
 use bip39::Mnemonic;
 pub use file::WalletFile;
+use needs::Needs;
 pub use network_file::NetworkOptions;
 use node_runtime::Passphrase;
 use policy_arguments::{PolicyCommand, Unsigned};
@@ -52,7 +54,7 @@ use report::Report;
 use serde_json::json;
 use session::Session;
 
-use crate::{Keys, coins, words};
+use crate::{coins, words};
 
 const WORDS_BYTES_MAX: u64 = 65_536;
 /// How long owners have to sign a request: over a weekend.
@@ -92,10 +94,11 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         Command::Submit { files } => proposals::submit(network.load()?, &files).await?,
         Command::Addresses(addresses) => addresses.run(network.load()?).await?,
         Command::New(making) => {
-            let (mnemonic, has_signer) = (Keys::new_mnemonic(), making.signer.is_some());
-            make(&wallet, &network, &mnemonic, making)?.with_mnemonic(&mnemonic, has_signer)
+            let needs = needs_of(&making);
+            let mnemonic = needs.new_mnemonic();
+            make(&wallet, &network, &mnemonic, making)?.with_mnemonic(&mnemonic, needs)
         }
-        Command::Restore(making) => make(&wallet, &network, &read_words()?, making)?,
+        Command::Restore(making) => restore(&wallet, &network, making)?,
         Command::Encrypt => set_passphrase(&wallet, true)?,
         Command::Decrypt => set_passphrase(&wallet, false)?,
         command => {
@@ -180,6 +183,29 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
             session.set_policy(policy).await
         }
     }
+}
+
+fn needs_of(making: &Making) -> Needs {
+    Needs { account: making.account.is_some(), signer: making.signer.is_some() }
+}
+
+fn restore(path: &Path, network: &NetworkOptions, making: Making) -> anyhow::Result<Report> {
+    let (mnemonic, given) = (read_words()?, needs_of(&making));
+    let needs = Needs::of(&mnemonic);
+    if let Some(options) = needs.missing_from(given) {
+        anyhow::bail!(
+            "these words were made with {options}; give `restore` the same, or it would open \
+             another wallet"
+        );
+    }
+    let report = make(path, network, &mnemonic, making)?;
+    if needs == Needs::default() && given == needs {
+        eprintln!(
+            "If an earlier release made these words with --account or --signer, this is another \
+             wallet, and will lack your coins. Restore them with the same option."
+        );
+    }
+    Ok(report)
 }
 
 fn make(

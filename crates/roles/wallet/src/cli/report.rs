@@ -5,6 +5,7 @@ use quay_state::AccountAddress;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::needs::Needs;
 use crate::Keys;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,11 +23,17 @@ impl Report {
         }
     }
 
-    pub(super) fn with_mnemonic(mut self, mnemonic: &Mnemonic, has_signer: bool) -> Self {
+    pub(super) fn with_mnemonic(mut self, mnemonic: &Mnemonic, needs: Needs) -> Self {
         self.text += "\n\nWrite these words down. ";
-        self.text += match has_signer {
-            true => "With the descriptor they restore the wallet. Refunds need its signer too:\n",
-            false => "They alone restore the wallet and its refunds:\n",
+        self.text += match (needs.account, needs.signer) {
+            (false, false) => "They alone restore the wallet and its refunds:\n",
+            (true, false) => "With the account they restore the wallet and its refunds:\n",
+            (false, true) => {
+                "With the descriptor they restore the wallet. Refunds need its signer too:\n"
+            }
+            (true, true) => {
+                "With the account and the descriptor they restore the wallet. Refunds need its signer too:\n"
+            }
         };
         self.text += &format!("\n  {mnemonic}");
         self.json["mnemonic"] = mnemonic.to_string().into();
