@@ -20,13 +20,13 @@ impl Desk {
         self.0.path().join(name)
     }
 
-    /// Runs `ferry` with no shell. Returns what it printed, or else its error.
+    /// Runs `ferry` with no shell. Returns all that it printed, or else its error.
     fn ferry(&self, line: &str, variables: &[(&str, &str)]) -> Result<String, String> {
         let mut ferry = Command::new(env!("CARGO_BIN_EXE_ferry"));
         ferry.args(line.split(' ')).current_dir(self.0.path()).env("HOME", self.path("home"));
         let output = ferry.envs(variables.iter().copied()).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+        if output.status.success() { Ok(text(output.stdout) + &text(output.stderr)) } else { Err(text(output.stderr)) }
     }
 
     fn mark(&self, name: &str) {
@@ -120,4 +120,14 @@ fn a_configuration_with_a_password_is_refused_only_if_all_can_read_it() {
         assert!(!is_refused(settings, 0o640, 0o755) && !is_refused(settings, 0o644, 0o700));
     }
     assert!(!is_refused("index_url = 'postgres://ann@127.0.0.1:1/index'", 0o644, 0o755));
+}
+
+#[test]
+fn a_damaged_network_file_is_not_silently_taken_for_a_real_networks() {
+    let desk = Desk::new();
+    desk.ferry("wallet new --no-passphrase", &[]).unwrap();
+    let key = || desk.ferry("wallet key --network network.json", &[]).unwrap();
+    assert!(!key().contains("Warning"));
+    std::fs::write(desk.path("network.json"), "").unwrap();
+    assert!(key().contains("network.json is malformed"));
 }

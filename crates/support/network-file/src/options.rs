@@ -1,6 +1,6 @@
 //! The options by which a command is told which bridge to use.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Once};
 
 use quay_state::{AccountAddress, AccountId};
 
@@ -25,9 +25,18 @@ pub struct NetworkOptions {
 
 impl NetworkOptions {
     /// How an account is written on this network. Where there is no network file yet, it is written
-    /// for a real one.
+    /// for a real one. So it is if the file can't be read, with a warning.
     pub fn address_of(&self, id: AccountId) -> AccountAddress {
-        AccountAddress::new(id, Public::load(&self.network).is_ok_and(|it| it.network.devnet))
+        static WARNED: Once = Once::new();
+        let public = Public::load(&self.network);
+        if let Err(error) = &public
+            && self.network.exists()
+        {
+            WARNED.call_once(|| {
+                eprintln!("Warning: accounts are written for a real network, since {error:#}");
+            });
+        }
+        AccountAddress::new(id, public.is_ok_and(|public| public.network.devnet))
     }
 
     /// The network file, with the Keelchain node that the user chose.
