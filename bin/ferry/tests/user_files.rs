@@ -26,7 +26,11 @@ impl Desk {
         ferry.args(line.split(' ')).current_dir(self.0.path()).env("HOME", self.path("home"));
         let output = ferry.envs(variables.iter().copied()).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() { Ok(text(output.stdout) + &text(output.stderr)) } else { Err(text(output.stderr)) }
+        if output.status.success() {
+            Ok(text(output.stdout) + &text(output.stderr))
+        } else {
+            Err(text(output.stderr))
+        }
     }
 
     fn mark(&self, name: &str) {

@@ -22,7 +22,7 @@ export type { Payment, Refund, RefundQuote, UnsignedRefund } from "./keelchain/r
 export { spendOf } from "./keelchain/refunds.ts";
 export { scriptHexOf, scriptOf } from "./keelchain/scripts.ts";
 export type { Unsigned } from "./keelchain/transactions.ts";
-export type { ListedPayment, SentPayment } from "./keelchain/unburied.ts";
+export type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
 export { type Payee, payeeIn, uriOf } from "./keelchain/uris.ts";
 export { Keys, newMnemonic } from "./keys.ts";
 export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";

@@ -75,7 +75,8 @@ export function stopped(crossing: Crossing, why: "down" | "halted"): Crossing {
   const detail = "The bridge has stopped, so nobody is working on it.";
   return {
     ...crossing,
-    left: left && why,
+    // Its payer can still speed it up or give it up.
+    left: left === "underpaid" ? left : left && why,
     mayCancel: false,
     steps: isOnKeelchain || !left ? steps : steps.with(done, { ...steps[done]!, detail }),
     // A withdrawal times out by the blocks that Quay has seen.

@@ -15,7 +15,7 @@ const REASON_CHARACTERS_MAX = 160;
 
 /** Of a request that nodes rejected, which nothing proves. */
 export const NOT_FINAL =
-  "It could still be made until it expires, within minutes, but never beside another try from here.";
+  "Only a dishonest node could still land it, within minutes, and never beside another try from here.";
 
 export function isLie(error: unknown): boolean {
   return error instanceof ProofError || error instanceof ForkError;

@@ -15,6 +15,7 @@ const FAUCET_COINS = "10";
 export function Balances(props: { account: Account; crossings: Crossing[]; onLock?: () => void }) {
   const { keys, quay, keelchain, isQuayDown } = props.account;
   const { hasControls } = useSite();
+  const reserved = keelchain.value?.reserved ?? 0;
   const faucet = useTask();
   const gift: DevnetAct = {
     act: "faucet",
@@ -41,6 +42,8 @@ export function Balances(props: { account: Account; crossings: Crossing[]; onLoc
         <section class="on-keelchain" aria-label="On Keelchain">
           <h3>On Keelchain</h3>
           <Balance live={keelchain} arriving={keelchain.value?.arriving ?? 0} />
+          {keelchain.value?.isWhole === false && <p class="hint">More may be on the way.</p>}
+          {reserved > 0 && <p class="hint">and {amount(reserved)} held to repay a lender</p>}
         </section>
         <section class="on-quay" aria-label="On Quay">
           <h3>On Quay</h3>

@@ -1,15 +1,17 @@
+import type { Payment } from "@ferrybridge/client";
 import { type Clock, type Crossing, isFinished, isUnderWay, stopped } from "../model/crossing.ts";
 import { depositCrossings, isMinted } from "../model/deposit.ts";
 import { hashOf } from "../model/explorer.ts";
-import { coins } from "../model/format.ts";
+import { coins, count } from "../model/format.ts";
 import { withdrawalCrossing } from "../model/withdrawal.ts";
 import { useSite } from "../site.ts";
 import { Button, Card, Loading, Notice } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
-import { KeelchainPayment } from "./KeelchainPayment.tsx";
-import { Timeline } from "./Timeline.tsx";
-import { Transfer } from "./Transfer.tsx";
+import { useActivity } from "./ActivityList.tsx";
 import { NotifyMe } from "./UnderWay.tsx";
+
+/** Anyone can pay a deposit address dust, and a timeline for each would stall the page. */
+const SMALL_DEPOSITS_SHOWN = 20;
 
 /** A refund or a reclaim that is due is announced above everything else, so that it is found. */
 export function Due({ crossings }: { crossings: Crossing[] }) {
@@ -27,16 +29,16 @@ export function Due({ crossings }: { crossings: Crossing[] }) {
   );
 }
 
-export function Crossings(props: { account: Account; crossings: Crossing[]; clock: Clock }) {
+export function Crossings(props: {
+  account: Account;
+  crossings: Crossing[];
+  clock: Clock;
+  unlisted: Payment[];
+}) {
   const { account, crossings, clock } = props;
-  const [quay, transfers] = [account.quay.value, account.transfers.value?.items ?? []];
+  const quay = account.quay.value;
   const { balance, arriving } = account.keelchain.value ?? {};
-  // A deposit that Keelchain has is among the crossings.
-  const sent = (account.keelchain.value?.sent ?? []).filter(
-    ({ txid, address, state }) =>
-      !["waiting", "mined", "buried"].includes(state) ||
-      (address !== account.address.value && !crossings.some((it) => it.id === `${txid}:0`)),
-  );
+  const rows = useActivity(account, crossings, clock.height);
   const isUnused = account.transfers.value && !quay?.balance && !balance && !arriving;
   const height = clock.height > 0 && <span class="hint">Keelchain block {clock.height}</span>;
   return (
@@ -50,18 +52,8 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
         </>
       }
     >
-      {crossings.length + sent.length + transfers.length > 0 ? (
-        <ul class="crossings">
-          {crossings.map((crossing) => (
-            <Timeline key={crossing.id} crossing={crossing} account={account} />
-          ))}
-          {sent.map((item) => (
-            <KeelchainPayment key={item.txid} item={item} />
-          ))}
-          {transfers.map((item) => (
-            <Transfer key={item.request} item={item} own={account.wallet.account} />
-          ))}
-        </ul>
+      {rows.length > 0 ? (
+        <ul class="crossings">{rows}</ul>
       ) : quay || account.quay.error ? (
         <p class="empty">
           <strong>
@@ -75,6 +67,13 @@ export function Crossings(props: { account: Account; crossings: Crossing[]; cloc
         </p>
       ) : (
         <Loading>Looking for your activity…</Loading>
+      )}
+      {props.unlisted.length > 0 && (
+        <p class="hint">
+          Not shown: {count(props.unlisted.length, "more deposit")} too small to cross, of{" "}
+          {coins(props.unlisted.reduce((sum, payment) => sum + payment.value, 0))} in all.{" "}
+          <code>ferry wallet refund</code> takes them back once they time out.
+        </p>
       )}
       {quay?.hasOlder && <Button onClick={account.showOlder}>Show older</Button>}
       {quay && !quay.hasArchive && (
@@ -110,16 +109,20 @@ export function useCrossings(account: Account) {
   const payments = (isQuayFresher ? [] : (keelchain?.payments ?? [])).filter(
     (payment) => !isMinted(payment, lagBlocks, burialBlocks),
   );
+  const isSmall = (payment: Payment) => payment.value < settings.deposit_min && !payment.spender;
+  const small = payments.filter(isSmall).sort((one, other) => other.value - one.value);
+  const unlisted = small.splice(SMALL_DEPOSITS_SHOWN);
+  const listed = [...payments.filter((payment) => !isSmall(payment)), ...small];
   const crossings = [
     ...(quay?.withdrawals ?? []).map((row) =>
       withdrawalCrossing(row, clock, keelchain?.payouts.get(row.id)),
     ),
-    ...depositCrossings(quay?.deposits ?? [], payments, clock),
+    ...depositCrossings(quay?.deposits ?? [], listed, clock),
   ]
     .filter((it) => !isFinished(it) || it.height >= (quay?.reachedHeight ?? 0))
     .sort(inOrderOfInterest);
   const why = quay?.hasDeepReorg ? "halted" : account.isQuayDown ? "down" : null;
-  return { crossings: why ? crossings.map((it) => stopped(it, why)) : crossings, clock };
+  return { crossings: why ? crossings.map((it) => stopped(it, why)) : crossings, clock, unlisted };
 }
 
 function inOrderOfInterest(one: Crossing, other: Crossing): number {

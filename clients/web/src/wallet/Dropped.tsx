@@ -1,56 +1,52 @@
-import type { SentPayment, Unsigned } from "@ferrybridge/client";
+import type { DroppedPayment } from "@ferrybridge/client";
 import { useState } from "preact/hooks";
 import { coins, shorten } from "../model/format.ts";
 import { useTask } from "../ui/hooks.ts";
 import { Button, Notice, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
-import { SignElsewhere } from "./SignElsewhere.tsx";
+import { giveUp, useHandover } from "./SpeedUp.tsx";
 
-/** A payment that Keelchain doesn't have, and that a node which kept it could still have mined. */
-export function Dropped({ account, payment }: { account: Account; payment: SentPayment }) {
+/** A payment that Keelchain doesn't have, and what its payer can do about it. */
+export function Dropped({ account, payment }: { account: Account; payment: DroppedPayment }) {
   const [{ wallet, refresh }, task] = [account, useTask()];
   const [feeMax, setFeeMax] = useState<number | null>(null);
-  const [unsigned, setUnsigned] = useState<Unsigned | null>(null);
-  const act = (work: () => Promise<unknown>) => () =>
-    task.run(async () => void (await work().finally(refresh)));
-  const cancel = (feeMax: number) => async () => {
-    setFeeMax(null);
-    if (wallet.keys.canSign) await wallet.giveUp(payment, { feeMax });
-    else setUnsigned(await wallet.giveUpPsbt(payment, { feeMax }));
-  };
-  if (unsigned) {
-    const close = act(async () => setUnsigned(null));
-    const to = wallet.keys.address;
-    return <SignElsewhere {...{ wallet, unsigned, to }} onSent={close} onCancel={close} />;
-  }
-  const title = payment.isGivenUp
-    ? `Your payment of ${coins(payment.amount)} was not made, but is not cancelled.`
-    : `Keelchain has dropped your payment of ${coins(payment.amount)}.`;
+  const [signing, handOver] = useHandover(account);
+  const sendAgain = () => task.run(() => wallet.sendAgain(payment).finally(refresh));
+  const confirmGivingUp = (feeMax: number) =>
+    task.run(async () => {
+      setFeeMax(null);
+      handOver(await giveUp(account, payment.txid, feeMax));
+    });
+  if (signing) return signing;
+  const [title, advice] = describe(payment);
   return (
     <>
       <Notice tone="attention" title={title}>
-        It is {shorten(payment.txid)}. A node that kept it can still have it mined, until you spend
-        its coins.{" "}
+        It is {shorten(payment.txid)}. {advice}{" "}
         {feeMax === null ? (
           <>
-            {!payment.isGivenUp && (
-              <Button isBusy={task.isBusy} onClick={act(() => wallet.sendAgain(payment))}>
+            {!payment.isGivenUp && !payment.rival && (
+              <Button isBusy={task.isBusy} onClick={sendAgain}>
                 Send it again
               </Button>
             )}{" "}
-            <Button
-              isOff={task.isBusy}
-              onClick={act(() => wallet.giveUpFee(payment).then(setFeeMax))}
-            >
-              Give it up
-            </Button>
+            {payment.reservedValue === undefined && (
+              <Button
+                isOff={task.isBusy}
+                onClick={() =>
+                  task.run(() => wallet.giveUpFee(payment).then(setFeeMax).finally(refresh))
+                }
+              >
+                Give it up
+              </Button>
+            )}
           </>
         ) : (
           <>
             {feeMax > 0
               ? `Giving it up sends those back to you, for a fee of ${coins(feeMax)}.`
               : "Those are gone already, so giving it up costs nothing."}{" "}
-            <Button isBusy={task.isBusy} onClick={act(cancel(feeMax))}>
+            <Button isBusy={task.isBusy} onClick={() => confirmGivingUp(feeMax)}>
               Confirm giving it up
             </Button>{" "}
             <Button onClick={() => setFeeMax(null)}>Back</Button>
@@ -60,4 +56,25 @@ export function Dropped({ account, payment }: { account: Account; payment: SentP
       <Outcome task={task} />
     </>
   );
+}
+
+function describe({ amount, isGivenUp, rival, reservedValue }: DroppedPayment): [string, string] {
+  if (reservedValue !== undefined) {
+    return [
+      `Keelchain has dropped your deposit of ${coins(amount)}.`,
+      `A lender has paid you for it, and only this very transaction repays the lender. So ${coins(reservedValue)} of yours are held for it.`,
+    ];
+  }
+  if (rival) {
+    return [
+      `Your payment of ${coins(amount)} was not made.`,
+      `Another payment from this wallet, ${shorten(rival.txid)}, has spent its coins. Give it up before you pay again.`,
+    ];
+  }
+  return [
+    isGivenUp
+      ? `Your payment of ${coins(amount)} was not made, but is not cancelled.`
+      : `Keelchain has dropped your payment of ${coins(amount)}.`,
+    "A node that kept it can still have it mined, until you spend its coins.",
+  ];
 }

@@ -84,10 +84,15 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
     workOut((fresh) => setProposal((open) => open && fresh)).catch(() => {});
   }, [holdsWhile]);
 
-  // "Sent" stops being true once Keelchain drops a payment, or the user gives it up.
-  const [newest] = account.keelchain.value?.sent ?? [];
-  const undone = ["dropped", "giving_up"].includes(newest?.state ?? "") && newest?.txid;
-  useEffect(() => void (undone && task.outcome && task.run(async () => {})), [undone]);
+  // "Sent" stops being true once Keelchain drops a payment, or the user gives it up or replaces it.
+  const sent = account.keelchain.value?.sent ?? [];
+  const [newest, told] = [sent[0], useRef<string>(undefined)];
+  useEffect(() => {
+    const isReplaced = told.current && !sent.some((payment) => payment.txid === told.current);
+    const isUndone = ["dropped", "giving_up"].includes(newest?.state ?? "");
+    told.current = newest?.txid;
+    if ((isReplaced || isUndone) && task.outcome) task.run(async () => {});
+  }, [newest?.txid, newest?.state]);
 
   const confirm = (proposal: Proposal) => async () => {
     let next: Proposal | null = null;
@@ -98,8 +103,16 @@ export function Review({ account, noun, propose, onDone, holdsWhile, children, f
       return outcome;
     } catch (error) {
       if (error instanceof FeeRoseError) next = await propose().catch(toBeShown);
-      if (error instanceof RejectedError && noun !== "deposit")
-        throw new Error(`${explain(error)} ${NOT_FINAL}`);
+      if (error instanceof RejectedError && noun !== "deposit") {
+        // A withdrawal's fee may have risen since its quote.
+        const requote = () =>
+          propose().then(
+            (fresh) => ((next = fresh), "Check the new quote."),
+            (why) => `Now: ${explain(why)}`,
+          );
+        const advice = noun === "withdrawal" ? await requote() : "";
+        throw new Error(`${explain(error)} ${NOT_FINAL} ${advice}`.trim());
+      }
       if (!isUnanswered(error) || account.wallet.unanswered.length === 0) throw error;
       onDone();
       throw new MayStillLand(

@@ -50,7 +50,9 @@ export function Timeline({ crossing, account }: { crossing: Crossing; account: A
             ))}
           </ol>
           {seen.current.note && <Notice tone="neutral">{seen.current.note}</Notice>}
-          {crossing.left === "underpaid" && <SpeedUp account={account} outpoint={crossing.id} />}
+          {crossing.left === "underpaid" && (
+            <SpeedUp account={account} txid={crossing.id.split(":")[0]!} />
+          )}
           {crossing.kind === "withdrawal" && (
             <Cancelling
               account={account}

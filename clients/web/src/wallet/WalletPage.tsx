@@ -117,7 +117,7 @@ function HeldWallet() {
 function OpenWallet({ keeping, isFresh }: { keeping: Keeping; isFresh: boolean }) {
   const { hasControls } = useSite();
   const account = useAccount(useMemo(() => keysIn(keeping.secret), []));
-  const { crossings, clock } = useCrossings(account);
+  const { crossings, clock, unlisted } = useCrossings(account);
   return (
     <>
       <h1 class="visually-hidden" tabIndex={-1} ref={useFocus(isFresh)}>
@@ -137,7 +137,7 @@ function OpenWallet({ keeping, isFresh }: { keeping: Keeping; isFresh: boolean }
         />
         <div class="stack">
           <Balances account={account} crossings={crossings} onLock={keeping.onLock} />
-          <Crossings {...{ account, crossings, clock }} />
+          <Crossings {...{ account, crossings, clock, unlisted }} />
         </div>
       </div>
       {hasControls && <DevnetControls />}

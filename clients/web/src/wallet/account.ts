@@ -4,13 +4,14 @@ import {
   type Bridge,
   type Deposit,
   IncompleteError,
+  type DroppedPayment,
+  type Holdings,
   type Keys,
   type ListedPayment,
   type Page,
   type Payment,
   scriptHexOf,
   scriptOf,
-  type SentPayment,
   type TransferItem,
   UnreachableError,
   type Wallet,
@@ -66,13 +67,13 @@ interface OnQuay {
   hasDeepReorg?: boolean;
 }
 
-interface OnKeelchain {
-  height: number;
-  balance: number;
-  arriving: number;
+/** Its `balance` leaves out what is `reserved`. */
+interface OnKeelchain extends Holdings {
+  /** The coins of dropped deposits that a lender has paid for. */
+  reserved: number;
   payments: Payment[];
   /** Payments that were dropped, or that failed and are not cancelled. */
-  lost: SentPayment[];
+  lost: DroppedPayment[];
   /** What this browser has signed lately. */
   sent: ListedPayment[];
   /** By withdrawal, a transaction in the mempool that pays its amount to its address. */
@@ -146,7 +147,10 @@ export function useAccount(keys: Keys): Account {
     if (keeper.isStandIn) address.refresh();
   }, [pulse?.coins_height, settled.current.size]);
   // No stream tells of the going fee, or of the address that a withdrawal pays. Some tell of no coins.
-  const isUnmined = batched.current.length > 0 || payments.some((it) => it.mined_height === null);
+  const isUnmined =
+    batched.current.length > 0 ||
+    payments.some((it) => it.mined_height === null) ||
+    sent.some((payment) => payment.isFeeTooLow !== undefined);
   useInterval(coins.refresh, pollMs, isUnmined);
   useInterval(coins.refresh, 6 * pollMs, pulse?.coins_height === null);
   const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address, isFast);
@@ -245,14 +249,14 @@ export async function readKeelchain(
   batched: Withdrawal[],
 ): Promise<OnKeelchain> {
   batched = batched.filter((it) => isSpendable(it.address));
-  const [holdings, unconfirmed, payments, dropped, givenUp, sent] = await Promise.all([
+  const [holdings, unconfirmed, payments, dropped, givenUp] = await Promise.all([
     wallet.keelchainHoldings(),
     bridge.keelchain.unconfirmed(batched.map((it) => scriptOf(it.address))).catch(() => []),
     followPayments(bridge, wallet, settled),
-    wallet.dropped(),
+    readDropped(wallet),
     wallet.givenUp(),
-    wallet.sent(),
   ]);
+  const sent = await wallet.sent();
   const to = (address: string) =>
     unconfirmed.filter((coin) => coin.script === scriptHexOf(address));
   const payouts = new Map<number, string>();
@@ -260,7 +264,31 @@ export async function readKeelchain(
     const coin = to(address).find((it) => it.value === amount);
     if (coin) payouts.set(id, coin.txid);
   }
-  return { ...holdings, payments, lost: [...dropped, ...givenUp], sent, payouts };
+  const reserved = dropped.reduce((sum, payment) => sum + (payment.reservedValue ?? 0), 0);
+  const balance = Math.max(0, holdings.balance - reserved);
+  return {
+    ...holdings,
+    balance,
+    reserved,
+    payments,
+    lost: [...dropped, ...givenUp],
+    sent,
+    payouts,
+  };
+}
+
+/** A payment that another copy of the wallet has cancelled is given up here too, which signs nothing. */
+async function readDropped(wallet: Wallet): Promise<DroppedPayment[]> {
+  const open = [];
+  for (const payment of await wallet.dropped()) {
+    const giveUp = () =>
+      wallet.giveUp(payment, { feeMax: 0 }).then(
+        () => true,
+        () => false,
+      );
+    if (!payment.rival?.isCancellation || !(await giveUp())) open.push(payment);
+  }
+  return open;
 }
 
 /** Another wallet with the same keys may have withdrawn to an address that this one would refuse. */

@@ -5,13 +5,25 @@ import { coins } from "../model/format.ts";
 import { type Input, useInput } from "../ui/Form.tsx";
 import { type Account, balanceOn } from "./account.ts";
 
+/** A number of coins as people type one: 0.5, .5, 0,5, or 1,234.5 as this page writes it. */
+export function unitsIn(text: string): number {
+  if (/^[1-9]\d{0,2},\d{3}$/.test(text)) {
+    throw new Error(
+      `${text} could be ${text.replace(",", "")} or ${text.replace(",", ".")}, so write one of those`,
+    );
+  }
+  const isGrouped = /^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text);
+  const plain = isGrouped ? text.replaceAll(",", "") : text.replace(",", ".");
+  if (!/^\d*\.?\d{1,8}$/.test(plain)) {
+    throw new Error("give a number of coins with at most 8 decimals, such as 0.25");
+  }
+  return parseCoins(plain.replace(/^\./, "0."));
+}
+
 /** An amount of at least `least` units. */
 export function useAmount(least: number): Input<number> {
   return useInput((text) => {
-    if (!/^\d*\.?\d{1,8}$/.test(text)) {
-      throw new Error("give a number of coins with at most 8 decimals, such as 0.25");
-    }
-    const units = parseCoins(text.replace(/^\./, "0."));
+    const units = unitsIn(text);
     if (units < least) throw new Error(`the least is ${coins(least)}`);
     return units;
   });

@@ -98,7 +98,8 @@ test("a timeline follows its crossing through a fee bump and a reorg", (t) =>
     await devnet.control("reorg", { depth: 5 });
     await user.sees(/^A reorg undid its block/, withdrawal);
     await mineUntil(devnet, user, status(withdrawal, "Paid"));
-    assert.equal(await user.region("Activity").locator("summary").count(), 2);
+    const others = user.region("Activity").locator("summary", { hasNotText: "Keelchain address" });
+    assert.equal(await others.count(), 2);
   }));
 
 /** Mines one block at a time until `wanted` is shown, so that a slow page can't miss it. */

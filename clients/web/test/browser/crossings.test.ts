@@ -70,6 +70,20 @@ test("a browser deposits, sends and withdraws, and its words restore it elsewher
       "Keelchain",
       (units) => units > parseCoins("7.74") && units < parseCoins("7.75"),
     );
+    await alice.crossing("Keelchain payment of 0.25 coins").waitFor();
+    const activity = await alice.page
+      .locator(".crossings > li")
+      .evaluateAll((rows) => rows.map((row) => row.ariaLabel));
+    // A withdrawal is dated by the block before it, so it may be on either side of the transfer.
+    assert.deepEqual(
+      activity.filter((name) => !name!.startsWith("Withdrawal")),
+      [
+        "Keelchain payment of 0.25 coins",
+        "Sent payment of 0.5 coins",
+        "Deposit of 2 coins",
+        "Keelchain receipt of 10 coins",
+      ],
+    );
     assert.equal((await devnet.wallet("bob", ["balance"])).keelchain, parseCoins("1.25"));
 
     // A plain relay serves the same app, with none of the devnet's controls.

@@ -6,6 +6,7 @@ import type { Bridge, DepositQuote, Paging, Wallet, Withdrawal } from "@ferrybri
 import { addressOf } from "../../../typescript/src/keelchain/scripts.ts";
 import { AddressKeeper, readKeelchain, readQuay } from "../../src/wallet/account.ts";
 import { arrivalOf } from "../../src/wallet/Depositing.tsx";
+import { unitsIn } from "../../src/wallet/inputs.ts";
 
 test("every open withdrawal is read, however many newer ones there are", async () => {
   // Of 10,000, the newest 150 and the oldest 5 are in the state. Those with odd ids are due.
@@ -86,4 +87,11 @@ test("an old withdrawal to a taproot address that is no point leaves the wallet 
   const batched = [{ id: 1, address, amount: 5 } as Withdrawal];
   const read = await readKeelchain(bridge, wallet as unknown as Wallet, new Set(), batched);
   assert.equal(read.balance, 7);
+});
+
+test("an amount may have a decimal comma or grouped thousands, unless it could be either", () => {
+  const typed = ["0,5", ".5", "0,500", "12,5", "1,234.5", "1,234,567"];
+  assert.deepEqual(typed.map(unitsIn), [5e7, 5e7, 5e7, 12.5e8, 1_234.5e8, 1_234_567e8]);
+  assert.throws(() => unitsIn("1,500"), /could be 1500 or 1\.500/);
+  for (const text of ["1.234,5", "1,2,3", ""]) assert.throws(() => unitsIn(text), /give a number/);
 });
