@@ -36,3 +36,15 @@ The report counts the packets that the harness itself delivered late, so a crowd
 
 - We first used a larger TUN library. It turned on a feature of `libc`, which would have recompiled every crate for one `ioctl`.
 - We asked for a queue of 40,000 packets on each device. Linux refuses over 32,767.
+
+## What it shows
+
+`scenarios/lost-region.toml` offers 20,000 transfers a second on three continents, and cuts off the users' region. These are single runs of `3edd056c`, on seed 9401 and one idle 32-core machine. Each offered about 720,000 transfers.
+
+| links | refused | confirmation's median and p99, s | longest stall, s | packets delivered late |
+| --- | ---: | --- | ---: | ---: |
+| No loss, CUBIC | 41,425 | 0.6, 4.1 | 2.7 | 0.02% |
+| 0.03% loss, BBR | 177,926 | 0.8, 7.2 | 4.0 | 0.13% |
+| 0.03% loss, CUBIC | 360,201 | 2.6, 24.5 | 3.6 | 0.05% |
+
+So one lost packet in 3,000 halves what Quay carries, with the sequencers on 5 cores in all. The links lost 403 of 1,354,339 packets, as asked. The harness, users included, took about 2 cores.
