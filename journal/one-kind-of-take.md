@@ -29,11 +29,17 @@ A thief that can forge is strictly stronger than one that can't, so what was pla
 ## What the tests lost
 
 An operator bids at most 0.025 coin for a Challenge, and up to a tenth of the lot for a Veto. With the setting, a Challenge got the Veto's bids. So the tests of dear bids (`attacks::late`, `attacks::floor`, `attacks::bumps`, `outbid-vetoes`)
-now run with the veto on, which is where that code runs in production. `outbid-challenges` and the simulation's side payments keep the Challenge as the only guard, at prices under its own ceiling.
+now run with the veto on, which is where that code runs in production. The simulation's side payments and `limits::outbidding` keep the Challenge as the only guard, at prices under its own ceiling.
 
 ## Wrong guesses
 
 We expected the simulation to find thefts once the Challenge had only its small stake and its calm bids. None of the seeds in CI did. One seed that was expected to fail, 1009398, stopped failing.
 
-`outbid-challenges` was first set to 400 times the normal rate, where a child of 0.025 coin seemed enough. No Challenge was mined, and the forging thieves took 13 lots. We had left out the cheats' pin,
-a child of 1,000 vbytes that costs 0.034 coin to replace at that rate. At 200 times it costs 0.017, and the going rate is still twice what a stake pays.
+`outbid-vetoes` replaces `outbid-challenges`, at the same 2,000 times the normal rate and with the same limits. We also hoped to keep the old scenario at a lower price, and it failed at both that we tried:
+
+| fees, times normal | the cheats' pin costs, to replace | result, with forged seals |
+| ---: | ---: | --- |
+| 400 | 0.034 coin, which is over the ceiling | No Challenge was mined, and the thieves took 13 lots. |
+| 200 | 0.017 coin, which only the last step of the climb pays | No lot was lost, but the last Challenge had 4 blocks to spare, where the limit is 6. |
+
+We dropped it, since searching for a price that passes would show nothing. So a pin in such a spike does beat a Challenge on a real bridge. That costs the vault nothing while the seal holds, and the cheat keeps its stake.

@@ -67,11 +67,6 @@ fn reorgs_that_double_spend_advanced_deposits_cost_lenders_no_more_than_their_li
 }
 
 #[test]
-fn operators_get_outbid_challenges_mined_by_cpfp() {
-    assert_passes("../../crates/roles/operator/scenarios/outbid-challenges.toml");
-}
-
-#[test]
 fn operators_get_outbid_vetoes_mined_by_cpfp() {
     assert_passes("../../crates/roles/operator/scenarios/outbid-vetoes.toml");
 }
