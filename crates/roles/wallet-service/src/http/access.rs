@@ -38,7 +38,7 @@ impl Tokens {
                     let token = Digest(Secret::generate().derive("wallet service")).to_string();
                     node_runtime::create_file(file, token.as_bytes(), 0o600)?;
                 }
-                let text = std::fs::read_to_string(file)?;
+                let text = node_runtime::read_text(file)?;
                 let token = text.trim();
                 ensure!(
                     token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|it| it.is_ascii_graphic()),
