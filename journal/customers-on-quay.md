@@ -26,6 +26,20 @@ Only the last keeps today's calls, refunds from the words alone, and old custome
 - **The feed reads the label of any deposit that it doesn't know** before it lists that deposit, so a standby needn't have caught up.
 - **Calls that wait for their turn share the next claim**, since a claim takes a block.
 
+## Under faults
+
+Three copies on a devnet were asked for overlapping customers by 12 clients for a minute. One copy was killed every 3 s, and every second one came back empty. Quay was halted now and then.
+
+Our first guess was that a copy could answer as soon as it had read a customer's label. No address went to two customers, and 300 deposits were credited rightly by four copies. But 11 of 8,143 customers got two addresses: a slower claim of a lower key landed later, and the lower key counts.
+A copy now answers only once every lower key is open.
+
+| one run each, on a busy machine | 2212981f | with labels |
+| --- | ---: | ---: |
+| 10 sign-ups in a row | 0.68 s | 0.67 s |
+| 500 on 100 connections | 2.6 s | 2.3 s |
+| 10,000, in calls of 1,000 | 11.1 s | 12.9 s |
+| An empty copy starts, with 18,947 customers | | 3.2 s |
+
 ## What is left
 
 A flood of 375,000 openings evicts unpaid addresses with their labels, and a stranger can then reopen one with a label of its own. It can do the same under a new roster. A copy that has the customer loses nothing by that. One that lacks the customer lists the deposit with no reference, as before.

@@ -1,5 +1,8 @@
 //! Every copy of the service knows each customer, and no replaced key can refund a new address.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::firm::{Firm, Server, key_of, run_sql, until};
@@ -84,6 +87,27 @@ async fn two_copies_that_are_asked_at_once_agree_on_every_customer() {
     assert_eq!(forwards, backwards);
     let distinct: std::collections::HashSet<_> = forwards.as_array().unwrap().iter().collect();
     assert_eq!(distinct.len(), references.len());
+}
+
+/// A copy that joins in sees some of another's openings, while lower ones are still on their way.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_customers_address_changes_when_copies_overtake_each_other() {
+    let firm = Firm::start().await;
+    let copies = join_all(["1", "2", "3"].map(|name| another_copy(&firm, name))).await;
+    let names = |round: u64| Vec::from_iter((0..600).map(|nth| format!("{round}-{nth}")));
+    for round in 0..4 {
+        let ask = async |(nth, copy): (u64, &Server)| {
+            tokio::time::sleep(Duration::from_millis(100 * round * nth)).await;
+            let (mut names, turn) = (names(round), 200 * nth as usize);
+            names.rotate_left(turn);
+            let mut given = copy.api.addresses(json!(names)).await;
+            given.as_array_mut().unwrap().rotate_right(turn);
+            given
+        };
+        let given = join_all((0..).zip(&copies).map(ask)).await;
+        let later = copies[0].api.addresses(json!(names(round))).await;
+        assert!(given.iter().all(|addresses| *addresses == later), "round {round}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

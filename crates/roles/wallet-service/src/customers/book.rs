@@ -1,6 +1,9 @@
 //! Giving customers their addresses, and keeping those open on Quay.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::atomic::{AtomicU32, Ordering},
+};
 
 use anyhow::{anyhow, ensure};
 use bitcoin::BlockHash;
@@ -28,6 +31,8 @@ pub(crate) struct AddressBook {
     waiting: Mutex<HashSet<String>>,
     /// Held while keys are claimed, so that this process doesn't race with itself.
     turn: tokio::sync::Mutex<()>,
+    /// Every key below this was seen open, so no other copy can still claim one.
+    settled_below: AtomicU32,
 }
 
 impl AddressBook {
@@ -49,9 +54,10 @@ impl AddressBook {
         write.commit().await?;
         let directory =
             |source| Directory { bridge: bridge.clone(), database: database.clone(), source };
-        let (directories, (waiting, turn)) =
+        let (directories, (waiting, turn, settled_below)) =
             (sources.into_iter().map(directory).collect(), <_>::default());
-        let book = Self { account, bridge: bridge.clone(), directories, waiting, turn };
+        let book =
+            Self { account, bridge: bridge.clone(), directories, waiting, turn, settled_below };
         if let Err(why) = book.current().source.check(account, &policy) {
             tracing::warn!("no address will be given: {why}");
         }
@@ -75,7 +81,8 @@ impl AddressBook {
         open_labelled(directory, roster, customers.collect(), Labelling::Always).await
     }
 
-    /// Gives keys to the references that have none.
+    /// Gives keys to the references that have none. Two copies may each claim one for a reference, and
+    /// the lower counts. So a number is returned only once all keys below it are settled.
     async fn numbers_of(
         &self,
         roster: RosterId,
@@ -83,10 +90,15 @@ impl AddressBook {
     ) -> anyhow::Result<HashMap<String, u32>> {
         let directory = self.current();
         loop {
+            let settled_below = self.settled_below.load(Ordering::SeqCst);
             let numbers = directory.numbers_of(references).await?;
             let new = Vec::from_iter(references.iter().filter(|name| !numbers.contains_key(*name)));
             if new.is_empty() {
-                return Ok(numbers);
+                if numbers.values().all(|number| *number < settled_below) {
+                    return Ok(numbers);
+                }
+                self.settle(roster).await?;
+                continue;
             }
             self.check_new(&new).await?;
             self.waiting.lock().extend(new.iter().copied().cloned());
@@ -132,12 +144,22 @@ impl AddressBook {
             Invalid(format!("Quay keeps {most} of an account's addresses open at most"))
         );
         references.truncate(room as usize);
-        // Another copy's search for given keys must not end at a closed one below these.
-        open_unnamed(directory, roster, next).await?;
         let numbers = next..next + references.len() as u32;
         let customers = numbers.clone().zip(references).collect();
         open_labelled(directory, roster, customers, Labelling::IfClosed).await?;
-        directory.learn(numbers.collect()).await
+        directory.learn(numbers.collect()).await.map(drop)
+    }
+
+    /// Opens the keys that were passed over, unless another copy's claim is quicker, and learns which.
+    /// No copy's search for given keys then ends at a closed one below them.
+    async fn settle(&self, roster: RosterId) -> anyhow::Result<()> {
+        let directory = self.current();
+        let next = directory.next_number().await?;
+        let unnamed = open_unnamed(directory, roster, next).await?;
+        if unnamed.is_empty() || directory.learn(unnamed.clone()).await? == unnamed.len() {
+            self.settled_below.fetch_max(next, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Keeps every customer's address under `roster` open and labelled, and reopens older addresses
@@ -198,7 +220,13 @@ async fn open_labelled(
     Ok(addresses)
 }
 
-async fn open_unnamed(directory: &Directory, roster: RosterId, next: u32) -> anyhow::Result<()> {
-    let unnamed = addresses_under(directory, roster, directory.unnamed_below(next).await?).await?;
-    Ok(directory.bridge.open_all(&unnamed).await.map(drop)?)
+/// Opens the keys below `next` that have no customer, and returns their numbers.
+async fn open_unnamed(
+    directory: &Directory,
+    roster: RosterId,
+    next: u32,
+) -> anyhow::Result<Vec<u32>> {
+    let unnamed = directory.unnamed_below(next).await?;
+    directory.bridge.open_all(&addresses_under(directory, roster, unnamed.clone()).await?).await?;
+    Ok(unnamed)
 }

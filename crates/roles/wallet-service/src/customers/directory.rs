@@ -166,14 +166,15 @@ impl Directory {
         }
     }
 
-    /// Stores what Quay has of these keys. This is the only way in which a customer gets a row.
-    pub async fn learn(&self, numbers: Vec<u32>) -> anyhow::Result<()> {
+    /// Stores what Quay has of these keys, and returns how many are open. This is the only way in which
+    /// a customer gets a row.
+    pub async fn learn(&self, numbers: Vec<u32>) -> anyhow::Result<usize> {
         let terms = self.terms(numbers.clone()).await?;
         let opened = Opened::read(&self.bridge, &terms).await?;
         let open = Vec::from_iter(
             numbers.into_iter().zip(terms).zip(opened).filter(|(_, opened)| opened.is_open),
         );
-        let Some(last) = open.iter().map(|((number, _), _)| *number).max() else { return Ok(()) };
+        let Some(last) = open.iter().map(|((number, _), _)| *number).max() else { return Ok(0) };
         let rows = Vec::from_iter(open.iter().filter_map(|((number, terms), opened)| {
             Some((number, opened.reference(&self.source, terms)?, terms_id(terms)))
         }));
@@ -184,7 +185,8 @@ impl Directory {
         let pass = query("UPDATE descriptors SET next_number = MAX(next_number, ?) WHERE id = ?");
         pass.bind(last + 1).bind(id).execute(&mut *write).await?;
         name_deposits(&mut write).await?;
-        Ok(write.commit().await?)
+        write.commit().await?;
+        Ok(open.len())
     }
 }
 
