@@ -13,4 +13,6 @@ The plain form is NFKC, with nothing invisible, and only ASCII's space and dash.
 
 **A refusal could itself pay twice.** Someone whose paid id is refused would mend it, and pay again. So an id is refused only once Quay has proven that its key is unused, and the service refuses the plain spelling of an odd id that its database has paid.
 
-What is left: `--id` and TypeScript keep only hashes, so they can't see that an earlier release paid an odd spelling of a plain id. A whole word in Cyrillic can still look like one in Latin. And NFKC also refuses harmless signs such as `№` and `²`, with a message that gives the spelling to use.
+What is left: `--id` and TypeScript keep only hashes, so they can't see that an earlier release paid an odd spelling of a plain id. A whole word in Cyrillic can still look like one in Latin.
+
+Plain NFKC was a wrong guess: it refused `Nº 7`, which one of our own tests uses. Ten such signs, which look nothing like their NFKC forms, are left alone. Rarer ones are refused, with a message that gives the spelling to use.

@@ -2,13 +2,15 @@
 // one would be paid again. `crates/roles/wallet/src/lookalikes.rs` has the same rules.
 
 const INVISIBLE = /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}]/gu;
+/** These are usual in invoices' numbers, and don't look like what NFKC would make of them. */
+const NO_SIGNS = /[^ªº¹²³¼½¾№™]+/gu;
 const ALPHABETS = [/\p{Script=Latin}/u, /\p{Script=Greek}/u, /\p{Script=Cyrillic}/u];
 
 /** Why `name` could be taken for another name, or null. It follows a noun: "the key ...". */
 export function lookalikeFault(name: string): string | null {
   const plain = name
     .replace(INVISIBLE, "")
-    .normalize("NFKC")
+    .replace(NO_SIGNS, (run) => run.normalize("NFKC"))
     .replace(/\p{White_Space}/gu, " ")
     .replace(/\p{Dash}/gu, "-")
     .trim();

@@ -10,6 +10,9 @@ use icu_properties::{
     props::{Dash, DefaultIgnorableCodePoint, GeneralCategory, Script},
 };
 
+/// Usual in invoices' numbers. NFKC would change these, but they don't look like what it makes of them.
+const SIGNS: &str = "ªº¹²³¼½¾№™";
+
 /// Why a name is refused. Each message follows the name's noun: "the id ...".
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Lookalike {
@@ -54,13 +57,20 @@ pub fn plain_spelling(name: &str) -> String {
         matches!(category, GeneralCategory::Control | GeneralCategory::Format)
             || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
     };
-    let visible = name.chars().filter(|character| !is_invisible(*character));
-    let plain = ComposingNormalizerBorrowed::new_nfkc().normalize_iter(visible).map(|character| {
-        match character {
-            _ if character.is_whitespace() => ' ',
-            _ if CodePointSetData::new::<Dash>().contains(character) => '-',
-            _ => character,
+    let visible = Vec::from_iter(name.chars().filter(|character| !is_invisible(*character)));
+    let mut normal = String::new();
+    for run in visible.chunk_by(|one, next| SIGNS.contains(*one) == SIGNS.contains(*next)) {
+        match SIGNS.contains(run[0]) {
+            true => normal.extend(run),
+            false => normal.extend(
+                ComposingNormalizerBorrowed::new_nfkc().normalize_iter(run.iter().copied()),
+            ),
         }
+    }
+    let plain = normal.chars().map(|character| match character {
+        _ if character.is_whitespace() => ' ',
+        _ if CodePointSetData::new::<Dash>().contains(character) => '-',
+        _ => character,
     });
     String::from_iter(plain).trim().to_owned()
 }
