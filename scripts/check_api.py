@@ -21,7 +21,7 @@ OUT = Path(sys.argv[2])
 BURIAL_BLOCKS = 6
 COIN = 100_000_000
 PATIENCE_SECONDS = 900
-FINAL = ("minted", "refunded", "paid", "reclaimed")
+FINAL = ("minted", "refunded", "lost", "paid", "reclaimed")
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 

@@ -63,7 +63,7 @@ def before_call(ctx, case, kwargs):
     if isinstance(case.body, dict):
         case.body = without_points(case.body)
     # A schema can't say that a key must be a point on the curve, and half of all are not.
-    for action in ("open_address", "open_address_for"):
+    for action in ("open_address", "open_address_for", "open_address_with"):
         try:
             plain = case.body["action"]
             while "keyed" in plain:

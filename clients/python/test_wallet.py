@@ -38,8 +38,8 @@ def wallet(tmp_path):
     return run
 
 
-def fund(address):
-    gift = {"act": "faucet", "address": address, "amount": 2 * COIN}
+def fund(address, amount=2 * COIN):
+    gift = {"act": "faucet", "address": address, "amount": amount}
     call(os.environ["FERRY_WEB_URL"] + "/devnet", gift)
     until(lambda: unspent(f"addr({address})"))
 
@@ -73,8 +73,11 @@ def test_embit_signs_a_deposit_and_a_refund_with_a_key_that_the_wallet_never_has
 
     # This one is too small to be swept, so it times out while the other is minted.
     address = wallet("deposit")["address"]
-    small = wallet("broadcast", "--yes", str(sign(wallet("pay", "0.0005", address, "--psbt"))))
-    until(lambda: unspent(f"addr({address})"))
+    assert "smallest deposit" in wallet("pay", "0.0005", address, "--psbt")["error"]
+    fund(address, 50_000)
+    [small] = unspent(f"addr({address})")
+    wallet("broadcast", "--yes", str(sign(wallet("pay", "0.0005", own, "--psbt"))))
+    until(lambda: len(unspent(f"addr({own})")) == 2)
     assert "add --psbt" in wallet("deposit", "1", "--yes")["error"]
     (tmp_path / "signed.psbt").write_bytes(sign(wallet("deposit", "1", "--psbt")).serialize())
     wallet("broadcast", "--yes", str(tmp_path / "signed.psbt"))
@@ -85,7 +88,7 @@ def test_embit_signs_a_deposit_and_a_refund_with_a_key_that_the_wallet_never_has
     assert add_checksum(f"addr({address})") in exported["deposits"]
 
     [refund] = until(lambda: wallet("refund", "--psbt")["refunds"])
-    assert refund["deposit"] == small["txid"] + ":0"
+    assert refund["deposit"] == f"{small['txid']}:{small['vout']}"
     assert "no good signature" in wallet("broadcast", "--yes", refund["psbt"])["error"]
     txid = wallet("broadcast", "--yes", str(sign(refund)))["txid"]
     [back] = until(lambda: [it for it in unspent(f"addr({own})") if it["txid"] == txid])
@@ -102,7 +105,7 @@ def test_nothing_is_paid_without_a_yes(wallet):
     keyboard, terminal = pty.openpty()
     os.write(keyboard, b"\n")
     assert wallet("pay", "1", own, stdin=terminal)["error"] == "nothing was sent"
-    assert wallet("balance")["keelchain"] == 2 * COIN and not wallet("deposit")["fast"]
+    assert wallet("balance")["keelchain"] == 2 * COIN
     os.write(keyboard, b"y\n")
     assert wallet("pay", "1", own, stdin=terminal)["amount"] == COIN
 

@@ -155,6 +155,16 @@ tests:
             exp_annotations: { summary: "Quay has recorded a stolen lot or a rogue seal." }
   - interval: 1m
     input_series:
+      - { series: 'ferry_rosters_with_lost_deposits{instance="well"}', values: 0+0x120 }
+      - { series: 'ferry_rosters_with_lost_deposits{instance="sick"}', values: 1+0x120 }
+    alert_rule_test:
+      - alertname: DepositLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: sick, severity: page }
+            exp_annotations: { summary: "A deposit was spent by neither its Sweep nor its Refund." }
+  - interval: 1m
+    input_series:
       - { series: 'ferry_open_claims{instance="well"}', values: 0+0x120 }
       - { series: 'ferry_open_claims{instance="sick"}', values: 1+0x120 }
     alert_rule_test:

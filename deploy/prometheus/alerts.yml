@@ -67,6 +67,10 @@ groups:
         expr: ferry_breaches_recorded > 0
         labels: { severity: page }
         annotations: { summary: "Quay has recorded a stolen lot or a rogue seal." }
+      - alert: DepositLost
+        expr: ferry_rosters_with_lost_deposits > 0
+        labels: { severity: page }
+        annotations: { summary: "A deposit was spent by neither its Sweep nor its Refund." }
       - alert: ClaimUnanswered
         expr: ferry_open_claims > 0
         for: 20m

@@ -1,7 +1,11 @@
 # K64: A lender loses an advance whose deposit is double-spent
 
-Status: open
-Tests: `a_double_spend_costs_the_lender_nothing`
+Component: Lender
+Status: a limit
+Tests: `a_double_spend_costs_the_lender_its_advance_and_nobody_else_anything`, `the_example_configuration_loads_only_once_its_owner_has_chosen_limits`
+
+It is the risk that a lender is paid to take, and [the trust table](../../docs/concepts/assumptions.md) lists it. What was wrong is that `limits_coins` had a default, so a lender that copied the example
+risked 1,210 coins without having chosen to. It has none now.
 
 ## How it shows
 

@@ -20,13 +20,13 @@ def advanced(run):
 def asked_for(run):
     """An advance never changes, and is on an address that its owner asked to be fast."""
     openings = (it["sent"]["request"] for it in run.lines["submission"] if it["id"] in run.landed)
-    fast = {(it["account"], str(fields["refund_key"])) for it in openings
-            if (fields := it["action"].get("bridge", {}).get("open_address")) and fields["fast"]}
+    fast = {(fields["account"], str(fields["refund_key"])) for it in openings
+            if (fields := it["action"].get("bridge", {}).get("open_address_with")) and fields["fast"]}
     for outpoint, versions in run.seen["deposit"].items():
         shown, terms = [it["advance"] for _, it in versions], versions[-1][1]["terms"]
         if advance := next(filter(None, shown), None):
             stays = all(it == advance for it in shown[shown.index(advance):])
-            holds = stays and (bytes(terms["account"]).hex(), str(terms["refund_key"])) in fast
+            holds = stays and terms["fast"] and (bytes(terms["account"]).hex(), str(terms["refund_key"])) in fast
             run.expect("advances", holds, f"{outpoint} has an advance that changed, or wasn't asked for")
 
 

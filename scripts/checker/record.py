@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 
 ANCHOR = "51024e73"
 OP_RETURN = "6a"
-ENDINGS = ("minted", "refunded", "paid", "reclaimed")
+ENDINGS = ("minted", "refunded", "lost", "paid", "reclaimed")
 
 
 def variant(value):

@@ -208,7 +208,7 @@ def shed_fairly(run):
     for entry, seconds in shed(run):
         kind, fields = variant(entry["sent"]["request"]["action"])
         kind = variant(fields)[0] if kind == "bridge" else kind
-        holds = kind in ("transfer", "withdraw", "open_address") and 1 <= seconds <= RETRY_SECONDS_MAX
+        holds = kind in ("transfer", "withdraw", "open_address_with") and 1 <= seconds <= RETRY_SECONDS_MAX
         run.expect("shed", holds, f"a request to {kind} was shed for {seconds} s")
         if is_sound and entry["id"] in run.landed and entry["id"] not in run.confirmed:
             run.expect("shed", False, f"{entry['id']} was shed, and landed")
@@ -428,7 +428,7 @@ def withdrawal_never_shown(run):
 
 def reclaim_shed(run):
     for entry in run.lines["submission"]:
-        if "open_address" in entry["sent"]["request"]["action"].get("bridge", ()):
+        if "open_address_with" in entry["sent"]["request"]["action"].get("bridge", ()):
             answer = {"Rejected": {"overloaded": {"retry_seconds": 1}}}
             request = {**entry["sent"]["request"], "action": {"bridge": {"reclaim": {}}}}
             return swap(entry, "sent", {**entry["sent"], "request": request, "answer": answer})

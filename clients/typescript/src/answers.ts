@@ -1,5 +1,6 @@
 // What a node sends is anything at all, of any size, until it has been through here.
 
+import { type DepositChoices, sweepFeeMax } from "./deposit-terms.ts";
 import { demand } from "./errors.ts";
 import type { DepositQuote, Limits, Public, WithdrawalQuote } from "./types.ts";
 
@@ -86,6 +87,7 @@ export function depositQuoteIn(
   answer: unknown,
   amount: number,
   { settings }: Public,
+  choices: DepositChoices = {},
 ): DepositQuote {
   const told = figures(
     answer,
@@ -105,6 +107,7 @@ export function depositQuoteIn(
   return {
     ...told,
     ...figuresOrNull(answer, ["blocks_since_sweep", "fast_blocks"], ["operators_signing"]),
+    fee_max: sweepFeeMax(amount, choices),
     minted: amount - told.fee,
     refund_blocks: settings.params.refund_blocks,
   };

@@ -23,8 +23,9 @@ function agree<T extends object>(told: T, derived: T): T {
 }
 
 /**
- * `swept` and `refunding` are told apart on the node's word. So are `signing` and `expiring` near the
- * timeout, since a deposit with a signed Sweep is planned for longer. None of them is final.
+ * `swept` and `refunding` are told apart on the node's word, and so are `swept` and `diverted`, and
+ * `signing` and `held`. So are `signing` and `expiring` near the timeout,
+ * since a deposit with a signed Sweep is planned for longer. None of them is final.
  */
 export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public): Deposit {
   const { params } = published.settings;
@@ -36,21 +37,26 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public
   const spender = proven.get(rows.depositSpender(told.outpoint));
   const progress = (): [DepositState, number] => {
     if ("at" in status) return [status.is, status.at];
-    if (spender) return [told.state === "refunding" ? "refunding" : "swept", spender.height];
+    if (spender) {
+      const isEarly = mined !== null && spender.height < mined + params.refund_blocks;
+      const unless = isEarly ? "diverted" : "refunding";
+      return [told.state === unless ? unless : "swept", spender.height];
+    }
     if (mined === null) return ["reorged", tip];
     const due = mined + params.refund_blocks - 1;
     const after = (spare: number) => mined + Math.max(0, params.refund_blocks - spare) + 1;
     const [unsigned, signed] = [after(2 * params.burial_blocks), after(2)];
-    const tooLate = told.state === "signing" || told.updated_height === signed ? signed : unsigned;
+    const waiting = told.state === "held" ? "held" : "signing";
+    const tooLate = told.state === waiting || told.updated_height === signed ? signed : unsigned;
     if (tip >= due) return ["refundable", due];
     if (status.is === "unsweepable") return ["unsweepable", mined];
-    return tip >= tooLate ? ["expiring", tooLate] : ["signing", mined];
+    return tip >= tooLate ? ["expiring", tooLate] : [waiting, mined];
   };
   const [state, updated_height] = progress();
   const ending = "at" in status ? status : null;
   return agree(told, {
     outpoint: String(told.outpoint),
-    account: accountOf(row.account, published.network),
+    account: accountOf(row.terms.accountKey, published.network),
     value: row.value,
     state,
     reason: String(told.reason),
@@ -60,8 +66,9 @@ export function checkDeposit(told: Deposit, proven: rows.Rows, published: Public
     txid: (ending ?? spender)?.txid ?? null,
     confirmations: ending ? params.burial_blocks : spender ? tip - spender.height + 1 : 0,
     minted: ending?.amount ?? null,
-    refund_key: row.refundKey,
+    refund_key: row.terms.refundKey,
     fast: row.fast,
+    fee_cap_percent: row.terms.feeCapPercent,
     advanced: row.advance?.paid ?? null,
     advanced_height: row.advance?.at ?? null,
   });

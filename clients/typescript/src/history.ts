@@ -62,7 +62,7 @@ type Changing<Kind, State> = Listed<Kind, State> & { state: State };
 
 type DepositStep =
   | ("waiting" | "unsweepable" | "advanced" | "swept" | "refunding" | "reorged")
-  | ("minted" | "refunded" | "forgotten");
+  | ("minted" | "refunded" | "forgotten" | "diverted" | "lost");
 
 export interface DepositItem extends Changing<"deposit", DepositStep> {
   outpoint: string;

@@ -5,6 +5,8 @@ export { accountOf, keyOf } from "./accounts.ts";
 export { formatCoins, parseCoins, UNITS_PER_COIN } from "./amounts.ts";
 export { jsonOf } from "./answers.ts";
 export { Bridge } from "./bridge.ts";
+export { type DepositChoices, isFeeLarge, LargeFeeError, sweepFeeMax } from "./deposit-terms.ts";
+export { BadPayeeError } from "./payees.ts";
 export type { Options, Paging } from "./reader.ts";
 export {
   decryptWords,
@@ -38,5 +40,12 @@ export {
 } from "./quay/requests.ts";
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
-export { type Keyed, type Listening, type Paying, Wallet, type Withdrawing } from "./wallet.ts";
+export {
+  type Depositing,
+  type Keyed,
+  type Listening,
+  type Paying,
+  Wallet,
+  type Withdrawing,
+} from "./wallet.ts";
 export { mnemonicIn } from "./words.ts";

@@ -8,6 +8,7 @@ import {
   checkWithdrawal,
   tipOf,
 } from "./crossings.ts";
+import { type DepositChoices, withDefaults } from "./deposit-terms.ts";
 import { demand, FerryError } from "./errors.ts";
 import { AnnouncementReader } from "./keelchain/announcements.ts";
 import { History } from "./history.ts";
@@ -27,7 +28,7 @@ import { checkNetworkFile, checkStorage } from "./versions.ts";
 const LEAVES_MAX = 101;
 
 /** The states in which a crossing has ended, and so is in Quay's count. */
-const ENDINGS = ["minted", "refunded", "paid", "reclaimed"];
+const ENDINGS = ["minted", "refunded", "lost", "paid", "reclaimed"];
 /** How many lists that were read in part are remembered. */
 const WALKS_MAX = 256;
 
@@ -101,10 +102,11 @@ export class Reader {
     return this.#advice("limits", {}, (answer) => limitsIn(answer, this.published));
   }
 
-  /** On one node's word. */
-  quoteDeposit(amount: number): Promise<api.DepositQuote> {
-    const check = (answer: unknown) => depositQuoteIn(answer, amount, this.published);
-    return this.#advice("quotes/deposit", { amount }, check);
+  /** On one node's word, but for `fee_max`. It throws if today's fees would hold the deposit back. */
+  quoteDeposit(amount: number, choices: DepositChoices = {}): Promise<api.DepositQuote> {
+    const check = (answer: unknown) => depositQuoteIn(answer, amount, this.published, choices);
+    const fee_cap_percent = withDefaults(choices).feeCapPercent;
+    return this.#advice("quotes/deposit", { amount, fee_cap_percent }, check);
   }
 
   /** On one node's word. Quay sets the fee by its own rule, so a false quote can't raise it. */

@@ -1,34 +1,40 @@
 // Quay's table of addresses is bounded, so a flood of openings can evict one before it is paid.
 
 import { hex } from "@scure/base";
+import type { DepositTerms } from "./deposit-terms.ts";
 import { outpointOf } from "./keelchain/transactions.ts";
-import type { Keys } from "./keys.ts";
 import type { News } from "./news.ts";
 import * as rows from "./quay/rows.ts";
 import type { Reader } from "./reader.ts";
 
+/** One of the user's addresses. */
+export interface OwnAddress {
+  roster: number;
+  terms: DepositTerms;
+  script: Uint8Array;
+}
+
 /**
- * The rosters under which the user's address is closed, and has a payment that Quay lacks and could
- * still sweep. `scripts` has each roster's id and the user's script under it, oldest first.
+ * Those of the user's `addresses` that are closed, and have a payment that Quay lacks and could still
+ * sweep. They must be in the order of their rosters.
  */
-export async function rostersToReopen(
+export async function addressesToReopen(
   { keelchain, params, quay }: Reader,
-  { accountKey, refundKey }: Keys,
-  scripts: [number, Uint8Array][],
-): Promise<number[]> {
-  const { height, unspents } = await keelchain.scan(scripts.map(([, script]) => script));
+  addresses: OwnAddress[],
+): Promise<OwnAddress[]> {
+  const { height, unspents } = await keelchain.scan(addresses.map(({ script }) => script));
   const inTime = unspents.filter((it) => height - it.height! < params.refund_blocks);
   const newest = new Map(inTime.sort((a, b) => a.height! - b.height!).map((it) => [it.script, it]));
   const closed = [];
   for (const coin of newest.values()) {
     // Rosters with the same members give one address.
-    const ids = scripts.filter(([, it]) => hex.encode(it) === coin.script).map(([id]) => id);
+    const paid = addresses.filter(({ script }) => hex.encode(script) === coin.script);
     const signs: rows.Row<unknown>[] = [
       rows.deposit(outpointOf(coin)),
-      ...ids.map((id) => rows.openAddress(id, accountKey, refundKey)),
+      ...paid.map(({ roster, terms }) => rows.openAddress(roster, terms)),
     ];
     const found = await Promise.all(signs.map((row) => quay.get(row)));
-    if (found.every((it) => it === null)) closed.push(ids.at(-1)!);
+    if (found.every((it) => it === null)) closed.push(paid.at(-1)!);
   }
   return closed;
 }

@@ -9,7 +9,7 @@ import { varint } from "./quay/codec.ts";
 import { rosterId, row } from "./quay/rows.ts";
 import { type Change, decodeChange, RosterChain } from "./roster-chain.ts";
 import { Kept, type Storage } from "./storage.ts";
-import type { Public } from "./types.ts";
+import type { Public, Roster } from "./types.ts";
 
 const nameOf = ({ jointKey, rescueRoot }: RosterAnnouncement) =>
   hex.encode(jointKey) + hex.encode(rescueRoot);
@@ -42,6 +42,11 @@ export class Rosters {
       const announcement = this.#announcement(id);
       return announcement ? [[id, announcement]] : [];
     });
+  }
+
+  /** One of those rosters. */
+  withId(id: number): Roster {
+    return this.#rosterChain.rosters[id]!;
   }
 
   /** Catches up with Quay, which says what the changes were but can't forge their signatures. */

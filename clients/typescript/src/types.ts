@@ -78,9 +78,16 @@ export interface Limits {
   streams_max: number;
 }
 
+/** The most of a deposit that its Sweep may cost, in percent. */
+export type FeeCapPercent = 1 | 10 | 50;
+
 export interface DepositQuote {
   amount: number;
+  /** What its Sweep would cost it at today's fees. */
   fee: number;
+  /** The most that the address lets that fee be, whatever happens. */
+  fee_max: number;
+  /** What would arrive. */
   minted: number;
   /** The most that a lender would take of that, if the address is fast. */
   advance_fee: number;
@@ -125,7 +132,10 @@ export interface WithdrawalQuote {
   keelchain_height: number;
 }
 
-/** Only `minted` and `refunded` are final. */
+/**
+ * Only `minted`, `refunded` and `lost` are final. One that is `held` waits for fees to fall under its
+ * cap. One that is `diverted` was spent by neither its Sweep nor its Refund, and is `lost` once that is buried.
+ */
 export type DepositState =
   | "signing"
   | "swept"
@@ -135,7 +145,10 @@ export type DepositState =
   | "expiring"
   | "refundable"
   | "refunding"
-  | "refunded";
+  | "refunded"
+  | "held"
+  | "diverted"
+  | "lost";
 
 export interface Deposit {
   outpoint: string;
@@ -147,7 +160,7 @@ export interface Deposit {
   updated_height: number;
   mined_height: number | null;
   refund_height: number | null;
-  /** Its Sweep or its Refund. */
+  /** Its Sweep, its Refund or another spend. */
   txid: Hex | null;
   confirmations: number;
   /** It went to the lender if there was an advance. */
@@ -156,6 +169,8 @@ export interface Deposit {
   refund_key?: Hex;
   /** Whether a lender may advance it. */
   fast: boolean;
+  /** Its address's cap on the Sweep's fee, unless Quay has forgotten it. */
+  fee_cap_percent?: FeeCapPercent;
   /** What a lender paid the account for it. That is final, whatever becomes of the deposit. */
   advanced: number | null;
   advanced_height: number | null;

@@ -1,6 +1,14 @@
 import { hex } from "@scure/base";
 import { accountOf, keyOf } from "./accounts.ts";
 import { forgottenDeposit } from "./crossings.ts";
+import {
+  ALL_CHOICES,
+  type DepositChoices,
+  type DepositTerms,
+  isFeeLarge,
+  LargeFeeError,
+  withDefaults,
+} from "./deposit-terms.ts";
 import type { Paging, Reader } from "./reader.ts";
 import {
   demand,
@@ -35,6 +43,7 @@ import type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unb
 import type { Keys } from "./keys.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
+import { checkDestination, checkPayee } from "./payees.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { type KeyStanding, PaymentKey } from "./quay/payment-keys.ts";
 import { Pending } from "./quay/pending.ts";
@@ -43,12 +52,13 @@ import {
   type Action,
   feeFor,
   firstNonce,
+  openingOf,
   payeeOf,
   type SignedRequest,
   signRequest,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
-import { Reopener, rostersToReopen } from "./reopening.ts";
+import { addressesToReopen, Reopener } from "./reopening.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { updates } from "./updates.ts";
 
@@ -58,8 +68,11 @@ const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
 /** Nodes take no expiry that is over 30 days ahead, and this leaves an hour for clocks. */
 const LIFETIME_S_MAX = 30 * 86_400 - 3_600;
 
-/** A stream follows the deposit addresses of this many of the newest rosters. */
-const ROSTERS_FOLLOWED = 63;
+/**
+ * A stream takes 64 scripts. It follows the standard deposit address under this many of the newest
+ * rosters, and the other five addresses under the newest few.
+ */
+const [ROSTERS_FOLLOWED, ROSTERS_FOLLOWED_WHOLE] = [38, 5];
 
 export interface Listening {
   /** From the last `cursor` news of an earlier run. Without one, only payments from now on are told. */
@@ -72,6 +85,11 @@ export interface Listening {
 export interface Paying {
   /** The most to pay miners, such as a `paymentFee` that a person has seen. */
   feeMax?: number;
+}
+
+export interface Depositing extends Paying, DepositChoices {
+  /** Set it once a person has seen `bridge.quoteDeposit`, and has agreed to a fee of over 5%. */
+  acceptsLargeFee?: boolean;
 }
 
 export interface Keyed {
@@ -104,7 +122,7 @@ export class Wallet {
   readonly #rejections: Rejections;
   readonly #payer: Payer;
   /** Deriving one takes a while, and anyone can post announcements. */
-  readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput>();
+  readonly #outputs = new WeakMap<RosterAnnouncement, DepositOutput[]>();
   #nextNonce = firstNonce();
   #isAbandoned = false;
 
@@ -144,62 +162,30 @@ export class Wallet {
   /**
    * An address that any wallet can pay, any number of times. Quay is looking out for it.
    *
-   * With `fast`, lenders may advance the deposits that reach it from now on. Left out, that stays as
-   * it is. A change costs Quay's fee, except that a new or emptied account turns it on for nothing.
+   * Each combination of `choices` has an address of its own, and the address commits to them.
    */
-  async depositAddress(choice: { fast?: boolean } = {}): Promise<string> {
-    const [{ announcementReader, quay, rosters, network }, { refundKey }] = [
-      this.bridge,
-      this.keys,
-    ];
+  async depositAddress(choices: DepositChoices = {}): Promise<string> {
+    const { announcementReader, quay, rosters } = this.bridge;
+    const terms = this.#terms(choices);
     await this.bridge.checkFounders();
     const { roster, announcement } = await rosters.toPay(quay, announcementReader);
-    const fast = choice.fast ?? (await this.#opened(roster))?.fast ?? false;
-    const action = { bridge: { open_address: { roster, refund_key: refundKey, fast } } };
     try {
-      await quay.submit(this.sign(action));
+      await quay.submit(this.sign(openingOf(roster, terms)));
     } catch (error) {
-      const opened = error instanceof RejectedError ? await this.#opened(roster) : null;
-      if (!opened) throw error;
-      if (choice.fast !== undefined && opened.fast !== fast) {
-        const paid = {
-          nonce: this.#nextNonce++,
-          expiry_s: quay.usualExpiry(),
-          fee: network.fee,
-          action,
-        };
-        await quay.submit(signRequest(this.keys, network.id, paid));
-      }
+      if (!(error instanceof RejectedError && (await this.isOpen(roster, choices)))) throw error;
     }
-    return depositOutput(announcement, this.bridge.params, this.keys).address;
+    return depositOutput(announcement, this.bridge.params, terms).address;
   }
 
-  /** Whether this is the wallet's deposit address under any roster that the client has learnt. */
+  /** Whether this is one of the wallet's deposit addresses under any roster that the client has learnt. */
   isDepositAddress(address: string): boolean {
-    return this.bridge.rosters.announcements.some((it) => this.#outputOf(it).address === address);
-  }
-
-  /** Whether lenders may advance deposits to {@link depositAddress}. */
-  async isFast(): Promise<boolean> {
-    const { roster } = await this.bridge.rosters.toPay(
-      this.bridge.quay,
-      this.bridge.announcementReader,
-    );
-    return (await this.#opened(roster))?.fast ?? false;
-  }
-
-  /** What Quay would charge for {@link depositAddress} with this `fast`. */
-  async speedFee(fast: boolean): Promise<number> {
-    const { quay, rosters, announcementReader, network } = this.bridge;
-    const opened = await this.#opened((await rosters.toPay(quay, announcementReader)).roster);
-    if (!opened || opened.fast === fast) return 0;
-    const row = await quay.get(rows.account(this.keys.accountKey));
-    return fast && (!row?.spentNonces.length || row.balance < network.fee) ? 0 : network.fee;
+    const outputs = this.bridge.rosters.announcements.flatMap((roster) => this.#outputsOf(roster));
+    return outputs.some((output) => output.address === address.toLowerCase());
   }
 
   /** Whether Quay still looks out for the address under `roster`. Newer addresses evict it. */
-  async isOpen(roster: number): Promise<boolean> {
-    return (await this.#opened(roster)) !== null;
+  async isOpen(roster: number, choices: DepositChoices = {}): Promise<boolean> {
+    return (await this.bridge.quay.get(rows.openAddress(roster, this.#terms(choices)))) !== null;
   }
 
   /**
@@ -209,14 +195,15 @@ export class Wallet {
   async reopenPaid(): Promise<void> {
     const { quay, rosters } = this.bridge;
     await rosters.newest(quay);
-    const scripts = rosters.numbered.map(([id, it]): [number, Uint8Array] => [
-      id,
-      this.#outputOf(it).script,
-    ]);
-    for (const roster of await rostersToReopen(this.bridge, this.keys, scripts)) {
-      const open_address = { roster, refund_key: this.keys.refundKey, fast: false };
-      await quay.submit(this.sign({ bridge: { open_address } }));
-    }
+    const addresses = rosters.numbered.flatMap(([roster, announcement]) =>
+      this.#outputsOf(announcement).map(({ choices, script }) => ({
+        roster,
+        terms: this.#terms(choices),
+        script,
+      })),
+    );
+    for (const { roster, terms } of await addressesToReopen(this.bridge, addresses))
+      await quay.submit(this.sign(openingOf(roster, terms)));
   }
 
   /**
@@ -227,6 +214,7 @@ export class Wallet {
   async pay(address: string, amount: number, paying: Paying = {}): Promise<string> {
     refuseKey(paying);
     return this.#payer.inTurn(async (payer) => {
+      await this.#checkPayee(address, amount);
       return `${await payer.signAndSend(await payer.draft(address, amount, paying.feeMax))}:0`;
     });
   }
@@ -297,6 +285,7 @@ export class Wallet {
 
   /** What Keelchain's fee would be if {@link pay} were called now. */
   async paymentFee(address: string, amount: number): Promise<number> {
+    await this.#checkPayee(address, amount);
     return feeOf(await this.#payer.inTurn((payer) => payer.draft(address, amount)));
   }
 
@@ -308,6 +297,7 @@ export class Wallet {
   /** What {@link pay} would send, for an outside wallet to sign. */
   async paymentPsbt(address: string, amount: number, paying: Paying = {}): Promise<Unsigned> {
     refuseKey(paying);
+    await this.#checkPayee(address, amount);
     const draft = await this.#payer.inTurn((payer) => payer.draft(address, amount, paying.feeMax));
     return exported(this.keys, draft);
   }
@@ -330,11 +320,15 @@ export class Wallet {
     return { keelchain: this.keys.descriptor, deposits: watching };
   }
 
-  /** Pays the deposit address, unless the amount is one that would not be minted. */
-  async deposit(amount: number, choice: Paying & { fast?: boolean } = {}): Promise<string> {
-    refuseKey(choice);
-    await this.bridge.quoteDeposit(amount);
-    return this.pay(await this.depositAddress(choice), amount, choice);
+  /**
+   * Pays the deposit address, unless the amount would not be minted at today's fees. If over 5% of it
+   * would go in fees, it throws a {@link LargeFeeError} with the quote, unless that was accepted.
+   */
+  async deposit(amount: number, choices: Depositing = {}): Promise<string> {
+    refuseKey(choices);
+    const quote = await this.bridge.quoteDeposit(amount, choices);
+    if (isFeeLarge(quote) && !choices.acceptsLargeFee) throw new LargeFeeError(quote);
+    return this.pay(await this.depositAddress(choices), amount, choices);
   }
 
   /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
@@ -347,9 +341,11 @@ export class Wallet {
 
   /** Returns the id of each part. */
   async withdraw(withdrawing: Withdrawing): Promise<number[]> {
-    const { number: first } = await this.#spend(withdrawalAction(withdrawing), withdrawing.key);
+    const { address, amount, key } = withdrawing;
+    const parts = Math.ceil(amount / this.bridge.published.settings.batch_max);
+    const check = () => this.#checkPayee(address, Math.floor(amount / parts));
+    const { number: first } = await this.#spend(withdrawalAction(withdrawing), key, check);
     demand(first !== null, "an accepted withdrawal has no number");
-    const parts = Math.ceil(withdrawing.amount / this.bridge.published.settings.batch_max);
     return Array.from({ length: parts }, (_, part) => first + part);
   }
 
@@ -439,7 +435,13 @@ export class Wallet {
   }: Listening = {}): AsyncGenerator<News> {
     const scripts = () => {
       const newest = this.bridge.rosters.announcements.slice(-ROSTERS_FOLLOWED);
-      const deposits = newest.map((it) => hex.encode(this.#outputOf(it).script));
+      const outputs = newest.flatMap((roster, nth) =>
+        this.#outputsOf(roster).slice(
+          0,
+          nth < newest.length - ROSTERS_FOLLOWED_WHOLE ? 1 : undefined,
+        ),
+      );
+      const deposits = outputs.map(({ script }) => hex.encode(script));
       return coins ? [scriptHexOf(this.keys.address), ...deposits] : deposits;
     };
     const reopener = new Reopener(() => this.reopenPaid());
@@ -489,7 +491,7 @@ export class Wallet {
   trialRefundPsbt(): Unsigned {
     const { params, rosters } = this.bridge;
     const coin = { txid: "ff".repeat(32), vout: 0, value: TRIAL_UNITS };
-    const output = this.#outputOf(rosters.announcements[0]!);
+    const output = this.#outputsOf(rosters.announcements[0]!)[0]!;
     const draft = refund(this.keys, { coin, output, blocks: params.refund_blocks }, TRIAL_FEE_RATE);
     return exported(this.keys, draft);
   }
@@ -608,11 +610,20 @@ export class Wallet {
     return new PaymentKey(this.bridge.quay, this.keys.accountKey, name);
   }
 
-  async #spend(action: Action, keyName: string | undefined): Promise<Confirmed> {
-    if (keyName === undefined) return this.#signPayment(action, (it) => this.submit(it));
+  /** `check` runs before anything is signed, unless the key is paid already. */
+  async #spend(
+    action: Action,
+    keyName: string | undefined,
+    check?: () => Promise<void>,
+  ): Promise<Confirmed> {
+    if (keyName === undefined) {
+      if (check) await check();
+      return this.#signPayment(action, (it) => this.submit(it));
+    }
     const [key, { quay }] = [this.#keyOf(keyName), this.bridge];
     const earlier = await key.confirmationOf(action);
     if (earlier) return earlier;
+    await check?.();
     // What became of this one request says nothing of the key, which another may have paid.
     const byTheKey = async (error: unknown) => {
       const answers = [RejectedError, RefusedError, ExpiredError, MayHaveLandedError];
@@ -669,9 +680,17 @@ export class Wallet {
     }
   }
 
-  #opened(roster: number) {
+  #terms(choices: DepositChoices): DepositTerms {
     const { accountKey, refundKey } = this.keys;
-    return this.bridge.quay.get(rows.openAddress(roster, accountKey, refundKey));
+    return { accountKey, refundKey, ...withDefaults(choices) };
+  }
+
+  /** Throws if the coins are known to be lost there. The wallet knows its own addresses without Quay. */
+  async #checkPayee(address: string, amount: number): Promise<void> {
+    if (address === this.keys.address) return;
+    if (!this.isDepositAddress(address)) return checkPayee(this.bridge, address, amount);
+    const { settings } = this.bridge.published;
+    checkDestination({ bridgeScript: null, isDepositAddress: true }, amount, settings);
   }
 
   async #refunds<T>(make: (deposits: Deposits) => Promise<T[]>): Promise<T[]> {
@@ -697,11 +716,13 @@ export class Wallet {
     return true;
   }
 
-  #outputOf(announcement: RosterAnnouncement): DepositOutput {
-    const output =
-      this.#outputs.get(announcement) ?? depositOutput(announcement, this.bridge.params, this.keys);
-    this.#outputs.set(announcement, output);
-    return output;
+  /** The wallet's address for each combination of choices, the standard one first. */
+  #outputsOf(announcement: RosterAnnouncement): DepositOutput[] {
+    const derive = (choices: DepositChoices) =>
+      depositOutput(announcement, this.bridge.params, this.#terms(choices));
+    const outputs = this.#outputs.get(announcement) ?? ALL_CHOICES.map(derive);
+    this.#outputs.set(announcement, outputs);
+    return outputs;
   }
 
   /** Anyone can flood the announcement script, so the rosters that this client knows don't depend on it. */
@@ -712,7 +733,7 @@ export class Wallet {
       .read()
       .catch((error) => ((announcementError = error), []));
     const announcements = [...rosters.announcements, ...posted.map((it) => it.announcement)];
-    const outputs = announcements.map((it) => this.#outputOf(it));
+    const outputs = announcements.flatMap((roster) => this.#outputsOf(roster));
     return { deposits: new Deposits(keelchain, outputs, params), announcementError };
   }
 }

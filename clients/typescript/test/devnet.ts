@@ -39,6 +39,16 @@ export async function user(amount: number): Promise<{ wallet: Wallet; mnemonic: 
   return { wallet, mnemonic };
 }
 
+/** Pays a wallet's deposit address less than the least deposit, as only an outside wallet would. */
+export async function depositTooLittle(wallet: Wallet): Promise<string> {
+  const gift = { act: "faucet", address: await wallet.depositAddress(), amount: 50_000 };
+  const headers = { "content-type": "application/json" };
+  const url = `${process.env.FERRY_WEB_URL}/devnet`;
+  await fetch(url, { method: "POST", headers, body: JSON.stringify(gift) });
+  const find = async () => (await wallet.payments()).find(({ value }) => value === gift.amount);
+  return (await until("the payment", find)).outpoint;
+}
+
 /** A new user, with nearly `amount` on Quay, and as much again on Keelchain. */
 export async function depositor(amount: number): ReturnType<typeof user> {
   const made = await user(2 * amount);

@@ -44,7 +44,7 @@ impl FalseFact {
     pub fn tell(self, state: &State, facts: &mut Facts) {
         let (height, txid) = (facts.buried.height, Txid::all_zeros());
         let buried =
-            |txid, outpoints| Spend { by: Mined { txid, height }, outpoints, by_script: true };
+            |txid, outpoints| Spend { by: Mined { txid, height }, outpoints, refunds: Vec::new() };
         match self {
             Self::SweepsBuried => facts.spends.extend(state.plans.iter().map(|(_, plan)| {
                 buried(plan.txid, plan.sweep.deposits.iter().map(|it| it.coin.outpoint).collect())
@@ -98,7 +98,7 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         facts.spends.push(Spend {
             by: Mined { txid: sweep.txid(), height },
             outpoints,
-            by_script: true,
+            refunds: Vec::new(),
         });
     }
     facts

@@ -169,11 +169,10 @@ impl Draft {
                     .push((request.account, reached));
             }
             match request.action {
-                Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, .. }) => {
-                    let terms = DepositTerms::new(request.account.0, refund_key);
-                    self.addresses.insert((roster, terms));
-                }
                 Action::Bridge(BridgeAction::Advance(_)) => self.advances_landed.push(request.id()),
+                Action::Bridge(ref action) => {
+                    self.addresses.extend(action.opening(request.account))
+                }
                 _ => {}
             }
         }

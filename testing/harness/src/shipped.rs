@@ -12,8 +12,9 @@ pub(crate) fn operator() -> anyhow::Result<operator::Config> {
     parse(include_str!("../../../config/operator.toml"))
 }
 
+/// With the limits that the example suggests, since it has none of its own.
 pub(crate) fn lender() -> anyhow::Result<lender::Config> {
-    parse(include_str!("../../../config/lender.toml"))
+    parse(&include_str!("../../../config/lender.toml").replace("#   limits_coins", "limits_coins"))
 }
 
 pub(crate) fn watcher() -> anyhow::Result<watcher::Config> {

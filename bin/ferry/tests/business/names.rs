@@ -1,4 +1,5 @@
-//! An id or a reference that only looks like another is refused, unless it is in use already.
+//! An id or a reference that only looks like another is refused, unless it is in use already. So is
+//! a payee that is known to lose the coins.
 
 use quay_state::{Action, Amount, PaymentKey};
 use serde_json::{Value, json};
@@ -88,4 +89,23 @@ async fn a_number_that_a_wallets_file_has_with_leading_zeros_is_not_paid_without
         firm.user.run(&format!("send 0.00001 {shop} --id {id}")).await;
     }
     assert_eq!(firm.balance_of(shop).await, 1_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_way_in_takes_a_payee_that_is_known_to_lose_the_coins() {
+    let (firm, shop) = (Firm::start().await, payee(0));
+    let server = Server::start(&firm.user, "").await;
+    let founders = firm.quay.read(&quay_state::keys::rosters(&Default::default())).await.unwrap();
+    let context = founders.value.unwrap().context().unwrap().clone();
+    let vault = context.covenant().lot().script_pubkey();
+    let vault = bitcoin::Address::from_script(vault, keel_client::NETWORK).unwrap().to_string();
+    let deposits = firm.user.run("deposit").await["address"].as_str().unwrap().to_owned();
+    for (to, why) in [(vault, "the bridge's vault"), (deposits, "credited only for")] {
+        let rows = format!("id,address,coins\na,{shop},0.00001\nb,{to},0.0005");
+        let refusal = firm.user.fail(&format!("pay-batch {}", firm.write("rows.csv", rows))).await;
+        assert!(refusal.contains("line 3") && refusal.contains(why), "{refusal}");
+        let answer = server.api.pay("c", &json!({ "to": to, "amount": 50_000 })).await.unwrap();
+        assert!(answer["code"] == "invalid" && answer.to_string().contains(why), "{answer}");
+    }
+    assert_eq!(firm.balance_of(shop).await, 0);
 }

@@ -27,7 +27,9 @@ const DIFFERENCES: &[(&str, &[&str], &str)] = &[
 
 /// Every setting by its dotted key, with the defaults filled in.
 fn settings<Config: DeserializeOwned + Serialize>(file: &Path) -> BTreeMap<String, Value> {
-    let config: Config = toml::from_str(&std::fs::read_to_string(file).unwrap()).unwrap();
+    // A lender's owner must choose its limits. This one takes those that the example suggests.
+    let text = std::fs::read_to_string(file).unwrap().replace("#   limits_coins", "limits_coins");
+    let config: Config = toml::from_str(&text).unwrap();
     let mut open = vec![(Vec::new(), serde_json::to_value(config).unwrap())];
     let mut settings = BTreeMap::new();
     while let Some((path, value)) = open.pop() {

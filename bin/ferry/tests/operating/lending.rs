@@ -28,8 +28,8 @@ impl Customer {
         site.start().await;
         let client = wallet::Bridge::new(site.bridge.public.clone()).unwrap();
         let (key, refund_key) = (Wallets::key(0), Wallets::refund_key(0).x_only_public_key().0);
-        let terms = DepositTerms::new(key.id().0, refund_key);
-        let opening = BridgeAction::OpenAddress { roster: RosterId(0), refund_key, fast: true };
+        let terms = DepositTerms { fast: true, ..DepositTerms::new(key.id().0, refund_key) };
+        let opening = BridgeAction::open(RosterId(0), terms);
         let opening = client.quay.signer(key).sign(Amount::ZERO, opening.into());
         client.quay.submit(opening).await.unwrap();
         Self { site, client, terms }

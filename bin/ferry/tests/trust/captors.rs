@@ -269,7 +269,7 @@ impl Captors {
         facts.spends.push(Spend {
             by,
             outpoints: vec![self.lot().output.outpoint],
-            by_script: true,
+            refunds: Vec::new(),
         });
         facts
     }

@@ -324,7 +324,7 @@ async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot(
     run_ahead(&captors, &mut facts);
     start(&captors, GUARD).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
-    let spend = Spend { by, outpoints: vec![input.previous_output], by_script: false };
+    let spend = Spend { by, outpoints: vec![input.previous_output], refunds: Vec::new() };
     captors.tell(&Facts { spends: vec![spend], ..facts.clone() }).await;
     run_ahead(&captors, &mut facts);
     let landmark = captors.replica.head().height();

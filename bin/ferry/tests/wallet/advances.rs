@@ -18,9 +18,10 @@ async fn a_fast_deposit_is_spendable_after_one_block_at_the_quoted_fee_and_is_cr
     let advanced = units(&alice.run("status").await["deposits"][0]["amount"]);
     assert!((200_000_000 - fee - 10_000..200_000_000 - fee).contains(&advanced));
     alice.run(&format!("send 1 {}", bob.account())).await;
-    assert_eq!(alice.run("deposit").await["fast"], true, "`status` keeps the choice");
+    let [standard, fast] = [alice.run("deposit").await, alice.run("deposit --fast").await];
+    assert!(standard["fast"] == false && fast["fast"] == true);
+    assert_ne!(standard["address"], fast["address"]);
 
-    assert_eq!(alice.run("deposit --slow").await["fast"], false);
     town.bridge.start_mining().await.unwrap();
     let minted = units(&alice.run("deposit 1").await["amount"]);
     assert_eq!(states(&alice.run("status").await["deposits"]), ["advanced", "minted"]);

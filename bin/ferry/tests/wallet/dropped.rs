@@ -346,7 +346,7 @@ async fn a_deposit_of_all_is_finished_though_a_reorg_has_barred_its_txid() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_asked_for() {
+async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_to_the_address_that_it_first_paid() {
     let town = Town::with_no_blocks().await;
     let alice = town.funded_user("alice").await;
     let first = bar(&town, &alice, "deposit 2").await;
@@ -355,7 +355,6 @@ async fn a_deposit_whose_txid_a_reorg_has_barred_is_finished_at_the_speed_now_as
     let second = town.bridge.keelchain.transaction(second).await.unwrap().unwrap().transaction;
     assert_eq!(second.input[0].previous_output, first.input[0].previous_output);
     assert_eq!(second.output[0], first.output[0]);
-    assert_eq!(alice.run("deposit").await["fast"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,28 +1,8 @@
 //! The wallet pays no fee that its user has not agreed to.
 
 use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
-use tokio::process::Command;
 
-use crate::wallet::{
-    units,
-    user::{FERRY, Town},
-};
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_of_speed_that_costs_a_fee_is_confirmed_first() {
-    let town = Town::start().await;
-    let alice = town.funded_user("alice").await;
-    alice.run("deposit 2").await;
-    // It is free for an account that has never paid anyone.
-    alice.run(&format!("send 0.1 {}", alice.account())).await;
-    let (before, folder) = (alice.run("balance").await, town.bridge.cluster.folder());
-    let mut ferry = Command::new(FERRY);
-    ferry.args(["wallet", "deposit", "1", "--uri", "--fast", "--wallet"]).arg(folder.join("alice"));
-    ferry.arg("--network").arg(folder.join(harness::bridge::PUBLIC_FILE));
-    let output = ferry.stdin(std::process::Stdio::null()).output().await.unwrap();
-    assert!(String::from_utf8(output.stderr).unwrap().contains("add --yes"));
-    assert_eq!(alice.run("balance").await["quay"], before["quay"]);
-}
+use crate::wallet::{units, user::Town};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_no_estimate_all_pays_the_normal_rate_and_spends_no_dust() {

@@ -5,6 +5,7 @@ mod copies;
 mod crowded_out;
 mod custody;
 mod custody_under_load;
+mod deposit_terms;
 mod devnet;
 mod dropped;
 mod expiry;

@@ -1,6 +1,7 @@
 // Finding deposits and taking them back, with nothing but a Keelchain node.
 
 import { hex } from "@scure/base";
+import { OP } from "@scure/btc-signer";
 import { equalBytes } from "@scure/btc-signer/utils.js";
 import { FerryError, messageOf } from "../errors.ts";
 import type { Keys } from "../keys.ts";
@@ -17,6 +18,9 @@ import {
   type Unsigned,
 } from "./transactions.ts";
 
+/** The first byte of a witness's last item, if that is an annex and no control block. */
+const ANNEX_TAG = 0x50;
+
 /** A payment to a deposit address that no block has swept or refunded. */
 export interface Payment {
   outpoint: string;
@@ -29,6 +33,8 @@ export interface Payment {
   spender: { txid: Hex; is_refund: boolean; confirmations: number } | null;
   /** Whether it waits in the mempool at less than the going rate, so that no wait can be given. */
   is_fee_too_low: boolean;
+  /** Present if it pays one of the user's fast addresses. */
+  fast?: true;
 }
 
 type Attempt<T> = { outpoint: string } & (T | { error: string });
@@ -64,6 +70,7 @@ export class Deposits {
       refundable: height >= (this.#due(coin) ?? Infinity),
       spender: await this.#spender(coin),
       is_fee_too_low: await this.#isUnderpaying(coin),
+      ...(this.#outputOf(coin)?.choices.fast && { fast: true as const }),
     }));
     return Promise.all(described);
   }
@@ -78,7 +85,7 @@ export class Deposits {
     if (!found || !output || found.confirmations < this.params.refund_blocks) return null;
     if (!this.outputs.some((it) => equalBytes(it.script, output.script))) return null;
     const [spent] = await this.keelchain.spenders([outpoint]);
-    const spender = spent ? await spendOf(this.keelchain, spent.txid, this.params) : null;
+    const spender = spent ? await spendOf(this.keelchain, spent.txid, outpoint) : null;
     if (spender && !spender.is_refund) return null;
     const height = (await this.keelchain.height()) - found.confirmations + 1;
     const [value, refund_height] = [Number(output.amount), this.#due({ height })];
@@ -129,7 +136,7 @@ export class Deposits {
     for (const coin of unspents.filter((coin) => height >= (this.#due(coin) ?? Infinity))) {
       const outpoint = outpointOf(coin);
       if (outpoint !== (only?.toLowerCase() ?? outpoint)) continue;
-      const output = this.outputs.find(({ script }) => hex.encode(script) === coin.script)!;
+      const output = this.#outputOf(coin)!;
       try {
         const draft = refund(keys, { coin, output, blocks: this.params.refund_blocks }, feeRate);
         attempts.push({ outpoint, ...(await use(draft, coin)) });
@@ -140,12 +147,17 @@ export class Deposits {
     return attempts;
   }
 
+  #outputOf(coin: Unspent): DepositOutput | undefined {
+    return this.outputs.find(({ script }) => hex.encode(script) === coin.script);
+  }
+
   #due({ height }: Pick<Unspent, "height">): number | null {
     return height === null ? null : height + this.params.refund_blocks - 1;
   }
 
-  async #spender({ spender: txid }: Unspent): Promise<Payment["spender"]> {
-    return txid === null ? null : spendOf(this.keelchain, txid, this.params).catch(() => null);
+  async #spender(coin: Unspent): Promise<Payment["spender"]> {
+    if (coin.spender === null) return null;
+    return spendOf(this.keelchain, coin.spender, outpointOf(coin)).catch(() => null);
   }
 
   /** Whether a payment in the mempool offers less than the next block takes. */
@@ -163,8 +175,18 @@ export class Deposits {
   }
 }
 
-/** Of the ways to spend a deposit, only the Refund has a timelock. */
-export async function spendOf(keelchain: Keelchain, txid: Hex, { refund_blocks }: Params) {
-  const { inputs, confirmations } = await keelchain.transaction(txid);
-  return { txid, is_refund: inputs.some((it) => it.sequence === refund_blocks), confirmations };
+/**
+ * Whether the transaction `txid`, which spends the deposit at `outpoint`, is its Refund. Only that
+ * path's leaf ends in a timelock. The input's nSequence shows nothing, since any spend can copy it.
+ */
+export async function spendOf(keelchain: Keelchain, txid: Hex, outpoint: string) {
+  const { inputs, witnesses, confirmations } = await keelchain.transaction(txid);
+  const nth = inputs.findIndex((input) => `${hex.encode(input.txid)}:${input.index}` === outpoint);
+  const witness = witnesses?.[nth] ?? [];
+  const leaf = witness.at(witness.at(-1)?.[0] === ANNEX_TAG ? -3 : -2);
+  return {
+    txid,
+    is_refund: witness.length > 2 && leaf?.at(-1) === OP.CHECKSEQUENCEVERIFY,
+    confirmations,
+  };
 }

@@ -8,6 +8,13 @@ import { Address, OutScript, Script, type ScriptType, TEST_NETWORK } from "@scur
 import { keyAggExport, keyAggregate, sortKeys } from "@scure/btc-signer/musig2.js";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
 import { compareBytes, tagSchnorr, taprootTweakPubkey } from "@scure/btc-signer/utils.js";
+import {
+  type DepositChoices,
+  type DepositTerms,
+  encodeChoices,
+  isStandard,
+  withDefaults,
+} from "../deposit-terms.ts";
 import { FerryError } from "../errors.ts";
 import { quorum } from "../quay/committees.ts";
 import type { Hex, Params, Roster } from "../types.ts";
@@ -48,23 +55,23 @@ function whyNot(address: string): string {
   return "check it for a wrong character";
 }
 
-function leaf(...script: ScriptType): Uint8Array {
+export function leaf(...script: ScriptType): Uint8Array {
   return tapLeafHash(Script.encode(script));
 }
 
-function branch(left: Uint8Array, right: Uint8Array): Uint8Array {
+export function branch(left: Uint8Array, right: Uint8Array): Uint8Array {
   return tagSchnorr("TapBranch", ...[left, right].sort(compareBytes));
 }
 
 /** The first `shallow` nodes each take a level of their own, and the rest are balanced. */
-function tree(nodes: Uint8Array[], shallow: number): Uint8Array {
+export function tree(nodes: Uint8Array[], shallow: number): Uint8Array {
   if (nodes.length <= 1) return nodes[0]!;
   const split = shallow > 0 ? 1 : nodes.length >> 1;
   return branch(tree(nodes.slice(0, split), 0), tree(nodes.slice(split), shallow - 1));
 }
 
 /** Leaves the number of these keys that have signed on the stack. */
-function count(keys: Uint8Array[]): ScriptType {
+export function count(keys: Uint8Array[]): ScriptType {
   return keys.flatMap((key, position) => [key, position === 0 ? "CHECKSIG" : "CHECKSIGADD"]);
 }
 
@@ -87,7 +94,7 @@ function labelledHash(purpose: string, data: Uint8Array): Uint8Array {
 }
 
 /** A leaf that ties an output to `data`, and can never be spent. */
-function commitment(purpose: string, data: Uint8Array): Uint8Array {
+export function commitment(purpose: string, data: Uint8Array): Uint8Array {
   return leaf("SIZE", 32, "EQUALVERIFY", "SHA256", labelledHash(purpose, data), "EQUALVERIFY", 0);
 }
 
@@ -109,18 +116,26 @@ export function announcementOf(roster: Roster, params: Params): RosterAnnounceme
   return { jointKey, rescueRoot: rescueRoot(roster, operators, params) };
 }
 
-/** The script that each posting of an announcement pays. Its key is a hash, so nobody can spend it. */
-export function announcementScript(founders: RosterAnnouncement): Uint8Array {
+/** A key whose secret nobody knows, because it is a hash: the first of a series that is a point. */
+export function unspendableKey(purpose: string): Uint8Array {
   for (let attempt = 0; ; attempt++) {
-    const key = labelledHash("signpost", Uint8Array.of(attempt));
-    if (!isPoint(key)) continue;
-    const [pubkey] = taprootTweakPubkey(key, commitment("founders", founders.jointKey));
-    return OutScript.encode({ type: "tr", pubkey });
+    const key = labelledHash(purpose, Uint8Array.of(attempt));
+    if (isPoint(key)) return key;
   }
 }
 
-/** Where one user deposits under one roster, and what a Refund from there shows. */
+export function taproot(key: Uint8Array, root: Uint8Array): Uint8Array {
+  return OutScript.encode({ type: "tr", pubkey: taprootTweakPubkey(key, root)[0] });
+}
+
+/** The script that each posting of an announcement pays. Nobody can spend it. */
+export function announcementScript(founders: RosterAnnouncement): Uint8Array {
+  return taproot(unspendableKey("signpost"), commitment("founders", founders.jointKey));
+}
+
+/** Where one user deposits under one roster with one set of choices, and what a Refund from there shows. */
 export interface DepositOutput {
+  choices: Required<DepositChoices>;
   address: string;
   script: Uint8Array;
   refundLeaf: Uint8Array;
@@ -131,7 +146,7 @@ export interface DepositOutput {
 export function depositOutput(
   { jointKey, rescueRoot }: RosterAnnouncement,
   params: Params,
-  terms: { accountKey: Hex; refundKey: Hex },
+  terms: DepositTerms,
 ): DepositOutput {
   const refundLeaf = Script.encode([
     hex.decode(terms.refundKey),
@@ -139,10 +154,15 @@ export function depositOutput(
     params.refund_blocks,
     "CHECKSEQUENCEVERIFY",
   ]);
-  const siblings = [commitment("account", hex.decode(terms.accountKey)), rescueRoot];
+  const account = hex.decode(terms.accountKey);
+  const termsLeaf = isStandard(terms)
+    ? commitment("account", account)
+    : commitment("terms", concatBytes(account, encodeChoices(terms)));
+  const siblings = [termsLeaf, rescueRoot];
   const root = siblings.reduce((below, it) => branch(below, it), tapLeafHash(refundLeaf));
   const [pubkey, parity] = taprootTweakPubkey(jointKey, root);
   const script = OutScript.encode({ type: "tr", pubkey });
   const controlBlock = concatBytes(Uint8Array.of(TAPSCRIPT | parity), jointKey, ...siblings);
-  return { address: addressOf(script), script, refundLeaf, controlBlock, merkleRoot: root };
+  const [choices, address] = [withDefaults(terms), addressOf(script)];
+  return { choices, address, script, refundLeaf, controlBlock, merkleRoot: root };
 }

@@ -2,19 +2,36 @@
 
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
+import { type DepositTerms, encodeChoices, withDefaults } from "../deposit-terms.ts";
 import type { Keys } from "../keys.ts";
-import type { Hex, ReclaimForm } from "../types.ts";
+import type { FeeCapPercent, Hex, ReclaimForm } from "../types.ts";
 import { blob, byte, digest, id32, join, raw32, varint } from "./codec.ts";
 
 export type Action =
   | { transfer: { to: Hex; amount: number; memo?: string } }
   | { bridge: { open_address: { roster: number; refund_key: Hex; fast?: boolean } } }
+  | { bridge: { open_address_with: Opening } }
   | { bridge: { withdraw: WithdrawalTerms } }
   | { bridge: { withdraw_without_deadline: WithdrawalTerms } }
   | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } }
   | { bridge: { cancel: { withdrawal: number } } }
   | { keyed: { key: Hex; action: Action } }
   | { close_key: { key: Hex } };
+
+interface Opening {
+  account: Hex;
+  roster: number;
+  refund_key: Hex;
+  fast?: boolean;
+  fee_cap_percent?: FeeCapPercent;
+}
+
+/** The action that makes Quay look out for the address with these terms. */
+export function openingOf(roster: number, terms: DepositTerms): Action {
+  const { fast, feeCapPercent: fee_cap_percent } = withDefaults(terms);
+  const { accountKey: account, refundKey: refund_key } = terms;
+  return { bridge: { open_address_with: { account, roster, refund_key, fast, fee_cap_percent } } };
+}
 
 interface WithdrawalTerms {
   script: Hex;
@@ -62,7 +79,8 @@ export function payeeOf(action: Action): Hex | null {
 
 /** A free opening of an address leaves no trace in its account. */
 export function spendsNonce({ fee, action }: SignedRequest): boolean {
-  return fee > 0 || !("bridge" in action && "open_address" in action.bridge);
+  if (fee > 0 || !("bridge" in action)) return true;
+  return !("open_address" in action.bridge || "open_address_with" in action.bridge);
 }
 
 /** The least fee for a transfer with `memo`, where one with none costs `fee`. */
@@ -88,6 +106,11 @@ function encode(action: Action): Uint8Array {
   if ("open_address" in action.bridge) {
     const { roster, refund_key, fast } = action.bridge.open_address;
     return join(byte(1), byte(0), varint(roster), raw32(refund_key), byte(fast ? 1 : 0));
+  }
+  if ("open_address_with" in action.bridge) {
+    const { account, roster, refund_key, fast, fee_cap_percent } = action.bridge.open_address_with;
+    const choices = encodeChoices({ fast, feeCapPercent: fee_cap_percent });
+    return join(byte(1), byte(37), id32(account), varint(roster), raw32(refund_key), choices);
   }
   if ("reclaim" in action.bridge) {
     const { withdrawal, form } = action.bridge.reclaim;

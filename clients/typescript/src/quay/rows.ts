@@ -1,10 +1,11 @@
 // The rows of Quay's state that a user needs, as crates/protocol/quay-state stores them.
 
 import { hex } from "@scure/base";
+import { decodeTerms, type DepositTerms, encodeTerms } from "../deposit-terms.ts";
 import { demand } from "../errors.ts";
 import type { Header, Hex, ReclaimForm } from "../types.ts";
 import { type Archived, holds } from "./archive.ts";
-import { byte, digest, id32, join, outpoint, raw32, Reader, txid, varint } from "./codec.ts";
+import { byte, digest, id32, join, outpoint, Reader, txid, varint } from "./codec.ts";
 import { type Proof, shows } from "./trie.ts";
 
 const WITHDRAWALS = 50;
@@ -114,28 +115,25 @@ export const deepReorg = row(152, [], (from) => from.number());
 export const rosterId = row(20, [], (from) => from.number());
 
 /** Present while Quay looks out for the address. */
-export const openAddress = (roster: number, account: Hex, refundKey: Hex) => {
-  const id = digest("bridge/address", varint(roster), raw32(account), raw32(refundKey));
+export const openAddress = (roster: number, terms: DepositTerms) => {
+  const id = digest("bridge/address", varint(roster), encodeTerms(terms));
   return row(30, [id32(hex.encode(id))], (from) => ({
     roster: from.number(),
-    account: from.raw32(),
-    refundKey: from.raw32(),
+    terms: decodeTerms(from),
     outputKey: from.id32(),
     serial: from.number(),
     deposits: from.list(() => `${from.txid()}:${from.number()}`),
-    fast: from.byte() === 1,
   }));
 };
 
 type DepositStatus =
   | { is: "waiting" | "unsweepable" }
-  | { is: "minted" | "refunded"; amount: number | null; txid: Hex; at: number };
+  | { is: "minted" | "refunded" | "lost"; amount: number | null; txid: Hex; at: number };
 
 export const deposit = (id: string) =>
   row(34, [outpoint(id)], (from) => ({
     roster: from.number(),
-    account: from.raw32(),
-    refundKey: from.raw32(),
+    terms: decodeTerms(from),
     value: from.number(),
     mined: from.option(() => from.number()),
     plans: from.list(() => from.number()),
@@ -144,6 +142,7 @@ export const deposit = (id: string) =>
       () => ({ is: "unsweepable" }),
       () => ({ is: "minted", amount: from.number(), txid: from.txid(), at: from.number() }),
       () => ({ is: "refunded", amount: null, txid: from.txid(), at: from.number() }),
+      () => ({ is: "lost", amount: null, txid: from.txid(), at: from.number() }),
     ),
     fast: from.byte() === 1,
     advance: from.option(() => ({ lender: from.id32(), paid: from.number(), at: from.number() })),

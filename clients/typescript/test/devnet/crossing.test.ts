@@ -14,6 +14,7 @@ import {
 import {
   bridge,
   depositor,
+  depositTooLittle,
   published,
   stranger,
   strangersAccount,
@@ -88,7 +89,7 @@ test("the mnemonic restores the same wallet in the command line", async (context
 test("a deposit too small to mint is refunded by a client that knows no Quay node", async () => {
   const { wallet, mnemonic } = await user(parseCoins("1"));
   await assert.rejects(wallet.deposit(50_000), RejectedError);
-  const outpoint = await wallet.pay(await wallet.depositAddress(), 50_000);
+  const outpoint = await depositTooLittle(wallet);
   const alone = new Bridge({ ...published, quay_urls: [] }).wallet(Keys.fromMnemonic(mnemonic));
   assert.deepEqual(
     (await alone.payments()).map((it) => it.outpoint),

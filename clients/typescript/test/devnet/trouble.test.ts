@@ -7,7 +7,7 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { test } from "node:test";
 import { Bridge, parseCoins, RejectedError } from "../../src/index.ts";
-import { bridge, depositor, published, until, user } from "../devnet.ts";
+import { bridge, depositor, depositTooLittle, published, until, user } from "../devnet.ts";
 
 async function control(act: object): Promise<void> {
   const headers = { "content-type": "application/json" };
@@ -41,7 +41,7 @@ test("after an ejection the address changes, and the new one is minted or refund
   await wallet.deposit(parseCoins("1"));
   await until("the mint", () => wallet.balance());
 
-  const outpoint = await wallet.pay(await wallet.depositAddress(), 50_000);
+  const outpoint = await depositTooLittle(wallet);
   const alone = new Bridge({ ...published, quay_urls: [] }).wallet(wallet.keys);
   await until("the timeout", async () => (await alone.payments())[0]?.refundable);
   await alone.refund();

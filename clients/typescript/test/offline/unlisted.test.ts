@@ -39,6 +39,7 @@ test("an address that is paid after Quay evicted it is opened again", async (con
   assert.deepEqual(opened, []);
   chain.give([1e8], address);
   for (let round = 0; round < 2; round++) await wallet().reopenPaid();
-  const open_address = { roster: 0, refund_key: keys.refundKey, fast: false };
-  assert.deepEqual(opened, [{ bridge: { open_address } }]);
+  const owner = { account: keys.accountKey, roster: 0, refund_key: keys.refundKey };
+  const open_address_with = { ...owner, fast: false, fee_cap_percent: 10 };
+  assert.deepEqual(opened, [{ bridge: { open_address_with } }]);
 });

@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hex } from "@scure/base";
-import { Bridge, Keys, ProofError, requestId } from "../../src/index.ts";
-import { depositOutput, announcementOf } from "../../src/keelchain/scripts.ts";
+import { ALL_CHOICES, sweepFeeMax } from "../../src/deposit-terms.ts";
+import { bridgeScripts } from "../../src/keelchain/bridge-scripts.ts";
+import { addressKeyRow, bridgeScriptRow, checkDestination } from "../../src/payees.ts";
+import { openAddress } from "../../src/quay/rows.ts";
+import { BadPayeeError, Bridge, Keys, ProofError, requestId } from "../../src/index.ts";
+import { addressOf, depositOutput, announcementOf } from "../../src/keelchain/scripts.ts";
 import { refund, signed } from "../../src/keelchain/transactions.ts";
 import { Reader } from "../../src/quay/codec.ts";
 import { pathOf } from "../../src/quay/trie.ts";
@@ -33,15 +37,50 @@ test("a key has the same place in the trie, whatever its first byte", () => {
     assert.equal(hex.encode(pathOf(hex.decode(key))), path, key);
 });
 
-test("each kind of roster gives the same deposit address and the same Refund", async () => {
-  for (const { roster, params, address, coin, refund_txid } of vectors.addresses) {
-    const output = depositOutput(announcementOf(roster, params), params, keys);
-    assert.equal(output.address, address);
-    assert.equal(
-      (await signed(keys, refund(keys, { coin, output, blocks: params.refund_blocks }, 10_000))).id,
-      refund_txid,
+test("each kind of roster, with each choice, gives the same deposit address and Refund", async () => {
+  for (const { roster, params, variants } of vectors.addresses) {
+    const announcement = announcementOf(roster, params);
+    assert.deepEqual(
+      variants.map((variant: any) => variant.choices),
+      ALL_CHOICES,
     );
+    for (const { choices, address, row_key, fee_max, coin, refund_txid } of variants) {
+      const terms = { accountKey: keys.accountKey, refundKey: keys.refundKey, ...choices };
+      const output = depositOutput(announcement, params, terms);
+      assert.deepEqual([output.address, openAddress(0, terms).key], [address, row_key]);
+      for (const [amount, most] of fee_max) assert.equal(sweepFeeMax(amount, choices), most);
+      const draft = refund(keys, { coin, output, blocks: params.refund_blocks }, 10_000);
+      assert.equal((await signed(keys, draft)).id, refund_txid);
+    }
   }
+});
+
+test("each kind of roster gives the same scripts of the bridge's own", () => {
+  for (const { roster, params, bridge_scripts } of vectors.addresses) {
+    const scripts = bridgeScripts(roster, announcementOf(roster, params).jointKey, params);
+    assert.deepEqual(Object.fromEntries(scripts), bridge_scripts);
+  }
+});
+
+test("each kind of payee has the same rows, and is refused for the same amounts", () => {
+  for (const { key, row_keys, row, verdicts, ...destination } of vectors.destinations) {
+    assert.deepEqual([bridgeScriptRow(key).key, addressKeyRow(key).key], row_keys);
+    const kind = row && bridgeScriptRow(key).decode(new Reader(hex.decode(row)));
+    assert.equal(kind, destination.bridgeScript);
+    for (const [amount, isAllowed] of verdicts) {
+      const check = () => checkDestination(destination, amount, vectors.parameters.settings);
+      if (isAllowed) check();
+      else assert.throws(check, BadPayeeError);
+    }
+  }
+});
+
+test("while Quay is down, a payment to the vault is still refused", async () => {
+  const { roster, settings } = vectors.parameters;
+  const { jointKey } = announcementOf(roster, settings.params);
+  const [vault] = bridgeScripts(roster, jointKey, settings.params).keys();
+  const wallet = bridgeAt("http://127.0.0.1:1").wallet(keys);
+  await assert.rejects(wallet.pay(addressOf(hex.decode(vault!)), 1e8), /the bridge's vault/);
 });
 
 test("rosters follow from their changes, and from no change that lacks a signature", () => {

@@ -56,8 +56,6 @@ export const LATE_BLOCKS = 4;
 export interface Clock {
   height: number;
   burialBlocks: number;
-  /** Whether lenders may advance a deposit that Quay has yet to see. */
-  isFast?: boolean;
   /** What Quay charges for a request. */
   quayFee: number;
 }

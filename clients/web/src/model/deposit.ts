@@ -49,7 +49,8 @@ function paymentOf(row: Deposit): Payment {
 function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing {
   const { outpoint, value, mined_height, refund_height, spender } = payment;
   const facts: Crossing["facts"] = [["Payment", { type: "deposit", id: outpoint }]];
-  const spentAs = spender?.is_refund ? "Refund" : "Into the vault";
+  const isTaken = row?.state === "diverted" || row?.state === "lost";
+  const spentAs = isTaken ? "Taken by" : spender?.is_refund ? "Refund" : "Into the vault";
   if (spender) facts.push([spentAs, { type: "transaction", id: spender.txid }]);
   const height = mined_height ?? clock.height + 1;
   const base = { id: outpoint, kind: "deposit" as const, value, height, facts, exit: null };
@@ -89,6 +90,13 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
       hasArrived: true,
     };
   }
+  if (isTaken) {
+    const detail =
+      "It was spent by neither the bridge's vault nor your refund. Tell the bridge's members.";
+    const steps = [PAID, { title: "Taken by an unknown transaction", detail }];
+    const status = row.state === "lost" ? "Lost" : "Being taken";
+    return { ...base, carrier: null, status, tone: "attention", steps, done: 1 };
+  }
   if (spender?.is_refund) {
     const isBuried = row?.state === "refunded" || spender.confirmations >= clock.burialBlocks;
     const steps = refunding(spender, clock);
@@ -98,7 +106,7 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
       : { ...common, status: "Refunding", tone: "busy", steps, done: 3, mayBump: isUnmined };
   }
   const steps = minting(spender, clock);
-  const after = (blocks: number) => ({ blocks, mayBeSooner: row?.fast ?? clock.isFast });
+  const after = (blocks: number) => ({ blocks, mayBeSooner: row?.fast ?? payment.fast });
   if (payment.is_fee_too_low) {
     const detail =
       "It offers less than the next block takes, so nobody can say when it will be mined.";
@@ -146,6 +154,21 @@ function crossing(payment: Payment, row: Deposit | null, clock: Clock): Crossing
         : "It is too small or too large to cross.";
     const steps = refunding(null, clock).with(1, { title: "Waiting for its timeout", detail });
     return { ...common, status: "Can't cross", tone: "attention", steps, done: 1, exit };
+  }
+  if (row?.state === "held") {
+    const detail =
+      `At today's fees this would cost over ${row.fee_cap_percent}% of it, which its address ` +
+      "doesn't allow. It goes on when fees fall.";
+    const held = steps.with(1, { ...steps[1]!, detail });
+    return {
+      ...common,
+      status: "Held",
+      tone: "attention",
+      steps: held,
+      done: 1,
+      exit,
+      left: "underpaid",
+    };
   }
   const left = clock.height - height >= LATE_BLOCKS ? "late" : after(clock.burialBlocks);
   return { ...common, status: "Received", tone: "busy", steps, done: 1, exit, left };

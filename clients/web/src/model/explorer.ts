@@ -80,6 +80,8 @@ const STATES: Record<string, Standing> = {
   "deposit reorged": ["Undone by a reorg", "attention"],
   "deposit minted": ["Arrived", "good"],
   "deposit refunded": ["Refunded", "neutral"],
+  "deposit diverted": ["Spent by an unknown transaction", "attention"],
+  "deposit lost": ["Lost", "attention"],
   "deposit forgotten": ["Left for its owner to refund", "attention"],
   "withdrawal waiting": ["Waiting to be paid", "busy"],
   "withdrawal mined": ["Confirming", "busy"],

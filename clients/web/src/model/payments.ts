@@ -33,7 +33,7 @@ async function withSpender(
   const [spend] = await keelchain.spenders([outpoint]);
   // A reorg between the look at the mempool and the scan hides a payment from both.
   if (!spend) return (await keelchain.unspent(outpoint)) ? payment : null;
-  const spender = await spendOf(keelchain, spend.txid, params);
+  const spender = await spendOf(keelchain, spend.txid, outpoint);
   if (!spender.is_refund && spender.confirmations > params.refund_blocks) return null;
   return { ...payment, refundable: false, is_fee_too_low: false, spender };
 }

@@ -102,7 +102,6 @@ export function useCrossings(account: Account) {
     height: Math.max(keelchain?.height ?? 0, quay?.keelchainHeight ?? 0),
     burialBlocks,
     quayFee: network.fee,
-    isFast: account.isFast.value,
   };
   const isQuayFresher = account.keelchain.error !== undefined && !account.isQuayDown;
   const lagBlocks = clock.height - (quay?.keelchainHeight ?? -Infinity);

@@ -1,41 +1,32 @@
-import { type DepositQuote, uriOf } from "@ferrybridge/client";
-import type { ComponentChildren } from "preact";
-import { useId, useState } from "preact/hooks";
+import { type DepositQuote, isFeeLarge, sweepFeeMax, uriOf } from "@ferrybridge/client";
+import { useId, useMemo, useState } from "preact/hooks";
 import { explain, toBeShown } from "../model/errors.ts";
 import { about, coins, wait } from "../model/format.ts";
 import { useSite } from "../site.ts";
 import type { Input } from "../ui/Form.tsx";
-import { useTask } from "../ui/hooks.ts";
+import { type Live, useLive } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
-import { Button, Copyable, Loading, Notice, Outcome } from "../ui/parts.tsx";
+import { Copyable, Loading, Notice } from "../ui/parts.tsx";
 import { QrCode } from "../ui/QrCode.tsx";
-import type { Account } from "./account.ts";
+import { type Account, AddressKeeper } from "./account.ts";
 import { type Direction, QUAY_BEHIND } from "./direction.ts";
 import { payOnKeelchain, type Proposal } from "./Review.tsx";
 import { TrialRefund } from "./Trial.tsx";
 
 export function useDepositing(account: Account, amount: Input<number>): Direction {
-  const { bridge, parameters, blockMs } = useSite();
+  const { bridge, parameters, blockMs, pollMs } = useSite();
   const { params } = parameters.settings;
   const { wallet, isQuayDown } = account;
-  // Quay keeps the choice and charges for a change, so it is told only when a deposit is made.
-  const [choice, choose] = useState<boolean | null>(null);
-  const isKeptFast = account.isFast.value === true;
-  const isFast = choice ?? isKeptFast;
-  const speedFee = async () => {
-    const fee = choice === null || isQuayDown ? 0 : await wallet.speedFee(isFast);
-    if (fee === 0 || fee <= (await wallet.balance())) return fee;
-    throw new Error(
-      `changing the speed costs ${coins(fee)} on Quay, and you have less there. ` +
-        `Make a ${isFast ? "standard" : "fast"} deposit first`,
-    );
-  };
-  const keepChoice = async () => {
-    if (choice === null || isQuayDown || isFast === (await wallet.isFast())) return;
-    await speedFee();
-    await wallet.depositAddress({ fast: isFast });
-    account.isFast.refresh();
-  };
+  const [isFast, choose] = useState(false);
+  // Fast deposits have an address of their own. No lender can advance one while Quay is down.
+  const paysFast = isFast && !isQuayDown;
+  const fastKeeper = useMemo(() => new AddressKeeper(bridge, wallet, { fast: true }), [wallet]);
+  const fastAddress = useLive(async () => (paysFast ? fastKeeper.renew() : undefined), 6 * pollMs, [
+    wallet,
+    paysFast,
+    account.address.value,
+  ]);
+  const addressToPay = () => (paysFast ? fastKeeper.renew() : account.addressToPay());
   const arrival = (quote: DepositQuote) => arrivalOf(quote, isFast, parameters.network.fee);
 
   const preview: Direction["preview"] = async (units) => {
@@ -46,8 +37,7 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
   };
   const propose = async (units: number): Promise<Proposal> => {
     account.trial.demand();
-    const address = await account.addressToPay();
-    const [feeMax, changeFee] = [await wallet.paymentFee(address, units), await speedFee()];
+    const feeMax = await wallet.paymentFee(await addressToPay(), units);
     const quote = isQuayDown ? null : await bridge.quoteDeposit(units);
     const rows: Proposal["rows"] = [
       ["You pay", coins(units)],
@@ -56,8 +46,8 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     if (quote) {
       const { gets, warning, isAdvanced, blocks } = arrival(quote);
       rows.push(["Bridging fee", `about ${coins(quote.fee)}`]);
+      rows.push(["If fees rise, at most", coins(quote.fee_max)]);
       if (isFast) rows.push(["Fast fee", `at most ${coins(quote.advance_fee)}`]);
-      if (changeFee > 0) rows.push(["Changing speed", coins(changeFee)]);
       rows.push(["You get on Quay", `about ${coins(gets)}`]);
       if (isAdvanced && !warning) {
         const name = quote.fast_blocks === null ? "Wait, at best" : "Expected wait";
@@ -70,16 +60,16 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
       if (warning) rows.push(["Warning", warning]);
     } else {
       rows.push(["It arrives", "only if Quay comes back in time"]);
+      rows.push(["You get on Quay", `at least ${coins(units - sweepFeeMax(units, {}))}`]);
     }
     rows.push(["Else refundable after", wait(params.refund_blocks, blockMs)]);
-    const carryOut = async () => {
-      await keepChoice();
-      return payOnKeelchain(
+    if (quote && isFeeLarge(quote)) rows.push(["High fee", <AcceptFee quote={quote} />]);
+    const carryOut = async () =>
+      payOnKeelchain(
         wallet,
-        { to: await account.addressToPay(), units, feeMax },
+        { to: await addressToPay(), units, feeMax },
         `Your deposit of ${coins(units)} was sent.`,
       );
-    };
     return { rows, carryOut };
   };
   return {
@@ -96,9 +86,11 @@ export function useDepositing(account: Account, amount: Input<number>): Directio
     footer: account.trial.isDue ? (
       <TrialRefund wallet={wallet} trial={account.trial} />
     ) : (
-      <FromOutside account={account} units={amount.value}>
-        {isFast !== isKeptFast && !isQuayDown && <KeepSpeed {...{ isFast, keepChoice }} />}
-      </FromOutside>
+      <FromOutside
+        account={account}
+        units={amount.value}
+        to={paysFast ? fastAddress : account.address}
+      />
     ),
   };
 }
@@ -111,11 +103,23 @@ export function arrivalOf(quote: DepositQuote, isFast: boolean, quayFee: number)
   return { gets, warning, isAdvanced, blocks };
 }
 
+/** The review's form can't be sent until this is ticked. */
+function AcceptFee({ quote: { amount, fee } }: { quote: DepositQuote }) {
+  return (
+    <label class="tick">
+      <input type="checkbox" required />
+      <span>
+        I accept losing about {Math.round((fee * 100) / amount)}% of this deposit to fees.
+      </span>
+    </label>
+  );
+}
+
 function warningIn(quote: DepositQuote): string | null {
   if (!quote.following_keelchain) return QUAY_BEHIND;
   return quote.operators_signing !== false
     ? null
-    : "No deposit is getting through. You will probably have to refund this.";
+    : "Deposits have lately been slow to cross. If this one times out, you will have to refund it.";
 }
 
 function Speed({ isFast, choose }: { isFast: boolean; choose: (isFast: boolean) => void }) {
@@ -145,15 +149,15 @@ function Speed({ isFast, choose }: { isFast: boolean; choose: (isFast: boolean) 
   );
 }
 
-/** It opens by itself when this wallet can't pay. `children` is what must be done before paying. */
+/** It opens by itself when this wallet can't pay. */
 function FromOutside(props: {
   account: Account;
   units: number | null;
-  children: ComponentChildren;
+  to: Live<string | undefined>;
 }) {
   const { account, units } = props;
   const { deposit_min } = useSite().parameters.settings;
-  const { value: address, error } = account.address;
+  const { value: address, error } = props.to;
   const isShort = (units ?? 0) > (account.keelchain.value?.balance ?? Infinity);
   const uri = uriOf({ address: address ?? "", amount: units ?? undefined });
   return (
@@ -172,35 +176,18 @@ function FromOutside(props: {
           <Loading>Working out your deposit address…</Loading>
         )
       ) : (
-        props.children || (
-          <div class="deposit-address">
-            <QrCode text={uri} label="The deposit address and amount as a QR code" />
-            <div class="stack">
-              <Copyable label="Deposit address" text={address} />
-              <p class="hint">
-                Pay it {units === null ? `${coins(deposit_min)} or more` : coins(units)}, as often
-                as you like. <a href={uri}>Open in a wallet app</a>
-              </p>
-            </div>
+        <div class="deposit-address">
+          <QrCode text={uri} label="The deposit address and amount as a QR code" />
+          <div class="stack">
+            <Copyable label="Deposit address" text={address} />
+            <p class="hint">
+              Pay it {units === null ? `${coins(deposit_min)} or more` : coins(units)}, as often as
+              you like. Moving each payment into the vault costs at most 10% of it, and it waits
+              while fees are higher. <a href={uri}>Open in a wallet app</a>
+            </p>
           </div>
-        )
+        </div>
       )}
     </details>
-  );
-}
-
-function KeepSpeed({ isFast, keepChoice }: { isFast: boolean; keepChoice: () => Promise<void> }) {
-  const { fee } = useSite().parameters.network;
-  const task = useTask();
-  return (
-    <div class="stack">
-      <p class="hint">
-        The speed belongs to your address, whoever pays it. Changing it costs at most {coins(fee)}.
-      </p>
-      <Button isBusy={task.isBusy} onClick={() => task.run(keepChoice)}>
-        Switch to {isFast ? "fast" : "standard"} and show the address
-      </Button>
-      <Outcome task={task} />
-    </div>
   );
 }

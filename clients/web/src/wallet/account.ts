@@ -3,6 +3,7 @@
 import {
   type Bridge,
   type Deposit,
+  type DepositChoices,
   IncompleteError,
   type DroppedPayment,
   type Holdings,
@@ -29,7 +30,16 @@ const PAGE_SIZE = 20;
 const PAGE_SIZE_MAX = 100;
 /** Quay is read this often with no news, so a node that keeps some back can't do so for long. */
 const UNPROMPTED_MS = 300_000;
-const AWAITED = ["signing", "swept", "unsweepable", "expiring", "queued", "batched"];
+const AWAITED = [
+  "signing",
+  "held",
+  "diverted",
+  "swept",
+  "unsweepable",
+  "expiring",
+  "queued",
+  "batched",
+];
 
 export type Ledger = "Quay" | "Keelchain";
 
@@ -45,7 +55,6 @@ export interface Account {
   /** The address to pay now. It throws if there is none. */
   addressToPay: () => Promise<string>;
   /** Whether lenders may advance deposits to it. */
-  isFast: Live<boolean>;
   /** Whether Quay has stopped answering, or has stopped following Keelchain. */
   isQuayDown: boolean;
   resending: Resending;
@@ -116,13 +125,14 @@ export function useAccount(keys: Keys): Account {
     ...useLive(() => keeper.renew(), untilNews(4), [wallet]),
     value: keeper.address,
   };
-  const isFast = useLive(() => wallet.isFast(), untilNews(4), [wallet, address.value]);
   // A proof doesn't say that it is recent, so the first node could show a page with no floor the past.
   const floor = useLive(() => bridge.quay.refresh().then(lists.refresh), untilNews(12));
   const resending = useResending(wallet);
   const trial = useTrial(wallet);
 
-  const ended = lists.value?.deposits.filter((it) => ["minted", "refunded"].includes(it.state));
+  const ended = lists.value?.deposits.filter((it) =>
+    ["minted", "refunded", "lost"].includes(it.state),
+  );
   settled.current = new Set(ended?.map((deposit) => deposit.outpoint));
   const readAgain = (...lives: Live<unknown>[]) => lives.forEach((live) => live.refresh());
   const refresh = () => readAgain(lists, coins);
@@ -133,7 +143,7 @@ export function useAccount(keys: Keys): Account {
   } = useNews(wallet, ({ kind }) => {
     if (["balance", "deposit", "withdrawal", "gap"].includes(kind)) lists.refresh();
     if (kind === "payment" || kind === "gap") transfers.refresh();
-    if (kind === "bridge") readAgain(deepReorg, address, isFast);
+    if (kind === "bridge") readAgain(deepReorg, address);
     if (kind === "coins") coins.refresh();
   });
   // What is under way on Keelchain gets deeper with each block, and so does a new roster's announcement.
@@ -153,7 +163,7 @@ export function useAccount(keys: Keys): Account {
     sent.some((payment) => payment.isFeeTooLow !== undefined);
   useInterval(coins.refresh, pollMs, isUnmined);
   useInterval(coins.refresh, 6 * pollMs, pulse?.coins_height === null);
-  const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address, isFast);
+  const readAll = () => readAgain(floor, lists, deepReorg, coins, transfers, address);
   useInterval(readAll, 6 * pollMs, quietAt !== undefined || isElsewhere);
 
   const quay = {
@@ -193,7 +203,6 @@ export function useAccount(keys: Keys): Account {
     transfers,
     address,
     addressToPay,
-    isFast,
     isQuayDown,
     resending,
     trial,
@@ -213,6 +222,7 @@ export class AddressKeeper {
   constructor(
     private readonly bridge: Bridge,
     private readonly wallet: Wallet,
+    private readonly choices: DepositChoices = {},
   ) {}
 
   /** It outlasts an outage of Quay, but no other failure: that may be why it is not safe to pay. */
@@ -234,9 +244,9 @@ export class AddressKeeper {
     });
     if (this.#opened?.roster !== roster) {
       this.#opened = undefined;
-      this.#opened = { roster, address: await this.wallet.depositAddress() };
-    } else if (!(await this.wallet.isOpen(roster))) {
-      this.#opened = { roster, address: await this.wallet.depositAddress() };
+      this.#opened = { roster, address: await this.wallet.depositAddress(this.choices) };
+    } else if (!(await this.wallet.isOpen(roster, this.choices))) {
+      this.#opened = { roster, address: await this.wallet.depositAddress(this.choices) };
     }
     return this.#opened.address;
   }

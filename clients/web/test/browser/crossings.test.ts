@@ -145,12 +145,10 @@ test("a fast deposit shows its fee first, and is advanced by a lender", (t) =>
     await checkAccessible(alice.page);
     await alice.press("Confirm deposit");
     await alice.sees("Arrived early", alice.crossing("Deposit of 2 coins").locator("summary"));
-    const advanced = await alice.balance("Quay", (units) => units > parseCoins("1.9996"));
+    await alice.balance("Quay", (units) => units > parseCoins("1.9996"));
 
-    // Turning it off costs Quay's fee.
+    const fast = await alice.read("Deposit address");
     await alice.press(speed("Standard"));
-    await alice.showDepositAddress();
-    await alice.press("Switch to standard and show the address");
-    await alice.read("Deposit address");
-    await alice.balance("Quay", (units) => units < advanced);
+    await alice.page.getByText(fast).waitFor({ state: "detached" });
+    assert.notEqual(await alice.read("Deposit address"), fast);
   }));

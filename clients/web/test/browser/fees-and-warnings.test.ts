@@ -1,8 +1,9 @@
 // What the wallet says, where it once said something false.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { parseCoins, scriptOf } from "@ferrybridge/client";
+import { Bridge, parseCoins, scriptOf } from "@ferrybridge/client";
 import { checkAccessible, estimate } from "../support/browser.ts";
 import { User } from "../support/user.ts";
 import { BLOCK_MS, inWorld } from "../support/world.ts";
@@ -102,18 +103,39 @@ test("payments are listed, and one that can't work is refused before its review"
     await user.press("Confirm payment");
     await user.balance("Quay", (units) => units === 0);
 
-    // An emptied account turns Fast on for nothing, from the second after its last request.
-    const laterMs = Date.now() + 1_000;
+    // An emptied account can make a standard deposit after a fast one.
     await user.getTestCoins();
-    await devnet.control("setpace", "on_demand", 0);
-    await page.waitForFunction((ms) => Date.now() > ms, laterMs);
     await user.moveFrom("Keelchain");
     await user.press(page.getByRole("radio", { name: "Fast" }));
     await user.deposit("1");
     await user.press(page.getByRole("radio", { name: "Standard" }));
-    await user.type("Amount", "1");
+    await user.deposit("2");
+    await user.sees("Arrived", user.crossing("Deposit of 2 coins").locator("summary"));
+  }));
+
+test("a deposit that would lose much to fees needs a second yes, and one over its cap is refused", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet();
+    await user.getTestCoins();
+    await devnet.control("setstrangers", 1.2, 10);
+    const bridge = new Bridge(JSON.parse(readFileSync(devnet.networkFile, "utf8")));
+    const quote = () => bridge.quoteDeposit(100_000);
+    while (await quote().catch(() => null)) await user.page.waitForTimeout(200);
+    await user.type("Amount", "0.001");
     await user.press("Review deposit");
-    await user.sees(/^Changing the speed costs .* Make a fast deposit first/);
+    await user.sees(/would wait for fees to fall/);
+
+    const { fee } = await bridge.quoteDeposit(1e8);
+    await user.type("Amount", ((13 * fee) / 1e8).toFixed(8));
+    await user.press("Review deposit");
+    const yes = user.page.getByRole("checkbox", { name: /^I accept losing about \d+%/ });
+    await user.press("Confirm deposit");
+    assert.equal(await yes.isChecked(), false);
+    await checkAccessible(user.page);
+    await yes.check();
+    await user.press("Confirm deposit");
+    await user.sees(/^Your deposit of .* was sent/);
   }));
 
 test("a dropped payment is cancelled, and each deposit is refunded alone, for a fee that is shown", (t) =>

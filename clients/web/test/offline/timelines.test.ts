@@ -75,13 +75,13 @@ test("a withdrawal keeps its timeline when its payout is lost or replaced", () =
 });
 
 test("the time left falls with each block, and isn't given for a crossing that is late", () => {
-  const left = (payment: Partial<Payment>, isFast = false) =>
-    timeLeft(depositCrossings([], [{ ...PAYMENT, ...payment }], { ...CLOCK, isFast })[0]!, 600_000);
+  const left = (payment: Partial<Payment>) =>
+    timeLeft(depositCrossings([], [{ ...PAYMENT, ...payment }], CLOCK)[0]!, 600_000);
   const swept = (confirmations: number) => ({
     spender: { txid: "s", is_refund: false, confirmations },
   });
   assert.equal(left({ mined_height: null }), "About 70 minutes left");
-  assert.equal(left({ mined_height: null }, true), "About 70 minutes left, or less");
+  assert.equal(left({ mined_height: null, fast: true }), "About 70 minutes left, or less");
   assert.equal(left({ mined_height: 100 }), "About 60 minutes left");
   assert.equal(left(swept(5)), "About 10 minutes left");
   assert.equal(left(swept(6)), "Any moment now");
@@ -167,4 +167,13 @@ test("a time names its zone, and no error is shown in the browser's own words", 
   for (const error of [new TypeError("Failed to fetch"), new SyntaxError("Unexpected token")])
     assert.match(explain(error), /^An answer didn't come/);
   assert.throws(() => parseCoins("99999999"), /99999999 is more coins than there are/);
+});
+
+test("a held deposit says why it waits, and a stolen one is never shown as refunded", () => {
+  const shown = (row: Partial<Deposit>) => depositCrossings([{ ...ROW, ...row }], [], CLOCK)[0]!;
+  const held = shown({ state: "held", fee_cap_percent: 10, txid: null });
+  assert.equal(timeLeft(held, 600_000), "Waiting for fees to fall");
+  assert.match(held.steps[1]!.detail!, /over 10%/);
+  const taken = (["diverted", "lost"] as const).map((state) => shown({ state, txid: "t" }).status);
+  assert.deepEqual(taken, ["Being taken", "Lost"]);
 });

@@ -150,7 +150,7 @@ impl Run {
             spends.push(Spend {
                 by: Mined { txid: plan.txid, height },
                 outpoints,
-                by_script: true,
+                refunds: Vec::new(),
             });
         }
         let key = *self.state.address_keys.iter().next().ok_or("no address is open")?.0;

@@ -112,7 +112,7 @@ impl State {
             Action::Transfer { to, .. } if to.is_anyones() => Err(Rejection::Unspendable),
             Action::Transfer { memo, .. } => Ok(transfer_fee(self.rules().fee, memo)),
             Action::Bridge(action) => {
-                let fee = self.bridge_fee(request.account, action, request.expiry_s)?;
+                let fee = self.bridge_fee(request.account, action)?;
                 // Any fee spends a nonce, which is stored, so it must be the full fee.
                 let spends_nonce = action.is_open_to_strangers() && request.fee > Amount::ZERO;
                 Ok(if spends_nonce { self.rules().fee } else { fee })

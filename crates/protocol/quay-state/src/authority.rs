@@ -31,9 +31,8 @@ impl HotKey {
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 may_pay(Payee::Script(script.clone()))
             }
-            // Lenders' fees would be outside the limit.
-            Action::Bridge(OpenAddress { fast, .. }) => !fast,
-            Action::Bridge(OpenAddressFor { .. } | Reclaim { .. } | Cancel { .. }) => true,
+            Action::Bridge(Reclaim { .. } | Cancel { .. }) => true,
+            Action::Bridge(action) => action.is_opening(),
             _ => false,
         }
     }

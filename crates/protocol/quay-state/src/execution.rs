@@ -141,10 +141,8 @@ impl Execution {
             && let cost @ 1.. = self.state.action_cost(request.account, action, size_bytes)
         {
             let budget = match action {
-                BridgeAction::OpenAddress { .. }
-                | BridgeAction::OpenAddressFor { .. }
-                | BridgeAction::OpenLabelledAddress(_)
-                | BridgeAction::Cancel { .. }
+                opening if opening.is_opening() => &mut self.users_budget,
+                BridgeAction::Cancel { .. }
                 | BridgeAction::Withdraw { .. }
                 | BridgeAction::WithdrawWithoutDeadline { .. }
                 | BridgeAction::Advance(_) => &mut self.users_budget,
@@ -173,7 +171,6 @@ impl Execution {
             }
             Err(refusal) => Outcome::Refused(refusal),
         };
-        self.state.note_opening(request);
         self.state.tally_request(request, outcome.is_accepted());
         self.outcomes.push((id, outcome));
         Ok(())

@@ -250,6 +250,7 @@ impl GenesisBuilder {
     pub fn finish_under(mut self, version: u32, rules: Rules) -> Genesis {
         self.0.upgrades.insert((), Upgrades::at(version));
         self.0.rules_began.remove(&RULES_VERSION);
+        self.0.bridge_scripts = Default::default();
         let earlier = Some(Earlier { version: 2, converted: None });
         Genesis { earlier, ..Genesis::new(rules, &self.0) }
     }

@@ -115,11 +115,7 @@ impl Request {
             Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
             Action::CloseKey { .. } => (Share::Keys, TRANSFER_US),
             Action::SetPolicy(_) => (Share::Keys, DUTY_US + self.size_bytes() as u64),
-            Action::Bridge(
-                BridgeAction::OpenAddress { .. }
-                | BridgeAction::OpenAddressFor { .. }
-                | BridgeAction::OpenLabelledAddress(_),
-            ) => (Share::Addresses, ADDRESS_US),
+            Action::Bridge(action) if action.is_opening() => (Share::Addresses, ADDRESS_US),
             Action::Bridge(
                 BridgeAction::Withdraw { .. } | BridgeAction::WithdrawWithoutDeadline { .. },
             ) => (Share::Withdrawals, WITHDRAWAL_US),

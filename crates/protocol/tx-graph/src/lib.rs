@@ -21,6 +21,7 @@
 //! its id, size and fee, what each key and the seal must sign, and where their signatures go.
 //! [`LotGraph`] gathers the drafts that a lot's [`Covenant`] signs ahead.
 
+mod bridge_script;
 mod claim_graph;
 mod condition;
 mod context;
@@ -44,6 +45,7 @@ mod taproot;
 mod terms;
 mod transaction;
 
+pub use bridge_script::BridgeScript;
 pub use claim_graph::{ClaimGraph, ClaimSignatures};
 pub use condition::Condition;
 pub use context::Context;

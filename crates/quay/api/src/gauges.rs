@@ -8,11 +8,18 @@ type Reading = fn(&State) -> u64;
 
 /// The bridge's gauges: name, help and reading. Anyone can ask for these, so none may walk a table
 /// that grows with the number of users.
-const OF_THE_BRIDGE: [(&str, &str, Reading); 11] = [
+const OF_THE_BRIDGE: [(&str, &str, Reading); 12] = [
     ("quay_keelchain_height", "Keelchain's height, as Quay knows it", |it| it.tip().0.into()),
     ("members_benched", "Operators and sequencers left out of new plans", suspended),
     ("operators_sitting", "Operators with a seat", |it| it.sitting_operators().count() as u64),
-    ("breaches_recorded", "Stolen lots and rogue seals", |it| it.alarms.len() as u64),
+    ("breaches_recorded", "Stolen lots and rogue seals", |state| {
+        state.alarms.len() as u64 - rosters_with_lost_deposits(state)
+    }),
+    (
+        "rosters_with_lost_deposits",
+        "Rosters under which a deposit was lost",
+        rosters_with_lost_deposits,
+    ),
     ("deposits_unplanned", "Deposits with no plan yet", |it| it.unplanned.len() as u64),
     ("blocks_unread", "Keelchain blocks whose deposits wait for signers", blocks_unread),
     ("plans_signing", "Plans that are being signed", |it| it.signing_plans().count() as u64),
@@ -51,4 +58,12 @@ fn batch_wait_blocks(state: &State) -> u64 {
 
 fn fee_rate(state: &State) -> u64 {
     state.keelchain().fee_rate.to_sat_per_vb_ceil()
+}
+
+/// Whoever has an old roster's keys can raise one of these alarms, so they must not hide the others.
+fn rosters_with_lost_deposits(state: &State) -> u64 {
+    let alarms = state.alarms.iter();
+    alarms
+        .filter(|(_, alarm)| matches!(alarm, quay_state::bridge::Alarm::DepositLost { .. }))
+        .count() as u64
 }

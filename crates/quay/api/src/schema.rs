@@ -121,8 +121,8 @@ pub(crate) enum Payee {
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]
 pub(crate) enum BridgeAction {
-    /// Free: makes Quay look out for the signer's deposit address. `fast` lets lenders advance its
-    /// deposits. Changing that costs the usual fee, unless a new or emptied account turns it on.
+    /// Free: makes Quay look out for the signer's standard deposit address. `fast` must be false:
+    /// `open_address_with` opens a fast address.
     OpenAddress {
         roster: u32,
         refund_key: Hex32,
@@ -141,6 +141,17 @@ pub(crate) enum BridgeAction {
     OpenAddressFor { account: Hex32, roster: u32, refund_key: Hex32 },
     /// Free: returns the amount and the fee of a withdrawal that is still queued.
     Cancel { withdrawal: u64 },
+    /// Free: as `open_address_for`, for the address with any terms. `fast` lets lenders advance its
+    /// deposits. `fee_cap_percent` is 1, 10 or 50, and 10 if left out.
+    OpenAddressWith {
+        account: Hex32,
+        roster: u32,
+        refund_key: Hex32,
+        #[schema(required = false)]
+        fast: bool,
+        #[schema(required = false, value_type = FeeCapPercent)]
+        fee_cap_percent: u8,
+    },
 }
 
 /// Back in the account, or paid on Keelchain out of the vault.
@@ -160,3 +171,17 @@ pub(crate) enum Outcome {
     /// It changed nothing, for this reason.
     Refused(serde_json::Value),
 }
+
+/// The most of a deposit's value that its Sweep may cost it, in percent. It never costs over one coin.
+pub(crate) struct FeeCapPercent;
+
+impl utoipa::PartialSchema for FeeCapPercent {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        let percents = tx_graph::FeeCap::ALL.map(tx_graph::FeeCap::percent);
+        let integer =
+            utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::Integer);
+        integer.enum_values(Some(percents)).into()
+    }
+}
+
+impl ToSchema for FeeCapPercent {}

@@ -310,7 +310,10 @@ impl Follower {
         let head = self.replica.head();
         self.monitor.show("height", head.height().0);
         self.monitor.show("leader", head.header().proposer.0);
-        if let Some((_, alarm)) = head.state().alarms.iter().next() {
+        // A lost deposit must not hide a theft from the vault.
+        let alarms = head.state().alarms.iter().map(|(_, alarm)| alarm);
+        let is_minor = |alarm: &&_| matches!(alarm, quay_state::bridge::Alarm::DepositLost { .. });
+        if let Some(alarm) = alarms.min_by_key(is_minor) {
             self.monitor.show("quay_alarm", alarm.to_string());
         }
         self.height.set(head.height().0 as i64);

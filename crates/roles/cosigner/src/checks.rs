@@ -13,7 +13,7 @@ use quay_state::{
     codec,
 };
 use signing::Batch;
-use tx_graph::{Claimant, Coin, Draft, Sweep};
+use tx_graph::{Claimant, Coin, Draft, Sweep, SweptDeposit};
 
 use crate::Refusal;
 
@@ -79,6 +79,22 @@ pub fn roster_is_lawful(
         it <= id && roster_chain.get(it).map(codec::encode) == shown.map(codec::encode)
     };
     named.into_iter().flatten().all(is_lawful).then_some(()).ok_or(Refusal::ForeignRoster)
+}
+
+/// The Sweep charges no deposit more than the cap that its address commits to. The signatures cover
+/// each input's script and value, so a captured Quay can misstate neither.
+///
+/// A migration may use up an operator's own deposit, which is paid for that purpose. Call this after
+/// [`roster_is_lawful`], which extends `roster_chain`.
+pub fn fees_are_within_caps(roster_chain: &RosterChain, sweep: &Sweep) -> Result<(), Refusal> {
+    let fee_each = sweep.fee_each()?;
+    let is_migration_fee = |deposit: &SweptDeposit| {
+        sweep.migrated.is_some() && roster_chain.has_seated(&deposit.terms.refund_key)
+    };
+    let is_over =
+        |deposit: &&SweptDeposit| fee_each > deposit.fee_max() && !is_migration_fee(deposit);
+    let over = sweep.deposits.iter().find(is_over);
+    over.map_or(Ok(()), |deposit| Err(Refusal::OverFeeCap(deposit.coin.outpoint)))
 }
 
 /// Every output of the Sweep that holds coins is one of the plan's lots, so none goes without a graph.

@@ -58,6 +58,8 @@ pub enum Refusal {
     Unchecked,
     #[error("this node's Keelchain node has yet to get the block at which the plan was made")]
     Lagging,
+    #[error("the Sweep would charge deposit {0} more than its address allows")]
+    OverFeeCap(OutPoint),
 }
 
 impl From<Unknown> for Refusal {

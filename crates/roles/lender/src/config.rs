@@ -42,7 +42,6 @@ pub struct Config {
     /// Sequencers or relays. None of them is trusted.
     pub quay_urls: Vec<String>,
     /// How much it risks.
-    #[serde(default)]
     pub policy: Policy,
     /// How much of Quay's history is kept, and how it is written.
     #[serde(default)]

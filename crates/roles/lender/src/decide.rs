@@ -10,22 +10,26 @@ use serde::{Deserialize, Serialize};
 
 /// How much a lender risks.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Policy {
     /// The most that all lenders together may have advanced on one block's deposits, by its first
     /// confirmation, its second, and so on. The last holds until the block is buried.
+    ///
+    /// It has no default, because a reorg can cost the lender all of these added up.
     pub limits_coins: Vec<u32>,
     /// It goes on lending in spite of losses on advances made up to this Keelchain block.
     ///
     /// The lender then earns fees again, a gain that wasn't measured. It is 0 by default so that
     /// whoever caused one loss can't repeat it. Set it to the block that the alarm names, once the
     /// loss is understood. See `journal/advances.md`.
+    #[serde(default)]
     pub losses_accepted_until: KeelHeight,
 }
 
-impl Default for Policy {
-    /// With a block reward of 3.125 coins, these deter a miner that has a tenth of the hash rate.
-    fn default() -> Self {
+impl Policy {
+    /// The limits that `config/lender.toml` suggests. With a block reward of 3.125 coins, they deter a
+    /// miner that has a tenth of the hash rate.
+    pub fn suggested() -> Self {
         Self { limits_coins: vec![10, 30, 90, 270, 810], losses_accepted_until: KeelHeight(0) }
     }
 }

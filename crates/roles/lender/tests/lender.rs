@@ -15,7 +15,7 @@ const OWN: By = By::Stranger;
 fn lender(by: By) -> Lender {
     Lender {
         account: by.key().id(),
-        policy: Policy { limits_coins: vec![3, 9], ..Policy::default() },
+        policy: Policy { limits_coins: vec![3, 9], ..Policy::suggested() },
     }
 }
 
@@ -174,7 +174,7 @@ fn a_double_spend_costs_it_no_more_than_its_limit_and_stops_it_until_its_owner_a
     assert!((coins(7)..coins(9)).contains(&position.missing));
     assert!(lender(By::User).position(&world.state).is_sound(), "the loss is not its rival's");
 
-    let policy = Policy { losses_accepted_until: at, ..Policy::default() };
+    let policy = Policy { losses_accepted_until: at, ..Policy::suggested() };
     assert!(Lender { policy, ..lender(OWN) }.position(&world.state).is_sound());
 }
 
@@ -226,9 +226,14 @@ fn it_sends_no_offer_after_a_rogue_seal() {
 }
 
 #[test]
-fn the_example_configuration_loads() {
-    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../config/lender.toml");
-    assert_eq!(Config::load(file.as_ref()).unwrap().policy.limits_coins, [10, 30, 90, 270, 810]);
+fn the_example_configuration_loads_only_once_its_owner_has_chosen_limits() {
+    let (example, folder) = (include_str!("../../../../config/lender.toml"), tempfile::tempdir());
+    let file = folder.as_ref().unwrap().path().join("lender.toml");
+    let load = |text: &str| std::fs::write(&file, text).map(|()| Config::load(&file)).unwrap();
+    let refusal = load(example).unwrap_err().to_string();
+    assert!(refusal.contains("limits_coins"), "{refusal}");
+    let chosen = load(&example.replace("#   limits_coins", "limits_coins")).unwrap();
+    assert_eq!(chosen.policy.limits_coins, Policy::suggested().limits_coins);
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Bridge {
     /// Opens those of `addresses` that are closed, and renews those that soon could be. Quay then
     /// finds earlier payments too, unless they can be refunded already. Returns how many needed it.
     pub async fn open_all(&self, addresses: &[DepositAddress]) -> Result<usize, Error> {
-        self.open_by(addresses, false, |nth, row| row.is_due.then(|| addresses[nth].renewal()))
+        self.open_by(addresses, false, |nth, row| row.is_due.then(|| addresses[nth].opening()))
             .await
     }
 

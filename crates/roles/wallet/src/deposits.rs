@@ -10,7 +10,7 @@ use quay_state::{
     keys,
 };
 use serde::Serialize;
-use tx_graph::{Coin, Context, DepositTerms, Refund, RosterId, output::DepositOutput};
+use tx_graph::{Coin, Context, DepositTerms, Refund, RosterId, Sweep, output::DepositOutput};
 
 use crate::{Bridge, Error, paying};
 
@@ -24,7 +24,7 @@ const OPENING_RETRIES: usize = 10;
 pub struct DepositAddress {
     /// The operators that can sweep it.
     pub roster: RosterId,
-    /// The account that it credits, and the key that refunds it.
+    /// What it commits to.
     pub terms: DepositTerms,
     /// Its script.
     pub script: ScriptBuf,
@@ -41,17 +41,9 @@ impl DepositAddress {
         Address::from_script(&self.script, keel_client::NETWORK).expect("it is a taproot script")
     }
 
-    /// The action that makes Quay watch this address, and says whether lenders may advance its
-    /// deposits.
-    pub fn opening(&self, fast: bool) -> Action {
-        let Self { roster, terms: DepositTerms { refund_key, .. }, .. } = *self;
-        BridgeAction::OpenAddress { roster, refund_key, fast }.into()
-    }
-
-    /// The same for any signer, which leaves that as it is.
-    pub(crate) fn renewal(&self) -> Action {
-        let Self { roster, terms: DepositTerms { account, refund_key, .. }, .. } = *self;
-        BridgeAction::OpenAddressFor { account: AccountId(account), roster, refund_key }.into()
+    /// The action that makes Quay watch this address. Anyone may sign it.
+    pub fn opening(&self) -> Action {
+        BridgeAction::open(self.roster, self.terms).into()
     }
 
     pub(crate) fn row(&self) -> Key<bridge::Address> {
@@ -89,6 +81,9 @@ pub enum DepositProgress {
     Refundable,
     Refunding { refund: Txid },
     Refunded { refund: Txid },
+    Held { refund_height: KeelHeight, fee_max: Amount },
+    Diverted { spend: Txid },
+    Lost { spend: Txid },
 }
 
 impl fmt::Display for DepositProgress {
@@ -131,16 +126,28 @@ impl fmt::Display for DepositProgress {
             Self::Refundable => write!(out, "timed out; take it back with `ferry wallet refund`"),
             Self::Refunding { refund } => write!(out, "being refunded by {refund}"),
             Self::Refunded { refund } => write!(out, "refunded by {refund}"),
+            Self::Held { refund_height, fee_max } => write!(
+                out,
+                "held: moving it into the vault would cost over {}, its address's cap; it goes on \
+                 when fees fall (else refundable at block {refund_height})",
+                crate::coins(*fee_max)
+            ),
+            Self::Diverted { spend } => write!(
+                out,
+                "spent by {spend}, which is neither its Sweep nor its Refund; it is lost unless a \
+                 reorg undoes that"
+            ),
+            Self::Lost { spend } => write!(
+                out,
+                "LOST: spent by {spend}, which is neither its Refund nor a Sweep that Quay knows; \
+                 tell the bridge's members"
+            ),
         }
     }
 }
 
-/// Of the ways to spend a deposit, only the Refund has a timelock.
 pub(crate) fn is_refund(spend: &Transaction, deposit: OutPoint) -> bool {
-    spend
-        .input
-        .iter()
-        .any(|it| it.previous_output == deposit && it.sequence.is_relative_lock_time())
+    spend.input.iter().any(|input| input.previous_output == deposit && Refund::is_path_of(input))
 }
 
 impl Bridge {
@@ -167,45 +174,7 @@ impl Bridge {
 
     /// Makes sure that Quay looks out for an address. It then finds earlier payments too.
     pub async fn open(&self, signer: &Signer, address: &DepositAddress) -> Result<(), Error> {
-        // A hot key may renew a fast address, but not ask for one.
-        let opening =
-            if self.is_fast(address).await? { address.renewal() } else { address.opening(false) };
-        self.send_opening(signer.sign(Amount::ZERO, opening)).await.map(drop)
-    }
-
-    /// Whether lenders may advance the deposits that reach an address from now on.
-    pub async fn is_fast(&self, address: &DepositAddress) -> Result<bool, Error> {
-        Ok(self.quay.read(&address.row()).await?.value.is_some_and(|row| row.fast))
-    }
-
-    /// Changes that. It costs Quay's fee, except that a new or emptied account turns it on for nothing.
-    pub async fn set_fast(
-        &self,
-        signer: &Signer,
-        address: &DepositAddress,
-        fast: bool,
-    ) -> Result<(), Error> {
-        if self.set_fast_for_free(signer, address, fast).await? {
-            return Ok(());
-        }
-        self.send_opening(signer.sign(self.quay.network().fee, address.opening(fast)))
-            .await
-            .map(drop)
-    }
-
-    /// Makes that change only if it costs nothing, and says whether it did.
-    pub(crate) async fn set_fast_for_free(
-        &self,
-        signer: &Signer,
-        address: &DepositAddress,
-        fast: bool,
-    ) -> Result<bool, Error> {
-        match self.send_opening(signer.sign(Amount::ZERO, address.opening(fast))).await {
-            Err(Error::Quay(quay_client::Error::Rejected(Rejection::FeeTooLow { .. }))) => {
-                Ok(false)
-            }
-            answer => answer.map(|_| true),
-        }
+        self.send_opening(signer.sign(Amount::ZERO, address.opening())).await.map(drop)
     }
 
     /// Returns false if the address was open already.
@@ -228,15 +197,26 @@ impl Bridge {
         }
     }
 
-    /// An address's latest deposits on Quay's word, and all its unspent ones on Keelchain's. They
-    /// are roughly newest first: those that Quay doesn't list come before those that it does.
-    pub async fn deposits_to(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
-        let row = self.quay.read(&address.row()).await?.value;
-        let listed = row.map(|row| row.deposits).unwrap_or_default();
-        let mut all = self.unspent_deposits(address).await?;
-        all.retain(|outpoint| !listed.contains(outpoint));
-        all.extend(listed.into_iter().rev());
-        Ok(all)
+    /// For each of these addresses, its latest deposits on Quay's word, and all its unspent ones on
+    /// Keelchain's. They are roughly newest first: those that Quay doesn't list come before those that
+    /// it does.
+    pub async fn deposits_to(
+        &self,
+        addresses: &[DepositAddress],
+    ) -> Result<Vec<Vec<OutPoint>>, Error> {
+        let keys = Vec::from_iter(addresses.iter().map(DepositAddress::row));
+        let mut rows = Vec::new();
+        for keys in keys.chunks(quay_client::wire::MAX_BATCH) {
+            rows.extend(self.quay.read_many(keys).await?.value);
+        }
+        let scripts = Vec::from_iter(addresses.iter().map(|address| address.script.clone()));
+        let unspent = self.unspent_at(&scripts).await?;
+        let deposits = scripts.iter().zip(rows).map(|(script, row)| {
+            let listed = row.map(|row| row.deposits).unwrap_or_default();
+            let unlisted = unspent.iter().filter(|(at, to)| to == script && !listed.contains(at));
+            unlisted.map(|(at, _)| *at).chain(listed.iter().rev().copied()).collect()
+        });
+        Ok(deposits.collect())
     }
 
     /// The account's deposits in Quay's state that are not among `known`, and whether a node has
@@ -257,7 +237,7 @@ impl Bridge {
                 && seen.insert(outpoint)
                 && let Some(row) = self.quay.read(&keys::deposits(&outpoint)).await?.value
                 && row.account() == account
-                && (row.terms == terms
+                && (row.terms.refund_key == terms.refund_key
                     || row.advance.is_some()
                     || matches!(row.status, DepositStatus::Minted { .. }))
             {
@@ -267,23 +247,26 @@ impl Bridge {
         Ok((found, named.len() < quay_client::wire::ListDeposits::FOUND_MAX))
     }
 
-    /// Its unspent deposits, newest first, those in the mempool included.
-    pub async fn unspent_deposits(&self, address: &DepositAddress) -> Result<Vec<OutPoint>, Error> {
-        self.unspent_at(std::slice::from_ref(&address.script)).await
-    }
-
-    /// The same, for any number of addresses' scripts.
-    pub(crate) async fn unspent_at(&self, scripts: &[ScriptBuf]) -> Result<Vec<OutPoint>, Error> {
+    /// The unspent payments to these scripts, each with its script. They are newest first, and
+    /// include those in the mempool.
+    pub(crate) async fn unspent_at(
+        &self,
+        scripts: &[ScriptBuf],
+    ) -> Result<Vec<(OutPoint, ScriptBuf)>, Error> {
         let (mut arriving, mut mined) = (Vec::new(), Vec::new());
         for scripts in scripts.chunks(SCRIPTS_A_SCAN) {
             // The mempool is read first, so that a block in between can't hide a payment from both.
-            arriving.extend(self.arriving_at(scripts).await?);
+            arriving.extend(paying::arriving_outputs(&self.keelchain, scripts).await?);
             mined.extend(self.keelchain.scan(scripts).await?.unspents);
         }
-        mined.sort_by_key(|it| Reverse(it.height));
+        mined.sort_by_key(|unspent| Reverse(unspent.height));
         let mut seen = BTreeSet::new();
-        let all = arriving.iter().map(|it| it.0).chain(mined.iter().map(|it| it.outpoint));
-        Ok(all.filter(|outpoint| seen.insert(*outpoint)).collect())
+        let all =
+            arriving.into_iter().chain(mined.into_iter().map(|coin| (coin.outpoint, coin.output)));
+        Ok(all
+            .filter(|(at, _)| seen.insert(*at))
+            .map(|(at, paid)| (at, paid.script_pubkey))
+            .collect())
     }
 
     /// How far a deposit has come.
@@ -306,7 +289,7 @@ impl Bridge {
     ) -> Result<DepositProgress, Error> {
         use DepositProgress::*;
         let advance = row.as_ref().and_then(|deposit| deposit.advance);
-        Ok(match (self.progress_of_mint(outpoint, row.map(|it| it.status)).await?, advance) {
+        Ok(match (self.progress_of_mint(outpoint, row.as_ref()).await?, advance) {
             // A deposit that has timed out is still its owner's to take back, even after an
             // advance.
             (progress @ (Refundable | Refunding { .. } | Refunded { .. }), _)
@@ -318,22 +301,25 @@ impl Bridge {
     async fn progress_of_mint(
         &self,
         outpoint: OutPoint,
-        status: Option<DepositStatus>,
+        row: Option<&bridge::Deposit>,
     ) -> Result<DepositProgress, Error> {
-        let status = match status {
-            Some(DepositStatus::Minted { amount, sweep, .. }) => {
-                return Ok(DepositProgress::Minted { amount, sweep });
+        use DepositProgress::*;
+        let Some(row) = row else { return self.progress_on_keelchain(outpoint, false).await };
+        let progress = match row.status {
+            DepositStatus::Minted { amount, sweep, .. } => return Ok(Minted { amount, sweep }),
+            DepositStatus::Refunded { refund, .. } => return Ok(Refunded { refund }),
+            DepositStatus::Lost { spend, .. } => return Ok(Lost { spend }),
+            DepositStatus::Waiting | DepositStatus::Unsweepable => {
+                self.progress_on_keelchain(outpoint, true).await?
             }
-            Some(DepositStatus::Refunded { refund, .. }) => {
-                return Ok(DepositProgress::Refunded { refund });
-            }
-            status => status,
         };
-        Ok(match (self.progress_on_keelchain(outpoint, status.is_some()).await?, status) {
-            (DepositProgress::Signing { refund_height }, Some(DepositStatus::Unsweepable)) => {
-                DepositProgress::Unsweepable { refund_height }
-            }
-            (progress, _) => progress,
+        let Signing { refund_height } = progress else { return Ok(progress) };
+        Ok(if row.status == DepositStatus::Unsweepable {
+            Unsweepable { refund_height }
+        } else if self.quay.read(&keys::over_fee_cap(&outpoint)).await?.value.is_some() {
+            Held { refund_height, fee_max: row.terms.fee_cap.fee_max(row.value) }
+        } else {
+            progress
         })
     }
 
@@ -376,6 +362,13 @@ impl Bridge {
         let (txid, burial_blocks) =
             (spend.transaction.compute_txid(), self.settings().params.burial_blocks);
         let is_buried = spend.confirmations >= burial_blocks.into();
+        // A thief can copy a Sweep's stamp too, and then only Quay's verdict shows the theft.
+        if !is_refund && Sweep::plan_of(&spend.transaction).is_none() {
+            return Ok(match is_buried {
+                true => DepositProgress::Lost { spend: txid },
+                false => DepositProgress::Diverted { spend: txid },
+            });
+        }
         // Quay forgets a deposit some time after it has ended, and never hears of a later Refund.
         Ok(match (is_refund, is_buried && !is_on_quay) {
             (true, _) if is_buried => DepositProgress::Refunded { refund: txid },

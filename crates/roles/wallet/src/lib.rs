@@ -17,6 +17,7 @@ mod keys;
 mod link;
 pub mod lookalikes;
 mod markers;
+mod payees;
 mod paying;
 mod policies;
 mod psbt;

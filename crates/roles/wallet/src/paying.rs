@@ -76,10 +76,19 @@ pub(crate) async fn arriving(
     keelchain: &Client,
     scripts: &[ScriptBuf],
 ) -> Result<Vec<(OutPoint, Amount)>, Error> {
+    let outputs = arriving_outputs(keelchain, scripts).await?;
+    Ok(outputs.into_iter().map(|(outpoint, output)| (outpoint, output.value)).collect())
+}
+
+/// The same, with their scripts.
+pub(crate) async fn arriving_outputs(
+    keelchain: &Client,
+    scripts: &[ScriptBuf],
+) -> Result<Vec<(OutPoint, TxOut)>, Error> {
     let activity = keelchain.activity(&[], scripts, true).await?;
     let (made, spent): (Vec<_>, Vec<_>) = activity.iter().partition(|it| it.spent_by.is_none());
     let unspent = made.iter().filter(|it| spent.iter().all(|by| by.outpoint != it.outpoint));
-    Ok(unspent.map(|it| (it.outpoint, it.output.value)).collect())
+    Ok(unspent.map(|it| (it.outpoint, it.output.clone())).collect())
 }
 
 /// What is confirmed and not being spent, and what waits for a block. A payment that another program

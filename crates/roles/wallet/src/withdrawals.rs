@@ -95,7 +95,10 @@ impl Bridge {
             return Err(BridgeRefusal::DeepReorg.into());
         }
         let traffic = self.row(&keys::traffic(&()), "traffic").await?;
-        Ok(self.settings().quote(self.seen_by_quay().await?.fee_rate, traffic, script, amount)?)
+        let fee =
+            self.settings().quote(self.seen_by_quay().await?.fee_rate, traffic, script, amount)?;
+        self.check_payee(script, self.settings().least_part(amount)).await?;
+        Ok(fee)
     }
 
     /// The largest withdrawal that `budget` covers with its fee, and that fee. The lanes may have

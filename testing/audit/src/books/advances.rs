@@ -40,7 +40,7 @@ impl Books<'_> {
     ) -> Result<(), &'static str> {
         let (terms, value) = self.chain.deposit(&deposit).ok_or("which is no deposit")?;
         let (block, confirmations) = self.confirmations(offer, deposit)?;
-        if !self.fast.contains(&terms) {
+        if !terms.fast {
             return Err("whose owner never asked for that");
         } else if self.advances.contains_key(&deposit) || self.mints.contains_key(&deposit) {
             return Err("which was credited before");

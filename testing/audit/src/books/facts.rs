@@ -96,6 +96,15 @@ impl Books<'_> {
         let share = (lost.to_sat().max(0) as u64).div_ceil(deposits.len() as u64);
         for &Swept { deposit, account, value } in deposits {
             let amount = value.checked_sub(Amount::from_sat(share)).unwrap_or_default();
+            let percent =
+                self.chain.deposit(&deposit).map_or(0, |(terms, _)| terms.fee_cap.percent());
+            let cap = (value * percent.into() / 100).min(Amount::ONE_BTC);
+            // An operator's own deposit may pay for a migration.
+            if share > cap.to_sat() && self.seat_of(account).is_none() {
+                let text =
+                    format!("deposit {deposit} paid {share} units for its Sweep, over its cap");
+                found.add(Promise::MintedOnce, text);
+            }
             if self.mints.insert(deposit, Mint { at: self.height, amount, sweep }).is_some() {
                 found.add(Promise::MintedOnce, format!("deposit {deposit} was minted twice"));
             }

@@ -27,7 +27,7 @@ use quay_proof::{Run, Succession};
 use quay_state::{AccountId, Block, Digest, QuayHeight, RequestId};
 use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
-use tx_graph::{DepositTerms, OperatorId};
+use tx_graph::OperatorId;
 
 use self::{committee::Committee, lag::Lag, policies::Policies, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
@@ -110,8 +110,6 @@ pub struct Books<'a> {
     tariff: Tariff,
     lag: Lag,
     reporters: HashMap<OperatorId, AccountId>,
-    /// The addresses whose owners have ever asked for advances.
-    pub fast: HashSet<DepositTerms>,
     /// What was advanced on each Keelchain block's deposits.
     advanced: HashMap<BlockIndex, Amount>,
     settled: HashSet<TransactionIndex>,
@@ -166,7 +164,6 @@ impl<'a> Books<'a> {
             tariff: Tariff::default(),
             lag: Lag::default(),
             reporters: HashMap::new(),
-            fast: HashSet::new(),
             advanced: HashMap::new(),
             settled: HashSet::new(),
             nonces: HashSet::new(),

@@ -46,6 +46,7 @@ impl Policies {
             Action::Bridge(
                 OpenAddress { fast: false, .. }
                 | OpenAddressFor { .. }
+                | OpenAddressWith { .. }
                 | Reclaim { .. }
                 | Cancel { .. },
             ) => return true,

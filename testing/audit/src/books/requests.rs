@@ -3,7 +3,6 @@
 use bitcoin::{Amount, FeeRate, Script, SignedAmount, TxOut};
 use quay_state::bridge::BridgeAction;
 use quay_state::{AccountId, Action, Request, RequestId};
-use tx_graph::DepositTerms;
 
 use super::{
     Books,
@@ -183,9 +182,6 @@ impl Books<'_> {
         match *action {
             BridgeAction::Reclaim { withdrawal, .. } => self.ask_back(index, withdrawal),
             BridgeAction::Cancel { withdrawal } => self.cancel(index, withdrawal),
-            BridgeAction::OpenAddress { refund_key, fast: true, .. } => {
-                self.fast.insert(DepositTerms::new(from.0, refund_key));
-            }
             BridgeAction::ReportClaim { operator } => _ = self.reporters.insert(operator, from),
             BridgeAction::Release { lot, .. } => {
                 if let Some(operator) = self.seat_of(from)

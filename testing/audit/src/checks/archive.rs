@@ -6,7 +6,7 @@ use std::collections::{HashSet, VecDeque};
 
 use anyhow::{Context as _, ensure};
 use bitcoin::OutPoint;
-use quay_state::bridge::{Archive, DepositStatus, WithdrawalId, WithdrawalStatus};
+use quay_state::bridge::{Archive, WithdrawalId, WithdrawalStatus};
 use quay_state::{Entry, QuayHeight};
 
 use super::rows::check_row;
@@ -52,11 +52,7 @@ impl Rebuilt {
         };
         match row {
             Row::Deposit(id, Some(row)) => {
-                let has_ended = matches!(
-                    row.status,
-                    DepositStatus::Minted { .. } | DepositStatus::Refunded { .. }
-                );
-                if !(self.deposits.insert(id) && has_ended) {
+                if !(self.deposits.insert(id) && row.status.has_ended()) {
                     report(Promise::MintedOnce, format!("deposit {id}"));
                 }
             }

@@ -73,6 +73,12 @@ fn check_deposit(
             });
             is_right.then_some(()).ok_or("is written off with no Refund")
         }
+        (DepositStatus::Lost { .. }, None) => {
+            let is_right = chain.spend_of(id).is_some_and(|(by, _)| {
+                !matches!(chain[by].kind, Kind::Refund | Kind::OverdueSweep(_))
+            });
+            is_right.then_some(()).ok_or("is shown as lost, though nobody took it")
+        }
         _ => Ok(()),
     }
 }

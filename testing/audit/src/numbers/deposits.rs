@@ -67,7 +67,7 @@ impl Numbers {
                 waits.push(wait_blocks(height, Some(tip + 1)));
                 let spendable = wait_blocks(height, advanced.or(Some(tip + 1)));
                 spendable_waits.push(spendable);
-                let is_fast = chain.deposit(&outpoint).is_some_and(|it| books.fast.contains(&it.0));
+                let is_fast = chain.deposit(&outpoint).is_some_and(|(terms, _)| terms.fast);
                 fast_waits.extend(is_fast.then_some(spendable));
             } else if let Some(spent) = spend.and_then(|it| returned_at(chain, it)) {
                 refunded += 1;

@@ -3,13 +3,13 @@
 use audit::Promise::{Backed, Final, MintedOnce};
 use audit::record::Entry;
 use keelchain::Reorg;
-use quay_state::{Action, Amount, Outcome, State};
+use quay_state::{Amount, Outcome, State};
 use quay_state::{
-    ForgeCoins,
+    Forge, ForgeCoins,
     bridge::{AdvanceOffer, BridgeAction, DepositStatus},
 };
 use testkit::world::{By, World, coins};
-use tx_graph::Coin;
+use tx_graph::{Coin, Sweep};
 
 use crate::plays::begin;
 use crate::story::{Story, assert_broke, assert_clean, assert_numbers};
@@ -116,16 +116,29 @@ fn a_second_advance_on_one_deposit_is_caught() {
 
 #[test]
 fn an_advance_that_its_depositor_never_asked_for_is_caught() {
-    let (mut story, _) = repaid();
-    let network = story.genesis.network().id;
-    for request in story.quay.iter_mut().flat_map(|played| &mut played.body.requests) {
-        if let Action::Bridge(BridgeAction::OpenAddress { fast, .. }) = &mut request.action {
-            *fast = false;
-            *request =
-                By::User.key().sign(network, request.nonce, request.fee, request.action.clone());
-        }
-    }
-    assert!(story.audit().violations.iter().any(|it| it.text.contains("never asked for that")));
+    let mut world = begin();
+    world.open_fast(coins(100));
+    world.fast = false;
+    let [deposit] = world.deposit([coins(2)]);
+    world.sweep(deposit);
+    world.state.deposits.update(&deposit.outpoint, |row| row.fast = true);
+    world.advance(&[deposit]).unwrap();
+    let violations = Story::of(&world).audit().violations;
+    assert!(violations.iter().any(|found| found.text.contains("never asked for that")));
+}
+
+#[test]
+fn a_sweep_that_charges_a_deposit_over_its_cap_is_caught() {
+    let mut world = begin();
+    let [deposit] = world.deposit([coins(2)]);
+    let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap();
+    let sweep = Sweep { lots: vec![coins(1)], ..plan.sweep.clone() };
+    let context = &world.cast.context;
+    let draft = sweep.draft(context.covenant(), |_| Some(context)).unwrap();
+    world.send(&world.cast.sign_by_covenant(draft).unwrap().finish().unwrap());
+    world.mine(6);
+    let violations = Story::of(&world).audit().violations;
+    assert!(violations.iter().any(|found| found.text.contains("over its cap")));
 }
 
 #[test]

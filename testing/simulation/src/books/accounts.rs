@@ -18,7 +18,7 @@ use crate::{
     Scenario, Violation,
     founding::{account, user_account},
     quay::Confirmed,
-    roles::{Users, payee},
+    roles::{Paid, Users, payee},
     stage::SimulationStage,
 };
 
@@ -216,7 +216,9 @@ impl Accounts {
                 let made = made.ok_or(Violation::Deposit { deposit, reason })?;
                 self.credit(user_account(made.plan.user), amount);
             }
-            BridgeEvent::Refunded { deposit, .. } => check_refund(stage, buried, deposit)?,
+            BridgeEvent::Refunded { deposit, .. } | BridgeEvent::DepositLost { deposit, .. } => {
+                check_refund(stage, buried, deposit)?;
+            }
             BridgeEvent::CashedIn { operator, amount } => {
                 *self.cashed.entry(operator).or_default() += amount;
                 let payee = self.rotations.get(&operator).copied().unwrap_or(operator);
@@ -297,6 +299,11 @@ impl Accounts {
         (sweep, amount): (Txid, Amount),
     ) -> Result<AccountId, &'static str> {
         let paid = users.deposits.iter().find(|it| it.coin.outpoint == deposit);
+        let is_over_cap =
+            |paid: &Paid| amount + paid.terms.fee_cap.fee_max(paid.coin.value) < paid.coin.value;
+        if paid.is_some_and(is_over_cap) {
+            return Err("was charged more than its cap");
+        }
         let paid = paid.map(|it| (user_account(it.plan.user), it.coin.value));
         let migration_fee = buried.migration_fees.get(&deposit);
         let migration_fee =

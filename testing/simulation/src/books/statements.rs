@@ -21,7 +21,7 @@ impl Books {
         users: &Users,
     ) -> Result<(), Violation> {
         for account in (0..self.lenders).map(lender_account) {
-            let lender = Lender { account, policy: lender::Policy::default() };
+            let lender = Lender { account, policy: lender::Policy::suggested() };
             let statement = lender.statement(&stage.quay.state(), QuayHeight(0));
             compare(&[statement], &self.of_lender(stage, account))?;
         }

@@ -9,7 +9,7 @@ pub(crate) struct Lenders(Vec<Lender>);
 
 impl Lenders {
     pub(crate) fn new(scenario: &Scenario) -> Self {
-        let lender = |nth| Lender { account: lender_account(nth), policy: Policy::default() };
+        let lender = |nth| Lender { account: lender_account(nth), policy: Policy::suggested() };
         Self((0..scenario.lenders.len()).map(lender).collect())
     }
 

@@ -17,6 +17,6 @@ pub(crate) use self::{
     operator::OperatorRole,
     sequencer::SequencerRole,
     shifts::Shifts,
-    users::{Users, payee},
+    users::{Paid, Users, payee},
     watch::Watch,
 };

@@ -8,7 +8,7 @@ use quay_state::{
     bridge::{AddressId, BridgeAction, WithdrawalStatus},
 };
 use tx_graph::{
-    Coin, DepositTerms, Draft, Payment, Refund, RosterId,
+    Coin, DepositTerms, Draft, FeeCap, Payment, Refund, RosterId,
     output::{DepositOutput, KeyOutput},
 };
 
@@ -32,7 +32,7 @@ pub(crate) struct Paid {
     pub(crate) coin: Coin,
     pub(crate) purse: Coin,
     pub(crate) roster: RosterId,
-    terms: DepositTerms,
+    pub(crate) terms: DepositTerms,
     payment: Transaction,
 }
 
@@ -60,7 +60,7 @@ impl Users {
     pub(crate) fn step(&mut self, stage: &mut SimulationStage) {
         let (tick, state) = (stage.tick, stage.quay.state());
         for (plan, purse) in self.planned.extract_if(.., |(it, _)| it.pay_tick == tick) {
-            self.deposits.push(Paid::new(stage, &state, plan, purse));
+            self.deposits.push(Paid::new(stage, &state, (plan, self.fast), purse));
         }
         for (nth, plan) in self.withdrawals.iter().enumerate().filter(|(_, it)| it.tick == tick) {
             let (script, amount, fee_max) = (payee(nth), plan.amount, Amount::ONE_BTC);
@@ -76,7 +76,7 @@ impl Users {
             if !state.unsweeps.is_empty() {
                 self.find_returned(stage);
             }
-            self.deposits.iter().for_each(|deposit| deposit.tend(stage, &state, self.fast));
+            self.deposits.iter().for_each(|deposit| deposit.tend(stage, &state));
             self.reclaim(stage, &state);
         }
     }
@@ -128,8 +128,17 @@ impl Users {
 }
 
 impl Paid {
-    fn new(stage: &SimulationStage, state: &State, plan: Deposit, purse: Coin) -> Self {
-        let terms = DepositTerms::new(user_account(plan.user).0, key(stage));
+    fn new(
+        stage: &SimulationStage,
+        state: &State,
+        (plan, fast): (Deposit, bool),
+        purse: Coin,
+    ) -> Self {
+        // With the standard cap, the least deposits would never be in a Sweep when fees are high.
+        let is_least = plan.value == state.settings().deposit_min;
+        let fee_cap = if is_least { FeeCap::High } else { FeeCap::Standard };
+        let (account, refund_key) = (user_account(plan.user).0, key(stage));
+        let terms = DepositTerms { account, refund_key, fast, fee_cap };
         let roster = state.roster_id();
         // With too few operators left for a new roster, a user can still pay an old address.
         let roster = if state.context(roster).is_ok() { roster } else { RosterId::default() };
@@ -140,12 +149,12 @@ impl Paid {
         Self { plan, coin, purse, roster, terms, payment }
     }
 
-    fn tend(&self, stage: &mut SimulationStage, state: &State, fast: bool) {
+    fn tend(&self, stage: &mut SimulationStage, state: &State) {
         let Self { roster, terms, .. } = *self;
         if stage.tick >= self.plan.open_tick
             && !state.addresses.contains(&AddressId::of(roster, &terms))
         {
-            let action = BridgeAction::OpenAddress { roster, refund_key: terms.refund_key, fast };
+            let action = BridgeAction::open(roster, terms);
             stage.quay.post(stage.tick, AccountId(terms.account), action);
         }
         let chain = stage.keel.chain();

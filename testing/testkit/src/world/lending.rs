@@ -8,10 +8,10 @@ use tx_graph::Coin;
 use super::{By, World};
 
 impl World {
-    /// The user asks for advances, and gives the lender `float` to make them with.
+    /// The user goes over to its fast address, and gives the lender `float` to make them with.
     pub fn open_fast(&mut self, float: Amount) {
-        let (roster, refund_key) = (self.state.roster_id(), self.terms().refund_key);
-        let opening = BridgeAction::OpenAddress { roster, refund_key, fast: true };
+        self.fast = true;
+        let opening = BridgeAction::open(self.state.roster_id(), self.terms());
         let gift = Action::transfer(By::Stranger.key().id(), float);
         for action in [opening.into(), gift] {
             assert!(self.request(By::User, self.state.rules().fee, action).is_accepted());

@@ -93,6 +93,9 @@ pub struct World {
     pub must_be_solvent: bool,
     /// Turned off where a test times blocks of a huge state, or forges rows.
     pub checks_invariants: bool,
+    /// The choices in the terms of the address that the user opens and pays.
+    pub fast: bool,
+    pub fee_cap: tx_graph::FeeCap,
     pub genesis: Genesis,
     /// Every Quay block from when a test sets this.
     pub played: Option<Vec<Played>>,
@@ -147,6 +150,8 @@ impl World {
             time_ms: START_MS,
             must_be_solvent: true,
             checks_invariants: true,
+            fast: false,
+            fee_cap: Default::default(),
             genesis,
             played: None,
             events: None,

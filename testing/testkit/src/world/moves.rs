@@ -19,7 +19,8 @@ pub const RATE: FeeRate = FeeRate::from_sat_per_vb_u32(10);
 
 impl World {
     pub fn terms(&self) -> DepositTerms {
-        DepositTerms::new(By::User.key().id().0, self.cast.user.x_only_public_key().0)
+        let (account, refund_key) = (By::User.key().id().0, self.cast.user.x_only_public_key().0);
+        DepositTerms { account, refund_key, fast: self.fast, fee_cap: self.fee_cap }
     }
 
     pub fn user_script(&self) -> ScriptBuf {
@@ -27,8 +28,7 @@ impl World {
     }
 
     pub fn open(&mut self) -> Result<Option<u64>, BridgeRefusal> {
-        let (roster, refund_key) = (self.state.roster_id(), self.terms().refund_key);
-        self.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false })
+        self.ask(By::User, BridgeAction::open(self.state.roster_id(), self.terms()))
     }
 
     /// A confirmed coin.

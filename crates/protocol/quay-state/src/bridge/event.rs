@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
 use serde::{Deserialize, Serialize};
-use tx_graph::OperatorId;
+use tx_graph::{OperatorId, RosterId};
 
 use super::{BatchId, LotId, SweepPlanId, WithdrawalId};
 use crate::AccountId;
@@ -69,6 +69,8 @@ pub enum BridgeEvent {
     /// The deposit's Sweep cost `amount` less than its advance had deducted, so that much of the mint
     /// went on from `lender` to the deposit's account.
     FeeReturned { deposit: OutPoint, account: AccountId, lender: AccountId, amount: Amount },
+    /// A spend of the deposit is buried that is neither its Refund nor a Sweep that Quay can mint for.
+    DepositLost { deposit: OutPoint, account: AccountId, spend: Txid },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.
@@ -80,4 +82,9 @@ pub enum Alarm {
     LotStolen { lot: LotId, value: Amount, by: Txid },
     #[error("{by} carries a seal that Quay never approved")]
     RogueSeal { by: Txid },
+    #[error(
+        "a deposit of {value} under roster {roster} was spent by {by}, which is neither its Refund \
+         nor a Sweep that Quay can mint for"
+    )]
+    DepositLost { roster: RosterId, value: Amount, by: Txid },
 }

@@ -85,6 +85,7 @@ impl State {
             let lot = self.make_lot((coin, stake_outputs), &signers, free);
             self.admit_lot(lot);
         }
+        self.list_bridge_scripts();
         self.count_backlog();
         Ok(())
     }

@@ -53,6 +53,7 @@ impl State {
             let is_baton = || self.lanes.iter().any(|(_, it)| it.baton.outpoint == *outpoint);
             match alarm {
                 Alarm::LotStolen { value, .. } => stolen.push(*value),
+                Alarm::DepositLost { .. } => {}
                 Alarm::RogueSeal { .. } if is_baton() => {}
                 // The rogue transaction spent an escape output, whose value Quay no longer has on
                 // record.

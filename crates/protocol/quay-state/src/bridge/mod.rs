@@ -27,6 +27,7 @@
 //! | `approvals` | the only transactions that a sequencer may seal |
 //! | `invariants`, `defect` | solvency, the one check that runs all the others, and what it reports |
 //! | `founding`, `settings`, `descent` | the first state, and what a snapshot may not change |
+//! | `destinations` | the payees at which coins are known to be lost |
 //! | `numbers` | serial numbers |
 
 mod action;
@@ -37,6 +38,7 @@ mod costs;
 mod defect;
 mod deposit;
 mod descent;
+mod destinations;
 mod event;
 mod founding;
 mod invariants;
@@ -57,6 +59,7 @@ pub use approvals::Approval;
 pub use chain::*;
 pub use defect::{Defect, Row};
 pub use deposit::*;
+pub use destinations::Destination;
 pub use event::{Alarm, BridgeEvent};
 pub use founding::Founding;
 pub use members::*;

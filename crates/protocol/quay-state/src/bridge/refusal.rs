@@ -87,6 +87,16 @@ pub enum BridgeRefusal {
     RotationPending,
     #[error("names a withdrawal that has left the queue, and that may be paid at any moment")]
     NotQueued,
+    #[error("asks for `fast`, which now has an address of its own: send `open_address_with`")]
+    FastIsATerm,
+    #[error("pays {script}, where the coins would be lost: that is no deposit address")]
+    PaysTheBridge { script: tx_graph::BridgeScript },
+    #[error(
+        "pays a deposit address, which is credited only for {} to {}",
+        coins(*least),
+        coins(*most)
+    )]
+    UnsweepableDeposit { least: Amount, most: Amount },
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

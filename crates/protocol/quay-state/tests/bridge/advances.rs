@@ -5,12 +5,10 @@ use keelchain::Reorg;
 use quay_state::bridge::BridgeRefusal::{
     AlreadyDone, NotAdvanceable, Outdated, OverLimit, TooMany, Unknown,
 };
-use quay_state::bridge::{
-    ADVANCES_MAX, AddressId, AdvanceOffer, BridgeAction, BridgeRefusal, DepositStatus,
-};
-use quay_state::{Action, NetworkId, Nonce, Outcome, Refusal, Rejection, Request};
+use quay_state::bridge::{ADVANCES_MAX, AdvanceOffer, BridgeAction, BridgeRefusal, DepositStatus};
+use quay_state::{Action, NetworkId, Nonce, Outcome, Refusal};
 use testkit::world::{By, RATE, World, coins};
-use tx_graph::{Coin, RosterId, output::DepositOutput};
+use tx_graph::{Coin, DepositTerms, RosterId, output::DepositOutput};
 
 use crate::bridge::deposits::{minted, refund};
 
@@ -152,6 +150,7 @@ fn a_refund_after_an_advance_costs_the_lender_and_not_the_vault() {
 #[test]
 fn an_address_opened_so_late_that_a_refund_could_race_gets_no_advance() {
     let mut world = World::new();
+    world.fast = true;
     let [deposit] = world.deposit([coins(2)]);
     world.mine(6);
     world.open_fast(FLOAT);
@@ -249,12 +248,13 @@ fn a_double_spend_costs_the_lender_alone_though_the_coins_were_withdrawn_at_once
 }
 
 #[test]
-#[should_panic(expected = "the lender is never repaid")] // Known issue K64.
-fn a_double_spend_costs_the_lender_nothing() {
+fn a_double_spend_costs_the_lender_its_advance_and_nobody_else_anything() {
     let (mut world, deposit) = advanced();
+    let before = balances(&world);
     double_spend(&mut world, deposit, 1);
     world.mine(60);
-    assert!(world.balance(LENDER) > FLOAT - coins(1), "the lender is never repaid");
+    assert!(before[1] < FLOAT - coins(1));
+    assert_eq!((balances(&world), world.margin()), (before, Some(Amount::ZERO)));
 }
 
 #[test]
@@ -265,93 +265,32 @@ fn an_offer_that_a_leader_holds_until_after_a_reorg_is_refused() {
     assert_refused(&mut world, held, Outdated);
 }
 
-fn opening(world: &World, by: By, (fast, fee): (bool, Amount), nonce: u64) -> Request {
-    let (roster, refund_key) = (RosterId(0), world.terms().refund_key);
-    let action: Action = BridgeAction::OpenAddress { roster, refund_key, fast }.into();
-    by.key().sign(NetworkId([0; 32]), Nonce(nonce), fee, action)
-}
-
 #[test]
-fn a_replayed_opening_cannot_undo_its_owners_choice() {
-    let (mut world, by) = (World::new(), By::Stranger);
-    let terms = tx_graph::DepositTerms { account: by.key().id().0, ..world.terms() };
-    let is_fast = |world: &World| {
-        world.state.addresses.get(&AddressId::of(RosterId(0), &terms)).unwrap().fast
-    };
-    let fee = world.state.rules().fee;
-    let [off, on] = [false, true].map(|fast| opening(&world, by, (fast, Amount::ZERO), 0));
-    world.land(vec![off.clone(), on.clone()]);
-    assert!(is_fast(&world), "a user with no coins can turn it on");
-    assert_eq!(world.state.admit(&off), Err(Rejection::FeeTooLow { required: fee }));
-
-    world.request(By::User, fee, Action::transfer(by.key().id(), coins(1)));
-    world.land(vec![opening(&world, by, (false, fee), 1)]);
-    assert!(!is_fast(&world));
-    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
-}
-
-#[test]
-fn an_emptied_account_turns_fast_on_for_nothing_but_not_by_a_replay() {
-    let (mut world, by) = (World::new(), By::Stranger);
-    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
-    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
-    let on = until(expiry, opening(&world, by, (true, Amount::ZERO), 0));
-    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
-    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
-    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
-    assert_eq!(world.state.admit(&until(expiry + 1, on)), Ok(()));
-}
-
-#[test]
-fn a_free_opening_that_outlives_its_owners_later_choice_cannot_undo_it() {
-    let (mut world, by) = (World::with(|settings| settings.addresses_max = 4), By::Stranger);
-    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
-    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
-    let on = until(expiry + 86_400, opening(&world, by, (true, Amount::ZERO), 0));
-    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
-    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
-    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
-
-    let (roster, refund_key) = (RosterId(0), world.terms().refund_key);
-    for seed in 100..110 {
-        let account = quay_state::AccountKey::from_seed([seed; 32]).id();
-        let action = BridgeAction::OpenAddressFor { roster, account, refund_key };
-        world.request(By::User, Amount::ZERO, action.into());
+fn an_empty_account_opens_both_addresses_for_nothing_and_no_replay_changes_either() {
+    let (mut world, by) = (World::with(|settings| settings.addresses_max = 2), By::Stranger);
+    let openings = [true, false].map(|fast| {
+        let terms = DepositTerms { account: by.key().id().0, fast, ..world.terms() };
+        let opening = BridgeAction::open(RosterId(0), terms).into();
+        (terms, by.key().sign(NetworkId([0; 32]), Nonce(0), Amount::ZERO, opening))
+    });
+    for (_, request) in openings.iter().cycle().take(6) {
+        assert_eq!(world.state.admit(request), Ok(()));
+        world.land(vec![request.clone()]);
     }
-    let terms = tx_graph::DepositTerms::new(by.key().id().0, refund_key);
-    assert!(!world.state.addresses.contains(&AddressId::of(roster, &terms)));
-    assert_eq!(world.state.admit(&on), Err(Rejection::FeeTooLow { required: fee }));
-    assert_eq!(world.state.admit(&until(expiry + 86_401, on)), Ok(()));
+    for (terms, _) in openings {
+        let address = DepositOutput::new(&world.cast.context, &terms).script_pubkey().into();
+        let deposit = world.fund(address, coins(1));
+        assert_eq!(world.row(deposit).fast, terms.fast);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the opening can land again")] // Known issue TD6.
-fn a_free_opening_from_under_rules_3_cannot_undo_a_later_choice() {
-    let (mut world, by) = (World::new(), By::Stranger);
-    let (fee, expiry) = (world.state.rules().fee, world.expiry().0);
-    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
-    let on = until(expiry + 86_400, opening(&world, by, (true, Amount::ZERO), 0));
-    world.request(By::User, fee, Action::transfer(by.key().id(), fee));
-    world.land(vec![on.clone(), until(expiry, opening(&world, by, (false, fee), 1))]);
-    let terms = tx_graph::DepositTerms { account: by.key().id().0, ..world.terms() };
-    // Rules 3 kept no such row.
-    let row = quay_state::keys::fast_openings(&AddressId::of(RosterId(0), &terms));
-    let rest = Vec::from_iter(world.state.entries().filter(|it| it.key != *row.bytes()));
-    assert!(
-        quay_state::State::restore(&rest).unwrap().admit(&on).is_err(),
-        "the opening can land again"
-    );
-}
-
-#[test]
-#[should_panic(expected = "left: Err(FeeTooLow")] // Known issue WW3.
-fn an_empty_account_turns_fast_off_for_nothing() {
-    let (mut world, by) = (World::new(), By::Stranger);
-    let expiry = world.expiry().0;
-    let until = |seconds, request| Request { expiry_s: quay_state::Expiry(seconds), ..request };
-    world.land(vec![until(expiry, opening(&world, by, (true, Amount::ZERO), 0))]);
-    let off = until(expiry + 1, opening(&world, by, (false, Amount::ZERO), 1));
-    assert_eq!(world.state.admit(&off), Ok(()));
+fn an_earlier_releases_fast_opening_is_rejected_and_says_what_to_send() {
+    let mut world = World::new();
+    let (roster, refund_key) = (RosterId(0), world.terms().refund_key);
+    let refusal = world.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: true });
+    assert!(refusal.unwrap_err().to_string().contains("open_address_with"));
+    assert!(world.state.addresses.is_empty());
 }
 
 #[test]

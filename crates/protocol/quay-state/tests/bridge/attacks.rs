@@ -216,9 +216,10 @@ fn a_deposit_that_is_never_swept_gives_its_seeds_back() {
 #[test]
 fn a_deposit_that_can_not_pay_its_share_does_not_hold_up_its_pool() {
     let mut world = World::new();
+    world.fee_cap = tx_graph::FeeCap::High;
     world.open().unwrap();
     for sequencer in 0..4 {
-        let spike = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(380));
+        let spike = BridgeAction::ReportFeeRate(FeeRate::from_sat_per_vb_u32(250));
         world.ask(By::Sequencer(sequencer), spike).unwrap();
     }
     let [victim] = world.deposit([coins(2)]);

@@ -37,20 +37,18 @@ fn an_address_that_a_stranger_opened_mints_for_its_account_even_after_a_rotation
 }
 
 #[test]
-fn a_strangers_renewal_keeps_an_address_open_and_as_fast_as_it_was() {
-    for fast in [false, true] {
-        let mut world = World::with(|settings| settings.addresses_max = 4);
-        let (roster, terms) = (RosterId(0), world.terms());
-        let opening = |refund_key| BridgeAction::OpenAddress { roster, refund_key, fast };
-        world.ask(By::User, opening(terms.refund_key)).unwrap();
-        let renewals = (0..12).filter(|nth| {
-            let other = testkit::keypair(&nth.to_string()).x_only_public_key().0;
-            world.ask(By::Stranger, opening(other)).unwrap();
-            open_for_user(&mut world).is_ok()
-        });
-        assert_eq!(renewals.count(), 6);
-        assert_eq!(world.state.addresses.get(&AddressId::of(roster, &terms)).unwrap().fast, fast);
-    }
+fn a_strangers_renewal_keeps_an_address_open() {
+    let mut world = World::with(|settings| settings.addresses_max = 4);
+    let (roster, terms) = (RosterId(0), world.terms());
+    world.open().unwrap();
+    let renewals = (0..12).filter(|nth| {
+        let refund_key = testkit::keypair(&nth.to_string()).x_only_public_key().0;
+        let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
+        world.ask(By::Stranger, opening).unwrap();
+        open_for_user(&mut world).is_ok()
+    });
+    assert_eq!(renewals.count(), 6);
+    assert!(world.state.addresses.contains(&AddressId::of(roster, &terms)));
 }
 
 #[test]

@@ -355,7 +355,7 @@ fn only_a_large_deposit_pays_for_an_idle_escape_output_and_its_quote_says_so() {
     let mut world = deserted();
     world.open().unwrap();
     let values = [LEAST * 100, coins(1)];
-    let quotes = values.map(|value| world.state.deposit_fee(value).unwrap());
+    let quotes = values.map(|value| world.state.deposit_fee(value, world.fee_cap).unwrap());
     let deposits = world.deposit(values);
     world.pass();
     let plans = deposits.map(|it| world.state.plans.get(&world.plan_of(it)).unwrap());

@@ -78,8 +78,9 @@ impl Heist {
         world.send(&world.finish_take(take, THIEF.0));
         world.mine(6);
         assert_eq!(world.balance(By::User), OPENING_BALANCE);
-        assert!(matches!(world.row(self.deposit).status, DepositStatus::Refunded { .. }));
-        assert!(world.state.alarms.is_empty());
+        assert!(matches!(world.row(self.deposit).status, DepositStatus::Lost { .. }));
+        let alarms = Vec::from_iter(world.state.alarms.iter().map(|(_, alarm)| alarm));
+        assert!(matches!(alarms[..], [quay_state::bridge::Alarm::DepositLost { .. }]));
     }
 }
 

@@ -4,9 +4,9 @@ use bitcoin::{Amount, Transaction};
 use keelchain::Reorg;
 use quay_state::bridge::{BridgeAction, DepositStatus};
 use testkit::world::{By, RATE, World, coins};
-use tx_graph::Coin;
+use tx_graph::{Coin, FeeCap};
 
-fn report_fees(world: &mut World, times: u64) {
+pub fn report_fees(world: &mut World, times: u64) {
     for seat in 0..4 {
         let report = BridgeAction::ReportFeeRate(params::scale(RATE, 100 * times));
         world.ask(By::Sequencer(seat), report).unwrap();
@@ -17,6 +17,7 @@ fn report_fees(world: &mut World, times: u64) {
 /// here, so a test puts it in the mempool only just before its replacement.
 fn stuck(values: [Amount; 2]) -> (World, [Coin; 2], Transaction) {
     let mut world = World::new();
+    world.fee_cap = FeeCap::High;
     world.open().unwrap();
     report_fees(&mut world, 20);
     let mut all = [world.state.settings().deposit_min; 42];
@@ -40,7 +41,10 @@ fn a_large_deposit_outbids_the_whole_sweep_that_it_shared_and_a_middling_one_pay
     world.send(&shared);
     world.sweep(large);
     world.mine(1);
-    assert_eq!(Ok(fee_of(&world, middling)), world.state.deposit_fee(middling.value));
+    assert_eq!(
+        Ok(fee_of(&world, middling)),
+        world.state.deposit_fee(middling.value, world.fee_cap)
+    );
     world.sweep(middling);
     world.mine(6);
     for deposit in [large, middling] {
@@ -51,7 +55,9 @@ fn a_large_deposit_outbids_the_whole_sweep_that_it_shared_and_a_middling_one_pay
 #[test]
 fn smaller_deposits_outbid_it_only_once_they_have_waited_for_fees_to_fall() {
     let (mut world, [deposit, _], shared) = stuck([coins(1) / 5; 2]);
-    assert!(fee_of(&world, deposit) < world.state.deposit_fee(deposit.value).unwrap());
+    assert!(
+        fee_of(&world, deposit) < world.state.deposit_fee(deposit.value, world.fee_cap).unwrap()
+    );
     for _ in 0..8 {
         world.time_ms += 60_000;
         world.mine(1);

@@ -1,4 +1,4 @@
-use bitcoin::{FeeRate, ScriptBuf};
+use bitcoin::{FeeRate, ScriptBuf, TxIn, opcodes::all::OP_CSV};
 use params::Params;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,13 @@ pub struct Refund {
 }
 
 impl Refund {
+    /// Whether `input`, which spends a deposit, takes the Refund's leaf: the only one that ends in a
+    /// timelock. Its nSequence shows nothing, since a spend by any other path can copy that.
+    pub fn is_path_of(input: &TxIn) -> bool {
+        let leaf = input.witness.taproot_leaf_script();
+        leaf.is_some_and(|leaf| leaf.script.as_bytes().ends_with(&[OP_CSV.to_u8()]))
+    }
+
     /// The refund key signs it. `context` is that of the roster that the address was made under.
     pub fn draft(&self, context: &Context) -> Result<Draft, Error> {
         self.draft_by(RosterAnnouncement::of(context), context.params())

@@ -37,7 +37,12 @@ impl AnyCrossing {
 
     pub(crate) fn has_ended(&self) -> bool {
         match self {
-            Self::Deposit(it) => matches!(it.state, DepositState::Minted | DepositState::Refunded),
+            Self::Deposit(it) => {
+                matches!(
+                    it.state,
+                    DepositState::Minted | DepositState::Refunded | DepositState::Lost
+                )
+            }
             Self::Withdrawal(it) => {
                 matches!(it.state, WithdrawalState::Paid | WithdrawalState::Reclaimed)
             }

@@ -2,14 +2,14 @@
 
 use bitcoin::{OutPoint, Txid, XOnlyPublicKey};
 use params::KeelHeight;
-use quay_state::bridge::{Deposit, DepositStatus, PlanStage};
+use quay_state::bridge::{Deposit, DepositStatus, PlanStage, UnburiedSpend};
 use quay_state::{AccountAddress, Amount, Blob, State, keys};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::schema::{Hex32, OutPointText};
 
-/// Only `minted` and `refunded` are final. A reorg can take a deposit back to an earlier state.
+/// Only `minted`, `refunded` and `lost` are final. A reorg can take a deposit back to an earlier state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`reason` describes each")]
@@ -23,6 +23,9 @@ pub enum DepositState {
     Refundable,
     Refunding,
     Refunded,
+    Held,
+    Diverted,
+    Lost,
 }
 
 /// A payment to a deposit address. Its heights are Keelchain's.
@@ -51,7 +54,7 @@ pub struct DepositView {
     /// Once this block is mined, a Refund can be sent.
     #[schema(value_type = Option<u32>, required)]
     pub refund_height: Option<KeelHeight>,
-    /// Its Sweep or its Refund, once one is mined.
+    /// Its Sweep, its Refund or another spend, once one is mined.
     #[schema(value_type = Option<Hex32>, required)]
     pub txid: Option<Txid>,
     /// How deep that is, counted until it is buried.
@@ -66,6 +69,8 @@ pub struct DepositView {
     pub refund_key: XOnlyPublicKey,
     /// Whether a lender may advance it.
     pub fast: bool,
+    /// The most of its value that its Sweep may cost it, in percent. Its address commits to that.
+    pub fee_cap_percent: u8,
     /// What a lender paid the account for it. That is final, whatever becomes of the deposit.
     #[schema(value_type = Option<u64>, required)]
     pub advanced: Option<Amount>,
@@ -85,7 +90,9 @@ impl DepositView {
         let buried = |txid| Some((txid, params.burial_blocks.into()));
         let (spend, minted) = match deposit.status {
             DepositStatus::Minted { amount, sweep, .. } => (buried(sweep), Some(amount)),
-            DepositStatus::Refunded { refund, .. } => (buried(refund), None),
+            DepositStatus::Refunded { refund: spend, .. } | DepositStatus::Lost { spend, .. } => {
+                (buried(spend), None)
+            }
             DepositStatus::Waiting | DepositStatus::Unsweepable => (
                 state.spender(&outpoint).map(|by| (by.txid, by.height.depth_at(state.tip()))),
                 None,
@@ -106,6 +113,7 @@ impl DepositView {
             minted,
             refund_key: deposit.terms.refund_key,
             fast: deposit.fast,
+            fee_cap_percent: deposit.terms.fee_cap.percent(),
             advanced: deposit.advance.map(|it| it.paid),
             advanced_height: deposit.advance.map(|it| it.at),
         }
@@ -128,11 +136,8 @@ fn progress(
     deposit: &Deposit,
 ) -> (DepositState, KeelHeight, &'static str) {
     use DepositState::*;
-    let is_sweep = |txid| {
-        deposit.plans.iter().filter_map(|id| state.plans.get(id)).any(|plan| plan.txid == txid)
-    };
     let tip = state.tip();
-    match (deposit.status, state.spender(&outpoint), deposit.mined) {
+    match (deposit.status, state.unburied_spend(&outpoint), deposit.mined) {
         (DepositStatus::Minted { at, .. }, ..) if deposit.advance.is_some() => {
             (Minted, at, "the account had an advance, so the mint went to its lender")
         }
@@ -142,10 +147,22 @@ fn progress(
             at,
             "its depositor took it back, or its Sweep came a week late and is undone",
         ),
-        (_, Some(by), _) if is_sweep(by.txid) => {
+        (DepositStatus::Lost { at, .. }, ..) => (
+            Lost,
+            at,
+            "it was spent by neither its Refund nor a Sweep that Quay knows, so nobody is credited",
+        ),
+        (_, Some((by, UnburiedSpend::Sweep)), _) => {
             (Swept, by.height, "it is in the vault, and is minted once that is buried")
         }
-        (_, Some(by), _) => (Refunding, by.height, "its Refund is mined, but not yet buried"),
+        (_, Some((by, UnburiedSpend::Refund)), _) => {
+            (Refunding, by.height, "a spend after its timeout is mined, and is checked once buried")
+        }
+        (_, Some((by, UnburiedSpend::Unknown)), _) => (
+            Diverted,
+            by.height,
+            "an unknown transaction spent it before its timeout; it is lost if that is buried",
+        ),
         (.., None) => (Reorged, tip, "a reorg took the payment; it goes on if it is mined again"),
         (.., Some(mined)) if tip >= refund_height(state, mined) => {
             (Refundable, refund_height(state, mined), "it has timed out, and can be taken back")
@@ -157,11 +174,17 @@ fn progress(
             let since = state.last_planning_height(deposit, mined) + 1u32;
             (Expiring, since, "it is too late for a new Sweep; take it back after its timeout")
         }
+        (.., Some(mined)) if state.over_fee_cap.contains(&outpoint) => (
+            Held,
+            mined,
+            "a Sweep would cost more than its address allows; it is swept when fees fall, or can be \
+             taken back after its timeout",
+        ),
         (.., Some(mined)) => {
             let reason = match deposit.plans.iter().find_map(|id| state.open_plans.get(id)) {
                 Some(PlanStage::Signing { .. }) => "the operators are signing its Sweep",
                 Some(PlanStage::Sent { .. }) => "its Sweep is signed, and waits for a block",
-                None => "it waits for signers, or for fees low enough to be worth sweeping",
+                None => "it waits for signers",
             };
             (Signing, mined, reason)
         }

@@ -95,6 +95,7 @@ async fn next_hour(served: &mut Served) {
 
 fn deposit_four_ways(world: &mut World) -> [OutPoint; 4] {
     let [minted, tiny] = world.deposit([coins(2), Amount::from_sat(50_000)]);
+    let terms = world.terms();
     let sweep = world.sign_plan(world.plan_of(minted));
     world.send(&sweep);
     world.mine(1);
@@ -108,12 +109,7 @@ fn deposit_four_ways(world: &mut World) -> [OutPoint; 4] {
     let [lost] = world.deposit([coins(1)]);
     world.reorg(Reorg { depth: 1, drop: vec![lost.outpoint.txid], ..Reorg::default() });
     world.mine(40);
-    let refund = Refund {
-        deposit: tiny,
-        terms: world.terms(),
-        destination: world.user_script(),
-        fee_rate: RATE,
-    };
+    let refund = Refund { deposit: tiny, terms, destination: world.user_script(), fee_rate: RATE };
     let refund = refund.draft(&world.cast.context).unwrap().sign(&world.cast.user).unwrap();
     world.send(&refund.finish().unwrap());
     world.mine(6);

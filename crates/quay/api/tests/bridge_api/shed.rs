@@ -44,7 +44,7 @@ async fn a_wallet_sends_a_shed_opening_again() {
     let bridge = Bridge::new(Public::new(network, &world.state, urls.into(), unused_keelchain));
     let bridge = bridge.unwrap();
     let address = bridge.address(world.state.roster_id(), world.terms()).await.unwrap();
-    bridge.set_fast(&signer, &address, false).await.unwrap();
+    bridge.open(&signer, &address).await.unwrap();
 }
 
 #[tokio::test]

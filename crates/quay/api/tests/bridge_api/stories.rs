@@ -5,20 +5,21 @@ use quay_state::Amount;
 use quay_state::bridge::{BridgeAction, ReclaimForm, WithdrawalId};
 use serde_json::Value;
 use testkit::world::{By, RATE, coins};
-use tx_graph::{Coin, Refund};
+use tx_graph::{Coin, Draft, FeeCap, Refund, output::DepositOutput};
 
 use crate::served::Served;
 
 /// The proven answer at each step.
 pub async fn all() -> Vec<Value> {
     let mut shown = Vec::new();
-    for story in 0..5 {
+    for story in 0..6 {
         let mut teller = Teller { served: Served::new(), shown: Vec::new() };
         match story {
             0 => teller.minted_after_a_reorg().await,
             1 => teller.refunded().await,
             2 => teller.paid_after_a_reorg().await,
             3 => teller.advanced().await,
+            4 => teller.held_and_lost().await,
             _ => teller.reclaimed().await,
         }
         shown.append(&mut teller.shown);
@@ -109,6 +110,25 @@ impl Teller {
         self.mine(7);
         let txid = refund.compute_txid().to_string();
         assert_eq!(self.deposit(unsigned, "refunded", 2).await["txid"], txid);
+    }
+
+    async fn held_and_lost(&mut self) {
+        let world = &mut self.served.world;
+        world.fee_cap = FeeCap::Low;
+        world.open().unwrap();
+        let [coin] = world.deposit([Amount::from_sat(150_000)]);
+        let held = self.deposit(coin, "held", 0).await;
+        assert!(held["fee_cap_percent"] == 1 && held["reason"].to_string().contains("fees fall"));
+
+        let world = &mut self.served.world;
+        let input = DepositOutput::new(&world.cast.context, &world.terms()).spend_by_covenant(coin);
+        let theft = Draft::emptying(vec![input], &world.user_script(), RATE).unwrap();
+        let theft = world.cast.sign_by_covenant(theft).unwrap().finish().unwrap();
+        world.send(&theft);
+        self.mine(1);
+        self.deposit(coin, "diverted", 0).await;
+        self.mine(5);
+        assert_eq!(self.deposit(coin, "lost", 0).await["txid"], theft.compute_txid().to_string());
     }
 
     async fn paid_after_a_reorg(&mut self) {

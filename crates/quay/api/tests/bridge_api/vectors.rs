@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use quay_state::bridge::{
-    BridgeAction, Change, ReclaimForm, RosterVersion, Statement, WithdrawalId,
+    AddressId, BridgeAction, Change, Destination, ReclaimForm, RosterVersion, Settings, Statement,
+    WithdrawalId,
 };
-use quay_state::{Action, Amount, Blob, Digest, Expiry, Network, Nonce, codec};
+use quay_state::{Action, Amount, Blob, Digest, Expiry, Network, Nonce, OutputKey, codec};
 use serde_json::{Value, json};
 use testkit::world::{RATE, coins};
 use testkit::{Cast, keypair};
-use tx_graph::{Coin, Context, OperatorId, Roster, RosterId};
+use tx_graph::{BridgeScript, Coin, Context, DepositTerms, FeeCap, OperatorId, Roster, RosterId};
 use wallet::{DepositAddress, Keys};
 
 use crate::served::Served;
@@ -43,6 +44,7 @@ async fn every_state_is_reached_and_the_vectors_are_written() {
         "heads": crate::heads::vectors(served.replica.network()),
         "paths": paths(),
         "addresses": addresses(&keys),
+        "destinations": destinations(served.world.state.settings()),
         "lineages": ([0, 1].map(roster_chain)),
         "states": reached,
         "crossings": crossings,
@@ -63,7 +65,11 @@ fn requests(keys: &Keys, network: &Network) -> Vec<Value> {
     ];
     let free = [
         BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: false },
-        BridgeAction::OpenAddress { roster: RosterId(200), refund_key, fast: true },
+        BridgeAction::open(RosterId(200), keys.terms()),
+        BridgeAction::open(
+            RosterId(200),
+            DepositTerms { fast: true, fee_cap: FeeCap::High, ..keys.terms() },
+        ),
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay },
         BridgeAction::Reclaim { withdrawal, form: ReclaimForm::FromVault },
         BridgeAction::Cancel { withdrawal },
@@ -94,18 +100,32 @@ fn paths() -> Vec<(Blob, Digest)> {
 fn addresses(keys: &Keys) -> Vec<Value> {
     let sizes = [(1, 1, 0), (2, 4, 0), (3, 4, 0), (7, 4, 1), (40, 12, 0), (40, 12, 5)];
     let casts = sizes.map(|(operators, sequencers, veto)| Cast::new(operators, sequencers, veto));
-    let describe = |context: &Context| {
-        let address = DepositAddress::new(RosterId(0), context, keys.terms());
+    let with_terms = |context: &Context, terms: DepositTerms| {
+        let address = DepositAddress::new(RosterId(0), context, terms);
         let txid = "0123456789abcdef".repeat(4).parse().unwrap();
         let coin = Coin { outpoint: OutPoint::new(txid, 3), value: coins(1) };
         let refund =
             address.refund(context, coin, (keys.keypair().unwrap(), keys.script()), RATE).unwrap();
         json!({
+            "choices": { "fast": terms.fast, "feeCapPercent": terms.fee_cap },
+            "address": address.address(),
+            "row_key": quay_state::keys::addresses(&AddressId::of(RosterId(0), &terms)).bytes(),
+            "coin": { "txid": txid, "vout": 3, "value": coin.value },
+            "fee_max": ([100_099, 5_000 * coins(1).to_sat()].map(|units| {
+                (units, terms.fee_cap.fee_max(Amount::from_sat(units)))
+            })),
+            "refund_txid": refund.compute_txid(),
+        })
+    };
+    let describe = |context: &Context| {
+        let ejected = Context::new(context.roster().clone(), context.params().clone());
+        let ejected = ejected.unwrap().after_an_ejection();
+        let scripts = [context, &ejected].into_iter().flat_map(Context::bridge_scripts);
+        json!({
             "roster": context.roster(),
             "params": context.params(),
-            "address": address.address(),
-            "coin": { "txid": txid, "vout": 3, "value": coin.value },
-            "refund_txid": refund.compute_txid(),
+            "variants": Vec::from_iter(keys.terms().variants().map(|terms| with_terms(context, terms))),
+            "bridge_scripts": BTreeMap::from_iter(scripts),
         })
     };
     let with_and_without_a_seal_key = |cast: Cast| {
@@ -115,6 +135,27 @@ fn addresses(keys: &Keys) -> Vec<Value> {
         [describe(&cast.context), describe(&sealed)]
     };
     casts.into_iter().map(Result::unwrap).flat_map(with_and_without_a_seal_key).collect()
+}
+
+/// The rows of each kind of payee, and which amounts it may be paid.
+fn destinations(settings: &Settings) -> Vec<Value> {
+    use BridgeScript::*;
+    let own =
+        [Vault, Baton, Receipt, Stake, Connector, Announcement].map(|kind| (Some(kind), false));
+    let (least, most, key) = (settings.deposit_min, settings.deposit_max(), OutputKey([7; 32]));
+    let describe = |(bridge_script, is_deposit_address)| {
+        let destination = Destination { bridge_script, is_deposit_address };
+        let amounts = [least - Amount::ONE_SAT, least, most, most + Amount::ONE_SAT];
+        json!({
+            "key": key,
+            "row_keys": [quay_state::keys::bridge_scripts(&key).bytes(), quay_state::keys::address_keys(&key).bytes()],
+            "row": bridge_script.map(|kind| Blob::from(codec::encode(&kind))),
+            "bridgeScript": bridge_script,
+            "isDepositAddress": is_deposit_address,
+            "verdicts": amounts.map(|amount| (amount, destination.check(amount, settings).is_ok())),
+        })
+    };
+    own.into_iter().chain([(None, true), (None, false)]).map(describe).collect()
 }
 
 /// One change of each kind, after some forgeries of it.

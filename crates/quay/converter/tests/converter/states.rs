@@ -2,11 +2,12 @@
 
 use quay_proof::Succession;
 use quay_state::{
-    Execution, QuayHeight, Slot,
-    bridge::{Facts, RULES_VERSION},
+    Execution, OutputKey, QuayHeight, Slot,
+    bridge::{AddressId, Facts, RULES_VERSION},
     codec,
 };
 use replica::{Options, Replica};
+use tx_graph::output::DepositOutput;
 
 use crate::stored::{RELEASES, Stored};
 
@@ -49,6 +50,26 @@ fn every_old_block_keeps_its_digest_its_outcomes_proofs_and_readable_facts() {
         assert_eq!(proven.iter().map(|block| block.outcomes.len()).sum::<usize>(), ids.len());
         for block in proven {
             block.verify(&*replica.succession()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn every_old_address_has_the_standard_terms_and_its_script_and_the_old_vault_is_no_payee() {
+    for release in RELEASES {
+        let stored = Stored::by(release);
+        let head = stored.final_state().convert(&mut Succession::new(stored.genesis.network()));
+        let state = head.as_ref().unwrap().state();
+        assert!(!state.addresses.is_empty());
+        for (id, address) in state.addresses.iter() {
+            let output = DepositOutput::new(state.context(address.roster).unwrap(), &address.terms);
+            assert_eq!(address.terms, address.terms.standard());
+            assert_eq!(*id, AddressId::of(address.roster, &address.terms));
+            assert_eq!(OutputKey::of(output.script_pubkey()), Some(address.key));
+        }
+        for (_, lot) in state.lots.iter() {
+            let covenant = state.covenant(&lot.signers).unwrap();
+            assert!(state.check_payee(covenant.lot().script_pubkey(), lot.output.value).is_err());
         }
     }
 }

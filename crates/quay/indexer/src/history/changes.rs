@@ -8,7 +8,7 @@ use bitcoin::script::Builder;
 use bitcoin::{OutPoint, Txid};
 use quay_state::bridge::{
     AddressId, Archive, BridgeAction, BridgeEvent, DepositStatus, Facts, Lot, LotId, LotStatus,
-    Subject, WithdrawalId, WithdrawalStatus,
+    Subject, UnburiedSpend, WithdrawalId, WithdrawalStatus,
 };
 use quay_state::{Action, Event, Outcome, RequestId, State, codec};
 use tx_graph::OperatorId;
@@ -136,7 +136,7 @@ impl Executed<'_> {
         outpoints.into_iter().filter_map(|outpoint| {
             use DepositStep::*;
             let old = deposit(before, outpoint);
-            if old.as_ref().is_some_and(|it| matches!(it.state, Minted | Refunded)) {
+            if old.as_ref().is_some_and(|it| matches!(it.state, Minted | Refunded | Lost)) {
                 return None;
             }
             let forgotten = || old.clone().map(|it| Deposit { state: Forgotten, ..it });
@@ -287,7 +287,7 @@ impl Executed<'_> {
                 _ if fee == 0 => return None,
                 Action::Transfer { .. } => "transfer",
                 Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. }) => "withdraw",
-                Action::Bridge(OpenAddress { .. }) => "open_address",
+                Action::Bridge(action) if action.is_opening() => "open_address",
                 Action::Bridge(Advance(_)) => "advance",
                 Action::Bridge(Seat(_)) => "seat",
                 Action::SetPolicy(_) => "set_policy",
@@ -361,15 +361,16 @@ fn spender(facts: Option<&Facts>, outpoint: OutPoint) -> Option<Txid> {
 
 fn deposit(state: &State, outpoint: OutPoint) -> Option<Deposit> {
     use DepositStep::*;
-    let (row, spender) = (state.deposits.get(&outpoint)?, state.spender(&outpoint));
-    let is_sweep =
-        |txid| row.plans.iter().filter_map(|id| state.plans.get(id)).any(|it| it.txid == txid);
+    let (row, spender) = (state.deposits.get(&outpoint)?, state.unburied_spend(&outpoint));
     let (step, txid, mint) = match (row.status, spender) {
         (DepositStatus::Minted { amount, sweep, at }, _) => {
             (Minted, Some(sweep), Some((amount, at)))
         }
         (DepositStatus::Refunded { refund, .. }, _) => (Refunded, Some(refund), None),
-        (_, Some(by)) => (if is_sweep(by.txid) { Swept } else { Refunding }, Some(by.txid), None),
+        (DepositStatus::Lost { spend, .. }, _) => (Lost, Some(spend), None),
+        (_, Some((by, UnburiedSpend::Sweep))) => (Swept, Some(by.txid), None),
+        (_, Some((by, UnburiedSpend::Refund))) => (Refunding, Some(by.txid), None),
+        (_, Some((by, UnburiedSpend::Unknown))) => (Diverted, Some(by.txid), None),
         _ if row.mined.is_none() => (Reorged, None, None),
         (DepositStatus::Unsweepable, _) => (Unsweepable, None, None),
         (DepositStatus::Waiting, _) => (Waiting, None, None),
@@ -385,7 +386,7 @@ fn deposit(state: &State, outpoint: OutPoint) -> Option<Deposit> {
         state: step,
         mined_height: row.mined.map(|it| it.0),
         txid,
-        txid_height: spender.map(|it| it.height.0),
+        txid_height: spender.map(|(by, _)| by.height.0),
         minted: mint.map(|(amount, _)| amount.to_sat()),
         advanced: row.advance.map(|it| it.paid.to_sat()),
         lender: row.advance.map(|it| state.address_of(it.lender)),

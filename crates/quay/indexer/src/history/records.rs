@@ -142,8 +142,9 @@ pub struct Deposit {
     pub waited_blocks: Option<u32>,
 }
 
-/// The last thing that happened to a deposit. `minted` and `refunded` are final. `forgotten` means that
-/// Quay stopped watching one that was never swept: its owner can still take it back.
+/// The last thing that happened to a deposit. `minted`, `refunded` and `lost` are final. `forgotten` means that
+/// Quay stopped watching one that was never swept: its owner can still take it back. `diverted` means
+/// that neither its Sweep nor its Refund spent it, and `lost` that this spend is buried.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -157,6 +158,8 @@ pub enum DepositStep {
     Minted,
     Refunded,
     Forgotten,
+    Diverted,
+    Lost,
 }
 
 /// A withdrawal, or one part of a large one.

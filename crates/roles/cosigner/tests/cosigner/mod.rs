@@ -4,6 +4,7 @@
 mod addresses;
 mod early;
 mod ejections;
+mod fee_caps;
 mod floods;
 mod frost;
 mod lag;

@@ -205,7 +205,7 @@ fn one_small_child_cant_set_the_going_rate() {
     println!("for {cost} the going rate is {going}");
     println!(
         "{value} costs {:?} to deposit and {withdrawal:?} to withdraw",
-        state.deposit_fee(value)
+        state.deposit_fee(value, world.fee_cap)
     );
     assert!(going <= 10);
 }

@@ -45,7 +45,7 @@ fn assert_no_offer_for_a_false_mint(is_mined: bool) {
         let mut facts = made_up.view.news(&world.state).unwrap().unwrap();
         if facts.buried.height == real && !is_mined {
             let (by, outpoints) = (Mined { txid, height: real }, vec![deposit.outpoint]);
-            facts.spends.push(Spend { by, outpoints, by_script: true });
+            facts.spends.push(Spend { by, outpoints, refunds: Vec::new() });
         }
         world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
         checker.hear(facts);

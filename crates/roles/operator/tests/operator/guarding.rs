@@ -534,7 +534,7 @@ fn true_facts_move_the_checked_state_on_and_a_false_one_freezes_it() {
             facts.spends.push(Spend {
                 by: Mined { txid: by, height: facts.buried.height },
                 outpoints: vec![lot],
-                by_script: true,
+                refunds: Vec::new(),
             });
         }
         assert!(facts.spends.iter().any(|spend| spend.by.height == facts.buried.height));
@@ -568,7 +568,7 @@ fn a_false_fact_cant_hide_under_a_buried_block_that_was_never_mined() {
     let mut lie = truth.clone();
     lie.buried.hash = bitcoin::BlockHash::all_zeros();
     let mined = Mined { txid: by, height: lie.buried.height };
-    lie.spends.push(Spend { by: mined, outpoints: vec![outpoint], by_script: true });
+    lie.spends.push(Spend { by: mined, outpoints: vec![outpoint], refunds: Vec::new() });
     for facts in [lie, truth] {
         world.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
     }

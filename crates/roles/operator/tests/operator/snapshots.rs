@@ -186,7 +186,7 @@ fn a_vouch_for_a_second_snapshot_doesnt_cover_a_forged_first_one() {
         let outpoint = claim.input[0].previous_output;
         let by = world.view.spender(&outpoint).unwrap();
         early.buried = early.tip;
-        early.spends = vec![Spend { by, outpoints: vec![outpoint], by_script: false }];
+        early.spends = vec![Spend { by, outpoints: vec![outpoint], refunds: Vec::new() }];
         let (mut forged, user) = (world.state.clone(), By::User.key().id());
         forged.accounts.update(&user, |it| it.balance += coins(202)).unwrap();
 

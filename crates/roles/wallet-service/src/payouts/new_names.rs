@@ -1,19 +1,21 @@
-//! Refusing new keys and references that only look like others.
+//! Refusing new payouts whose keys or references only look like others, or whose payees are known
+//! to lose coins.
 //!
 //! Earlier releases took any text. Such a key that is in use keeps its answer, or its payer would
 //! respell the key and pay again. For the same reason, its plain spelling is refused.
 
 use std::collections::{HashMap, HashSet};
 
+use bitcoin::{Amount, TxOut};
 use parking_lot::Mutex;
-use quay_state::AccountId;
+use quay_state::{AccountId, bridge::BridgeRefusal};
 use sqlx::query_scalar;
 use wallet::{Bridge, lookalikes};
 
 use super::{
     journal::Journal,
     key_rows::KeyRows,
-    order::{Order, canonical_key},
+    order::{Order, Payee, canonical_key},
     payout::PayoutState,
 };
 use crate::{customers::known_references, database::Database, names::check_new_name};
@@ -56,7 +58,11 @@ impl NewNames {
             true => HashSet::new(),
             false => known_references(&self.database, &odd).await?,
         };
-        let fault = |place: usize| Some((place, self.check(orders[place], &customers).err()?));
+        let bad_payees = self.bad_payees(orders).await;
+        let fault = |place: usize| {
+            let bad_payee = bad_payees.get(&place).map(|why| anyhow::anyhow!("a withdrawal {why}"));
+            Some((place, bad_payee.or_else(|| self.check(orders[place], &customers).err())?))
+        };
         let suspects = Vec::from_iter((0..orders.len()).filter_map(fault));
         if suspects.is_empty() {
             return Ok(Vec::new());
@@ -68,6 +74,19 @@ impl NewNames {
         let faults =
             (0..orders.len()).filter(|place| !in_use.contains(&canonical_key(orders[*place].0)));
         Ok(faults.filter_map(fault).map(|(place, why)| (place, why.to_string())).collect())
+    }
+
+    /// The places of the withdrawals whose coins would be lost, each with the reason.
+    async fn bad_payees(&self, orders: &[(&str, &Order)]) -> HashMap<usize, BridgeRefusal> {
+        let (network, settings) = (self.bridge.quay.network(), self.bridge.settings());
+        let withdrawals = orders.iter().enumerate().filter_map(|(place, (_, order))| {
+            let Payee::Address(address) = order.payee(network).ok()? else { return None };
+            let value = settings.least_part(Amount::from_sat(order.amount));
+            Some((place, TxOut { value, script_pubkey: address.script_pubkey() }))
+        });
+        let (places, outputs): (Vec<_>, Vec<_>) = withdrawals.unzip();
+        let verdicts = places.into_iter().zip(self.bridge.check_payees(&outputs).await);
+        verdicts.filter_map(|(place, verdict)| Some((place, verdict.err()?))).collect()
     }
 
     fn check(

@@ -234,17 +234,18 @@ pub struct Deposit {
     /// Coins to pay from this wallet's Keelchain balance, or `all`.
     #[arg(value_parser = parse_size)]
     pub amount: Option<Size>,
-    /// Let a lender pay you from the first confirmation on, for a fee. It holds for later deposits
-    /// to the same address too.
-    #[arg(long, conflicts_with = "slow")]
-    pub fast: bool,
-    /// Undo --fast: wait for the mint, and pay no lender.
+    /// Let a lender pay you from the first confirmation on, for a fee. Fast deposits have an address
+    /// of their own.
     #[arg(long)]
-    pub slow: bool,
+    pub fast: bool,
+    /// The most of the deposit that moving it into the vault may cost: 1, 10 or 50 percent. It waits
+    /// while fees are higher. Each cap has an address of its own.
+    #[arg(long, value_name = "PERCENT", default_value = "10")]
+    pub fee_cap: tx_graph::FeeCap,
     /// Units to pay miners for each vbyte, in place of the going rate. `bump` raises it later.
     #[arg(long, requires = "amount", conflicts_with_all = ["quote", "uri"], value_parser = clap::value_parser!(u32).range(1..))]
     pub fee_rate: Option<u32>,
-    /// Only show what a lender would charge.
+    /// Only show what would arrive, and what a lender would charge.
     #[arg(long, requires = "amount", group = "instead")]
     pub quote: bool,
     /// Send nothing, and print a bitcoin: URI with this amount, for another wallet to pay.

@@ -45,7 +45,11 @@ impl Progress for DepositProgress {
     fn is_under_way(&self) -> bool {
         matches!(
             self,
-            Self::Unconfirmed | Self::FeeTooLow | Self::Signing { .. } | Self::Swept { .. }
+            Self::Unconfirmed
+                | Self::FeeTooLow
+                | Self::Signing { .. }
+                | Self::Swept { .. }
+                | Self::Diverted { .. }
         )
     }
 }

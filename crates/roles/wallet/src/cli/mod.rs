@@ -6,6 +6,7 @@ mod asking;
 mod cancelling;
 mod crossings;
 mod customers;
+mod depositing;
 mod estimates;
 mod file;
 mod keyed;
@@ -144,8 +145,8 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
             unreachable!("they need no session")
         }
         Command::Balance => session.balance().await,
-        Command::Deposit(Deposit { amount: Some(size), quote: true, .. }) => {
-            session.quote_deposit(size).await
+        Command::Deposit(Deposit { amount: Some(size), quote: true, fee_cap, .. }) => {
+            session.quote_deposit(size, fee_cap).await
         }
         Command::Deposit(deposit) => {
             session.online().await?.check_refund_key().await?.deposit(deposit).await

@@ -33,6 +33,7 @@ impl Session {
         let (txid, amount) = if is_begun {
             (self.send_again().await?, self.own_versions()?.payments(&self.keys.script())[0].value)
         } else {
+            self.check_payee(&output).await?;
             self.check_settled(&[script]).await?;
             let (draft, amount) = (draft?, coins(output.value));
             if as_psbt {
@@ -46,6 +47,17 @@ impl Session {
             text: format!("Paid {} to {to} in {txid}, which waits for a block.", coins(amount)),
             json: json!({ "txid": txid, "to": to, "amount": amount }),
         })
+    }
+
+    /// Fails if the coins are known to be lost there. The wallet knows its own addresses without Quay.
+    async fn check_payee(&self, output: &TxOut) -> anyhow::Result<()> {
+        if self.addresses().await?.iter().any(|address| address.script == output.script_pubkey) {
+            return self.check_deposit(output.value);
+        } else if self.keys.script() != output.script_pubkey {
+            let verdicts = self.bridge.check_payees(std::slice::from_ref(output)).await;
+            verdicts.into_iter().try_for_each(|verdict| verdict.map_err(Error::from))?;
+        }
+        Ok(())
     }
 
     /// The wallet's confirmed coins that no payment has claimed, largest first.
@@ -113,7 +125,7 @@ impl Session {
     }
 
     /// This command's payment as the file has it, since `bump` or `cancel` may have added to it.
-    fn own_versions(&self) -> anyhow::Result<Versions> {
+    pub(super) fn own_versions(&self) -> anyhow::Result<Versions> {
         let is_own = |record: &Record| Some(record.began_ms) == self.began_ms;
         let own = self.open_payments().find(|(_, record)| record.is_some_and(is_own));
         Ok(own.context("`ferry wallet cancel` has forgotten the payment")?.0.clone())

@@ -149,8 +149,9 @@ impl Session {
     /// The deposits that Keelchain or Quay's state names, and whether some may be left out.
     async fn deposit_lines(&self) -> Result<(Vec<Report>, BTreeSet<OutPoint>, bool), Error> {
         let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
-        for address in self.addresses().await?.into_iter().rev() {
-            let outpoints = self.bridge.deposits_to(&address).await?;
+        let addresses = self.addresses().await?;
+        let deposits = self.bridge.deposits_to(&addresses).await?;
+        for (address, outpoints) in addresses.iter().zip(deposits).rev() {
             for &outpoint in &outpoints {
                 lines.push(
                     self.deposit_line(outpoint, self.bridge.deposit_progress(outpoint).await?),
@@ -159,7 +160,7 @@ impl Session {
             if !outpoints.is_empty() {
                 // Quay may have stopped watching the address. Opening it again finds what it
                 // missed.
-                let opening = self.bridge.open(&self.signer, &address);
+                let opening = self.bridge.open(&self.signer, address);
                 let _is_tried_again = tokio::time::timeout(QUAY_PATIENCE, opening).await;
             }
             listed.extend(outpoints);
@@ -179,7 +180,9 @@ impl Session {
     async fn status_without_quay(&self, why: anyhow::Error) -> anyhow::Result<Report> {
         let (announcements, posted) = self.known_announcements().await;
         let mut deposits = Vec::new();
-        for outpoint in self.bridge.unspent_at(&Vec::from_iter(announcements.into_keys())).await? {
+        for (outpoint, _) in
+            self.bridge.unspent_at(&Vec::from_iter(announcements.into_keys())).await?
+        {
             let progress = match self.bridge.progress_on_keelchain(outpoint, true).await? {
                 DepositProgress::Signing { refund_height } => {
                     DepositProgress::Unswept { refund_height }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use quay_state::{PaymentKey, Signer, bridge::Delays, keys};
-use tx_graph::RosterId;
+use tx_graph::{DepositTerms, RosterId};
 
 use super::{
     WalletFile,
@@ -149,12 +149,15 @@ impl Session {
     }
 
     /// The address to pay. After a change of operators there may be none for some blocks.
-    pub(super) async fn open_address(&mut self) -> anyhow::Result<DepositAddress> {
+    pub(super) async fn open_address(
+        &mut self,
+        terms: DepositTerms,
+    ) -> anyhow::Result<DepositAddress> {
         self.bridge.check_network_file().await?;
         self.lock = None;
         let mut has_said_why = false;
         loop {
-            match self.bridge.open_address(&self.signer, self.keys.terms()).await {
+            match self.bridge.open_address(&self.signer, terms).await {
                 Err(Error::Unposted) if self.waits => {}
                 opened => {
                     self.take_file()?;
@@ -168,12 +171,14 @@ impl Session {
         }
     }
 
-    /// This wallet's address under each roster that it knows.
+    /// This wallet's addresses, with all terms, under each roster that it knows.
     pub(super) async fn addresses(&self) -> Result<Vec<DepositAddress>, Error> {
         let mut addresses = Vec::new();
         for roster in (0..self.bridge.roster_chain().next_id().0).map(RosterId) {
             // A roster with too few operators left has no addresses.
-            addresses.extend(self.bridge.address(roster, self.keys.terms()).await.ok());
+            for terms in self.keys.terms().variants() {
+                addresses.extend(self.bridge.address(roster, terms).await.ok());
+            }
         }
         Ok(addresses)
     }

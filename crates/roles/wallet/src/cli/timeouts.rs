@@ -44,8 +44,8 @@ impl Session {
         let (roster_announcements, posted) = self.roster_announcements().await;
         let (keelchain, keys) = (&self.bridge.keelchain, &self.keys);
         let params = &self.bridge.settings().params;
-        let mut owners =
-            vec![(keys.terms(), (!as_psbt).then(|| keys.keypair().copied()).transpose()?)];
+        let keypair = (!as_psbt).then(|| keys.keypair().copied()).transpose()?;
+        let mut owners = Vec::from_iter(keys.terms().variants().map(|terms| (terms, keypair)));
         if !as_psbt {
             for index in self.customers_to_refund(customers).await {
                 let keypair = keys.keypair_at(index)?;
@@ -227,7 +227,10 @@ impl Session {
     ) -> (BTreeMap<ScriptBuf, RosterAnnouncement>, anyhow::Result<()>) {
         let (all, posted) = self.bridge.all_announcements().await;
         let (params, terms) = (&self.bridge.settings().params, self.keys.terms());
-        (all.into_iter().map(|it| (it.address(params, &terms), it)).collect(), posted)
+        let addresses = all.into_iter().flat_map(|roster| {
+            terms.variants().map(move |terms| (roster.address(params, &terms), roster))
+        });
+        (addresses.collect(), posted)
     }
 
     pub(super) async fn reclaim(

@@ -6,7 +6,7 @@ use audit::record::{self, Entry};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
 use params::KeelHeight;
 use quay_state::bridge::{DepositStatus, RosterVersion};
-use quay_state::{Action, keys};
+use quay_state::{AccountId, Action, keys};
 use tx_graph::{Coin, Context, DepositTerms};
 use wallet::DepositAddress;
 
@@ -46,8 +46,9 @@ fn outbidding(going: FeeRate, late_blocks: u32) -> FeeRate {
 }
 
 /// A wallet has a second address for the deposits that it is in a hurry for.
-fn refund_key(rank: usize, fast: bool) -> signing::Keypair {
-    Wallets::refund_key(if fast { !rank } else { rank })
+fn terms(account: AccountId, rank: usize, fast: bool) -> DepositTerms {
+    let refund_key = Wallets::refund_key(rank).x_only_public_key().0;
+    DepositTerms { fast, ..DepositTerms::new(account.0, refund_key) }
 }
 
 /// Gives the scripts of a wallet's two deposit addresses, under the founders' roster.
@@ -58,9 +59,7 @@ pub(in crate::bench) fn deposit_scripts(
         (super::UserView::new(bridge).roster, &bridge.wallets.accounts);
     move |rank| {
         [false, true].map(|fast| {
-            let refund_key = refund_key(rank, fast).x_only_public_key().0;
-            let terms = DepositTerms::new(accounts[rank].0, refund_key);
-            DepositAddress::new(roster, context(&version), terms).script
+            DepositAddress::new(roster, context(&version), terms(accounts[rank], rank, fast)).script
         })
     }
 }
@@ -79,13 +78,11 @@ impl Users {
             (user_view.roster.clone(), (user_view.tip(), user_view.fee_rate))
         };
 
-        let refund_key = refund_key(rank, fast).x_only_public_key().0;
-        let terms = DepositTerms::new(self.account(rank).0, refund_key);
+        let terms = terms(self.account(rank), rank, fast);
         let address = DepositAddress::new(roster, context(&roster_version), terms);
         let mut open = Open {
             intent,
             rank,
-            fast,
             funding,
             amount,
             address,
@@ -99,7 +96,7 @@ impl Users {
         };
         self.sign_payment(&mut open, sent);
         let payment = open.spend.clone();
-        let opening = open.opening();
+        let opening = open.address.opening();
         let is_open = self.book_deposit(open);
         let opening = async {
             if !is_open && open_at_depth.is_none() {
@@ -111,7 +108,7 @@ impl Users {
 
     /// Says whether Quay is sure to know its address: it forgets one that many others were used after.
     fn book_deposit(&self, open: Open) -> bool {
-        let address = (open.address.roster, open.rank, open.fast);
+        let address = (open.address.roster, open.rank, open.address.terms.fast);
         let mut book = self.deposits.lock();
         book.open.insert(open.funding.outpoint, open);
         book.made += 1;
@@ -184,7 +181,7 @@ impl Users {
         open.is_timed = open.is_timed && !self.lateness.minting.note(least_wait.into());
         if open.open_at_depth.take_if(|least| *least <= depth).is_some() {
             let intent = Intent { due_ms: now_ms(), ..open.intent };
-            tasks.open.push((intent, open.rank, open.opening()));
+            tasks.open.push((intent, open.rank, open.address.opening()));
         }
         if let Some(late_blocks) = depth.checked_sub(self.settings().params.refund_blocks.into()) {
             tasks.send.extend(self.refund(
@@ -234,7 +231,7 @@ impl Users {
         let rate = going.to_sat_per_vb_ceil().min(affordable);
         if refunds.newest.as_ref().is_none_or(|(_, paid)| paid.to_sat_per_vb_ceil() < rate) {
             let (coin, key) =
-                (Coin { outpoint: deposit, value: open.amount }, refund_key(open.rank, open.fast));
+                (Coin { outpoint: deposit, value: open.amount }, Wallets::refund_key(open.rank));
             let mut versions = (rate..).map_while(|rate| {
                 let (rate, owner) = (FeeRate::from_sat_per_vb(rate)?, (&key, self.script()));
                 Some((

@@ -12,7 +12,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use params::KeelHeight;
 use parking_lot::Mutex;
 use quay_state::{
-    Action, OutputKey,
+    OutputKey,
     bridge::{KeelBlockId, RosterVersion, View, WithdrawalId},
 };
 use rand::RngExt;
@@ -38,7 +38,6 @@ pub(super) struct Book {
 pub(super) struct Open {
     pub(super) intent: Intent,
     pub(super) rank: usize,
-    pub(super) fast: bool,
     pub(super) funding: Coin,
     pub(super) amount: Amount,
     pub(super) address: DepositAddress,
@@ -59,12 +58,6 @@ pub(super) struct Refunds {
     pub(super) due_ms: u64,
     pub(super) txids: Vec<Txid>,
     pub(super) newest: Option<(Transaction, FeeRate)>,
-}
-
-impl Open {
-    pub(super) fn opening(&self) -> Action {
-        self.address.opening(self.fast)
-    }
 }
 
 impl Book {

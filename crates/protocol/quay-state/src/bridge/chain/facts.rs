@@ -41,8 +41,8 @@ pub struct Spend {
     pub by: Mined,
     /// The watched outputs, in the order of its inputs.
     pub outpoints: Vec<OutPoint>,
-    /// Whether any of its inputs takes a script path, which its id doesn't show.
-    pub by_script: bool,
+    /// Those of them that are deposits, and that it spends by the Refund's leaf. Its id doesn't show that.
+    pub refunds: Vec<OutPoint>,
 }
 
 /// A mined Claim for which Quay approved no Release.

@@ -310,11 +310,17 @@ impl Survey<'_> {
         unspent.retain(|_| budget.allows(2 * WRITE));
         facts.is_partial |= unspent.len() < count;
         for (place, (by, outpoint, subject)) in found {
+            let is_refund = subject == Subject::Deposit && self.view.takes_refund_path(place);
+            let refund = is_refund.then_some(outpoint);
             if let Some(last) = spends.last_mut().filter(|last| last.by == by) {
                 last.outpoints.push(outpoint);
+                last.refunds.extend(refund);
             } else if budget.allows(4 * WRITE) {
-                let by_script = self.view.is_by_script(place);
-                spends.push(Spend { by, outpoints: vec![outpoint], by_script });
+                spends.push(Spend {
+                    by,
+                    outpoints: vec![outpoint],
+                    refunds: Vec::from_iter(refund),
+                });
             } else {
                 facts.is_partial = true;
                 break;

@@ -19,15 +19,15 @@ impl State {
     }
 
     /// Whether a spend takes only deposits, and is no Sweep that Quay has planned.
-    fn is_refund(&self, Spend { by, outpoints, by_script }: &Spend) -> bool {
-        let is_refunded = |outpoint: &_| {
+    fn backs_no_balance(&self, Spend { by, outpoints, .. }: &Spend) -> bool {
+        let is_unminted = |outpoint: &_| {
             let plans = self.deposits.get(outpoint).into_iter().flat_map(|it| &it.plans);
             let mut overdue = self.overdue_plans_of(*outpoint).flat_map(|it| self.unsweeps_of(it));
             self.watches.get(outpoint).is_some_and(|it| it.subject == Subject::Deposit)
                 && plans.filter_map(|id| self.plans.get(id)).all(|plan| plan.txid != by.txid)
                 && overdue.all(|(_, it)| it.txid != by.txid)
         };
-        *by_script && outpoints.iter().all(is_refunded)
+        outpoints.iter().all(is_unminted)
     }
 
     /// Checks that a deep reorg has stopped Quay, and that the vote is news.
@@ -47,7 +47,7 @@ impl Step<'_> {
             self.dispensable.insert(txid, Default::default());
         }
         for spend in facts.spends.iter().filter(|it| it.by.height <= facts.buried.height) {
-            if self.is_refund(spend) {
+            if self.backs_no_balance(spend) {
                 self.dispensable.insert(spend.by.txid, Default::default());
             } else if self.dispensable.contains(&spend.by.txid) {
                 self.dispensable.remove(&spend.by.txid);

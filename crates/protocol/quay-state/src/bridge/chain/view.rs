@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
 use params::KeelHeight;
-use tx_graph::{ClaimTag, Coin};
+use tx_graph::{ClaimTag, Coin, Refund};
 
 use crate::OutputKey;
 use crate::bridge::{KeelBlockId, Mined};
@@ -33,6 +33,8 @@ pub(super) struct Summary {
     pub(super) txids: Vec<Txid>,
     /// For each transaction, whether an input takes a script path.
     by_script: Vec<bool>,
+    /// The inputs that [take a Refund's path](Refund::is_path_of) if they spend deposits, in order.
+    timelocked: Vec<Place>,
     spent: Vec<OutPoint>,
     /// All but the coinbase's, sorted by key.
     pub(super) outputs: Vec<Output>,
@@ -138,6 +140,7 @@ impl View {
             time_s: block.header.time,
             txids: block.txdata.iter().map(|transaction| transaction.compute_txid()).collect(),
             by_script: block.txdata.iter().map(takes_a_script_path).collect(),
+            timelocked: Vec::new(),
             spent: Vec::new(),
             outputs: Vec::new(),
             coinbase: Vec::new(),
@@ -153,7 +156,9 @@ impl View {
                 continue;
             }
             for (input, spend) in (0..).zip(&body.input) {
-                self.spends.insert(spend.previous_output, Place { height, transaction, input });
+                let place = Place { height, transaction, input };
+                self.spends.insert(spend.previous_output, place);
+                summary.timelocked.extend(Refund::is_path_of(spend).then_some(place));
                 summary.spent.push(spend.previous_output);
             }
             summary.outputs.extend(outputs);
@@ -196,7 +201,12 @@ impl View {
         Mined { txid: block.txid(place.transaction), height: place.height }
     }
 
-    pub(super) fn is_by_script(&self, place: Place) -> bool {
+    /// Whether the input at `place`, which spends a deposit, is its Refund.
+    pub(super) fn takes_refund_path(&self, place: Place) -> bool {
+        self.block(place.height).is_some_and(|block| block.timelocked.binary_search(&place).is_ok())
+    }
+
+    fn is_by_script(&self, place: Place) -> bool {
         self.block(place.height).is_some_and(|block| block.by_script[place.transaction as usize])
     }
 

@@ -4,13 +4,11 @@
 //! instead, and being evicted loses nothing: opening the address again finds the payments that were
 //! missed. Free openings can't evict the addresses that were paid most recently.
 
-use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
+use bitcoin::OutPoint;
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
-use crate::bridge::{
-    Address, AddressId, BridgeAction, BridgeRefusal, DepositStatus, Settings, Step,
-};
-use crate::{AccountId, Action, Expiry, OutputKey, Request, State};
+use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Settings, Step};
+use crate::{OutputKey, State};
 
 /// How many of its deposits an address lists.
 pub const DEPOSITS_LISTED: usize = 16;
@@ -34,57 +32,20 @@ impl State {
         self.unscanned.iter().map(|(key, _)| *key).take(SCANNED_MAX).collect()
     }
 
-    /// The fee for opening an address, or why it can't be opened. Opening is free, but anyone can
-    /// replay a free request, so changing `fast` costs a fee, which spends a nonce. With no `fast`
-    /// the opening is a stranger's, which has no say in that.
-    pub(crate) fn opening_fee(
+    /// Checks that opening an address would have an effect. Anyone can replay a free request, and a
+    /// replayed opening can only keep its address open.
+    pub(crate) fn may_open(
         &self,
         roster: RosterId,
-        account: AccountId,
-        refund_key: XOnlyPublicKey,
-        fast: Option<bool>,
-        expiry: Expiry,
-    ) -> Result<Amount, BridgeRefusal> {
+        terms: &DepositTerms,
+    ) -> Result<(), BridgeRefusal> {
         self.context(roster).map_err(|_| BridgeRefusal::Unknown)?;
-        let id = AddressId::of(roster, &DepositTerms::new(account.0, refund_key));
-        let opened = self.next_numbers().addresses;
-        let may_be_replay =
-            fast == Some(true) && self.fast_openings.get(&id).is_some_and(|last| expiry <= *last);
-        match self.addresses.get(&id) {
-            Some(address)
-                if let Some(fast) = fast
-                    && address.fast != fast =>
-            {
-                let is_free = fast && !may_be_replay && self.turns_fast_on_free(account, expiry);
-                Ok(if is_free { Amount::ZERO } else { self.rules().fee })
-            }
-            Some(address) if !address.is_renewable(opened, self.settings()) => {
+        match self.addresses.get(&AddressId::of(roster, terms)) {
+            Some(open) if !open.is_renewable(self.next_numbers().addresses, self.settings()) => {
                 Err(BridgeRefusal::AlreadyDone)
             }
-            None if may_be_replay => Ok(self.rules().fee),
-            _ => Ok(Amount::ZERO),
+            _ => Ok(()),
         }
-    }
-
-    /// Remembers a free opening with `fast` that has just been executed, as it spent no nonce.
-    pub(crate) fn note_opening(&mut self, request: &Request) {
-        if let Action::Bridge(BridgeAction::OpenAddress { roster, refund_key, fast: true }) =
-            request.action
-            && request.is_free_to_strangers()
-            && let id = AddressId::of(roster, &DepositTerms::new(request.account.0, refund_key))
-            && self.addresses.contains(&id)
-        {
-            self.fast_openings.upsert(id, |last| *last = request.expiry_s.max(*last));
-        }
-    }
-
-    /// A new or emptied account has nothing to pay with. Its opening must outlast all that the
-    /// account has executed, so that a replay can't undo a later request that turned `fast` off.
-    fn turns_fast_on_free(&self, account: AccountId, expiry: Expiry) -> bool {
-        self.accounts.get(&account).is_none_or(|it| {
-            it.nonces.highest().is_none()
-                || (it.balance < self.rules().fee && it.nonces.latest_expiry() < expiry)
-        })
     }
 }
 
@@ -92,34 +53,23 @@ impl Step<'_> {
     pub(crate) fn open_address(
         &mut self,
         roster: RosterId,
-        account: AccountId,
-        refund_key: XOnlyPublicKey,
-        fast: Option<bool>,
+        terms: DepositTerms,
     ) -> Result<(), BridgeRefusal> {
-        let terms = DepositTerms::new(account.0, refund_key);
         let id = AddressId::of(roster, &terms);
-        if let Some(key) = self.addresses.get(&id).map(|address| address.key) {
-            let fast = fast.unwrap_or_else(|| self.is_fast(key));
-            self.addresses.update(&id, |address| address.fast = fast);
+        if self.addresses.contains(&id) {
             self.renew_address(id, None);
             return Ok(());
         }
         let output = DepositOutput::new(self.context(roster)?, &terms);
         let key = OutputKey::of(output.script_pubkey()).ok_or(BridgeRefusal::Unbuildable)?;
-        let (fast, serial) = (fast.unwrap_or_else(|| self.is_fast(key)), self.enlist(id, false));
-        self.addresses
-            .insert(id, Address { roster, terms, key, serial, deposits: Vec::new(), fast });
+        let serial = self.enlist(id, false);
+        self.addresses.insert(id, Address { roster, terms, key, serial, deposits: Vec::new() });
         self.address_keys.insert(key, id);
         self.unscanned.insert(key, ());
         if self.addresses.len() as u64 > self.settings().addresses_max {
             self.close_oldest_address();
         }
         Ok(())
-    }
-
-    /// Whether lenders may advance a payment to this script, under whichever roster it is open.
-    fn is_fast(&self, key: OutputKey) -> bool {
-        self.address_keys.get(&key).and_then(|id| self.addresses.get(id)).is_some_and(|it| it.fast)
     }
 
     /// Marks an address as just used, so that it is the last to be evicted. Two rosters with the
@@ -164,10 +114,6 @@ impl Step<'_> {
         if let Some(address) = oldest.and_then(|id| self.addresses.remove(&id)) {
             self.delist(address.serial);
             self.address_labels.remove(&AddressId::of(address.roster, &address.terms));
-            // An owner who paid to turn `fast` off has paid for the row that keeps it off.
-            if let Some(id) = oldest.filter(|_| address.fast) {
-                self.fast_openings.remove(&id);
-            }
             if self.address_keys.get(&address.key) == oldest.as_ref() {
                 self.address_keys.remove(&address.key);
                 self.unscanned.remove(&address.key);

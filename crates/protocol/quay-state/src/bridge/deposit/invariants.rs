@@ -1,6 +1,6 @@
 //! Checks that deposits, Sweep plans and advances agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     State,
@@ -53,6 +53,10 @@ impl State {
                 let is_linked = deposits.all(|it| self.overdue_deposits.contains(&(it, id.plan)));
                 agrees(is_linked, Row::Plan(id.plan))?;
             }
+        }
+        let queued = BTreeSet::from_iter(self.unplanned.iter().map(|((_, outpoint), _)| outpoint));
+        for (outpoint, _) in self.over_fee_cap.iter() {
+            agrees(queued.contains(outpoint), Row::Deposit(*outpoint))?;
         }
         self.check_stake_assignments()?;
         self.open_plans

@@ -24,6 +24,10 @@ pub struct LabelledOpening {
 
 impl LabelledOpening {
     pub(super) fn address(&self) -> AddressId {
-        AddressId::of(self.roster, &DepositTerms::new(self.account.0, self.refund_key))
+        AddressId::of(self.roster, &self.terms())
+    }
+
+    pub(crate) fn terms(&self) -> DepositTerms {
+        DepositTerms::new(self.account.0, self.refund_key)
     }
 }

@@ -1,8 +1,9 @@
 //! Replacing a stuck Sweep with a smaller one.
 //!
 //! RBF asks a replacement for the whole fee of what it evicts, however small it is itself. When fees
-//! rise, a Sweep's least deposits are no longer worth sweeping, and no usual rate on the others adds
-//! up to that. So the largest deposits pay it, as far as it is a small part of them.
+//! rise, a Sweep's least deposits reach their caps, and no usual rate on the others adds
+//! up to that. So the largest deposits pay it, as far as it is a small part of them, and
+//! within their own caps.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -55,7 +56,8 @@ impl State {
     fn outbidding_max(&self, deposit: &SweptDeposit) -> Amount {
         let mined = self.deposits.get(&deposit.coin.outpoint).and_then(|it| it.mined);
         let confirmations = mined.map_or(0, |at| at.depth_at(self.tip()).min(CONFIRMATIONS_MAX));
-        deposit.coin.value / VALUE_PER_FEE_A_BLOCK * u64::from(confirmations)
+        let share = deposit.coin.value / VALUE_PER_FEE_A_BLOCK * u64::from(confirmations);
+        share.min(deposit.fee_max())
     }
 
     /// The highest fee of any Sweep of these deposits that may be in the mempool, and pays too

@@ -198,9 +198,12 @@ impl Step<'_> {
         by: SequencerIndex,
         id: SweepPlanId,
     ) -> Result<(), BridgeRefusal> {
-        if !self.is_stored(self.plan_being_signed(by, id)?) {
+        let plan = self.plan_being_signed(by, id)?;
+        if !self.is_stored(plan) {
             return Err(BridgeRefusal::Unbuildable);
         }
+        let signers = plan.signers.clone();
+        self.list_scripts_of_signers(&signers);
         if let Some(&PlanStage::Signing { until_ms }) = self.open_plans.get(&id) {
             self.resize_signing_window(until_ms);
         }

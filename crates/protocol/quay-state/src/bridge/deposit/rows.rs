@@ -6,7 +6,9 @@ use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Txid, XOnlyPublicKey};
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
 use signing::Signature;
-use tx_graph::{DepositTerms, InputSeal, OperatorId, RosterId, Sweep, Unsweep};
+use tx_graph::{
+    Coin, DepositTerms, InputSeal, OperatorId, RosterId, Sweep, SweepPath, SweptDeposit, Unsweep,
+};
 
 use crate::{
     AccountId, Digest, OutputKey, SequencerIndex,
@@ -29,7 +31,7 @@ impl AddressId {
 pub struct Address {
     /// The roster whose covenant can sweep it.
     pub roster: RosterId,
-    /// Its account and refund key.
+    /// What it commits to.
     pub terms: DepositTerms,
     /// The key in its script.
     pub key: OutputKey,
@@ -37,8 +39,6 @@ pub struct Address {
     pub serial: u64,
     /// Its latest deposits, oldest first.
     pub deposits: Vec<OutPoint>,
-    /// Whether lenders may advance the deposits that arrive from now on.
-    pub fast: bool,
 }
 
 /// A payment to an open address.
@@ -56,7 +56,7 @@ pub struct Deposit {
     pub plans: Vec<SweepPlanId>,
     /// How far it has come.
     pub status: DepositStatus,
-    /// Whether a lender may advance it.
+    /// Whether a lender may advance it. That follows from `terms`, except in rows from before rules 5.
     pub fast: bool,
     /// What a lender paid for it, if one has.
     pub advance: Option<Advance>,
@@ -76,12 +76,28 @@ pub enum DepositStatus {
     /// Its depositor took it back, by a Refund that Keelchain block `at` buried. Or `refund` is an
     /// overdue Sweep, whose Unsweep pays the address again.
     Refunded { refund: Txid, at: KeelHeight },
+    /// Keelchain block `at` buried a spend that is neither its Refund nor a Sweep that Quay can mint
+    /// for. The keys of its address stole it, or Quay has lost the blocks that planned its Sweep.
+    Lost { spend: Txid, at: KeelHeight },
+}
+
+impl DepositStatus {
+    /// Whether the deposit has ended, and is in the archive.
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Unsweepable)
+    }
 }
 
 impl Deposit {
     /// The account that it is for.
     pub fn account(&self) -> AccountId {
         AccountId(self.terms.account)
+    }
+
+    /// It, as an input of a Sweep.
+    pub(super) fn swept(&self, outpoint: OutPoint, path: SweepPath) -> SweptDeposit {
+        let coin = Coin { outpoint, value: self.value };
+        SweptDeposit { roster: self.roster, terms: self.terms, coin, path }
     }
 
     /// The block that holds it and what was advanced on it, while its lender waits for the mint.

@@ -153,7 +153,8 @@ impl State {
     /// bring, and at least one, unless signers have enough to go on with.
     pub(crate) fn next_unread(&self, tip: KeelHeight) -> KeelHeight {
         let enough = QUEUED_SWEEPS * self.settings().deposits_per_sweep as usize;
-        let is_swamped = self.unplanned.len() >= enough
+        // Deposits that wait for fees to fall are no work for signers, and anyone can make many.
+        let is_swamped = self.unplanned.len().saturating_sub(self.over_fee_cap.len()) >= enough
             && (!self.has_room_to_sign() || self.work_budget().is_some());
         let blocks = if is_swamped { 0 } else { tip.since(self.tip()).max(1) };
         (self.first_unread() + blocks).min(tip + 1u32)

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bitcoin::XOnlyPublicKey;
 use tx_graph::{OperatorId, RosterId};
 
 use crate::bridge::{BridgeRefusal, Change, RosterVersion};
@@ -41,6 +42,11 @@ impl RosterChain {
     /// Every change since the founders, in order: enough to rebuild this chain.
     pub fn changes(&self) -> impl Iterator<Item = &Change> {
         self.0.iter().filter_map(|roster_version| roster_version.change())
+    }
+
+    /// Whether `key` has ever been an operator's.
+    pub fn has_seated(&self, key: &XOnlyPublicKey) -> bool {
+        self.0.iter().any(|version| version.roster().operators.values().any(|seated| seated == key))
     }
 
     /// Whether `operator` had given up its seat, by its own signature, when `roster` began.

@@ -76,5 +76,6 @@ impl State {
         let id = RosterId(self.roster_id().0 + 1);
         self.rosters.insert(id, Arc::new(next));
         self.roster_id.insert((), id);
+        self.list_scripts_of_roster(id);
     }
 }

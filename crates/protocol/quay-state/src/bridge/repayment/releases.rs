@@ -87,6 +87,7 @@ impl Step<'_> {
             (claim.take_connector().outpoint, claim.release_connector().outpoint);
         self.hold(operator, receipts, Some(Hold::Reserved(id)));
         self.watch(release_connector, Subject::ReleaseConnector(id));
+        self.list_connectors(claim.claim());
         let (receipts, releases) = (receipts.to_vec(), Vec::new());
         let held = Reservation { operator, take_connector, release_connector, receipts, releases };
         self.promise_lot(id, Claimant::Operator(operator), LotStatus::Reserved(held.clone()));

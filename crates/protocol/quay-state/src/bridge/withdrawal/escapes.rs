@@ -186,6 +186,7 @@ impl Step<'_> {
             };
             let (take_connector, escape) =
                 (graph.take_connector().outpoint, graph.escape_draft().txid());
+            self.list_connectors(graph.claim());
             self.promise_lot(id, Claimant::Quay, LotStatus::Escaping { take_connector, escape });
             self.escapes.insert(id, ());
             shortfall = shortfall.checked_sub(value).unwrap_or_default();

@@ -28,6 +28,7 @@ impl State {
         self.check_no_deep_reorg()?;
         let parts =
             self.settings().parts(self.keelchain().fee_rate, self.traffic(), script, amount)?;
+        self.check_payee(script, amount)?;
         let fee = parts.iter().map(|(_, fee)| *fee).sum();
         if has_deadline {
             self.waiting().check_room(self.settings(), script, amount)?;

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use bitcoin::{Address, FeeRate};
-use params::{KeelHeight, Params};
+use params::{KeelHeight, Params, coins};
 use quay_client::wire::Problem;
 use quay_state::bridge::BridgeRefusal;
 use quay_state::{Amount, QuayHeight, State};
@@ -29,6 +29,10 @@ pub(super) struct Paying {
     /// What would be paid to the deposit address.
     #[param(example = 100_000_000)]
     amount: u64,
+    /// The address's cap on the Sweep's fee: 1, 10 or 50, and 10 if left out.
+    #[serde(default)]
+    #[param(inline, value_type = Option<crate::schema::FeeCapPercent>)]
+    fee_cap_percent: tx_graph::FeeCap,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -37,6 +41,8 @@ pub(super) struct DepositQuote {
     /// Its Sweep's fee at the going rate, if it is alone in it and every operator signs. Sharing a
     /// Sweep lowers it; an absent operator or a second try raises it.
     fee: u64,
+    /// The most that the address lets the fee be, whatever happens.
+    fee_max: u64,
     /// What the account would get.
     minted: u64,
     /// What a lender would take of that, if the address is `fast` and it advances the deposit at its
@@ -77,20 +83,29 @@ pub(super) struct DepositQuote {
     params(Paying),
     responses(
         (status = 200, body = DepositQuote),
-        (status = 422, body = Problem, description = "Such a deposit would not be minted"),
+        (status = 422, body = Problem, description = "Such a deposit would not be minted, or not until fees fall"),
         (status = "default", body = Problem),
     ),
 )]
 pub(super) async fn deposit_quote(
     service: Shared,
-    Query(Paying { amount }): Query<Paying>,
+    Query(Paying { amount, fee_cap_percent: fee_cap }): Query<Paying>,
 ) -> Answer<DepositQuote> {
     let head = head_from(&service, QuayHeight::GENESIS).await?;
     let (state, params) = (head.state(), head.state().params());
     let unswept_blocks = state.delays().unswept_blocks;
     let stalled_blocks = if state.awaits_a_sweep() { unswept_blocks } else { 0 };
     let value = Amount::from_sat(amount);
-    let fee = state.deposit_fee(value).map_err(refused)?.to_sat();
+    let fee_max = fee_cap.fee_max(value);
+    let fee = state.deposit_fee(value, fee_cap).map_err(|refusal| match refusal {
+        BridgeRefusal::FeeOverCap { fee } => rejected(format_args!(
+            "at today's fees its Sweep costs {}, over its cap of {}, so it would wait for fees to fall",
+            coins(fee),
+            coins(fee_max),
+        )),
+        refusal => refused(refusal),
+    });
+    let fee = fee?.to_sat();
     let sweep_blocks = stalled_blocks.max(SWEEP_BLOCKS + state.sweep_queue_blocks());
     let expected_blocks = until_buried(params, until_mined(state, sweep_blocks, 0));
     let fast_blocks = match state.is_worth_advancing(value) {
@@ -100,6 +115,7 @@ pub(super) async fn deposit_quote(
     Ok(Json(DepositQuote {
         amount,
         fee,
+        fee_max: fee_max.to_sat(),
         minted: amount - fee,
         advance_fee: state.settings().advance_fee(value, 1).to_sat(),
         fee_rate: per_kilo_vbyte(state.keelchain().fee_rate),
@@ -193,6 +209,7 @@ pub(super) async fn withdrawal_quote(
     let parts =
         state.settings().parts(fee_rate, state.traffic(), &script, Amount::from_sat(amount));
     let (parts, backlog) = (parts.map_err(refused)?, state.waiting());
+    state.check_payee(&script, Amount::from_sat(amount)).map_err(refused)?;
     if !asked.no_deadline {
         backlog.check_room(state.settings(), &script, Amount::from_sat(amount)).map_err(refused)?;
     }

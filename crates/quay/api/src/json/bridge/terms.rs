@@ -7,7 +7,7 @@ use quay_state::bridge::Settings;
 use quay_state::{AccountAddress, Network, OutputKey, QuayHeight};
 use serde::{Deserialize, Serialize};
 use tx_graph::output::DepositOutput;
-use tx_graph::{DepositTerms, Roster, RosterId};
+use tx_graph::{DepositTerms, FeeCap, Roster, RosterId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::crossings::PAGE_MAX;
@@ -116,6 +116,14 @@ pub(super) struct Depositor {
     /// The x-only public key that can take a deposit back.
     #[param(value_type = Hex32)]
     refund_key: OutputKey,
+    /// Whether lenders may advance its deposits. The address commits to this.
+    #[serde(default)]
+    fast: bool,
+    /// The most of a deposit that its Sweep may cost: 1, 10 or 50, and 10 if left out. The address
+    /// commits to this.
+    #[serde(default)]
+    #[param(inline, value_type = Option<crate::schema::FeeCapPercent>)]
+    fee_cap_percent: FeeCap,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -124,7 +132,7 @@ pub(super) struct DepositAddress {
     /// Its output script.
     #[schema(value_type = Hex)]
     script: bitcoin::ScriptBuf,
-    /// The roster to name in `open_address`.
+    /// The roster to name in `open_address_with`.
     #[schema(value_type = u32)]
     roster: RosterId,
 }
@@ -132,7 +140,7 @@ pub(super) struct DepositAddress {
 /// The deposit address for an account, on this node's word.
 ///
 /// A lying node would name an address of its own. Derive it yourself, or ask a node that you run.
-/// Quay looks out for it once the account sends `open_address`.
+/// Quay looks out for it once anyone sends `open_address_with`, with the same terms.
 #[utoipa::path(
     get,
     path = "/v1/bridge/address",
@@ -152,7 +160,11 @@ pub(super) async fn address(
     let refund_key = XOnlyPublicKey::from_slice(&by.refund_key.0).map_err(rejected)?;
     let roster = head.state().roster_id();
     let context = head.state().context(roster).map_err(rejected)?;
-    let output = DepositOutput::new(context, &DepositTerms::new(account.0, refund_key));
+    let (fast, fee_cap) = (by.fast, by.fee_cap_percent);
+    let output = DepositOutput::new(
+        context,
+        &DepositTerms { account: account.0, refund_key, fast, fee_cap },
+    );
     let address = Address::from_script(output.script_pubkey(), ADDRESSES).map_err(rejected)?;
     Ok(Json(DepositAddress { address: address.to_string(), script: address.into(), roster }))
 }

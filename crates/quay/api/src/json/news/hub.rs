@@ -177,6 +177,7 @@ fn changes(before: &State, after: &State) -> Vec<Topic> {
         changed!(open_plans).filter_map(|(id, ..)| after.plans.get(id).or(before.plans.get(id)));
     let deposits = (changed!(deposits).map(|it| *it.0))
         .chain(changed!(watches).map(|it| *it.0))
+        .chain(changed!(over_fee_cap).map(|(outpoint, ..)| *outpoint))
         .chain(plans.flat_map(|plan| plan.sweep.deposits.iter().map(|it| it.coin.outpoint)))
         .filter_map(|id| Some(after.deposits.get(&id).or(before.deposits.get(&id))?.account()));
     let batches = changed!(batches).map(|it| it.0).chain(changed!(mined_parts).map(|it| it.0));

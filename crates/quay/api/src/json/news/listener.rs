@@ -289,7 +289,7 @@ impl Listener {
             let id = OutputKey::of(script).and_then(|key| state.address_keys.get(&key));
             let Some(address) = id.and_then(|id| state.addresses.get(id)) else { continue };
             open_scripts.push(script.clone());
-            fast_scripts.extend(address.fast.then(|| script.clone()));
+            fast_scripts.extend(address.terms.fast.then(|| script.clone()));
         }
         let rows = [keys::roster_id(&()).bytes().clone(), keys::deep_reorg(&()).bytes().clone()];
         let proof = head.read(&rows).ok_or_else(|| self.service.behind(head.height()))?;

@@ -91,7 +91,7 @@ fn rogue_seals(observation: &Observation, spent: &SpentLots) -> impl Iterator<It
     let mined = strange.filter(|spend| has_seen(observation.view, observation.state, spend.height));
     let buried = observation.state.alarms.iter().filter_map(|(_, alarm)| match alarm {
         Alarm::RogueSeal { by } => Some(*by),
-        Alarm::LotStolen { .. } => None,
+        Alarm::LotStolen { .. } | Alarm::DepositLost { .. } => None,
     });
     mined.map(|spend| spend.txid).chain(buried)
 }
