@@ -31,7 +31,7 @@ Only the last keeps today's calls, refunds from the words alone, and old custome
 Three copies on a devnet were asked for overlapping customers by 12 clients for a minute. One copy was killed every 3 s, and every second one came back empty. Quay was halted now and then.
 
 Our first guess was that a copy could answer as soon as it had read a customer's label. No address went to two customers, and 300 deposits were credited rightly by four copies. But 11 of 8,143 customers got two addresses: a slower claim of a lower key landed later, and the lower key counts.
-A copy now answers only once every lower key is open.
+A copy now answers only once every lower key is open. None of 8,955 customers then got two, and 26 of 19,731 keys were wasted.
 
 | one run each, on a busy machine | 2212981f | with labels |
 | --- | ---: | ---: |
