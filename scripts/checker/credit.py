@@ -77,7 +77,7 @@ def books(run, buried):
     for lot in run.closing["lot"].values():
         kind, fields = variant(lot["status"])
         if kind == "released":
-            prices[ticket_of(fields["gate"])] = lot["output"]["value"]
+            prices[ticket_of(fields["take_connector"])] = lot["output"]["value"]
     worth, is_exact, payments = {}, {}, set()
     for _, transaction in run.transactions(run.final[:buried + 1]):
         txid, spends = transaction["txid"], transaction["spends"]

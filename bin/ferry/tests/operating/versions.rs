@@ -13,8 +13,8 @@ use crate::operating::doctor::doctor;
 use crate::operating::site::{FERRY, Site, first, run};
 
 const NEWER: &str = "is of version 2, and this release has version 1: install a newer release";
-const NEWER_THAN_2: &str =
-    "is of version 3, and this release has version 2: install a newer release";
+const NEWER_THAN_3: &str =
+    "is of version 4, and this release has version 3: install a newer release";
 
 async fn assert_refused(command: &mut Command, words: &str) {
     let (is_success, text) = run(command).await;
@@ -37,8 +37,8 @@ async fn a_store_of_another_version_is_neither_read_nor_replaced() {
     let site = Site::found(Blueprint::new(4, 2, 1, 500)).await;
     let stores = [
         (SEQUENCER, "engine.v2", NEWER),
-        (SEQUENCER, "replica/blocks.v3.redb", NEWER_THAN_2),
-        (OPERATOR, "checkpoint.v3.redb", NEWER_THAN_2),
+        (SEQUENCER, "replica/blocks.v4.redb", NEWER_THAN_3),
+        (OPERATOR, "checkpoint.v4.redb", NEWER_THAN_3),
         (OPERATOR, "watcher/mirror.v2.redb", NEWER),
         (OPERATOR, "logbook.v0.redb", "is of version 0, and this release has version 1: keep it"),
         (WATCHER, "mirror.v2.redb", NEWER),
@@ -63,8 +63,8 @@ async fn a_store_of_another_version_is_neither_read_nor_replaced() {
 async fn a_genesis_wallet_or_network_file_of_another_version_is_not_called_damaged() {
     let site = Site::found(Blueprint::new(4, 2, 1, 500)).await;
     let write = |name, text: &str| std::fs::write(site.folder.path().join(name), text).unwrap();
-    write(GENESIS_FILE, "ferrybridge genesis\n\x03anything");
-    assert_refused(&mut start(&site, SEQUENCER), &format!("the genesis {NEWER_THAN_2}")).await;
+    write(GENESIS_FILE, "ferrybridge genesis\n\x04anything");
+    assert_refused(&mut start(&site, SEQUENCER), &format!("the genesis {NEWER_THAN_3}")).await;
     let newer = r#"{ "anything": [], "version": 2 }"#;
     write("wallet", newer);
     let mut balance = site.ferry("wallet balance --wallet wallet");

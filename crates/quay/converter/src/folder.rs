@@ -38,12 +38,12 @@ impl Folder {
     /// Looks at `folder`, and first finishes a conversion that was cut short while it moved files.
     /// It fails if this release's node is running there.
     pub fn of(folder: &Path) -> Result<Self, Error> {
-        let [log, checkpoint, ..] = stopped::files(REPLICA.version);
+        let [log, checkpoint, copy, _] = stopped::files(REPLICA.version);
         let drafts = folder.join(DRAFTS_FOLDER);
         if drafts.join(FINAL_STATE_FILE).exists() && !drafts.join(&checkpoint).exists() {
             install(folder)?;
         }
-        let has_new_files = [log, checkpoint].iter().any(|name| folder.join(name).exists());
+        let has_new_files = [log, checkpoint, copy].iter().any(|name| folder.join(name).exists());
         let is_current = has_new_files && !stopped::is_blank(folder)?;
         Ok(match OldFormat::found_in(folder) {
             Some(_) if is_current => return Err(Error::Mixed),

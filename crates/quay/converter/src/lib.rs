@@ -11,6 +11,10 @@
 //! bytes, so those types may gain variants and must keep every old encoding.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+// A unit test shares a file with the integration tests.
+#[cfg(test)]
+extern crate self as converter;
+
 mod config;
 mod error;
 mod final_state;

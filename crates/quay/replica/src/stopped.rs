@@ -53,10 +53,14 @@ fn peek(folder: &Path) -> Result<(Option<Log>, Option<Store>), StoreError> {
     Ok((copy_of(log).map(|store| Log(Arc::new(store))), copy_of(checkpoint)))
 }
 
-/// Whether the replica has sound files, and has saved no block or state in them.
+/// Whether the replica has saved no block or state. A file that is damaged may hold some.
 pub fn is_blank(folder: &Path) -> Result<bool, StoreError> {
-    let (Some(log), Some(checkpoint)) = peek(folder)? else { return Ok(false) };
-    Ok(log.is_empty() && saved_state::head(&checkpoint)?.is_none())
+    drop(lock(folder, REPLICA.version)?);
+    let [log, checkpoints @ .., _] = files(REPLICA.version).map(|name| folder.join(name));
+    let has_no_block = |store| Log(Arc::new(store)).is_empty();
+    let has_no_state = |store| matches!(saved_state::head(&store), Ok(None));
+    Ok((!log.exists() || Store::copy_of(&log).is_ok_and(has_no_block))
+        && checkpoints.iter().all(|file| !file.exists() || Store::copy_of(file).is_ok_and(has_no_state)))
 }
 
 /// Whether the replica holds a certificate that `network`'s sequencers didn't sign.

@@ -100,3 +100,22 @@ fn a_final_state_is_refused_by_a_folder_that_holds_a_later_block_or_a_rival() {
     let rival = refusal_with(quay_state::Header { time_ms: header.time_ms + 1, ..header });
     assert!(matches!(rival, Error::Unrelated), "{rival}");
 }
+
+#[test]
+fn a_folder_that_lost_its_log_converts_after_this_release_has_been_tried_on_it() {
+    let stored = Stored::by("2212981f");
+    let (folder, last) = (stored.replica("o0"), stored.final_state());
+    fs::remove_file(folder.join("blocks.v2.redb")).unwrap();
+    assert!(Replica::open(&folder, &stored.genesis, Options::default()).is_err());
+    assert_eq!(convert(&folder, &stored.genesis, &last).unwrap().held, last.head.header.height);
+}
+
+#[test]
+fn a_folder_that_has_only_its_checkpoints_copy_left_is_not_taken_for_empty() {
+    let stored = Stored::by("2212981f");
+    let (folder, last) = (stored.replica("o0"), stored.final_state());
+    convert(&folder, &stored.genesis, &last).unwrap();
+    drop(Replica::open_with_copy(&folder, &stored.genesis, Options::default()).unwrap());
+    stopped::files(3)[..2].iter().for_each(|name| fs::remove_file(folder.join(name)).unwrap());
+    assert!(matches!(convert(&folder, &stored.genesis, &last), Err(Error::Current)));
+}

@@ -30,7 +30,6 @@ pub struct Operator {
     /// Its oldest Claim that is mined with no Release approved, and is not yet buried.
     pub suspicion: Option<Suspicion>,
     /// Whether it has given up its seat.
-    #[serde(rename = "tenure")]
     pub operator_status: OperatorStatus,
     /// The id of its next key, if it has rotated. That key's bond covers false claims by either.
     #[serde(rename = "heir")]
