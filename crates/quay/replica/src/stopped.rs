@@ -60,7 +60,9 @@ pub fn is_blank(folder: &Path) -> Result<bool, StoreError> {
     let has_no_block = |store| Log(Arc::new(store)).is_empty();
     let has_no_state = |store| matches!(saved_state::head(&store), Ok(None));
     Ok((!log.exists() || Store::copy_of(&log).is_ok_and(has_no_block))
-        && checkpoints.iter().all(|file| !file.exists() || Store::copy_of(file).is_ok_and(has_no_state)))
+        && checkpoints
+            .iter()
+            .all(|file| !file.exists() || Store::copy_of(file).is_ok_and(has_no_state)))
 }
 
 /// Whether the replica holds a certificate that `network`'s sequencers didn't sign.
