@@ -3,7 +3,15 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  statSync,
+  writeFileSync,
+} from "node:fs";
 import { createServer } from "node:http2";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -47,6 +55,16 @@ function move(): void {
   }
 }
 
+/** Unpacking makes copies, and a copy doesn't vote unaided. An original's mark is named after its own inode. */
+function markOriginals(): void {
+  for (const file of readdirSync(town, { recursive: true, encoding: "utf8" })) {
+    if (!file.includes("/engine.v1/original/")) continue;
+    const mark = join(town, file);
+    const { ino, birthtimeNs } = statSync(mark, { bigint: true });
+    renameSync(mark, mark.replace(/(?<=original\/)\d+-\d+/, `${ino}-${birthtimeNs}`));
+  }
+}
+
 function replayTheHalt(party: string) {
   const [host, port] = json("answers.json").addresses[party].split(":");
   return createServer(({ url }, response) => {
@@ -78,6 +96,7 @@ for (const release of ["bb0feab3", "b1c5baa3", "2212981f"]) {
 async function useStoredWallets(release: string): Promise<void> {
   await run("tar", ["-xf", join(STORED, `${release}.tar.xz`), "-C", town]);
   move();
+  markOriginals();
   await convertAndStart(release);
   const { accounts, addresses, answers } = json("answers.json");
   for (const party of Object.keys(ROLES)) {
@@ -122,11 +141,14 @@ async function useStoredWallets(release: string): Promise<void> {
     const balance = await carol.balance();
     await carol.send(accounts.dave, 20_000_000, "", { key: "capital-of-dave" });
     assert.equal(await carol.balance(), balance);
-    for (const { key, address, amount, outpoint } of ["buried", "unmined"].map((name) =>
-      json(`carol/${name}.json`),
-    )) {
-      assert.equal(await carol.pay(address, amount, { key }), outpoint);
-    }
+    // Keelchain lost this payment with its mempool.
+    const dropped = await carol.dropped();
+    assert.deepEqual(
+      dropped.map(({ txid }) => `${txid}:0`),
+      [json("carol/unmined.json").outpoint],
+    );
+    await carol.sendAgain(dropped[0]!);
+    assert.deepEqual(await carol.dropped(), []);
   }
   await carol.send(accounts.bob, 2_000_000, "made again");
 }

@@ -26,7 +26,7 @@ pub(crate) fn convert(rows: &mut Rows, halt: Halt) -> Result<(), DecodeError> {
 
 #[cfg(test)]
 #[path = "../../tests/converter/stored.rs"]
-#[expect(dead_code, clippy::unwrap_used, reason = "the integration tests use the rest")]
+#[expect(dead_code, reason = "the integration tests use the rest")]
 mod stored;
 
 #[cfg(test)]
