@@ -20,9 +20,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::future::join_all;
 use indexer::Index;
-use indexer::history::{
-    Adjustment, AdjustmentReason, Cursor, Entry, Gap, Item, Next, Position, Record, date_of,
-};
+use indexer::history::{AccountEvent, Cursor, Entry, Gap, Item, Next, Position, date_of};
 use node_runtime::{Alarm, Monitor};
 use parking_lot::Mutex;
 use quay_state::{AccountAddress, AccountId, Network};
@@ -45,7 +43,7 @@ const SAVING_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The base64 of 24 bytes, which is the least that the standard allows.
 const SECRET_LENGTH_MIN: usize = 32;
-/// Ends the id of an event that a webhook gets only for a transfer's sender or a deposit's lender.
+/// Ends the id of the event of a transfer's sender or a deposit's lender.
 const AS_PAYER: &str = "-1";
 /// Begins the id of a `gap` event.
 const GAP: &str = "gap-";
@@ -61,7 +59,7 @@ pub struct Config {
     /// Holds `whsec_` and then 24 or more random bytes in base64. While a secret is being changed, it
     /// has each on a line of its own.
     pub secret_file: PathBuf,
-    /// Whose transfers, deposits and withdrawals it is told of. Leave it out for everyone's.
+    /// Whose events it is told of. Leave it out for everyone's.
     pub accounts: Option<Vec<AccountAddress>>,
 }
 
@@ -240,33 +238,24 @@ impl Hook {
         Ok(is_lasting)
     }
 
-    /// Posts the entry's events, if it concerns one of this webhook's accounts.
+    /// Posts the events that the entry gives this webhook's accounts.
     ///
-    /// The payer's copy has an id of its own, and a transfer between two listed accounts comes as both.
-    /// A receiver then ignores neither side as seen, once an account is added and its events are replayed.
+    /// An event's id doesn't depend on which accounts are listed. So once an account is added and its
+    /// events are replayed, a receiver takes just those as new.
     async fn post_events_of(&self, entry: &Entry) -> anyhow::Result<()> {
-        let is_wanted = |account| self.accounts.as_ref().is_none_or(|it| it.contains(&account));
-        let is_members = |it: &Adjustment| it.reason != AdjustmentReason::FeeReturned;
-        if matches!(&entry.record, Record::Adjustment(it) if is_members(it))
-            || !entry.record.accounts().any(is_wanted)
-        {
-            return Ok(());
+        let mut events = entry.events();
+        if let Some(accounts) = &self.accounts {
+            events.retain(|event| accounts.contains(&event.account.id()));
         }
-        let (cursor, payee) = (self.index.cursor_at(entry.position), entry.record.payee());
-        let is_for_payee = payee.is_none_or(is_wanted);
-        let is_from_listed = self.accounts.is_some()
-            && matches!(entry.record, Record::Transfer(_))
-            && entry.record.accounts().any(|it| Some(it) != payee && is_wanted(it));
-        if is_for_payee {
-            self.post(&cursor.to_string(), body_of(entry, cursor)).await?;
+        let cursor = self.index.cursor_at(entry.position);
+        for event in &events {
+            let id = format!("{cursor}{}", if event.is_payers { AS_PAYER } else { "" });
+            self.post(&id, body_of(event, entry, cursor)).await?;
         }
-        if !is_for_payee || is_from_listed {
-            let mut event = body_of(entry, cursor);
-            event["as_payer"] = true.into();
-            self.post(&format!("{cursor}{AS_PAYER}"), event).await?;
+        // Only a whole entry is progress, since each retry begins with its first event.
+        if !events.is_empty() {
+            *self.failure.lock() = None;
         }
-        // Only a whole entry is progress, since each retry begins with its first copy.
-        *self.failure.lock() = None;
         Ok(())
     }
 
@@ -299,11 +288,14 @@ fn wait_in(retry_after: &str) -> Option<Duration> {
     retry_after.parse().ok().map(Duration::from_secs).or_else(until)
 }
 
-fn body_of(entry: &Entry, cursor: Cursor) -> Value {
-    let kind: &str = entry.record.kind().into();
-    let name = entry.record.state().map_or(kind.to_owned(), |state| format!("{kind}.{state}"));
-    let item = Item::of(cursor, std::slice::from_ref(entry));
-    json!({ "type": name, "timestamp": date_of(entry.time_ms), "data": item })
+fn body_of(event: &AccountEvent, entry: &Entry, cursor: Cursor) -> Value {
+    json!({
+        "type": event.name,
+        "timestamp": date_of(entry.time_ms),
+        "account": event.account,
+        "change": event.change,
+        "data": Item::of(cursor, std::slice::from_ref(entry)),
+    })
 }
 
 #[derive(Deserialize)]

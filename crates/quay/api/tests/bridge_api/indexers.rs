@@ -178,7 +178,6 @@ impl Rig {
         let config = format!(
             "genesis_file = 'genesis'\ndata_dir = 'data'\napi_listen = '{listen}'\nupstream = {upstream:?}\n\
              keelchain_url = '{keelchain_url}'\nindex_url = '{url}'\ntrusted_indexers = {trusted:?}\n\
-             replica.flush = 'lazily'\n\
              [[webhooks]]\nname = 'shop'\nurl = '{receiver_url}'\nsecret_file = 'secret'\naccounts = {:?}",
             Vec::from_iter(self.watched.iter().map(|it| address(*it).to_string())),
         );
@@ -217,7 +216,8 @@ impl Rig {
 
     fn transfers_taken(&self) -> Vec<Value> {
         let taken = self.taken.lock().unwrap();
-        taken.values().filter(|it| it["type"] == "transfer").map(|it| it["data"].clone()).collect()
+        let transfers = taken.values().map(|event| event["data"].clone());
+        transfers.filter(|item| item["kind"] == "transfer").collect()
     }
 
     /// Waits for a clean run's rows, and for each of the shop's events as its list has them.
@@ -770,7 +770,10 @@ async fn an_added_accounts_transfer_to_an_earlier_one_is_a_new_event() {
         taken
     };
     until("the added account's debit", async || !unseen().is_empty()).await;
-    assert!(unseen().values().all(|it| it["as_payer"] == true), "it would be credited again");
+    assert!(
+        unseen().values().all(|it| it["type"] == "transfer.sent"),
+        "it would be credited again"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -778,7 +781,7 @@ async fn the_pauses_grow_while_only_a_transfers_second_copy_is_declined() {
     let (mut rig, declined) = (Rig::new(Engine::Sqlite).await, Arc::new(Mutex::new(Vec::new())));
     let times = declined.clone();
     let take = async move |Json(event): Json<Value>| {
-        if event["as_payer"] != true || event["data"]["to"] != address(SHOP).to_string() {
+        if event["type"] != "transfer.sent" || event["data"]["to"] != address(SHOP).to_string() {
             return StatusCode::OK;
         }
         times.lock().unwrap().push(std::time::Instant::now());
@@ -799,10 +802,38 @@ async fn an_event_for_the_payer_alone_says_so_and_a_replay_takes_its_id() {
     let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
     rig.ends_whole().await;
     let mut taken = rig.taken.lock().unwrap().clone();
-    taken.retain(|_, event| event["as_payer"] == true);
+    taken.retain(|_, event| event["type"] == "transfer.sent");
     let [(id, event)] = &Vec::from_iter(taken)[..] else { panic!("the shop pays once") };
     assert_eq!(event["data"]["from"], address(SHOP).to_string());
     assert_eq!(rig.replay(SECRET, id).await, StatusCode::NO_CONTENT);
+}
+
+/// The story has an advanced deposit, a reclaim, and transfers both ways between listed accounts.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_change_of_a_balance_is_one_event() {
+    let mut rig = Rig::new(Engine::Sqlite).await;
+    rig.watched = vec![By::User, SHOP, By::Stranger];
+    let _relay = rig.start(&[serve(rig.served.router.clone())], &[]);
+    let events = || Vec::from_iter(rig.taken.lock().unwrap().values().cloned());
+    let is_last = |event: &Value| event["data"]["from"] == address(SHOP).to_string();
+    until("the last event", async || events().iter().filter(|it| is_last(it)).count() == 2).await;
+    let events = events();
+    let credits = ["transfer", "deposit.advanced", "deposit.minted"];
+    let credits = events.iter().filter(|event| credits.iter().any(|name| event["type"] == *name));
+    let mut credited = std::collections::BTreeSet::new();
+    for item in credits.map(|event| &event["data"]) {
+        let id = item.get("outpoint").or(item.get("request")).unwrap();
+        assert!(credited.insert(id.to_string()), "{id} would be credited twice");
+    }
+    assert!(credited.len() >= EVENTS + 2);
+    for party in &rig.watched {
+        let own = events.iter().filter(|event| event["account"] == address(*party).to_string());
+        let sum: i64 = own.map(|event| event["change"].as_i64().unwrap()).sum();
+        assert_eq!(sum as u64, rig.served.world.state.balance(&party.key().id()).to_sat());
+    }
+    for name in ["deposit.settled", "advance.paid", "advance.repaid", "withdrawal.reclaimed"] {
+        assert_eq!(events.iter().filter(|event| event["type"] == name).count(), 1, "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

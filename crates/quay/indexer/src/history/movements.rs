@@ -26,6 +26,8 @@ pub(super) struct Movement {
     pub(super) cause: Cause,
     /// The key of the list that has it.
     pub(super) term: Term,
+    /// Whether it is that of a transfer's sender or a deposit's lender.
+    pub(super) is_payers: bool,
     /// Negative if they went out.
     pub(super) units: i128,
 }
@@ -52,7 +54,12 @@ impl Entry {
             let (account, sum) = (who.id(), parts.iter().copied().map(i128::from).sum::<i128>());
             let term = Term::movements(account, self.record.kind(), direction);
             let units = if direction == In { sum } else { -sum };
-            all.push(Movement { account, cause, term, units });
+            let is_payers = match (&self.record, cause) {
+                (Record::Deposit(deposit), Cause::Mint) => deposit.lender.is_some(),
+                (_, Cause::Transfer | Cause::Advance) => direction == Out,
+                _ => false,
+            };
+            all.push(Movement { account, cause, term, is_payers, units });
         };
         match &self.record {
             Record::Transfer(it) => {

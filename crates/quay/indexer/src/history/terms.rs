@@ -103,15 +103,6 @@ impl Record {
         })
     }
 
-    /// The Quay account that a transfer or a deposit pays.
-    pub fn payee(&self) -> Option<AccountId> {
-        match self {
-            Self::Transfer(it) => Some(it.to.id()),
-            Self::Deposit(it) => Some(it.account.id()),
-            _ => None,
-        }
-    }
-
     /// All that it can be found by: at most sixteen, each always in the same place.
     pub(super) fn terms(&self) -> Vec<Option<Term>> {
         use {Direction::*, Term::*};
