@@ -3,7 +3,7 @@
 **The problem.** Every node kept every finished crossing in memory for 288 blocks, at about a MiB for each block of the peak, and then nobody had it.
 Sequencers held 0.9 GiB after [1,000 blocks](runs/several-machines.md#a-thousand-blocks-at-the-peak) (measured), and a user's history ended after two days.
 
-**The decision.** A finished crossing is appended to a Merkle mountain range, whose peaks are one row, and its own row goes 12 blocks later. An optional indexer keeps the rest.
+**The decision.** A finished crossing is appended to a Merkle mountain range, whose peaks are one row, and its own row goes 12 blocks later. An optional indexer keeps the rest, and [so now does every operator](operators-keep-the-archive.md).
 [The page on Quay's state](../docs/internals/state.md#the-archive) has the rules and the attacks.
 
 ## Options

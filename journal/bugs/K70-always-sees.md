@@ -26,4 +26,4 @@ configuration says nothing of an index declares its first gap in every answer, a
 ## What is left
 
 A deposit has no number, so a node with no index can't tell an archived one from one that was never mined. Its 404 says that it may be either.
-A bridge whose founders run no relay has no index.
+Since [operators keep the archive](../operators-keep-the-archive.md), clients ask those next, so a bridge needs no relay for this.

@@ -20,7 +20,7 @@ Each key has a second witness.
 - The inverted index is kept in two tables, and a list is drawn from both. So damage to one hides nothing, and the indexer's check writes the row again.
 - Every entry has a row in both under one common term. A list, a block's page or a webhook that finds an entry named in both but missing fails, as for a damaged body. The entry is fetched again, or the check finds it under its false key and puts it back.
 - A gap's bounds are stored again with a checksum.
-- An indexer counts an account's archived crossings against Quay's count ([K20](K20-lists-may-be-partial.md)), and says `has_archive: false` if they differ. It doesn't mend that row, and a lookup of one crossing whose own key is damaged finds nothing.
+- An indexer counts an account's archived crossings against Quay's count ([K20](K20-lists-may-be-partial.md)), and says `has_archive: false` if they differ. It doesn't mend that row, and a lookup of one crossing whose own key is damaged finds nothing there. Clients then [ask operators](../operators-keep-the-archive.md): `a_wallet_asks_operators_for_what_an_indexer_does_not_find`.
 
 Damage to the same row in both tables still hides it until the check comes by.
 

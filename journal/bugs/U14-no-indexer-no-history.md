@@ -1,12 +1,19 @@
 # U14: No indexer, no history
 
-Status: open
-Tests: `a_bridge_with_no_indexer_still_shows_an_old_withdrawal`, which is expected to fail
+Component: operator
+Status: fixed
+Tests: `a_bridge_with_no_indexer_still_shows_an_old_withdrawal`, and the others in `bridge_api/operators.rs`; on real processes, `a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_indexer_stopped`
 
-A bridge can be founded with no indexer, and then forgets each crossing 12 blocks after its end. A review found it admitted in the journal.
-An indexer that starts later recovers them only while a sequencer keeps block 1.
+## How it showed
 
-No fix was built. Having the ceremony demand `--indexer` would prove only that a URL was typed. Keeping rows until an indexer has them needs indexers to be members, and lets the state grow without bound.
-What is left to try is for every operator to keep the archive's leaves, and serve them to indexers.
+A bridge could be founded with no indexer, and then forgot each crossing 12 blocks after its end. A review found it admitted in the journal.
 
-That was weighed again, and not built. It needs a store in every operator, a call by which indexers fetch from it, and a conversion, and it still wouldn't keep transfers. So no fix has been tried.
+## Fix
+
+[Every operator keeps the archive](../operators-keep-the-archive.md), and clients ask operators for what no indexer gives them. The ceremony's network file already lists the operators, after the sequencers.
+
+Having the ceremony demand `--indexer` would have proved only that a URL was typed. Keeping rows until an indexer has them needs indexers to be members, and lets the state grow without bound.
+
+## What is left
+
+Old transfers still need an indexer. So do crossings that ended before rules 5.

@@ -86,7 +86,7 @@ export class Reader {
       url.replace(/\/+$/, ""),
     );
     this.quay = new Quay(network, quay_urls, { storage, timeoutMs, followsSeats, indexUrls });
-    this.#indexers = new Indexers(index_urls);
+    this.#indexers = new Indexers(index_urls, quay_urls.slice(network.sequencers.length));
     this.history = new History(indexUrls, network, this.quay, suffixOf(published));
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
@@ -143,14 +143,14 @@ export class Reader {
     return (await this.quay.get(rows.account(keyOf(account, this.network))))?.balance ?? 0;
   }
 
-  /** Null if Quay has not seen it mined, or if it has left the state and no indexer proves it. */
+  /** Null if Quay has not seen it mined, or if it has left the state and no indexer or operator proves it. */
   async deposit(outpoint: string): Promise<api.Deposit | null> {
     const check = (told: api.Deposit, proven: rows.Rows) =>
       checkDeposit({ ...told, outpoint: outpoint.toLowerCase() }, proven, this.published);
     return this.#find(`deposits/${outpoint}`, rows.deposit(outpoint), check);
   }
 
-  /** Null if there is none yet, or if it has left the state and no indexer proves it. */
+  /** Null if there is none yet, or if it has left the state and no indexer or operator proves it. */
   async withdrawal(id: number): Promise<api.Withdrawal | null> {
     const check = (told: api.Withdrawal, proven: rows.Rows) =>
       checkWithdrawal({ ...told, id }, proven, this.published);

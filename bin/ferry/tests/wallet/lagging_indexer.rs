@@ -62,6 +62,17 @@ async fn a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_ind
     );
 
     controls.mine(town.bridge.public.settings.finished_blocks + 1).await.unwrap();
+    let key = quay_state::keys::deposits(&deposit[0]);
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    until(async || quay.read(&key).await.unwrap().value, Option::is_none).await;
+    let status = alice.run("status --all").await;
+    assert_eq!(
+        (states(&status["deposits"]), &status["has_archive"]),
+        (vec!["minted"], &true.into()),
+        "the operators keep it"
+    );
+
+    cluster.kill(&cluster.nodes_of(harness::bridge::OPERATOR));
     let is_gone = |it: &serde_json::Value| states(&it["deposits"]) != ["minted"];
     alice.until("status --all", is_gone).await;
     assert_eq!(alice.run("status --all").await["has_archive"], false);

@@ -84,18 +84,28 @@ export class Node {
   }
 }
 
+/** A question goes to at most this many operators, since each "no" takes a call and most are true. */
+const OPERATORS_ASKED = 3;
+
 /** Nodes that keep the archive. A client does without them, so each is asked once. */
 export class Indexers {
-  readonly #restsUntil: Map<string, number>;
+  readonly #restsUntil = new Map<string, number>();
 
-  constructor(urls: string[]) {
-    this.#restsUntil = new Map(urls.map((url) => [url.replace(/\/+$/, ""), 0]));
-  }
+  constructor(
+    private readonly indexers: string[],
+    private readonly operators: string[],
+  ) {}
 
-  /** The first answer that passes its checks and isn't null. */
+  /** The first answer that passes its checks and isn't null: an indexer's, or else an operator's. */
   async ask<T>(question: (node: Node) => Promise<T | null>): Promise<T | null> {
-    for (const [url, until] of this.#restsUntil) {
-      if (Date.now() < until) continue;
+    const isAwake = (url: string) => Date.now() >= (this.#restsUntil.get(url) ?? 0);
+    const [indexers, operators] = [this.indexers, this.operators].map((urls) =>
+      urls.map((url) => url.replace(/\/+$/, "")).filter(isAwake),
+    ) as [string[], string[]];
+    // Each question draws others, so a few that lack or hide a crossing can't do so for good.
+    const draw = () => operators.splice(Math.floor(Math.random() * operators.length), 1);
+    const drawn = Array.from({ length: OPERATORS_ASKED }, draw).flat();
+    for (const url of new Set([...indexers, ...drawn])) {
       try {
         const answer = await question(new Node(url, AbortSignal.timeout(PATIENCE_MS.read)));
         if (answer !== null) return answer;

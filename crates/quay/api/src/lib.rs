@@ -47,6 +47,17 @@ pub fn router(replica: Replica, sink: Arc<dyn Sink>, monitor: &Monitor) -> Route
     router_with(replica, sink, monitor, None, OpenApiRouter::new())
 }
 
+/// As [`router`], for an operator, which serves finished crossings from `leaf_store`.
+pub fn router_with_archive(
+    replica: Replica,
+    sink: Arc<dyn Sink>,
+    monitor: &Monitor,
+    leaf_store: indexer::LeafStore,
+) -> Router {
+    let service = Service::new(replica, sink, (None, Some(leaf_store)), monitor);
+    routes_of(service, OpenApiRouter::new())
+}
+
 /// What a node serves while it waits to start: `/health`, `/metrics`, and 503 for any other path, so
 /// that callers try another node. A 404 would tell them that what they seek doesn't exist.
 pub fn waiting_router(monitor: &Monitor) -> Router {
@@ -82,10 +93,15 @@ pub fn router_with(
     index: Option<indexer::Index>,
     more: OpenApiRouter,
 ) -> Router {
-    let json = json::routes(replica.head().state().has_bridge(), index.is_some());
-    gauges::register(&replica, monitor.metrics());
-    invariants::keep_checking(&replica, monitor);
-    let service = Arc::new(Service::new(replica, sink, index, monitor));
+    routes_of(Service::new(replica, sink, (index, None), monitor), more)
+}
+
+fn routes_of(service: Service, more: OpenApiRouter) -> Router {
+    let (replica, monitor) = (&service.replica, &service.monitor.clone());
+    let json = json::routes(replica.head().state().has_bridge(), service.index.is_some());
+    gauges::register(replica, monitor.metrics());
+    invariants::keep_checking(replica, monitor);
+    let service = Arc::new(service);
     let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
     let binary = binary::routes().with_state(service.clone()).layer(ready.clone());
     let (json, document) = json.with_state(service).layer(ready).merge(more).split_for_parts();

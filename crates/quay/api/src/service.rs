@@ -36,6 +36,8 @@ pub(crate) struct Service {
     pub(crate) listeners: Gauge,
     pub(crate) history_worker: HistoryWorker,
     pub(crate) index: Option<indexer::Index>,
+    /// An operator's archive. A node has this or an `index`, or neither.
+    pub(crate) leaf_store: Option<indexer::LeafStore>,
     rows_read: Counter,
     slow_jobs: Arc<Semaphore>,
     /// Reads of blocks have their own queue. A signer that got its blocks only after users' proofs
@@ -47,7 +49,7 @@ impl Service {
     pub(crate) fn new(
         replica: Replica,
         sink: Arc<dyn Sink>,
-        index: Option<indexer::Index>,
+        (index, leaf_store): (Option<indexer::Index>, Option<indexer::LeafStore>),
         monitor: &Monitor,
     ) -> Self {
         let metrics = monitor.metrics();
@@ -60,6 +62,7 @@ impl Service {
             listeners: metrics.gauge("api_wallet_streams", "Wallets' streams that are open"),
             history_worker: HistoryWorker::new(),
             index,
+            leaf_store,
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
             block_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),

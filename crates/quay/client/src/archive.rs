@@ -1,4 +1,4 @@
-//! Finished crossings, from a client whose nodes are indexers. None can misstate a crossing, and
+//! Finished crossings, from a client whose nodes are indexers or operators. None can misstate a crossing, and
 //! Quay's count of an account's crossings shows if one is left out.
 
 use std::time::Duration;
@@ -160,6 +160,32 @@ impl Client {
             }
         };
         self.core.race_to_read(ask).await
+    }
+
+    /// The first leaves between `prefix` and `whole`, or else the first that a node has after a gap of
+    /// its own. They come with the range that they follow.
+    pub async fn first_stretch(
+        &self,
+        prefix: &Archive,
+        whole: &Archive,
+    ) -> Result<(Archive, Stretch), Error> {
+        let why = match self.stretch(prefix, whole).await {
+            Ok(stretch) => return Ok((prefix.clone(), stretch)),
+            Err(why) => why,
+        };
+        // One try for each node, so that a liar's list wastes little time.
+        let within = |end: &Archive| (prefix.leaves + 1..whole.leaves).contains(&end.leaves);
+        let lists = self.gap_ends().await.into_iter();
+        let mut starts =
+            Vec::from_iter(lists.filter_map(|ends| ends.archives.into_iter().find(within)));
+        starts.sort_by_key(|start| start.leaves);
+        starts.dedup();
+        for start in starts {
+            if let Ok(stretch) = self.stretch(&start, whole).await {
+                return Ok((start, stretch));
+            }
+        }
+        Err(why)
     }
 
     /// Where the gaps of each node that answers end.

@@ -5,6 +5,7 @@
 //! wait for a seat all do this. A command that needs the state only once can [`download`] it.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod archiving;
 mod copy;
 mod feeder;
 mod follow;
@@ -18,11 +19,13 @@ mod showing;
 mod syncing;
 mod upkeep;
 
+pub use archiving::keep_archive;
 pub use follow::{
     SignatureChecks, Stopped, download, download_newest, follow, follow_into, follow_sharing,
 };
 pub use forward::Forwarder;
 pub use holders::OtherNodes;
+pub use indexer::LeafStore;
 pub use mending::{Sources, keep_whole};
 pub use opening::{open_replica, read_genesis};
 pub use upkeep::{expect_blocks, heed_rules, keelchain_known};

@@ -333,23 +333,10 @@ impl Mender {
         fetching.await.context(indexer::Error::Damaged)
     }
 
-    /// Fetches the first leaves of a gap, or else the first that another indexer has after a gap of its own.
     async fn fetch_leaves(&self, prefix: &Archive, whole: &Archive) -> anyhow::Result<()> {
         let others = self.sources.archive.as_ref().context("`other_indexers` is empty")?;
-        let why = match others.stretch(prefix, whole).await {
-            Ok(stretch) => return Ok(self.index.fill(prefix, stretch).await?),
-            Err(why) => why,
-        };
-        for ends in others.gap_ends().await {
-            // One try for each indexer, so that a liar's list wastes little time.
-            let within = prefix.leaves + 1..whole.leaves;
-            if let Some(end) = ends.archives.iter().find(|it| within.contains(&it.leaves))
-                && let Ok(stretch) = others.stretch(end, whole).await
-            {
-                return Ok(self.index.fill(end, stretch).await?);
-            }
-        }
-        Err(why.into())
+        let (start, stretch) = others.first_stretch(prefix, whole).await?;
+        Ok(self.index.fill(&start, stretch).await?)
     }
 }
 

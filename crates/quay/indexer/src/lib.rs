@@ -4,6 +4,8 @@
 //!   and again before it is served, so an index can lack a crossing but not misstate one.
 //! - The [`history`] of what each block did, with times. Its transfers have proofs, and the rest checksums.
 //! - A copy of Quay as of its newest block, from which it goes on whatever becomes of its replica.
+//!
+//! An operator keeps only the archive, in a [`LeafStore`].
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod checkpointing;
@@ -12,6 +14,7 @@ mod copy;
 mod counters;
 mod database;
 pub mod history;
+mod leaf_store;
 mod reading;
 pub mod schema;
 mod scrubbing;
@@ -21,6 +24,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+pub use leaf_store::LeafStore;
 use parking_lot::Mutex;
 use quay_state::bridge::Cursor;
 use sqlx::AnyPool;
@@ -56,6 +60,8 @@ pub enum Error {
     DamagedLookup,
     #[error("the leaves are not the archive's")]
     FalseLeaves,
+    #[error("the stored archive is not Quay's: it is of a lost side or of another bridge")]
+    OtherArchive,
 }
 
 const SCHEMA_VERSION: usize = 8;

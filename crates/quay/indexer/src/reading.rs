@@ -1,7 +1,7 @@
 //! Reading the archive's leaves with their Merkle paths. The index runs ahead of its replica, so
 //! each read names the Merkle mountain range that its proofs must lead to.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use quay_state::bridge::{Archive, Archived, CrossingId, Cursor, Stretch};
@@ -177,7 +177,7 @@ pub(crate) async fn peaks_at(
 async fn nodes(
     from: impl Executor<'_, Database = Any>,
     positions: impl IntoIterator<Item = u64>,
-) -> Result<HashMap<u64, Digest>, Error> {
+) -> Result<BTreeMap<u64, Digest>, Error> {
     let positions = numbers(positions.into_iter().map(|it| it as i64));
     let select = format!("SELECT position, hash FROM nodes WHERE position IN ({positions})");
     let rows = query_as(AssertSqlSafe(select)).persistent(false).fetch_all(from);
@@ -187,7 +187,7 @@ async fn nodes(
     rows.await?.into_iter().map(node).collect()
 }
 
-fn pick(nodes: &HashMap<u64, Digest>, positions: Vec<u64>) -> Option<Vec<Digest>> {
+pub(crate) fn pick(nodes: &BTreeMap<u64, Digest>, positions: Vec<u64>) -> Option<Vec<Digest>> {
     positions.iter().map(|position| nodes.get(position).copied()).collect()
 }
 

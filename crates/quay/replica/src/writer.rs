@@ -1,11 +1,20 @@
 //! What a replica's one writer keeps between blocks.
 
+use std::sync::Arc;
+
+use quay_state::State;
+
 use crate::{Flush, checkpoints::Checkpoints, log::Record};
 
 /// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
 const MAX_UNFLUSHED_BYTES: u64 = 64 << 10;
 
+/// Takes the states before and after a certified block.
+pub(crate) type Observer = Arc<dyn Fn(&State, &State) + Send + Sync>;
+
 pub(crate) struct Writer {
+    /// See [`crate::Replica::observe_blocks`].
+    pub(crate) observer: Observer,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) unflushed: Vec<Record>,
     pub(crate) unflushed_bytes: u64,
@@ -14,7 +23,8 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn new(checkpoints: Checkpoints, logged_rules: u32) -> Self {
-        Self { checkpoints, unflushed: Vec::new(), unflushed_bytes: 0, logged_rules }
+        let observer = Arc::new(|_: &State, _: &State| {});
+        Self { observer, checkpoints, unflushed: Vec::new(), unflushed_bytes: 0, logged_rules }
     }
 
     pub(crate) fn is_flush_due(&self, flush: Flush) -> bool {

@@ -21,7 +21,7 @@ pub struct Bridge {
     pub quay: quay_client::Client,
     /// Keelchain.
     pub keelchain: keel_client::Client,
-    pub(crate) indexers: Arc<Indexers>,
+    pub(crate) indexers: Arc<[Indexers; 2]>,
     public: Arc<Public>,
     roster_chain: Arc<Mutex<RosterChain>>,
 }

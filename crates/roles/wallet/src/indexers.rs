@@ -1,4 +1,4 @@
-//! The indexers that a wallet may ask.
+//! The nodes that a wallet may ask for finished crossings.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use tokio::time::Instant;
 use crate::Public;
 
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Some of the many operators are always away.
+const OPERATORS_PATIENCE: Duration = Duration::from_secs(2);
 /// How long silent indexers are left alone, so that one command waits for them only once.
 const REST: Duration = Duration::from_secs(60);
 
@@ -19,10 +21,15 @@ pub(crate) struct Indexers {
 }
 
 impl Indexers {
-    pub(crate) fn of(public: &Public) -> Self {
-        let options = Options { timeout: PATIENCE, ..Options::default() };
-        let client = Client::with_options(public.network.clone(), &public.index_urls, options).ok();
-        Self { client, failed_at: Mutex::default() }
+    /// The network file's indexers, and then its operators.
+    pub(crate) fn of(public: &Public) -> [Self; 2] {
+        let groups =
+            [(&public.index_urls[..], PATIENCE), (public.operator_urls(), OPERATORS_PATIENCE)];
+        groups.map(|(urls, timeout)| {
+            let options = Options { timeout, ..Options::default() };
+            let client = Client::with_options(public.network.clone(), urls, options).ok();
+            Self { client, failed_at: Mutex::default() }
+        })
     }
 
     /// Their client, unless they are being left alone. It checks answers against the handovers that

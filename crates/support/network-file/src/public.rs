@@ -27,7 +27,8 @@ pub struct Public {
     /// Sequencers, operators or relays, none of them trusted. As many as there are sequencers, from
     /// the first, are asked before the rest.
     pub quay_urls: Vec<String>,
-    /// Relays that keep finished crossings. They are not trusted either, and none is needed.
+    /// Relays that keep the history of payments and crossings. They are not trusted either, and none
+    /// is needed: operators keep finished crossings too.
     #[serde(default)]
     pub index_urls: Vec<String>,
     /// A Keelchain node, which is trusted.
@@ -55,6 +56,11 @@ impl Public {
             index_urls: Vec::new(),
             keelchain_url,
         }
+    }
+
+    /// The nodes after the sequencers in `quay_urls`. Each operator keeps the archive of finished crossings.
+    pub fn operator_urls(&self) -> &[String] {
+        self.quay_urls.get(self.network.sequencers.len()..).unwrap_or_default()
     }
 
     /// What people compare to know that they have the same file. It covers all but the URLs. The

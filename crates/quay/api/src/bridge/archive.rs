@@ -1,8 +1,9 @@
-//! Crossings that have left the state, from the node's index if it has one.
+//! Crossings that have left the state, from an indexer's index or an operator's archive.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use indexer::Index;
+use indexer::{Index, LeafStore};
 use quay_client::wire::{
     Code, CopyHistory, FillGap, GapEnds, ListDeposits, ListGapEnds, ProvenFinished, Search,
 };
@@ -14,6 +15,24 @@ use replica::Head;
 use crate::error::ApiError;
 use crate::service::Service;
 
+/// An operator whose archive takes longer answers as if it had none, and the caller asks another.
+const LEAF_STORE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Reads an operator's archive once that has caught up with `head`. A failure counts as finding nothing.
+async fn read_store<T: Default>(
+    store: &LeafStore,
+    head: &Head,
+    read: impl Future<Output = Result<T, indexer::Error>>,
+) -> T {
+    let reading = Box::pin(async {
+        // A disk that takes no writes may still have the older leaves.
+        let _failures_raise_the_writers_alarm = store.absorb(head.state()).await;
+        read.await
+    });
+    let answer = tokio::time::timeout(LEAF_STORE_PATIENCE, reading).await;
+    answer.ok().and_then(Result::ok).unwrap_or_default()
+}
+
 impl Service {
     /// Up to `most` of the leaves that `search` asks for, with their paths to `head`'s peaks. With a
     /// `proof`, it adds any earlier peaks that paths lead to, and leaves out what no client would believe.
@@ -24,6 +43,18 @@ impl Service {
         most: usize,
         proof: bool,
     ) -> Result<(Vec<Archived>, Vec<ProvenRead>), ApiError> {
+        if let Some(store) = &self.leaf_store {
+            let range = head.state().archive();
+            let read = async {
+                match *search {
+                    Search::One(id) => store.find(range, id).await.map(Vec::from_iter),
+                    Search::OfAccount { account, from } => {
+                        store.list(range, account, from, most).await
+                    }
+                }
+            };
+            return Ok((read_store(store, head, read).await, Vec::new()));
+        }
         let Some(index) = &self.index else { return Ok(<_>::default()) };
         let (mut ranges, mut earlier) = (vec![head.state().archive().clone()], Vec::new());
         let mut leaves = match *search {
@@ -59,13 +90,25 @@ impl Service {
     /// Whether it has every crossing that had ended by `head`, and can find as many as Quay counts in
     /// the list that `search` reads.
     pub(crate) async fn has_archive(&self, head: &Head, search: &Search) -> Result<bool, ApiError> {
-        let Some(index) = &self.index else { return Ok(false) };
         let (state, range) = (head.state(), head.state().archive());
-        if let Search::OfAccount { account, from } = *search {
-            let total = state.finished_counts.get(&account).map_or(0, |it| it.of(from));
-            if index.count(range, account, from).await? != total {
-                return Ok(false);
-            }
+        let total = |account, from| state.finished_counts.get(account).map_or(0, |it| it.of(from));
+        if let Some(store) = &self.leaf_store {
+            let read = async {
+                Ok(match search {
+                    Search::One(_) => store.gaps(range.leaves).await?.is_empty(),
+                    // A gap that holds none of the account's crossings doesn't matter.
+                    Search::OfAccount { account, from } => {
+                        store.count(range, *account, *from).await? == total(account, *from)
+                    }
+                })
+            };
+            return Ok(read_store(store, head, read).await);
+        }
+        let Some(index) = &self.index else { return Ok(false) };
+        if let Search::OfAccount { account, from } = search
+            && index.count(range, *account, *from).await? != total(account, *from)
+        {
+            return Ok(false);
         }
         Ok(index.covers(range).await?)
     }
@@ -74,7 +117,9 @@ impl Service {
         self: Arc<Self>,
         search: Search,
     ) -> Result<ProvenFinished, ApiError> {
-        self.index()?;
+        if self.leaf_store.is_none() {
+            self.index()?;
+        }
         self.reach(QuayHeight::GENESIS).await?;
         let seat = self.history_worker.sit(&self.replica).await;
         let is_whole = self.has_archive(&seat.head, &search).await?;
@@ -102,9 +147,14 @@ impl Service {
     }
 
     pub(crate) async fn fill_gap(self: Arc<Self>, gap: FillGap) -> Result<Stretch, ApiError> {
-        let (index, _seat) = (self.index()?, self.history_worker.sit(&self.replica).await);
-        let stretch = index.stretch(gap.first..gap.end, Stretch::LEAVES_MAX).await?;
-        stretch.ok_or_else(|| ApiError::new(Code::NotFound, "this indexer lacks those leaves too"))
+        let (seat, gap) = (self.history_worker.sit(&self.replica).await, gap.first..gap.end);
+        let stretch = match &self.leaf_store {
+            Some(store) => {
+                read_store(store, &seat.head, store.stretch(gap, Stretch::LEAVES_MAX)).await
+            }
+            None => self.index()?.stretch(gap, Stretch::LEAVES_MAX).await?,
+        };
+        stretch.ok_or_else(|| ApiError::new(Code::NotFound, "this node lacks those leaves too"))
     }
 
     pub(crate) async fn copy_history(self: Arc<Self>, call: CopyHistory) -> Result<Blob, ApiError> {
@@ -116,7 +166,19 @@ impl Service {
     }
 
     pub(crate) async fn gap_ends(self: Arc<Self>, _: ListGapEnds) -> Result<GapEnds, ApiError> {
-        let (index, _seat) = (self.index()?, self.history_worker.sit(&self.replica).await);
+        let seat = self.history_worker.sit(&self.replica).await;
+        if let Some(store) = &self.leaf_store {
+            let read = async {
+                let (gaps, mut archives) = (store.gaps(u64::MAX).await?, Vec::new());
+                for gap in gaps.iter().rev().filter(|gap| gap.end < u64::MAX).take(GapEnds::MAX) {
+                    archives.extend(store.archive_of(gap.end).await?);
+                }
+                Ok(archives)
+            };
+            let archives = read_store(store, &seat.head, read).await;
+            return Ok(GapEnds { heights: Vec::new(), archives });
+        }
+        let index = self.index()?;
         let (blocks, leaves) = (index.coverage().await?.gaps, index.archive_gaps().await?);
         Ok(GapEnds {
             heights: blocks.iter().rev().take(GapEnds::MAX).map(|it| it.last_height + 1).collect(),

@@ -32,7 +32,7 @@ on_both!(
 
 /// Five deposits and five withdrawals end, and only the newest of each kind is still in the state.
 /// Withdrawal 2 is never paid, so it is there too.
-async fn busy(engine: Engine) -> Served {
+pub async fn busy(engine: Engine) -> Served {
     let mut served = Served::of(World::with(|it| it.finished_blocks = 12)).indexed(engine).await;
     for nth in 1..=5 {
         if nth == 3 {
@@ -55,7 +55,7 @@ async fn values(served: &mut Served) -> [Value; 2] {
     ]
 }
 
-fn client(served: &Served, urls: &[String]) -> Client {
+pub fn client(served: &Served, urls: &[String]) -> Client {
     let options = Options { timeout: std::time::Duration::from_secs(1), ..Options::default() };
     Client::with_options(served.replica.network().clone(), urls, options).unwrap()
 }
@@ -72,7 +72,7 @@ async fn open(served: &Served, database: &Database) -> Index {
 }
 
 /// Every leaf that `index` proves under the newest peaks.
-async fn contents(served: &Served, index: &Index) -> Vec<quay_state::bridge::Archived> {
+pub async fn contents(served: &Served, index: &Index) -> Vec<quay_state::bridge::Archived> {
     let (range, account) = (served.world.state.archive(), By::User.key().id());
     let list = async |from| index.list(range, account, from, 100).await.unwrap();
     [list(Cursor::deposits()).await, list(Cursor::WITHDRAWALS).await].concat()
@@ -130,16 +130,6 @@ async fn a_node_with_no_index_says_that_an_old_withdrawal_is_archived() {
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
         assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], expected);
     }
-}
-
-/// This is all that a sequencer or an operator serves, and a bridge needs no other node.
-#[tokio::test]
-#[should_panic(expected = "no member has it\n  left: 410")] // Known issue U14.
-async fn a_bridge_with_no_indexer_still_shows_an_old_withdrawal() {
-    let mut served = busy(Engine::Sqlite).await;
-    served.router =
-        quay_api::router(served.replica.clone(), Arc::new(Closed), &Monitor::new("test"));
-    assert_eq!(served.call("withdrawals/0").await.status(), 200, "no member has it");
 }
 
 /// The follower takes these blocks dozens at a time, so most rows come and go between two heads.

@@ -12,6 +12,7 @@ mod history;
 mod indexers;
 mod invariants;
 mod news;
+mod operators;
 mod packs;
 mod pages;
 mod proxies;
