@@ -31,6 +31,8 @@ That leaves a liar who hides a payment while the honest indexer is away. These w
 | Wait for every indexer | One stranger's dead indexer stops every shop. |
 | **Note absent indexers in the cursor** | Chosen. Every payment that was given is proven, so a count is enough: an indexer that returns and proves more has shown a loss. It can't say which were given, so the caller lists them again. |
 
+*Under rules 5 Quay [counts payments](payment-counts.md) after all, in the row that a transfer writes anyway, and the notes in the cursor are gone.*
+
 ## Wrong guesses
 
 - That turning `prove` on was the fix. It returned false for a nonce over 2^53, which JSON rounds, so any payer could have stopped a shop with one unit. Such a transfer now has `exact_nonce`.

@@ -2,7 +2,7 @@
 
 Component: wallet service
 Status: fixed
-Tests: `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement`
+Tests: `a_transfer_whose_proof_is_gone_stops_the_feed_only_until_its_owner_trusts_the_indexers`
 
 ## How it showed
 
@@ -18,3 +18,8 @@ If every indexer says that it has no proof, the transfer is entered with `proven
 A deposit still waits for its proof, since the archive has one, and without it the customer's reference would be lost.
 
 The first of its tests was seen to fail without the fix. The case that first showed it passes.
+
+## Since rules 5
+
+That fix let a liar withhold a proof, and list a small transfer in place of a large one ([U12](U12-hidden-payments-cancel-out.md)). So the feed again waits for the proof of a payment that Quay counts, unless its signers have retired.
+Its error names `--trust-indexers`, with which it goes on as before. `verify` needs no option, since it reports each entry that has no proof.

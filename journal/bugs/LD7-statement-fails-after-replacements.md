@@ -2,7 +2,7 @@
 
 Component: wallet service
 Status: fixed
-Tests: `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement`, `a_statement_outlasts_the_proof_of_a_transfer_and_still_cannot_alter_it`
+Tests: `a_transfer_whose_proof_is_gone_stops_the_feed_only_until_its_owner_trusts_the_indexers`, `a_statement_outlasts_the_proof_of_a_transfer_and_still_cannot_alter_it`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Component: TypeScript client
 Status: fixed
-Tests: `a payment that is hidden while the honest indexer is away is found when that returns`
+Tests: `a payment that is hidden while the honest indexer is away is given when that returns`
 
 ## How it showed
 
@@ -19,3 +19,7 @@ The cursor moved on the word of whoever answered, and nobody looked behind it.
 ## Cost
 
 About 100 characters of cursor for each absent indexer. After that error the caller must skip the requests that it has. A payment in a block that no honest indexer has can still be hidden.
+
+## Since rules 5
+
+Quay [counts each account's payments](../payment-counts.md), so the cursor never passes a hidden one. The notes in the cursor and `MissedPaymentsError` are deleted. For payments that no count covers, an honest indexer must be up to date when they are read.

@@ -112,18 +112,6 @@ export class KeyUsedError extends FerryError {
   override name = "KeyUsedError";
 }
 
-/**
- * An indexer that was away proves payments which the others left out, and which the cursor has passed.
- * Go on from this `cursor`, and skip each payment whose `request` you have credited.
- */
-export class MissedPaymentsError extends FerryError {
-  override name = "MissedPaymentsError";
-
-  constructor(readonly cursor: string) {
-    super(`an indexer hid payments: list again from ${cursor}, and skip those that you have`);
-  }
-}
-
 /** The Keelchain node is down, or refused a call. */
 export class KeelchainError extends FerryError {
   override name = "KeelchainError";

@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import { accountBytes } from "./accounts.ts";
 import { checkHistory } from "./answers.ts";
+import { countedAfter, countOf, covers, hasPassed, mayLeaveOut } from "./counted-payments.ts";
 import {
   demand,
   FerryError,
@@ -17,7 +18,7 @@ import type { Quay, Status } from "./quay/client.ts";
 import { Behind, Node } from "./quay/nodes.ts";
 import { requestId } from "./quay/requests.ts";
 import { WholeBlocks } from "./quay/whole-blocks.ts";
-import type { Hex, Network } from "./types.ts";
+import type { Header, Hex, Network } from "./types.ts";
 
 /** A transfer's proof that came with it, and so needn't be asked for. */
 type Given = { node: Node; status: Status };
@@ -211,16 +212,19 @@ export interface Flow {
 }
 
 /** The body of a webhook. Check its signature with a Standard Webhooks library before you read it. */
-export type WebhookEvent = {
-  timestamp: string;
-  /** Set if the webhook has the sender or the lender, and not the account that is paid. */
-  as_payer?: true;
-} & (
-  | { type: "transfer"; data: TransferItem }
-  | { type: "request"; data: RequestItem }
-  | { type: "adjustment"; data: AdjustmentItem }
-  | { type: `deposit.${DepositStep}`; data: DepositItem }
-  | { type: `withdrawal.${WithdrawalStep}`; data: WithdrawalItem }
+export type WebhookEvent = { timestamp: string } & (
+  | ({
+      account: string;
+      /** What this added to that account's balance, fees included. No other event has it again. */
+      change: number;
+    } & (
+      | { type: "transfer" | "transfer.sent"; data: TransferItem }
+      | { type: "request"; data: RequestItem }
+      | { type: "adjustment"; data: AdjustmentItem }
+      | { type: `deposit.${DepositStep | "settled"}`; data: DepositItem }
+      | { type: "advance.paid" | "advance.repaid"; data: DepositItem }
+      | { type: `withdrawal.${WithdrawalStep}`; data: WithdrawalItem }
+    ))
   | { type: "gap"; data: Gap }
 );
 
@@ -236,6 +240,10 @@ export class IncompleteError extends UnreachableError {
   }
 }
 
+function doubt(why: string): UnreachableError {
+  return new UnreachableError(`${why}. Ask an indexer of your own, with \`trustIndexers\``);
+}
+
 function checkPage<T>(page: HistoryPage<T>): void {
   demand(page.items && page.next_cursor !== undefined, "that is no page");
 }
@@ -244,7 +252,9 @@ function checkPage<T>(page: HistoryPage<T>): void {
 export class History {
   readonly #urls: string[];
   /** The block of each request that was lately proven to be accepted. */
-  readonly #proven = new Map<Hex, number>();
+  readonly #proven = new Map<Hex, Pick<Header, "height" | "time_ms">>();
+  /** A counted list that was read up to `next`, so that a caller who takes a few at a time proves each once. */
+  #unread?: { account: string; payments: TransferItem[]; next: number };
   readonly #wholeBlocks: WholeBlocks;
 
   constructor(
@@ -283,10 +293,10 @@ export class History {
 
   /**
    * The transfers to `account` so far, oldest block first. Each is proven, and comes once if you keep
-   * the last one's `cursor` for the next call. Every indexer is asked, so one that hides a payment is
-   * made up for by any that has it. It throws rather than pass a block that no indexer has, or a
-   * payment that none can prove. If the one that has it was away, a later call throws a
-   * `MissedPaymentsError`.
+   * the last one's `cursor` for the next call. Quay counts an account's payments, so the call throws
+   * rather than leave one out, even if every indexer lies. It proves all that are new before it gives
+   * the first. No count covers payments from before rules 5, or from before the account was last
+   * deleted: for those every indexer is asked, and one that is honest and up to date is enough.
    *
    * With `trustIndexers` nothing is proven. That saves the calls for proofs, and lists those whose
    * proofs are gone. It is off by default because an indexer could then make payments up. Turn it on
@@ -303,8 +313,6 @@ export class History {
     const listing = { kind: "transfer", direction: "in", order: "oldest", limit: 100 };
     const { floor } = this.quay;
     const sourceAt = (url: string) => ({
-      url,
-      isTrusted: trustIndexers,
       page: (cursor: string, reached: number) => {
         const check = (page: HistoryPage<TransferItem>) => (
           checkPage(page),
@@ -316,16 +324,41 @@ export class History {
         const { to, height, request, amount, change = amount } = payment;
         demand(to === account.toLowerCase(), "the indexer lists another account's payment");
         demand(change === amount, "the indexer gives a payment two amounts");
-        if (trustIndexers) return;
-        const doubt = (why: string) =>
-          new UnreachableError(`${why}. Ask an indexer of your own, with \`trustIndexers\``);
-        if (height === start.height && start.number > 0) {
-          throw doubt(`an indexer's cursor doesn't say which payments of block ${height} are new`);
-        }
+        // Only a recount meets a payment that the cursor has passed, and its proof may be gone.
+        const isPassed = height < start.height && height < this.quay.believedFrom;
+        if (trustIndexers || isPassed) return;
         if (!(await this.#prove(payment, url))) throw doubt(`nobody proves payment ${request}`);
       },
     });
-    yield* paymentsAfter(this.#urls.map(sourceAt), start);
+    const sources = this.#urls.map(sourceAt);
+    if (trustIndexers) return yield* paymentsAfter(sources, start);
+    const unread = this.#unread;
+    if (unread?.account === account && unread.payments[unread.next - 1]!.cursor === cursor) {
+      yield* this.#give(account, unread.payments, unread.next);
+      return yield* this.payments(account, unread.payments.at(-1)!.cursor);
+    }
+    const row = await countOf(this.quay, hex.encode(accountBytes(account, this.network)));
+    if (mayLeaveOut(row, start)) {
+      const lastHeight =
+        row.sinceDay > 0 ? row.height : Math.max(row.firstHeight - 1, start.height);
+      for await (const payment of paymentsAfter(sources, start, lastHeight)) {
+        if (start.number > 0 && hasPassed(start, payment)) {
+          throw doubt(
+            `an indexer's cursor doesn't say which payments of block ${start.height} are new`,
+          );
+        }
+        if (covers(row, payment)) break;
+        yield payment;
+      }
+    }
+    yield* this.#give(account, await countedAfter(sources, row, start), 0);
+  }
+
+  *#give(account: string, payments: TransferItem[], first: number): Generator<TransferItem> {
+    for (let next = first + 1; next <= payments.length; next++) {
+      this.#unread = next < payments.length ? { account, payments, next } : undefined;
+      yield { ...payments[next - 1]! };
+    }
   }
 
   /**
@@ -365,7 +398,7 @@ export class History {
   }
 
   /**
-   * Checks a transfer's sender, receiver, amount, memo and block against the sequencers' certificate.
+   * Checks a transfer's sender, receiver, amount, memo, block and time against the sequencers' certificate.
    * False means that nobody has its proof. It throws if the transfer is shown to be false.
    */
   prove(transfer: TransferItem, given?: Given): Promise<boolean> {
@@ -390,19 +423,20 @@ export class History {
       salt,
     });
     demand(id === request, `the transfer is not what request ${request} says`);
-    let height = this.#proven.get(id);
-    if (height === undefined) {
+    let block = this.#proven.get(id);
+    if (block === undefined) {
       const indexer = () => new Node(firstUrl ?? this.#urls[0]!, AbortSignal.timeout(PATIENCE_MS));
-      if (!given && (await this.#wholeBlocks.accepts(transfer.height, id, indexer))) return true;
+      if (!given && (await this.#wholeBlocks.accepts(transfer, id, indexer))) return true;
       const outcome = await (given
         ? this.quay.checkOutcome(given.node, id, given.status)
         : this.#outcome(id, firstUrl));
       demand(!(outcome instanceof RefusedError), `request ${id} was refused`);
       if (outcome === null) return false;
-      this.#proven.set(id, (height = outcome.height));
+      this.#proven.set(id, (block = this.quay.blockOf(outcome)));
       if (this.#proven.size > PROVEN_KEPT) this.#proven.delete(this.#proven.keys().next().value!);
     }
-    demand(height === transfer.height, `request ${id} is in block ${height}`);
+    demand(block.height === transfer.height, `request ${id} is in block ${block.height}`);
+    demand(block.time_ms === transfer.time_ms, `request ${id} was made at another time`);
     return true;
   }
 

@@ -5,13 +5,12 @@
 // move a payment to after a cursor that has passed it. Heights start again at a refounding, so every
 // cursor after one names its generation.
 
-import { hex } from "@scure/base";
 import { FerryError } from "./errors.ts";
-import { digest, text } from "./quay/codec.ts";
 import type { Hex, Public } from "./types.ts";
 
 const PLACE = /^(0|[1-9]\d{0,14})-(0|[1-9]\d{0,7})(g[1-9]\d?)?(?:-([0-9a-f]{64}))?$/;
-const ABSENCE = /^([0-9a-f]{8})\.(\d{1,15})\.(.+)$/;
+/** A place, and then its count. Earlier releases put notes of absent indexers after a `~`. */
+const CURSOR = /^([^.~]*)(?:\.(\d{1,5})\.(\d{1,10})|~.+)?$/;
 
 /** Past an indexer's entry `number` in a block, and then past the payments up to `request` in it. */
 export interface Place {
@@ -22,19 +21,9 @@ export interface Place {
   request: Hex;
 }
 
-/** An indexer has had no say in the `given` payments after `since`, and may know of more. */
-export interface Absence {
-  since: Place;
-  given: number;
-}
-
 export interface Cursor extends Place {
-  /** By {@link tagOf} each indexer's URL. */
-  absences: Map<string, Absence>;
-}
-
-export function tagOf(url: string): string {
-  return hex.encode(digest("ferrybridge/indexer", text(url)).slice(0, 4));
+  /** What the account's count of payments was at that place, unless no count covers the place. */
+  counted?: { sinceDay: number; count: number };
 }
 
 /** What follows the number in each cursor of a bridge. */
@@ -56,20 +45,16 @@ export function placeIn(cursor: string): Place {
 }
 
 export function cursorIn(cursor: string): Cursor {
-  const [place, ...rest] = cursor.split("~");
-  const absences = rest.map((part): [string, Absence] => {
-    const [, tag, given, since] = ABSENCE.exec(part) ?? [];
-    if (!tag) throw unknown(cursor);
-    return [tag, { since: placeIn(since!), given: Number(given) }];
-  });
-  return { ...placeIn(place!), absences: new Map(absences) };
+  const [, place, sinceDay, count] = CURSOR.exec(cursor) ?? [];
+  if (!place) throw unknown(cursor);
+  const counted = count ? { sinceDay: Number(sinceDay), count: Number(count) } : undefined;
+  return { ...placeIn(place), counted };
 }
 
 export function placeText({ height, number, suffix, request }: Place): string {
   return `${height}-${number}${suffix}${request && `-${request}`}`;
 }
 
-export function cursorText(place: Place, absences: Map<string, Absence>): string {
-  const parts = [...absences].map(([tag, it]) => `${tag}.${it.given}.${placeText(it.since)}`);
-  return [placeText(place), ...parts].join("~");
+export function cursorText({ counted, ...place }: Cursor): string {
+  return placeText(place) + (counted ? `.${counted.sinceDay}.${counted.count}` : "");
 }

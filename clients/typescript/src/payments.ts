@@ -1,27 +1,20 @@
-// One list of an account's payments, from indexers that may forge, repeat or hide them.
-//
-// The list moves only over blocks that some indexer says it has. Nothing proves that an indexer's list
-// is whole, so one that was away is asked, when it returns, whether it has more than was given meanwhile.
+// One list of an account's payments that no count covers, merged from indexers that may forge, repeat
+// or hide them. Nothing proves such a list whole, so it moves only over blocks that some indexer says
+// it has, and one honest indexer makes up for the others.
 
 import { isWhole } from "./answers.ts";
-import { demand, ForkError, MissedPaymentsError, UnreachableError } from "./errors.ts";
-import {
-  type Absence,
-  type Cursor,
-  cursorText,
-  type Place,
-  placeIn,
-  placeText,
-  tagOf,
-} from "./payment-cursors.ts";
+import { demand, ForkError, UnreachableError } from "./errors.ts";
+import { type Place, placeIn, placeText } from "./payment-cursors.ts";
 import type { Hex } from "./types.ts";
 
 /** More transfers than fit in a block. */
 const BLOCK_PAYMENTS_MAX = 65_536;
 
-interface Payment {
+export interface Payment {
   request: Hex;
+  amount: number;
   height: number;
+  time_ms: number;
   cursor: string;
 }
 
@@ -33,9 +26,6 @@ interface Page<T> {
 }
 
 export interface Source<T> {
-  url: string;
-  /** Whether it is known to hide nothing. */
-  isTrusted: boolean;
   /** The payments after one of the indexer's own cursors, oldest first, as of block `reached` or later. */
   page(cursor: string, reached: number): Promise<Page<T>>;
   /** Throws unless the payment may be credited. */
@@ -121,65 +111,45 @@ async function* spansOf<T extends Payment>(
   }
 }
 
-/** Throws a {@link MissedPaymentsError} if the source proves more payments up to `end` than were given. */
-async function review<T extends Payment>(source: Source<T>, { since, given }: Absence, end: Place) {
-  let found = 0;
-  for await (const { last, payments } of spansOf(source, since)) {
-    const isPassed = (it: T) =>
-      last < end.height || (last === end.height && it.request <= end.request);
-    found += payments.filter(isPassed).length;
-    if (found > given) throw new MissedPaymentsError(placeText(since));
-    if (last >= end.height) return;
-  }
-  throw lacks(since.height, end.height);
-}
-
 /**
- * Each payment after `start` that any source has, once, with a cursor to go on from. A source that
- * fails is dropped, and the last to fail throws unless another has reached its end.
+ * Each payment after `start` and up to `lastHeight` that any source has, once, with a cursor to go on
+ * from. A source that fails is dropped, and the last to fail throws unless another has reached its end.
  */
-export async function* paymentsAfter<T extends Payment>(sources: Source<T>[], start: Cursor) {
-  const tags = new Set(sources.filter((it) => !it.isTrusted).map((it) => tagOf(it.url)));
-  const absences = new Map([...start.absences].filter(([tag]) => tags.has(tag)));
+export async function* paymentsAfter<T extends Payment>(
+  sources: Source<T>[],
+  start: Place,
+  lastHeight = Infinity,
+) {
   let trouble: unknown = new UnreachableError("no indexer answers: none is known");
   let hasEnded = false;
-  async function* reviewed(source: Source<T>, tag: string) {
-    const absence = absences.get(tag);
-    if (absence) await review(source, absence, start);
-    absences.delete(tag);
-    yield* spansOf(source, start);
-  }
-  const advance = async (tag: string, spans: AsyncGenerator<Span<T>>) => {
+  const advance = async (spans: AsyncGenerator<Span<T>>) => {
     try {
       const next = await spans.next();
       hasEnded ||= next.done === true;
-      return next.done ? [] : [{ tag, spans, ...next.value }];
+      return next.done ? [] : [{ spans, ...next.value }];
     } catch (error) {
-      if (error instanceof ForkError || error instanceof MissedPaymentsError) throw error;
+      if (error instanceof ForkError) throw error;
       trouble = error;
       return [];
     }
   };
-  const begin = (source: Source<T>, tag = tagOf(source.url)) => advance(tag, reviewed(source, tag));
-  let heads = (await Promise.all(sources.map((it) => begin(it)))).flat();
-  let [place, next]: [Place, number] = [start, Math.max(start.height, 1)];
+  const begin = (source: Source<T>) => advance(spansOf(source, start));
+  let heads = (await Promise.all(sources.map(begin))).flat();
+  let next = Math.max(start.height, 1);
   while (heads.length > 0) {
     const first = Math.min(...heads.map((head) => head.first));
     if (first > next) throw lacks(next, first - 1);
     const height = Math.min(...heads.map((head) => head.last));
+    if (height > lastHeight) return;
     const due = heads.filter((head) => head.last === height);
     const payments = new Map(due.flatMap((head) => head.payments).map((it) => [it.request, it]));
-    const absent = [...tags].filter((tag) => !heads.some((head) => head.tag === tag));
     for (const request of [...payments.keys()].sort()) {
-      for (const tag of absent) {
-        const { since, given } = absences.get(tag) ?? { since: place, given: 0 };
-        absences.set(tag, { since, given: given + 1 });
-      }
       const number = height === start.height ? start.number : 0;
-      place = { height, number, suffix: start.suffix, request };
-      yield { ...payments.get(request)!, cursor: cursorText(place, absences) };
+      const cursor = placeText({ height, number, suffix: start.suffix, request });
+      yield { ...payments.get(request)!, cursor };
     }
-    const later = await Promise.all(due.map((head) => advance(head.tag, head.spans)));
+    if (height === lastHeight) return;
+    const later = await Promise.all(due.map((head) => advance(head.spans)));
     [heads, next] = [[...heads.filter((head) => !due.includes(head)), ...later.flat()], height + 1];
   }
   if (!hasEnded) throw trouble;

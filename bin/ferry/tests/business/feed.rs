@@ -85,8 +85,8 @@ async fn an_indexer_cannot_hide_repeat_or_misdirect_a_credit() {
     let blur: Lie =
         |it| (it[2]["kind"], it[2]["cause"]) = ("adjustment".into(), "adjustment".into());
     let liar = lying_indexer(honest.clone(), blur);
-    let blurred = statement_by("alone", &[&liar]).await.unwrap()["entries"].take();
-    assert_eq!((&blurred[2]["proven"], &blurred[2]["memo"]), (&json!(false), &Value::Null));
+    let refusal = statement_by("alone", &[&liar]).await.unwrap_err();
+    assert!(refusal.to_string().contains("Quay counts 3"), "{refusal}");
     assert_eq!(statement_by("both", &[&liar, &honest]).await.unwrap()["entries"], truth);
 }
 
@@ -109,6 +109,7 @@ async fn a_transfer_of_nothing_has_no_number_in_any_copy_of_the_feed() {
     let statement = firm.user.run("statement").await;
     let memos = statement["entries"].as_array().unwrap().iter().map(|entry| &entry["memo"]);
     assert_eq!(Vec::from_iter(memos), ["capital", "ann"]);
+    assert_eq!(statement["entries"][1]["number"], 2);
     firm.user.run(&format!("verify {}", firm.write("all.json", statement))).await;
 }
 
@@ -183,16 +184,46 @@ async fn a_gap_stops_the_feed_only_if_it_hides_something() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "two payments are hidden")] // Known issue U12.
 async fn the_only_indexer_cannot_hide_two_payments_that_cancel_out() {
     let firm = paid_in_and_out().await;
     let liar = editing(&firm.town.bridge.cluster.url(RELAY_NODE), keep_first);
-    let count = entries_by(&firm, "a", &[&liar]).await.map(|it| it.len());
-    assert!(count != Ok(1), "two payments are hidden");
+    let refusal = entries_by(&firm, "a", &[&liar]).await.expect_err("two payments are hidden");
+    assert!(refusal.contains("transfers to the account to 1, and Quay counts 2"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement() {
+async fn the_only_indexer_cannot_replace_two_payments_or_make_up_two_changes() {
+    let firm = paid_in_and_out().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    fn blur(items: &mut [Value]) {
+        let (credit, debit) = items.split_at_mut(1);
+        (credit[0]["kind"], credit[0]["cause"]) = ("adjustment".into(), "adjustment".into());
+        (debit[0]["kind"], debit[0]["cause"]) = ("request".into(), "fee".into());
+    }
+    let replacing: Lie = |items| blur(&mut items[1..]);
+    let making_up: Lie = |items| {
+        let mut pair = items[1..].to_vec();
+        blur(&mut pair);
+        for (nth, mut item) in (90..).zip(pair) {
+            item["cursor"] = format!("{}-{nth}", items[2]["height"]).into();
+            (item["height"], item["time_ms"]) =
+                (items[2]["height"].clone(), items[2]["time_ms"].clone());
+            item["request"] = "07".repeat(32).into();
+            items.push(item);
+        }
+    };
+    for (name, lie, cause) in
+        [("a", replacing, "Quay counts 2"), ("b", making_up, "more adjustments")]
+    {
+        let liar = lying_indexer(honest.clone(), lie);
+        let refusal = entries_by(&firm, name, &[&liar]).await.unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+        assert_eq!(entries_by(&firm, name, &[&liar, &honest]).await.unwrap().len(), 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_whose_proof_is_gone_stops_the_feed_only_until_its_owner_trusts_the_indexers() {
     let firm = Firm::start().await;
     let earlier = firm.write(
         "earlier.json",
@@ -205,7 +236,9 @@ async fn a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement()
             *answer = (axum::http::StatusCode::NOT_FOUND, problem.to_string().into());
         }
     });
-    let last = entries_by(&firm, "a", &[&rebuilt]).await.unwrap().remove(1);
+    let refusal = entries_by(&firm, "a", &[&rebuilt]).await.unwrap_err();
+    assert!(refusal.contains("nobody proves its payment"), "{refusal}");
+    let last = entries_by(&firm, "a --trust-indexers", &[&rebuilt]).await.unwrap().remove(1);
     assert_eq!(
         [&last["change"], &last["proven"], &last["memo"]],
         [&json!(500), &json!(false), &Value::Null]

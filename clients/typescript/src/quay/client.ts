@@ -66,6 +66,8 @@ export class Quay {
   readonly #surveys = new Map<number, Promise<CertifiedHeader[][]>>();
   /** By a request's key or id, the nodes that were sent it and have not rejected it. */
   readonly #holders = new Map<Hex, Set<string>>();
+  /** The date of the block of each outcome that {@link checkOutcome} has proven. */
+  readonly #outcomeTimesMs = new WeakMap<Confirmed, number>();
   readonly #followsSeats: boolean;
   readonly #indexUrls: string[];
   #fork?: ForkError;
@@ -90,6 +92,11 @@ export class Quay {
   /** The highest block that this client has checked. It takes no read from below it. */
   get floor(): number {
     return this.#floor.get();
+  }
+
+  /** The lowest block that a certificate still proves. Those below are of retired committees. */
+  get believedFrom(): number {
+    return this.#committees.believedFrom;
   }
 
   /** A header no lower than the floor. */
@@ -260,7 +267,14 @@ export class Quay {
     demand(isShown, `the outcome given for request ${id} is not under the outcomes root`);
     const from = new Reader(encoded);
     if (from.number() !== 0) return new RefusedError(wordsIn(status.reason));
-    return { id, height: header.height, number: from.option(() => from.number()) };
+    const confirmed = { id, height: header.height, number: from.option(() => from.number()) };
+    this.#outcomeTimesMs.set(confirmed, header.time_ms);
+    return confirmed;
+  }
+
+  /** The block of an outcome that {@link checkOutcome} gave. */
+  blockOf(outcome: Confirmed): Pick<Header, "height" | "time_ms"> {
+    return { height: outcome.height, time_ms: this.#outcomeTimesMs.get(outcome)! };
   }
 
   async #accept(node: Node, head: CertifiedHeader): Promise<Header> {

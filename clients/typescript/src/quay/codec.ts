@@ -63,6 +63,10 @@ export class Reader {
 
   constructor(private readonly bytes: Uint8Array) {}
 
+  get isAtEnd(): boolean {
+    return this.#position === this.bytes.length;
+  }
+
   take(length: number): Uint8Array {
     demand(this.#position + length <= this.bytes.length, "a value ends too soon");
     return this.bytes.slice(this.#position, (this.#position += length));

@@ -90,8 +90,13 @@ export const account = (id: Hex) =>
       return { first, last, expiryS: from.number() };
     };
     const nonces = from.option(() => ({ knownFromS: from.number(), spentNonces: from.list(run) }));
-    return { balance, knownFromS: 0, spentNonces: [], ...nonces };
+    // A row from before rules 5 has no counts.
+    const [countedSinceDay, transfersIn] = from.isAtEnd ? [0, 0] : [from.number(), from.number()];
+    return { balance, knownFromS: 0, spentNonces: [], ...nonces, countedSinceDay, transfersIn };
   });
+
+/** The height of the first block under these rules. */
+export const rulesBegan = (version: number) => row(128, [varint(version)], (from) => from.number());
 
 /** `knownFromS` for every account that has no row. */
 export const deletedAccounts = row(93, [], (from) => from.number());

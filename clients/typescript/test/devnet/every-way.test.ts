@@ -17,25 +17,12 @@ function dice(state: number): (count: number) => number {
   return (count) => (state = (state * 48_271) % 2_147_483_647) % count;
 }
 
-/** The books of a receiver that follows the table in docs/guides/history.md. */
+/** The books of a receiver that follows docs/guides/history.md. */
 function balanceBy(events: Iterable<WebhookEvent>, account: string): number {
-  const changes = new Map<unknown, number>();
-  for (const { type, data, as_payer } of events) {
-    if (type === "transfer") {
-      if (data.to === account && !as_payer) changes.set(data, data.amount);
-      if (data.from === account) changes.set(data.request, -data.amount - data.fee);
-    } else if (type === "deposit.advanced" || type === "deposit.minted") {
-      changes.set(data.outpoint, data.advanced ?? data.minted!);
-    } else if (type === "adjustment") {
-      if (data.direction === "in") changes.set(data, data.amount);
-    } else if (type === "request") {
-      changes.set(data, -data.fee);
-    } else if (type !== "gap" && data.kind === "withdrawal") {
-      if (data.request) changes.set(data.id, -data.amount - data.fee - (data.request_fee ?? 0));
-      if (type === "withdrawal.reclaimed") changes.set(data, data.amount + data.fee);
-    }
-  }
-  return [...changes.values()].reduce((sum, it) => sum + it, 0);
+  const own = [...events].flatMap((event) =>
+    event.type !== "gap" && event.account === account ? event.change : [],
+  );
+  return own.reduce((sum, change) => sum + change, 0);
 }
 
 test("every way of reading an account gives each payment once, or says what it lacks", async (context) => {

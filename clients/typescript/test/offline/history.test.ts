@@ -1,14 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { messageOf } from "../../src/errors.ts";
+import { Bridge, type History, IncompleteError, ProofError } from "../../src/index.ts";
 import {
-  Bridge,
-  type History,
-  IncompleteError,
-  MissedPaymentsError,
-  ProofError,
-} from "../../src/index.ts";
-import { balancer, historyAt, indexer, SHOP, transfer } from "../ledger.ts";
+  balancer,
+  BEFORE_COUNTS,
+  historyAt,
+  historyBy,
+  indexer,
+  quayNode,
+  SHOP,
+  transfer,
+} from "../ledger.ts";
 import { vectors } from "../vectors.ts";
 
 /** A shop that keeps its cursor. It is stopped after each payment, and goes on from there. */
@@ -46,7 +49,8 @@ test("a cursor from before a refounding is refused, and hides no payment", async
   const old = new Shop();
   await old.poll(historyAt(await indexer(context, [transfer("9-1", 9)])));
   const all = [3, 7, 12].map((height) => transfer(`${height}-1g1`, height));
-  const urls = { quay_urls: [], index_urls: [await indexer(context, all)], keelchain_url: "" };
+  const index_urls = [await indexer(context, all)];
+  const urls = { quay_urls: [BEFORE_COUNTS], index_urls, keelchain_url: "" };
   const { history } = new Bridge({ ...vectors.parameters, ...urls, generation: 1 });
   assert.match((await old.poll(history))!, /refounding/);
   const shop = new Shop();
@@ -181,7 +185,7 @@ test("indexers with different gaps give every payment between them", async (cont
 test("the history takes no answer from below the client's floor", async (context) => {
   const paid = transfer("7-1", 5);
   const index_urls = [await indexer(context, [], [paid], [], 6), await indexer(context, [paid])];
-  const file = { ...vectors.parameters, quay_urls: [], keelchain_url: "" };
+  const file = { ...vectors.parameters, quay_urls: [BEFORE_COUNTS], keelchain_url: "" };
   const { history, storage } = new Bridge({ ...file, index_urls });
   assert.ok(await history.prove(paid));
   assert.equal((await history.transfers(SHOP)).length, 1);
@@ -190,34 +194,85 @@ test("the history takes no answer from below the client's floor", async (context
   await assert.rejects(alone.payments(SHOP).next(), /block 6, before 7/);
 });
 
-test("a payment that is hidden while the honest indexer is away is found when that returns", async (context) => {
+/** A bridge that has always been under rules 5, on which the shop has had so many payments. */
+const countedAs = (count: number) => ({ height: 99, firstHeight: 1, count, sinceDay: 0 });
+
+test("a payment that is hidden while the honest indexer is away is given when that returns", async (context) => {
   const all = [1, 3, 5, 8].map((height) => transfer(`${height}-1`, height));
-  const honest = await indexer(context, all);
+  const [honest, node] = [await indexer(context, all), await quayNode(context, countedAs(4))];
   const lagging = await indexer(context, all.slice(0, 1), all, [], 2);
   for (const away of [null, lagging]) {
-    for (const hidden of [0, 3]) {
+    for (const hidden of [0, 1, 3, 8]) {
       let [current, shop] = [away, new Shop()];
-      const other = await indexer(
-        context,
-        all.filter((it) => it.amount !== hidden),
-        all,
-      );
-      const history = historyAt(other, await balancer(context, () => current));
-      assert.equal(await shop.poll(history), null);
+      const listed = all.filter((payment) => payment.amount !== hidden);
+      const other = await indexer(context, listed, all);
+      const history = historyBy(node, other, await balancer(context, () => current));
+      const failure = await shop.poll(history);
+      assert.equal(failure?.split(":")[0], hidden ? "indexers prove 3 of 4 payments" : undefined);
+      assert.deepEqual(shop.credited, hidden ? [] : [1, 3, 5, 8]);
       current = honest;
-      const error = await history
-        .payments(SHOP, shop.cursor)
-        .next()
-        .then(
-          () => null,
-          (error) => error,
-        );
-      assert.equal(error?.name, hidden ? "MissedPaymentsError" : undefined);
-      if (error instanceof MissedPaymentsError) shop.cursor = error.cursor;
       assert.equal(await shop.poll(history), null);
-      assert.deepEqual([...new Set(shop.credited)].sort(), [1, 3, 5, 8]);
+      assert.deepEqual(shop.credited, [1, 3, 5, 8]);
+      assert.match(shop.cursor!, /^8-0-\w{64}\.0\.4$/);
     }
   }
+});
+
+test("no other true transfer can stand in for a hidden payment", async (context) => {
+  const DAY_MS = 86_400_000;
+  const dated = (cursor: string, amount: number, day: number) => ({
+    ...transfer(cursor, amount, BigInt(parseInt(cursor))),
+    time_ms: day * DAY_MS,
+  });
+  // The first is from before rules 5, and the second from before the account was deleted.
+  const [old, earlier, shown] = [dated("2-1", 2, 0), dated("6-1", 6, 1), dated("10-1", 10, 50)];
+  const [hidden, nothing] = [dated("14-1", 14, 50), dated("18-1", 0, 50)];
+  const all = [old, earlier, shown, hidden, nothing];
+  const node = await quayNode(context, { height: 99, firstHeight: 4, count: 2, sinceDay: 3 });
+  const redated = { ...earlier, cursor: "6-2", time_ms: shown.time_ms };
+  for (const listed of [
+    [old, earlier, shown, nothing],
+    [old, redated, shown],
+    [old, earlier, shown, { ...shown, cursor: "10-2" }],
+  ]) {
+    const shop = new Shop();
+    assert.notEqual(await shop.poll(historyBy(node, await indexer(context, listed, all))), null);
+    assert.equal(await shop.poll(historyBy(node, await indexer(context, all))), null);
+    assert.deepEqual(shop.credited, [2, 6, 10, 14]);
+  }
+});
+
+test("a count starts again once the account has been deleted", async (context) => {
+  const later = (cursor: string) => ({ ...transfer(cursor, parseInt(cursor)), time_ms: 5e9 });
+  const all = [transfer("3-1", 3), transfer("7-1", 7), later("60-1"), later("70-1")];
+  const [shop, first] = [new Shop(), await quayNode(context, { ...countedAs(1), height: 5 })];
+  assert.equal(await shop.poll(historyBy(first, await indexer(context, all))), null);
+  assert.deepEqual(shop.credited, [3]);
+  const node = await quayNode(context, { ...countedAs(2), sinceDay: 2 });
+  const liar = await indexer(context, all.toSpliced(2, 1), all);
+  assert.match(String(await shop.poll(historyBy(node, liar))), /prove 1 of 2/);
+  assert.equal(await shop.poll(historyBy(node, liar, await indexer(context, all))), null);
+  assert.deepEqual(shop.credited, [3, 7, 60, 70]);
+});
+
+test("a cursor of the last release goes on, on either side of the upgrade", async (context) => {
+  const all = [3, 7, 12, 16, 20].map((height) => transfer(`${height}-1`, height));
+  const node = await quayNode(context, { ...countedAs(3), firstHeight: 10 });
+  const [honest, liar] = [await indexer(context, all), await indexer(context, all.toSpliced(3, 1))];
+  for (const passed of [1, 2, 3]) {
+    const { height, request } = all[passed - 1]!;
+    const shop = new Shop(`${height}-0-${request}~0badcafe.1.0-0`);
+    assert.match(String(await shop.poll(historyBy(node, liar))), /prove 2 of 3/);
+    assert.equal(await shop.poll(historyBy(node, honest)), null);
+    assert.deepEqual(shop.credited, [3, 7, 12, 16, 20].slice(passed));
+  }
+});
+
+test("a gap that hides no counted payment stops nothing", async (context) => {
+  const [all, shop] = [[transfer("12-1", 12)], new Shop()];
+  const late = await indexer(context, all, all, [{ first_height: 1, last_height: 9 }]);
+  assert.equal(await shop.poll(historyBy(await quayNode(context, countedAs(1)), late)), null);
+  assert.deepEqual(shop.credited, [12]);
 });
 
 test("a transfer to bytes that are no key is proven like any other", async (context) => {

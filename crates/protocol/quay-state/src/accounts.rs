@@ -1,9 +1,9 @@
 //! An account's row.
 
 use bitcoin::Amount;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Nonces;
+use crate::{Nonces, PaymentCounts};
 
 /// What Quay knows of one account.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,4 +12,12 @@ pub struct Account {
     pub balance: Amount,
     /// Nonces that it can no longer use.
     pub nonces: Nonces,
+    /// How many payments it has had, which shows whether a list of them is whole.
+    #[serde(deserialize_with = "counts_or_none")]
+    pub counts: PaymentCounts,
+}
+
+/// A row from before rules 5 ends with its nonces. Saved statements and proofs of reserves hold such rows.
+fn counts_or_none<'de, D: Deserializer<'de>>(from: D) -> Result<PaymentCounts, D::Error> {
+    Ok(PaymentCounts::deserialize(from).unwrap_or_default())
 }

@@ -10,6 +10,7 @@ use crate::{
     bridge::{BridgeAction, Facts, Step},
     budget::Budget,
     codec,
+    payment_counts::Counted,
 };
 
 /// An account with no more runs of nonces than this is written free of any budget.
@@ -214,8 +215,8 @@ impl Execution {
     fn act(&mut self, from: AccountId, action: &Action) -> Result<Option<u64>, Refusal> {
         match *action {
             Action::Transfer { to, amount, .. } => {
-                self.state.debit(from, amount)?;
-                self.state.credit(to, amount);
+                self.state.debit_as(Counted::Transfer, from, amount)?;
+                self.state.credit_as(Counted::Transfer, to, amount);
                 self.events.push(Event::Transferred { from, to, amount });
                 Ok(None)
             }

@@ -50,13 +50,14 @@ impl fmt::Display for Expiry {
 }
 
 /// Whole days of Unix time.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Day(pub u16);
 
 impl Day {
     const SECONDS: u32 = 86_400;
 
-    pub(crate) fn of(time_ms: u64) -> Self {
+    /// The day that this moment is in.
+    pub fn of(time_ms: u64) -> Self {
         Self((time_ms / 1_000 / u64::from(Self::SECONDS)).try_into().unwrap_or(u16::MAX))
     }
 
@@ -65,7 +66,8 @@ impl Day {
         Self(Self::of(expiry.time_ms()).0 + 1)
     }
 
-    pub(crate) fn start(self) -> Expiry {
+    /// Its first second.
+    pub fn start(self) -> Expiry {
         Expiry(u32::from(self.0).saturating_mul(Self::SECONDS))
     }
 }

@@ -237,8 +237,7 @@ impl GenesisBuilder {
         self.0.inherit_payment_keys(sides);
         for (id, account) in earlier.accounts.iter() {
             if let Some(nonces) = account.nonces.of_unkeyed_payouts() {
-                let balance = self.0.accounts.get(id).map_or(Amount::ZERO, |it| it.balance);
-                self.0.accounts.insert(*id, crate::Account { balance, nonces });
+                self.0.accounts.upsert(*id, |account| account.nonces = nonces);
             }
         }
         self.0.policies = earlier.policies.clone();
@@ -252,7 +251,17 @@ impl GenesisBuilder {
         self.0.rules_began.remove(&RULES_VERSION);
         self.0.bridge_scripts = Default::default();
         let earlier = Some(Earlier { version: 2, converted: None });
-        Genesis { earlier, ..Genesis::new(rules, &self.0) }
+        let mut entries = Vec::new();
+        for mut entry in self.0.entries() {
+            // Their accounts' rows had no counts of payments.
+            if let Ok((1u8, id)) = codec::decode::<(u8, AccountId)>(&entry.key)
+                && let Some(account) = self.0.accounts.get(&id)
+            {
+                entry.value = codec::encode(&(account.balance, &account.nonces)).into();
+            }
+            codec::append(&mut entries, &entry);
+        }
+        Genesis { rules, entries: entries.into(), earlier }
     }
 
     /// Sets how much of the vault is owed to nobody.

@@ -32,6 +32,7 @@ mod ids;
 mod key_use;
 mod nonces;
 mod outcome;
+mod payment_counts;
 mod payment_keys;
 mod policy;
 mod request;
@@ -71,6 +72,7 @@ pub use ids::{
 pub use key_use::{KeyUse, PaymentTerms};
 pub use nonces::{MAX_NONCE_RUNS, NONCE_RUNS_KEPT, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
+pub use payment_counts::PaymentCounts;
 pub use payment_keys::key_fee;
 pub use policy::{HotKey, HotSpending, MAX_PAYEES, Payee, Policy, PolicyRefusal};
 pub use request::{

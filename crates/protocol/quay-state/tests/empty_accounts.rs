@@ -44,6 +44,19 @@ fn an_empty_account_goes_a_month_after_its_last_expiry_and_its_request_is_not_ca
 }
 
 #[test]
+fn an_account_that_comes_back_counts_only_the_payments_since_a_day_after_all_its_old_ones() {
+    let mut ledger = Ledger::new();
+    let counts = |ledger: &Ledger| ledger.state.accounts.get(&ledger.model.account).unwrap().counts;
+    ledger.block(START_S, &[ledger.emptying(1, START_S + 60)]).unwrap();
+    assert_eq!((counts(&ledger).since, counts(&ledger).transfers_out), (Day(0), 1));
+    ledger.block(LATER_S, &[]).unwrap();
+    ledger.state.credit(ledger.model.account, Amount::ONE_BTC);
+    let PaymentCounts { since, transfers_out, other_credits, .. } = counts(&ledger);
+    assert_eq!((transfers_out, other_credits), (0, 1));
+    assert!((START_S + 60..LATER_S).contains(&since.start().0));
+}
+
+#[test]
 fn an_account_that_was_paid_since_or_has_an_unexpired_request_or_a_policy_stays() {
     let policy = Action::SetPolicy(Policy::of_one_key(Ledger::new().model.account).into());
     for reason in ["paid", "unexpired", "policy"] {

@@ -39,12 +39,12 @@ impl Account {
         public: Public,
         id: AccountId,
         file: &Path,
-        changes_at_once: usize,
+        (changes_at_once, trusts_indexers): (usize, bool),
     ) -> anyhow::Result<Self> {
         let database = Database::open(file, public.network.id, id).await?;
         let bridge = Bridge::new(public.clone())?;
         let mut history = History::new(bridge.quay.clone(), &public)?;
-        history.changes_at_once = changes_at_once;
+        (history.changes_at_once, history.trusts_indexers) = (changes_at_once, trusts_indexers);
         let journal = Journal::start(database.clone());
         let feed =
             Feed::open(id, (bridge.clone(), history.clone()), database.clone(), journal.clone())

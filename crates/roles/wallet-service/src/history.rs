@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use backon::{ExponentialBuilder, Retryable};
 use bitcoin::OutPoint;
 use futures::{StreamExt, TryStreamExt, stream};
-use indexer::history::{Cursor, Position};
+use indexer::history::{Cause, Cursor, Position};
 use parking_lot::Mutex;
 use quay_client::{
     Client, Lookup,
@@ -64,7 +64,7 @@ pub(crate) struct Change {
     pub height: u64,
     pub time_ms: u64,
     pub change: i64,
-    pub cause: indexer::history::Cause,
+    pub cause: Cause,
     #[serde(flatten)]
     pub subject: Subject,
 }
@@ -91,6 +91,20 @@ pub(crate) struct Transfer {
     pub nonce: u64,
     pub expiry_s: u32,
     pub key: Option<PaymentKey>,
+}
+
+impl Change {
+    /// Whether it is a withdrawal and its reclaim in one block, which an indexer lists as one change.
+    pub fn is_made_and_cancelled(&self) -> bool {
+        self.cause == Cause::Reclaim && self.change <= 0
+    }
+
+    /// The cause and the id of each payment that it stands for. None can be made twice.
+    pub fn payments(&self) -> impl Iterator<Item = (Cause, String)> {
+        let made = self.is_made_and_cancelled().then_some(Cause::Withdrawal);
+        let (causes, id) = ([Some(self.cause), made], self.subject.names().0);
+        causes.into_iter().filter_map(move |cause| cause.zip(id.clone()))
+    }
 }
 
 impl Subject {
@@ -174,27 +188,32 @@ pub(crate) struct History {
     pub quay: Client,
     /// A list with more is cut short, between two blocks.
     pub changes_at_once: usize,
+    /// Whether a feed takes a counted payment that nobody proves. See `--trust-indexers`.
+    pub trusts_indexers: bool,
     pub generation: Generation,
     urls: Arc<[String]>,
     /// When each last gave no answer.
     failures: Arc<Mutex<HashMap<String, Instant>>>,
     http: reqwest::Client,
-    archive: Option<Client>,
+    /// Those that keep the archive: the indexers, and then the operators.
+    archives: [Option<Client>; 2],
 }
 
 impl History {
     pub fn new(quay: Client, public: &Public) -> anyhow::Result<Self> {
         let urls = &public.index_urls;
-        let archive = Client::new(quay.network().clone(), urls).ok();
+        let archives = [urls, public.operator_urls()]
+            .map(|urls| Client::new(quay.network().clone(), urls).ok());
         let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
         Ok(Self {
             quay,
             changes_at_once: CHANGES_AT_ONCE,
+            trusts_indexers: false,
             generation: public.generation,
             urls,
             failures: Arc::default(),
             http: tls::client().timeout(PATIENCE).build()?,
-            archive,
+            archives,
         })
     }
 
@@ -391,14 +410,24 @@ impl History {
         for keys in keys.chunks(ROWS_A_READ) {
             rows.extend(self.quay.read_many(keys).await?.value);
         }
-        let Some(archive) = &self.archive else { return Ok(rows) };
-        archive.resume(self.quay.succession().since(0), QuayHeight::GENESIS)?;
+        let [Some(indexers), operators] = &self.archives else { return Ok(rows) };
+        for archive in self.archives.iter().flatten() {
+            archive.resume(self.quay.succession().since(0), QuayHeight::GENESIS)?;
+        }
         let height = self.quay.floor();
         let complete = |(row, id): (Option<V>, CrossingId)| async move {
             if row.is_some() {
                 return Ok(row);
             }
-            match archive.look_up(id, height).await? {
+            let mut found = indexers.look_up(id, height).await;
+            // Some operator is always away, so only a proof of theirs changes the verdict.
+            if !matches!(found, Ok(Lookup::Proven(_)))
+                && let Some(operators) = operators
+                && let proven @ Ok(Lookup::Proven(_)) = operators.look_up(id, height).await
+            {
+                found = proven;
+            }
+            match found? {
                 Lookup::Proven(crossing) => Ok(row_of(*crossing)),
                 Lookup::Lacked => Ok(None),
                 Lookup::Unknown(why) => {

@@ -2,7 +2,7 @@
 
 use axum::body::to_bytes;
 use quay_proof::ProvenOutcomes;
-use quay_state::bridge::{BridgeAction, ReclaimForm};
+use quay_state::bridge::{BridgeAction, ReclaimForm, WithdrawalId};
 use quay_state::{AccountId, Action, Nonce};
 use serde_json::{Value, json};
 use testkit::world::{By, World, coins};
@@ -53,6 +53,28 @@ impl Poller {
         changes.iter().sum::<i64>().try_into().unwrap()
     }
 
+    /// The wallet service refuses a list that fails this.
+    fn check_counts(&self, address: &str, row: &quay_state::Account) {
+        let count = |weight: &dyn Fn(&Value, i64) -> u32| {
+            self.items.iter().map(|item| weight(item, item["change"].as_i64().unwrap())).sum()
+        };
+        let crossings = |item: &Value, change| match item["cause"].as_str().unwrap() {
+            "advance" if change == 0 => 2,
+            "reclaim" if change <= 0 => 2,
+            "advance" | "mint" | "withdrawal" | "reclaim" => 1,
+            _ => 0,
+        };
+        let listed: [u32; 3] = [
+            count(&|item, _| (item["to"] == address && item["amount"] != 0).into()),
+            count(&|item, _| (item["from"] == address).into()),
+            count(&crossings),
+        ];
+        let counts = row.counts;
+        assert_eq!(listed, [counts.transfers_in, counts.transfers_out, counts.crossings]);
+        let others = count(&|item, change| (item["cause"] == "adjustment" && change > 0).into());
+        assert!(others <= counts.other_credits.into(), "{others} credits, and {counts:?}");
+    }
+
     fn causes(&self) -> Vec<&str> {
         self.items.iter().map(|it| it["cause"].as_str().unwrap()).collect()
     }
@@ -63,6 +85,7 @@ async fn check_every_account(served: &mut Served) {
         let mut poller = Poller::default();
         poller.poll(served, *account, "").await;
         assert_eq!(poller.sum(), row.balance.to_sat());
+        poller.check_counts(&served.replica.network().address_of(*account).to_string(), row);
         let adjusted = poller.items.iter().filter(|it| it["reason"] == "membership");
         assert!(*account != By::User.key().id() || adjusted.count() == 0, "a user has no bond");
     }
@@ -141,6 +164,45 @@ async fn a_lender_that_advances_its_own_deposit_is_told_of_the_mint() {
     poller.poll(&mut served, user, "").await;
     assert_eq!(poller.sum(), served.world.state.balance(&user).to_sat());
     assert!(poller.causes().ends_with(&["advance", "fee", "mint"]), "{:?}", poller.causes());
+    check_every_account(&mut served).await;
+}
+
+#[tokio::test]
+async fn counts_agree_with_lists_that_merge_split_or_leave_out_a_payment() {
+    let world = World::with(|settings| settings.batch_max = coins(20));
+    let mut served = Served::of(world).indexed(Engine::Sqlite).await;
+    let (network, world) = (served.world.genesis.network(), &mut served.world);
+    let [user, stranger] = [By::User, By::Stranger].map(|party| party.key().id());
+    for (to, units) in [(user, 5), (user, 0), (stranger, 0), (stranger, 5)] {
+        let action = Action::transfer(to, quay_state::Amount::from_sat(units));
+        world.request(By::User, network.fee, action);
+    }
+    let (script, fee_max) = (world.user_script(), coins(1));
+    let in_parts = world.state.settings().batch_max + coins(1);
+    world.withdraw(in_parts);
+    // With every lane busy, the next withdrawal stays queued, and so can be cancelled.
+    for _ in 1..world.state.lanes.len() {
+        world.withdraw(coins(1));
+        world.mine(1);
+    }
+    let withdrawal = WithdrawalId(world.state.next_numbers().withdrawals);
+    let made = BridgeAction::WithdrawWithoutDeadline { script, amount: coins(1), fee_max };
+    let sign = |nonce, fee, action: BridgeAction| {
+        By::User.key().sign(network.id, Nonce(nonce), fee, action.into())
+    };
+    let cancel = BridgeAction::Cancel { withdrawal };
+    world.land(vec![
+        sign(1_000_000, network.fee, made),
+        sign(1_000_001, quay_state::Amount::ZERO, cancel),
+    ]);
+    check_every_account(&mut served).await;
+    let [mut users, mut strangers] = <[Poller; 2]>::default();
+    users.poll(&mut served, user, "&kind=withdrawal").await;
+    let (first, last) = (&users.items[0], users.items.last().unwrap());
+    assert_eq!(first["request"], users.items[1]["request"], "two parts");
+    assert_eq!((&last["cause"], last["change"].as_i64() < Some(0)), (&json!("reclaim"), true));
+    strangers.poll(&mut served, stranger, "&kind=transfer").await;
+    assert_eq!((strangers.items.len(), strangers.sum()), (1, 5));
 }
 
 #[tokio::test]

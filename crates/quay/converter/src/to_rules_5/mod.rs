@@ -5,6 +5,7 @@
 
 mod bridge_scripts;
 mod deposit_terms;
+mod payment_counts;
 
 use quay_state::Blob;
 
@@ -13,7 +14,7 @@ use crate::{Error, Rows, halt::Halt};
 type Step = fn(&mut Rows, Halt) -> Result<(), Error>;
 
 /// They run in this order.
-const STEPS: &[Step] = &[deposit_terms::convert];
+const STEPS: &[Step] = &[deposit_terms::convert, payment_counts::convert];
 
 pub(crate) fn convert(rows: &mut Rows, halt: Halt) -> Result<(), Error> {
     STEPS.iter().try_for_each(|step| step(rows, halt))?;

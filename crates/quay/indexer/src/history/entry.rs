@@ -7,7 +7,7 @@ use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 use utoipa::ToSchema;
 
 use super::{
-    records::{self, Record},
+    records::{self, Direction, Kind, Record},
     terms::Term,
 };
 
@@ -115,7 +115,16 @@ impl Entry {
     /// An entry for `record`, which stood as `before` in the one before.
     pub fn new(position: Position, time_ms: u64, before: Option<&Record>, record: Record) -> Self {
         let (old, subject) = (before.map(Record::terms).unwrap_or_default(), record.subject());
-        let is_indexed = |term: &Option<Term>| *term == subject || !old.contains(term);
+        // A transfer of nothing leaves its receiver's row as it was, so no count shows it.
+        let unlisted = match &record {
+            Record::Transfer(transfer) if transfer.amount == 0 => {
+                Some(Term::Account(transfer.to.id(), Kind::Transfer, Direction::In))
+            }
+            _ => None,
+        };
+        let is_indexed = |term: &Option<Term>| {
+            *term == subject || !old.contains(term) && (term.is_none() || *term != unlisted)
+        };
         let terms = record.terms().into_iter().enumerate();
         let indexed = terms.filter(|(_, term)| is_indexed(term)).map(|(nth, _)| 1 << nth).sum();
         Self { position, time_ms, indexed, record }

@@ -65,6 +65,12 @@ pub(super) struct Place {
     /// About how many changes a feed that is behind holds in memory. The rest wait in a temporary file.
     #[arg(long, value_name = "COUNT", default_value_t = CHANGES_AT_ONCE)]
     changes_at_once: usize,
+    /// Take a payment that no indexer proves, with `proven: false`. Give this only if every indexer
+    /// is yours, and all have lost the proof.
+    // The feed then outlasts the loss of every proof. It is off because a lying indexer could then
+    // withhold a proof and hide the payment. See `journal/payment-counts.md`.
+    #[arg(long)]
+    trust_indexers: bool,
 }
 
 impl Place {
@@ -93,7 +99,8 @@ impl Place {
         let name = format!("{address:.20}.sqlite");
         let wallet = context.wallet.canonicalize().unwrap_or(context.wallet.clone());
         let file = self.database.clone().unwrap_or(wallet.with_file_name(name));
-        let account = Account::open(public, id, &file, self.changes_at_once).await?;
+        let account =
+            Account::open(public, id, &file, (self.changes_at_once, self.trust_indexers)).await?;
         context.database.get_or_init(|| account.database.clone());
         Ok((account, file))
     }
@@ -121,6 +128,6 @@ impl Paying {
 }
 
 pub(super) fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&node_runtime::read_text(file)?)?);
     read().with_context(|| format!("can't read {}", file.display()))
 }

@@ -59,9 +59,10 @@ impl<'a> Tally<'a> {
         for change in changes {
             let is_in_order = (self.time_ms..=self.to.time_ms).contains(&change.time_ms);
             ensure!(is_in_order, "its times are out of order");
-            let name = |id| Digest::of("wallet/change", &(change.cause as u8, id));
-            let id = change.subject.names().0;
-            ensure!(id.is_none_or(|id| self.seen.insert(name(id))), "it lists a change twice");
+            for (cause, id) in change.payments() {
+                let name = Digest::of("wallet/change", &(cause as u8, id));
+                ensure!(self.seen.insert(name), "it lists a change twice");
+            }
             let next = self.balance.checked_add_signed(change.change);
             let next = next.filter(|it| *it <= Amount::MAX_MONEY.to_sat());
             (self.balance, self.time_ms) =

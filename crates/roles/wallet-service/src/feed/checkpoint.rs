@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use quay_proof::ProvenRead;
-use quay_state::{Account, AccountId, Expiry, Nonces, codec, keys};
+use quay_state::{Account, AccountId, Expiry, Nonces, PaymentCounts, codec, keys};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -59,13 +59,20 @@ impl Checkpoint {
         self.nonces().is_none() && deleted_until.is_some_and(|it| it.time_ms() > self.time_ms)
     }
 
-    fn nonces(&self) -> Option<Nonces> {
-        let row = self.proof.as_ref()?.values.first()?.value.as_ref()?;
-        Some(codec::decode::<Account>(row).ok()?.nonces)
+    fn row(&self) -> Option<Account> {
+        codec::decode(self.proof.as_ref()?.values.first()?.value.as_ref()?).ok()
     }
 
-    /// Whether the balance and the spent nonces are the same. Nothing has then been paid out, and so
-    /// nothing has come in.
+    fn nonces(&self) -> Option<Nonces> {
+        Some(self.row()?.nonces)
+    }
+
+    /// The account's counts of payments, unless it has no row.
+    pub(super) fn counts(&self) -> Option<PaymentCounts> {
+        Some(self.row()?.counts)
+    }
+
+    /// Whether the account's row is the same, so that nothing has come in or gone out.
     pub(super) fn has_row_of(&self, other: &Self) -> bool {
         let row = |it: &Self| it.proof.as_ref()?.values.first()?.value.clone();
         row(self).is_some() && row(self) == row(other)

@@ -1,4 +1,7 @@
 //! How much of a list of changes rests on its indexer's word. No I/O.
+//!
+//! Where Quay's counts cover a list, that is only its fees and adjustments. They cover no block from
+//! before rules 5, or from before the account was last deleted.
 
 use std::collections::HashSet;
 

@@ -2,10 +2,11 @@
 //!
 //! It grows from one *checkpoint*, a balance under the sequencers' certificate, to the next. An indexer
 //! lists the changes in between. They are added only if together they make up the difference to the
-//! unit, and each payment has a proof unless no indexer keeps one.
+//! unit, and prove as many payments as Quay has counted.
 
 mod balances;
 mod checkpoint;
+mod counts;
 mod doubt;
 mod entry;
 mod listing;

@@ -17,6 +17,7 @@ use wallet::Bridge;
 use super::{
     balances::{Tally, bring_forward_old_credit, is_old_credit, put_needed_credits_first},
     checkpoint::Checkpoint,
+    counts::DuePayments,
     doubt::Doubt,
     entry::Entry,
     listing::Listing,
@@ -29,6 +30,9 @@ use crate::{
 
 /// Bounds the disk and the time that an indexer can take with changes that it has made up.
 const UNPROVEN_MAX: usize = 2_000_000;
+
+/// The rules from which Quay counts each account's payments.
+const COUNTING_RULES: u32 = 5;
 
 /// The blocks after one checkpoint, up to and with another.
 pub(crate) struct Span<'a> {
@@ -53,12 +57,17 @@ struct Evidence {
 }
 
 impl Span<'_> {
-    /// Its entries, not yet numbered. An indexer could pass a payment off as an adjustment, or hide two
-    /// that cancel out, so the list that leaves least in doubt is taken. It must repeat nothing in `feed`.
+    /// Its entries, not yet numbered. A list must have every payment that Quay counts, and repeat
+    /// nothing in `feed`. Of such lists, the one that leaves least in doubt is taken.
     pub async fn entries(&self, feed: Option<&Database>) -> anyhow::Result<Listing> {
+        let (began, deleted) = (keys::rules_began(&COUNTING_RULES), keys::deleted_accounts(&()));
+        let quay = &self.bridge.quay;
+        let (began, deleted_until) = tokio::try_join!(quay.read(&began), quay.read(&deleted))?;
+        let first_height = began.value.map_or(u64::MAX, |height| height.0);
+        let due = DuePayments::between((self.from, self.to), first_height, deleted_until.value);
         let mut best: anyhow::Result<Listing> = Err(anyhow!("the network file names no indexer"));
         for url in self.history.urls() {
-            let listed = self.listed_by(url, feed).await;
+            let listed = self.listed_by(url, feed, due.clone()).await;
             best = match (
                 best,
                 listed
@@ -73,10 +82,22 @@ impl Span<'_> {
         best
     }
 
-    async fn listed_by(&self, url: &str, feed: Option<&Database>) -> anyhow::Result<Listing> {
-        let mut lacking = None;
+    async fn listed_by(
+        &self,
+        url: &str,
+        feed: Option<&Database>,
+        mut due: DuePayments,
+    ) -> anyhow::Result<Listing> {
+        let (mut lacking, own_address) = (None, self.history.address_of(self.account).to_string());
+        // A feed keeps an entry for good, so it waits for a proof. `verify` reports the lack of one.
+        let proofs_from = match feed.is_some() && !self.history.trusts_indexers {
+            true => self.history.quay.succession().believed_from().0,
+            false => u64::MAX,
+        };
         let listed = async {
-            let mut listing = Listing::new(self.to.requests_since(self.from));
+            // Spent nonces hint at hidden debits only where no count shows them.
+            let requests = if due.covers_all { 0 } else { self.to.requests_since(self.from) };
+            let mut listing = Listing::new(requests);
             let (mut tally, mut height, mut unproven) =
                 (Tally::new(self.from, self.to), self.from.height, 0);
             while height < self.to.height {
@@ -92,41 +113,51 @@ impl Span<'_> {
                 if let Some(feed) = feed {
                     name_requests(feed, &mut changes).await?;
                 }
-                let entries = self.prove_all(changes, &mut tally).await?;
+                let entries = self.prove_all(&mut changes, &mut tally).await?;
+                for (change, entry) in changes.iter().zip(&entries) {
+                    let is_payment = !matches!(entry.cause, Cause::Fee | Cause::Adjustment);
+                    let needs_proof =
+                        is_payment && due.covers(entry) && entry.height >= proofs_from;
+                    ensure!(
+                        entry.proven || !needs_proof,
+                        "nobody proves its payment in block {}; see --trust-indexers",
+                        entry.height
+                    );
+                    due.add(change, entry, &own_address)?;
+                }
                 unproven += entries.iter().filter(|it| !it.proven).count().max(1);
                 ensure!(unproven <= UNPROVEN_MAX, "it proves too little of its list");
                 if let Some(feed) = feed {
-                    check_new(feed, self.from.height, &entries).await?;
+                    check_new(feed, self.from.height, &changes).await?;
                 }
                 listing.push(entries)?;
                 height = last_height;
             }
-            tally.finish().map(|()| listing)
+            tally.finish().and_then(|()| due.finish()).map(|()| listing)
         };
         let listed = listed.await;
         let Some(gap) = lacking else { return listed };
-        // Blocks that it lacks don't matter if its list explains the balance and the spent nonces.
+        // Blocks that it lacks don't matter if its list explains the balance, and the counts or
+        // else the spent nonces.
         let lacks = || format!("it lacks blocks {} to {}", gap.first_height, gap.last_height);
         let mut listing = listed.with_context(lacks)?;
         let deleted_until = self.bridge.quay.read(&keys::deleted_accounts(&())).await?.value;
-        ensure!(
-            listing.doubt.unlisted_requests == 0
-                && !self.to.has_forgotten_since(self.from)
-                && !self.from.may_hide_a_life(deleted_until),
-            lacks()
-        );
+        let are_nonces_explained = listing.doubt.unlisted_requests == 0
+            && !self.to.has_forgotten_since(self.from)
+            && !self.from.may_hide_a_life(deleted_until);
+        ensure!(due.covers_all || are_nonces_explained, lacks());
         listing.doubt.has_gap = true;
         Ok(listing)
     }
 
     async fn prove_all(
         &self,
-        mut changes: Vec<Change>,
+        changes: &mut [Change],
         tally: &mut Tally<'_>,
     ) -> anyhow::Result<Vec<Entry>> {
-        put_needed_credits_first(tally.balance, &mut changes);
-        let balances = tally.add(&changes)?;
-        let evidence = &self.gather(&changes).await?;
+        put_needed_credits_first(tally.balance, changes);
+        let balances = tally.add(changes)?;
+        let evidence = &self.gather(changes).await?;
         let mut entries = Vec::with_capacity(changes.len());
         for (change, balance) in changes.iter().zip(balances) {
             let entry = self.prove(change, balance, evidence).await;
@@ -324,8 +355,9 @@ impl Span<'_> {
             }
             // The row's figure can rise at the mint, and an adjustment has the difference.
             (Cause::Advance, _, Some(advance)) => {
-                let is_party =
-                    if entry.change > 0 { is_own } else { advance.lender == self.account };
+                // A change of nothing is that of an account which lent to itself.
+                let is_party = (entry.change < 0 || is_own)
+                    && (entry.change > 0 || advance.lender == self.account);
                 is_party && entry.change.unsigned_abs() <= advance.paid.to_sat()
             }
             _ => false,
@@ -375,11 +407,11 @@ async fn name_requests(feed: &Database, changes: &mut [Change]) -> anyhow::Resul
 }
 
 /// Fails if the feed had any of these by `height`. A true proof can be shown twice.
-async fn check_new(feed: &Database, height: u64, entries: &[Entry]) -> anyhow::Result<()> {
+async fn check_new(feed: &Database, height: u64, changes: &[Change]) -> anyhow::Result<()> {
     let select = "SELECT entries.id FROM json_each(?) AS listed \
             CROSS JOIN entries ON cause = listed.value ->> 0 AND entries.id = listed.value ->> 1 \
         WHERE body ->> 'height' <= ?";
-    let names = json(&Vec::from_iter(entries.iter().map(|it| (it.cause, &it.id))));
+    let names = json(&Vec::from_iter(changes.iter().flat_map(Change::payments)));
     let known: Option<String> = query_scalar(select)
         .bind(names)
         .bind(height.cast_signed())

@@ -14,6 +14,7 @@ use crate::bridge::{
     Advance, AdvanceOffer, BridgeEvent, BridgeRefusal, Deposit, DepositStatus, Row, Settings, Step,
     SweepPlan, Tallied,
 };
+use crate::payment_counts::Counted;
 use crate::{AccountId, Refusal, State};
 
 /// The most deposits in one request.
@@ -176,7 +177,8 @@ impl Step<'_> {
     ) -> Result<(), Refusal> {
         let prices = self.price_advances(offer)?;
         let total = prices.iter().map(|(paid, _)| *paid).sum();
-        self.debit(lender, total)?;
+        let payments = prices.iter().filter(|(paid, _)| *paid > Amount::ZERO).count();
+        self.debit_as(Counted::Crossings(payments as u32), lender, total)?;
         self.add_to_tally(lender, Tallied::Advanced, total);
         let at = self.tip();
         for (&deposit, (paid, fee)) in offer.deposits.iter().zip(prices) {
@@ -189,7 +191,7 @@ impl Step<'_> {
             });
             let account = account.expect("it has just been priced");
             self.advance_fees.insert(deposit, fee);
-            self.credit(account, paid);
+            self.credit_as(Counted::Crossings(1), account, paid);
             self.emit(BridgeEvent::Advanced { deposit, account, lender, paid });
         }
         Ok(())
@@ -204,7 +206,7 @@ impl Step<'_> {
         let returned = advance.map_or(Amount::ZERO, |it| self.settle_advance(deposit, it, amount));
         let account = advance.map_or(owner, |it| it.lender);
         self.end_deposit(deposit, DepositStatus::Minted { amount, sweep, at: self.tip() });
-        self.credit(account, amount - returned);
+        self.credit_as(Counted::Crossings(1), account, amount - returned);
         self.emit(BridgeEvent::Minted { deposit, account, amount, sweep });
         if returned > Amount::ZERO {
             self.credit(owner, returned);

@@ -15,6 +15,7 @@ use crate::bridge::{
     Batch, BatchId, BridgeEvent, BridgeRefusal, Lane, LaneId, Payer, ReclaimForm, Row, Step,
     WithdrawalId, WithdrawalStatus,
 };
+use crate::payment_counts::Counted;
 use crate::{AccountId, State};
 
 /// A Void's fee doubles each block up to 64 times the going rate, at which it outbids a Payout of
@@ -244,7 +245,7 @@ impl Step<'_> {
             None => WithdrawalStatus::Queued,
             Some(ReclaimForm::FromVault) => WithdrawalStatus::Escaping,
             Some(ReclaimForm::OnQuay) => {
-                self.credit(account, amount);
+                self.credit_as(Counted::Crossings(1), account, amount);
                 self.emit(BridgeEvent::Reclaimed { withdrawal: id, account, amount });
                 WithdrawalStatus::Reclaimed(self.tip())
             }

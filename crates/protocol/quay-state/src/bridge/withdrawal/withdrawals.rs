@@ -9,6 +9,7 @@ use crate::bridge::{
     WithdrawalStatus, Withdrawing,
 };
 use crate::budget::WRITE;
+use crate::payment_counts::Counted;
 use crate::{AccountId, Refusal, State, Table};
 
 /// Quay's pace is compared with Keelchain's over at least this many blocks, since one timestamp says
@@ -49,7 +50,7 @@ impl Step<'_> {
     ) -> Result<WithdrawalId, Refusal> {
         let Withdrawing { script, amount, has_deadline, .. } = withdrawing;
         let (escrow, parts) = self.escrow_for(withdrawing)?;
-        self.debit(account, escrow)?;
+        self.debit_as(Counted::Crossings(parts.len() as u32), account, escrow)?;
         // The other kind has no limit, so it must take nobody's room and raise nobody's fee.
         if has_deadline {
             self.add_to_backlog(script, amount);
