@@ -39,6 +39,8 @@ All that a rule can choose is which sets may resume unaided. The argument assume
 
 ## Keelchain as a witness
 
+**This search has given way to [Quay commitments](quay-commitments.md).** A comeback still asks what spends the outputs that its state knows, by the rows below. It no longer reads blocks, or looks for outputs that the state lacks. This section and the next two record what was tried.
+
 Unless enough peers are running, a sequencer also reads Keelchain from its buried block on, and asks what spends its watched outputs in the mempool (`Traces`). It looks for a transaction that its state lacks, and that nobody could have made without a later block.
 Going on would pay a balance out twice, strand a deposit, or eject an honest operator. So it waits for the block, or for consent.
 
@@ -76,7 +78,7 @@ Blocks are still dropped only if all of these hold.
 2. Those that answer are a quorum on folders with true marks, and either an operator that is level with them, or every member.
 3. Their Keelchain nodes show no transaction that their state lacks, and that the table counts.
 
-[N422](bugs/N422-images-of-disks-drop-blocks.md#what-is-left) lists three narrow cases that a costlier search could tell. Take any other such run, and build a second. The power fails at the moment of the images, and no later block is ever made. Each member that answered comes back on its own disk, having stopped where its answer says. Everyone else stays down.
+[N422](bugs/N422-images-of-disks-drop-blocks.md) had three narrow cases that a costlier search could tell. Take any other such run, and build a second. The power fails at the moment of the images, and no later block is ever made. Each member that answered comes back on its own disk, having stopped where its answer says. Everyone else stays down.
 Whatever Keelchain shows of the table's other rows is made or sent by cheats and strangers, as it can be inside the first trust row. A lagging Keelchain node lags in both. Every sequencer now has the same disk, clock, answers and chain in both runs, so it does the same in both.
 
 The second run has a quorum, and an operator that is live, or all members. Promises 9, 16 and 44 demand that it resumes unaided. So a rule that saves the blocks in the first breaks those in the second, and since an operator that answers falsely looks like one that stopped, it does so after every power cut.
@@ -88,7 +90,7 @@ A second reader tried these against it, and against [TD1](bugs/TD1-operators-sto
 
 | idea | why it fails |
 | --- | --- |
-| Make every block leave a trace on Keelchain | A transfer is confirmed in under a second, and only a mined trace lasts |
+| Make every block leave a trace on Keelchain | A transfer is confirmed in under a second, and only a mined trace lasts. [One trace for each Keelchain block](quay-commitments.md) bounds the loss, though |
 | Make every comeback leave one, or mark a clean stop | Images can be taken of running nodes, and an image of a stopped one holds the mark |
 | Wait for most operators, so that any two comebacks share one | That one may lie, or be on an image too |
 | Ask clients | Anyone can already show a header, but nobody can be waited for |

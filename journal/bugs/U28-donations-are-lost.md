@@ -2,7 +2,7 @@
 
 Component: Rules
 Status: fixed
-Tests: `a_donation_that_is_under_the_least_price_counts`, `a_lot_escapes_by_a_tree_of_one_stake_output_and_that_makes_no_new_donation`, `a_donation_that_is_buried_after_a_sequencers_replacement_counts`, `a_lot_escapes_by_a_tree_that_was_donated_to_an_earlier_committee`, `late_donations_count_however_many_share_a_block_and_are_a_last_resort`, `a_donation_counts_after_two_replacements_with_no_tree_between_them`, `facts_with_no_late_donation_are_laid_out_as_in_stored_blocks`, `every_donation_counts_however_many_share_a_block`, `a_donation_that_is_a_unit_over_its_price_counts`, `a_donation_of_any_value_gives_all_that_it_pays_for`, `a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations`
+Tests: `a_donation_that_is_under_the_least_price_counts`, `a_lot_escapes_by_a_tree_of_one_stake_output_and_that_makes_no_new_donation`, `a_donation_that_is_buried_after_a_sequencers_replacement_counts`, `a_lot_escapes_by_a_tree_that_was_donated_to_an_earlier_committee`, `late_donations_count_however_many_share_a_block_and_are_a_last_resort`, `a_donation_counts_after_two_replacements_with_no_tree_between_them`, `stored_facts_that_end_before_the_newer_lists_still_decode`, `every_donation_counts_however_many_share_a_block`, `a_donation_that_is_a_unit_over_its_price_counts`, `a_donation_of_any_value_gives_all_that_it_pays_for`, `a_lot_escapes_by_an_overpaid_tree_whose_inner_nodes_are_no_new_donations`
 
 Both cases that showed it are fixed. So are a donation that a sequencer's replacement overtakes, and one under the price of 12 stake outputs.
 

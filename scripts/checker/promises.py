@@ -9,6 +9,8 @@ from .record import ANCHOR, ENDINGS, is_commitment, tables, variant
 PAYOUT_BLOCKS = 12
 STALL_MS_MAX = 20_000
 WAIT_MS_MAX = 30_000
+# An OP_RETURN of 44 bytes that begin with "quay". A height and a digest follow.
+QUAY_COMMITMENT = "6a2c71756179"
 OUTAGES = ("Kill", "Pause", "Cut", "Cheat")
 
 
@@ -290,12 +292,25 @@ def earned_on(run, branch):
             run.expect(4, owed[taker] >= 0, f"{transaction['txid']} overpays operator {taker}")
 
 
+def committed(run):
+    """5: each Quay commitment names a block of the chain that clients saw. No stranger in a run copies their form."""
+    digests = {block["header"]["height"] - 1: block["header"]["parent"] for block in run.quay}
+    for _, transaction in run.transactions(run.blocks):
+        script = transaction["outputs"][-1]["script_pubkey"]
+        if script.startswith(QUAY_COMMITMENT):
+            named = script.removeprefix(QUAY_COMMITMENT)
+            height, digest = int(named[:16], 16), named[16:]
+            # Keelchain's record may go on after Quay's has ended.
+            run.expect(5, digests.get(height, digest) == digest, f"Quay has dropped its block {height}")
+
+
 def final(run):
     """5: one chain holds every answer, and a read shows all that its client had been told."""
     blocks = run.quay
     for parent, child in zip(blocks, blocks[1:]):
         run.expect(5, child["header"]["parent"] == parent["digest"], "Quay's chain breaks")
     run.expect(5, not run.lines["fork"], "a client saw a fork")
+    committed(run)
     by_height = {it["header"]["height"]: (it["digest"], set(it["requests"])) for it in blocks}
     told = []
     answers = [(it["id"], it["sent"]) for it in run.lines["submission"]]

@@ -61,6 +61,15 @@ def broken_by_cancel(account: str, outcome: str, sent_at: int, shown_at: int) ->
 
 
 class Excuses(unittest.TestCase):
+    def test_a_quay_commitment_must_name_the_block_that_clients_saw(self) -> None:
+        for digest, is_broken in (("ab" * 32, False), ("cd" * 32, True)):
+            run = blank()
+            run.quay = [{"header": {"height": 18, "parent": "ab" * 32}}]
+            script = f"{promises.QUAY_COMMITMENT}{17:016x}{digest}"
+            run.blocks[1]["transactions"].append(transaction("commitment", [], script, 0))
+            promises.committed(run)
+            self.assertEqual((bool(run.broken), run.counts[5]), (is_broken, 1))
+
     def test_only_its_owners_accepted_cancel_returns_a_withdrawal_early(self) -> None:
         self.assertEqual(broken_by_cancel("owner", "accepted", 2, 3), set())
         self.assertEqual(broken_by_cancel("owner", "refused", 2, 3), {"final", 3})

@@ -80,6 +80,7 @@ pub fn false_mint(state: &State, news: Option<Facts>) -> Facts {
         double_spenders: Vec::new(),
         stake_donations: Vec::new(),
         late_donations: Vec::new(),
+        unapproved_commitments: Vec::new(),
         is_partial: false,
         reached: None,
         time_s: u32::MAX,

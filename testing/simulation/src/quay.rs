@@ -100,7 +100,8 @@ impl Quay {
 
     /// Confirms an empty block if it changes nothing, and returns whether it did so.
     pub(crate) fn confirm_idle(&mut self, (proposer, time_ms): (SequencerIndex, u64)) -> bool {
-        let slot = Slot { height: QuayHeight(self.blocks + 1), time_ms, proposer };
+        let slot =
+            Slot { height: QuayHeight(self.blocks + 1), parent: self.digest, time_ms, proposer };
         let execution = Execution::begin(&self.log[self.height()].state, slot, None);
         let is_idle = execution.expect("it has no facts").finish().writes.iter().len() == 0;
         self.blocks += u64::from(is_idle);
@@ -115,7 +116,7 @@ impl Quay {
         tick: Option<u32>,
     ) {
         self.blocks += 1;
-        let slot = Slot { height: QuayHeight(self.blocks), time_ms, proposer };
+        let slot = Slot { height: QuayHeight(self.blocks), parent: self.digest, time_ms, proposer };
         let mut body =
             Body { facts: facts.as_ref().map(|it| codec::encode(it).into()), requests: Vec::new() };
         let mut execution = Execution::begin(&self.state(), slot, body.facts.as_ref())

@@ -124,6 +124,16 @@ async fn end_open_work(town: &Town) {
         let have_ended = |page: &Value| before.iter().all(|was| has_ended(page, was));
         town.until("relay", &history_of(kind), have_ended).await;
     }
+    until_committed(town).await;
+}
+
+/// No release stored a Quay commitment, or the lanes that it takes. Both come with nobody's help.
+async fn until_committed(town: &Town) {
+    let network = town.stored["answers"]["/v1/bridge/parameters"]["network"].clone();
+    let quay = Client::new(serde_json::from_value(network).unwrap(), [town.url("relay")]).unwrap();
+    let buried =
+        async || Some(quay.read(&quay_state::keys::committing(&())).await.ok()?.value?.buried);
+    crate::operating::site::until(buried, |height| *height > Some(QuayHeight::GENESIS)).await;
 }
 
 /// A statement reaches back over the upgrade, though the old transfers have no proofs.

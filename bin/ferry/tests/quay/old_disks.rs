@@ -2,21 +2,24 @@
 
 use std::time::Duration;
 
+use bitcoin::Transaction;
 use harness::bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER};
 use harness::cluster::{Cluster, DATA_FOLDER, Disk, NodeId};
 use harness::quay::TestbedPlan;
 use quay_client::Client;
-use quay_state::keys;
+use quay_state::{SequencerIndex, keys};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use tx_graph::OperatorId;
+use tx_graph::{OperatorId, QuayCommitment};
 
+use crate::operating::site::until;
 use crate::quay::setup::{LOAD, Quay, plan};
 
 const PATIENCE: Duration = Duration::from_secs(90);
 /// The owner's file, which the alarm names.
 pub const ASKS_FOR_CONSENT: &str = "accept-history";
 pub const LACKS_A_BLOCK: &str = "has proved a block";
+pub const SHOWS_A_COMMITMENT: &str = "Keelchain holds a Quay commitment";
 const LACKS_A_WITNESS: &str = "no operator that was following has answered";
 
 /// Waits until each sequencer raises `history_lost` for `reason`. None may be ready meanwhile.
@@ -123,6 +126,13 @@ async fn until_an_operator_has_run(bridge: &Bridge) {
     }
 }
 
+/// Kills every member. Keelchain mines nothing here, so with its mempool goes every Quay commitment, and
+/// only a witness can tell that the sequencers lack blocks.
+async fn kill_without_a_trace(bridge: &Bridge, members: [&[NodeId]; 2]) {
+    bridge.cluster.kill(&members.concat());
+    bridge.controls.clear_mempool().await.unwrap();
+}
+
 /// Leaves the killed `sequencers` on `disk`, with the true marks that an image of a disk would keep.
 pub fn put_back_images(cluster: &Cluster, sequencers: &[NodeId], disk: Disk) {
     for &id in sequencers {
@@ -138,7 +148,7 @@ async fn sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_bloc
     let cluster = &bridge.cluster;
     until_an_operator_has_run(&bridge).await;
     back_up(cluster, operators[0]).await;
-    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    kill_without_a_trace(&bridge, [&sequencers, &operators]).await;
 
     put_back_images(cluster, &sequencers, Disk::Old);
     cluster.start(&sequencers, Disk::Kept).unwrap();
@@ -151,7 +161,7 @@ async fn sequencers_on_old_images_wait_for_an_operator_and_drop_none_of_its_bloc
 async fn a_quorum_that_repeats_its_first_start_begins_no_second_chain() {
     let (bridge, [sequencers, operators], _folder) = running_bridge().await;
     let cluster = &bridge.cluster;
-    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    kill_without_a_trace(&bridge, [&sequencers, &operators]).await;
     put_back_images(cluster, &sequencers[1..], Disk::Empty);
     cluster.start(&sequencers[1..], Disk::Kept).unwrap();
     hold_back(cluster, &sequencers[1..], LACKS_A_WITNESS).await;
@@ -174,7 +184,7 @@ async fn a_sequencer_that_returns_long_after_its_blocks_were_dropped_raises_the_
     let (cluster, holder, rest) = (&bridge.cluster, sequencers[0], &sequencers[1..]);
     back_up(cluster, holder).await;
     let held = height(cluster, holder).await;
-    cluster.kill(&[&sequencers[..], &operators[..]].concat());
+    kill_without_a_trace(&bridge, [&sequencers, &operators]).await;
     put_back_images(cluster, rest, Disk::Old);
     cluster.start(rest, Disk::Kept).unwrap();
     hold_back(cluster, rest, LACKS_A_WITNESS).await;
@@ -232,22 +242,43 @@ async fn quay_resumes_unaided_with_one_operator_that_had_not_kept_up() {
     }
 }
 
-/// They can't tell this from a power cut after which the other operator never returns.
+/// The Quay commitment that waits in Keelchain's mempool, if one does.
+pub async fn unmined_commitment(bridge: &Bridge) -> Option<Transaction> {
+    let keelchain = &bridge.keelchain;
+    let waiting = keelchain.transactions(&keelchain.mempool().await.unwrap()).await.unwrap();
+    waiting.into_iter().flatten().find(|waiting| QuayCommitment::read(waiting).is_some())
+}
+
+/// Waits until the mempool has a commitment to a block that was made after `time_ms`.
+async fn until_committed_since(bridge: &Bridge, time_ms: u64) {
+    let quay = Client::new(bridge.public.network.clone(), &bridge.public.quay_urls).unwrap();
+    let resumed = async || {
+        let starts = quay.read(&keys::restarts(&SequencerIndex(0))).await.unwrap().value;
+        starts?.pop().filter(|restart| restart.time_ms >= time_ms)
+    };
+    let resumed = until(resumed, Option::is_some).await.unwrap().height.0;
+    let named = async || Some(QuayCommitment::read(&unmined_commitment(bridge).await?)?.height);
+    until(named, |height| *height >= Some(resumed)).await;
+}
+
+/// Only the commitment to their restart tells this from a power cut after which the other operator
+/// never returns.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it has begun a second chain")] // Known issue N422.
 async fn sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment() {
     let (bridge, [sequencers, operators], _folder) = running_bridge().await;
     let cluster = &bridge.cluster;
     back_up(cluster, operators[0]).await;
     cluster.kill(&[&sequencers[..], &operators[..1]].concat());
     sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    let imaged_ms = quay_client::wall_clock_ms();
     cluster.start(&sequencers, Disk::Kept).unwrap();
     cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    until_committed_since(&bridge, imaged_ms).await;
     cluster.kill(&[&sequencers[..], &operators[1..]].concat());
 
     put_back_images(cluster, &sequencers, Disk::Old);
     cluster.start(&[&sequencers[..], &operators[..1]].concat(), Disk::Kept).unwrap();
-    hold_back(cluster, &sequencers, LACKS_A_BLOCK).await;
+    hold_back(cluster, &sequencers, SHOWS_A_COMMITMENT).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

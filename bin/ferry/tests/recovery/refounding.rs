@@ -13,11 +13,12 @@ use quay_state::keys;
 use serde_json::Value;
 use tokio::process::Child;
 
+use super::old_images::Imaged;
 use super::resuming::{has_stopped, site};
 use super::users::{COUNT, Users};
 use crate::ceremony::party::{Party, field};
 use crate::operating::site::{PATIENCE, Site, until};
-use crate::quay::old_disks::{consent, hold_back};
+use crate::quay::old_disks::{SHOWS_A_COMMITMENT, consent, hold_back};
 
 /// One folder stands for all members' folders, and for the post between them.
 struct Members<'a> {
@@ -268,6 +269,27 @@ async fn with_5_of_12_keys_lost_the_recovery_leaves_move_it() {
 
     let signers = [&sequencers[8..], &operators].concat();
     let refounded = members.refound(users, "--without-seal", &signers).await;
+    assert_eq!(refounded.shortfall(), [Amount::ZERO; 3]);
+    refounded.users.withdraw_everything().await;
+}
+
+/// No state has the deposit or its address, until its owner opens that again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_deposit_that_only_lost_blocks_held_is_minted_by_the_new_bridge() {
+    let imaged = Imaged::idle().await;
+    imaged.take_images();
+    imaged.users.deposit(&[1]).await;
+    imaged.users.mine(7).await;
+    imaged.restore_images();
+    imaged.wait_for_consent(SHOWS_A_COMMITMENT).await;
+
+    let Imaged { site, users, sequencers, operators } = imaged.with_new_clients();
+    users.address(1).await;
+    users.mine(1).await;
+    let mut members = Members::of(&site);
+    members.halt(&sequencers[..2], "last").await;
+    let signers = [&sequencers[..3], &operators].concat();
+    let refounded = members.refound(users, "--rescuer 1", &signers).await;
     assert_eq!(refounded.shortfall(), [Amount::ZERO; 3]);
     refounded.users.withdraw_everything().await;
 }

@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let numbers = height * TRANSFERS_A_BLOCK..(height + 1) * TRANSFERS_A_BLOCK;
         let body = Body { facts: None, requests: numbers.map(transfer).collect() };
         let (height, proposer) = (QuayHeight(height), SequencerIndex(0));
-        let slot = Slot { height, time_ms: START_MS, proposer };
+        let slot = Slot::new(height, START_MS, proposer);
         let began = Instant::now();
         let effects = Execution::run(&state, slot, &body)?;
         times_us.push(began.elapsed().as_secs_f64() * 1e6 / TRANSFERS_A_BLOCK as f64);

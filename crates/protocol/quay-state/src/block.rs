@@ -17,6 +17,8 @@ const BODY_NAMESPACE: &str = "quay/body";
 pub struct Slot {
     /// The block's height.
     pub height: QuayHeight,
+    /// The parent's digest, which a Quay commitment names.
+    pub parent: Digest,
     /// The proposer's clock, in milliseconds of Unix time.
     pub time_ms: u64,
     /// Who collects the fees.
@@ -26,7 +28,7 @@ pub struct Slot {
 impl Slot {
     /// The slot of a block that is executed outside any chain of headers, as in a test or a benchmark.
     pub const fn new(height: QuayHeight, time_ms: u64, proposer: SequencerIndex) -> Self {
-        Self { height, time_ms, proposer }
+        Self { height, parent: Digest([0; 32]), time_ms, proposer }
     }
 }
 
@@ -61,7 +63,12 @@ impl Header {
 
     /// The slot that the block was made in.
     pub fn slot(&self) -> Slot {
-        Slot { height: self.height, time_ms: self.time_ms, proposer: self.proposer }
+        Slot {
+            height: self.height,
+            parent: self.parent,
+            time_ms: self.time_ms,
+            proposer: self.proposer,
+        }
     }
 }
 

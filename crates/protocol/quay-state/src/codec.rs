@@ -114,7 +114,7 @@ where
     from.deserialize_seq(List(MAX, Vec::new()))
 }
 
-/// Decodes a list that ends a message, and that is left out of it when empty.
+/// Decodes a list at the end of a message. Older messages end before the list, which is then empty.
 pub(crate) fn or_empty<'de, D, T>(from: D) -> Result<Vec<T>, D::Error>
 where
     D: Deserializer<'de>,

@@ -54,6 +54,8 @@ pub struct Execution {
     slot: Slot,
     /// Whether the facts brought a Keelchain block, or the last part of one.
     new_tip: bool,
+    /// Whether it holds a request that is not a member's duty.
+    has_users_request: bool,
     fee_account: AccountId,
     room_bytes: usize,
     /// Duties have a budget of their own. They go first in a block, so cheats could use up one that
@@ -82,6 +84,7 @@ impl Execution {
             state: State { time_ms: slot.time_ms, ..parent.clone() },
             slot,
             new_tip: false,
+            has_users_request: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
             room_bytes: room_bytes.ok_or(InvalidBody::TooLarge)?,
             duties_budget: Budget::DUTIES,
@@ -157,6 +160,7 @@ impl Execution {
             self.nonce_runs_budget.charge(runs);
         }
 
+        self.has_users_request = self.has_users_request || !self.is_duty(request);
         if !request.is_free_to_strangers() {
             self.state.charge(request);
         }
@@ -175,6 +179,13 @@ impl Execution {
         self.state.tally_request(request, outcome.is_accepted());
         self.outcomes.push((id, outcome));
         Ok(())
+    }
+
+    /// Whether a member sends `request` for the bridge's sake, as it may do on an idle bridge.
+    fn is_duty(&self, request: &Request) -> bool {
+        request.fee == Amount::ZERO
+            && matches!(request.action, Action::Bridge(_) | Action::Endorse(_))
+            && self.state.member(request.account).is_ok()
     }
 
     /// The large accounts that a paying request is the first in this block to write, with their runs
@@ -268,8 +279,9 @@ impl Execution {
             if let Some(Candidacy { successor, seal_key, .. }) = &elected {
                 self.bridge().reseal(successor.seat, *seal_key).expect("it has just been checked");
             }
-            let new_tip = self.new_tip;
+            let (new_tip, has_users_request) = (self.new_tip, self.has_users_request);
             self.bridge().close(new_tip);
+            self.bridge().commit(new_tip, has_users_request);
         }
         self.state.delete_empty_accounts();
         self.state.forget_spilled_nonces();

@@ -39,7 +39,6 @@ pub mod output;
 mod roster;
 mod roster_announcement;
 mod seal;
-mod seal_checks;
 mod stake_tree;
 mod taproot;
 mod terms;
@@ -62,11 +61,10 @@ pub use output::{EscapeKind, EscapeScript};
 pub use roster::{Claimant, Roster};
 pub use roster_announcement::RosterAnnouncement;
 pub use seal::{InputSeal, Seal, SealShare, Sealer};
-pub use seal_checks::SealChecks;
 pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
 pub use terms::{DepositTerms, FeeCap, UnknownFeeCap};
 pub use transaction::{
-    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, Redeem, Refund,
-    Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,
+    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, QuayCommitment,
+    Redeem, Refund, Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,
 };

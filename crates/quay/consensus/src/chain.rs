@@ -64,6 +64,8 @@ pub enum Lack {
     Comparison,
     /// The block that approved a sealed spend which the base chain shows.
     Approval,
+    /// The block at this height, which approved a commitment that the base chain shows.
+    CommittedBlock(u64),
 }
 
 impl Status {

@@ -158,7 +158,7 @@ impl Executed {
         candidates: impl IntoIterator<Item = Request>,
     ) -> Result<Built, InvalidBody> {
         let time_ms = time_ms.max(self.header.time_ms);
-        let slot = Slot { height: self.height().next(), time_ms, proposer };
+        let slot = Slot { height: self.height().next(), parent: self.digest(), time_ms, proposer };
         let mut execution = Execution::begin(&self.state, slot, facts.as_ref())?;
         let (mut requests, mut rejected) = (Vec::new(), Vec::new());
         for request in candidates {

@@ -3,14 +3,17 @@
 //! A block that contradicts the replica's stops the node. A snapshot names no earlier block, so after
 //! one the node asks for the child of the block that it left. And an engine that has met two chains may
 //! deliver no block at all, so a node that stands still compares its blocks with the members'.
+//! Blocks that no running node ever had show only by a Quay commitment that Quay has to adopt.
 
 use std::time::Duration;
 
 use node_runtime::{Alarm, Monitor};
 use quay_client::Client;
 use quay_state::{Header, QuayHeight};
-use replica::Replica;
+use replica::{Head, Replica};
 use tokio::time::{sleep, timeout};
+
+use crate::original::Consent;
 
 /// Even an idle Quay makes several blocks in this time.
 const STANDSTILL: Duration = Duration::from_secs(3);
@@ -26,6 +29,27 @@ pub(crate) async fn watch(replica: Replica, members: Client, monitor: Monitor) {
         "other sequencers have gone on without block {height}, {digest}, which was confirmed here"
     );
     monitor.raise(Alarm::QuayForked, finding);
+}
+
+/// Raises `quay_forked` if Quay adopts a commitment that it never approved, unless this node's owner
+/// has consented to a loss of blocks since the node started.
+pub(crate) async fn watch_adoptions(replica: Replica, consent: Consent, monitor: Monitor) {
+    let (started_ms, mut heads) = (quay_client::wall_clock_ms(), replica.watch());
+    let adopted = |head: &Head| {
+        let row = head.state().adopted_commitment.get(&());
+        row.filter(|(_, time_ms)| *time_ms >= started_ms).map(|(commitment, _)| *commitment)
+    };
+    let head = heads.wait_for(|head| adopted(head).is_some()).await;
+    if let Some(commitment) = head.ok().and_then(|head| adopted(&head))
+        && !consent.is_given()
+    {
+        let (txid, height) = (commitment.txid, commitment.says.height);
+        let finding = format!(
+            "Keelchain has buried the Quay commitment {txid} to a block {height}, which this Quay \
+             never approved: it has dropped confirmed blocks, or has forked"
+        );
+        monitor.raise(Alarm::QuayForked, finding);
+    }
 }
 
 async fn left_by_a_jump(replica: &Replica, members: &Client) -> Option<Header> {

@@ -145,8 +145,15 @@ pub(crate) async fn show_lack(
         ),
         Lack::Comparison => format!(
             "most sequencers have restarted, and it has yet to check that Keelchain shows no later \
-             block. Start its Keelchain node, or let this node catch up. Failing that, and if no \
+             block. Start its Keelchain node with -txindex and -txospenderindex, or let this node catch up. Failing that, and if no \
              sequencer's disk was put back, go on by creating {}",
+            data_dir.join(CONSENT_FILE).display()
+        ),
+        Lack::CommittedBlock(height) => format!(
+            "Keelchain holds a Quay commitment from block {height}, which no node within reach has, \
+             and later blocks may have followed it. Start every sequencer, operator, relay and \
+             lender that is down. If those blocks are gone for good, read the runbook, since only a \
+             refounding saves a deposit that they swept. To go on without them, create {}",
             data_dir.join(CONSENT_FILE).display()
         ),
         Lack::Approval => format!(

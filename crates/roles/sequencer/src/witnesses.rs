@@ -19,13 +19,13 @@ use parking_lot::Mutex;
 use quay_client::Client;
 use quay_client::wire::{self, Call, Show};
 use quay_proof::CertifiedHeader;
-use quay_state::bridge::OperatorStatus;
+use quay_state::bridge::{OperatorStatus, Trace};
 use quay_state::{QuayHeight, State};
 use replica::Replica;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use crate::comparison::{Comparison, Verdict};
+use crate::comparison::trace_beyond;
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::original::Consent;
 use crate::{blocks, bridge};
@@ -95,7 +95,6 @@ struct Members {
     consent: Consent,
     config: Option<bridge::Config>,
     keelchain: Option<keel_client::Client>,
-    comparison: Arc<tokio::sync::Mutex<Option<Comparison>>>,
     replica: Replica,
     epochs: Epochs,
     peers_needed: usize,
@@ -113,9 +112,7 @@ pub(crate) fn members(
     let keelchain = config
         .as_ref()
         .map(|it| keel_client::Client::new(&it.keelchain_url).with_timeout(PATIENCE));
-    let comparison = Arc::default();
-    let members =
-        Members { shown, consent, config, keelchain, comparison, replica, epochs, peers_needed };
+    let members = Members { shown, consent, config, keelchain, replica, epochs, peers_needed };
     let calls = calls.clone();
     Arc::new(move |proven| {
         let asking = calls.spawn(members.clone().ask(proven));
@@ -173,17 +170,19 @@ impl Members {
 
     /// Looks on Keelchain for a transaction that took a block which this node lacks.
     async fn compare_with_keelchain(&self, proven: (u64, u64)) -> Option<Lack> {
-        let (keelchain, mut begun) = (self.keelchain.as_ref()?, self.comparison.lock().await);
+        let keelchain = self.keelchain.as_ref()?;
         let own = Some(self.replica.head()).filter(|it| it.state().has_bridge())?;
-        // Its last blocks may approve what Keelchain shows, or open the address that was swept.
+        // Its last blocks may approve what Keelchain shows.
         if round(&own.certified()) < proven {
             return Some(Lack::Comparison);
         }
-        begun.take_if(|it| it.of != own.header().digest());
-        match begun.get_or_insert_with(|| Comparison::new(&own)).run(keelchain).await {
-            Ok(Verdict::Agrees) => None,
-            Ok(Verdict::ShowsMore) => Some(Lack::Approval),
-            Ok(Verdict::Unfinished) | Err(_) => Some(Lack::Comparison),
+        match trace_beyond(own.state(), keelchain).await {
+            Ok(None) => None,
+            Ok(Some(Trace::Commitment(says))) => {
+                Some(Lack::CommittedBlock(says.height.saturating_add(1)))
+            }
+            Ok(Some(Trace::Spend)) => Some(Lack::Approval),
+            Err(_) => Some(Lack::Comparison),
         }
     }
 

@@ -17,6 +17,8 @@ pub enum Alarm {
     ClaimUnchallenged,
     /// A sequencer's wall clock is at odds with Quay's time.
     ClockWrong,
+    /// Quay's newest blocks have no commitment in Keelchain's mempool, so their loss would not show.
+    CommitmentStuck,
     /// A block that Quay took as buried is off this node's Keelchain, or Quay has recorded that it is
     /// off the sequencers'.
     DeepReorg,

@@ -64,6 +64,14 @@ impl Books<'_> {
         match chain[index].kind {
             Kind::Sweep { ref deposits, lost, .. } => self.mint(index, deposits, lost, found),
             Kind::OverdueSweep(ref deposits) => self.pass_on_advances(index, deposits),
+            Kind::QuayCommitment(says) => {
+                let page = usize::try_from(says.height).ok().and_then(|at| self.pages.get(at));
+                if page.is_none_or(|page| page.digest.0 != says.digest) {
+                    let (txid, height) = (by.txid, says.height);
+                    let text = format!("{txid} commits to a block {height} that Quay has dropped");
+                    found.add(Promise::Final, text);
+                }
+            }
             Kind::Payout(_) | Kind::EscapePayout => self.settle_payout(index, found),
             Kind::Take { operator, value, .. } | Kind::Redeem { operator, value, .. }
                 if self.was_asked_for(&chain[index].kind) =>

@@ -75,6 +75,8 @@ pub enum Kind {
     Refund,
     Payout(OperatorId),
     EscapePayout,
+    /// It spends a baton, and names a Quay block.
+    QuayCommitment(tx_graph::QuayCommitment),
     Claim(ClaimTag),
     /// It spends a lot and the Take connector of this operator's Claim.
     Take {

@@ -7,7 +7,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{Amount, OutPoint, Script, ScriptBuf, SignedAmount, TxIn, Txid, consensus};
 use quay_state::AccountId;
-use tx_graph::{ClaimTag, Claimant, Payout, output::DepositOutput};
+use tx_graph::{ClaimTag, Claimant, Payout, QuayCommitment, output::DepositOutput};
 
 use super::{
     Block, BlockIndex, Chain, Kind, Output, Role, ScriptIndex, Swept, Transaction, TransactionIndex,
@@ -218,7 +218,7 @@ impl<'a> Reader<'a> {
             return match receipt.and_then(|output| self.roles.get(&output.script_pubkey)) {
                 _ if spending(Role::EscapeOutput).next().is_some() => Kind::EscapePayout,
                 Some(Role::Receipt(operator)) => Kind::Payout(*operator),
-                _ => Kind::Other,
+                _ => QuayCommitment::read(transaction).map_or(Kind::Other, Kind::QuayCommitment),
             };
         }
         // Anyone can write a tag, but only its claimant can spend one of that claimant's stake

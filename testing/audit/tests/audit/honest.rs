@@ -219,3 +219,15 @@ fn a_vetoed_escape_sends_the_user_back_to_quay() {
     world.mine_with_sequencers(7);
     assert_clean(&Story::of(&world).audit(), &[("withdrawals_reclaimed", 1.0)]);
 }
+
+/// The world's blocks have no headers, so its commitment names none of the record's.
+#[test]
+fn but_a_commitment_to_a_block_that_the_record_lacks_is_a_dropped_block() {
+    let mut world = testkit::world::World::committing(testkit::Cast::new(4, 4, 0).unwrap());
+    world.played = Some(Vec::new());
+    world.open().unwrap();
+    assert_clean(&Story::of(&world).audit(), &[]);
+    world.mine_committing(7);
+    let findings = Story::of(&world).audit();
+    crate::story::assert_broke(&findings, &[audit::Promise::Final], "that Quay has dropped");
+}

@@ -81,6 +81,7 @@ fn next_block() -> Blob {
         reached: None,
         time_s: u32::MAX,
         late_donations: Vec::new(),
+        unapproved_commitments: Vec::new(),
     };
     codec::encode(&facts).into()
 }

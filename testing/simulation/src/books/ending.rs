@@ -20,6 +20,7 @@ impl Books {
             .or_else(|| Some(format!("lot {} is not unswept", self.buried.overdue_lots.first()?)))
             .or_else(|| self.open_withdrawal())
             .or_else(|| busy_lot(stage))
+            .or_else(|| uncommitted_block(stage))
             .or_else(|| self.unchallenged_claim(stage))
             .or_else(|| self.waiting_exiting_operator(stage))
             .or_else(|| unmerged_receipt(stage))
@@ -193,4 +194,15 @@ fn awaits_withdrawals(state: &State, exiting_operator: OperatorId) -> bool {
     lots > 0
         && state.exit_blockers_of(exiting_operator)
             == ExitBlockers { lots, receipts, ..ExitBlockers::default() }
+}
+
+/// No run loses a block, so every commitment is Quay's own, and the last is buried in the end.
+fn uncommitted_block(stage: &SimulationStage) -> Option<String> {
+    let state = stage.quay.state();
+    let row = state.committing.get(&())?;
+    if let Some((commitment, _)) = state.adopted_commitment.get(&()) {
+        return Some(format!("Quay took its own commitment {} for another's", commitment.txid));
+    }
+    (row.wanted > row.buried)
+        .then(|| format!("Quay's block {} has no buried commitment", row.wanted))
 }

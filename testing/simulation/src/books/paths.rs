@@ -21,6 +21,7 @@ pub(super) fn note_move(stage: &mut SimulationStage, it: &Move) {
         Move::Payout(Some(_)) => "buried: Payout",
         Move::Payout(None) => "buried: escape payout",
         Move::Void => "buried: Void",
+        Move::QuayCommitment => "buried: Quay commitment",
         Move::Refill => "buried: refill of a baton",
         Move::Merge => "buried: Merge",
         Move::Cash => "buried: Cash",

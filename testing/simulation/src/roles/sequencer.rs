@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Transaction;
+use bitcoin::{OutPoint, Transaction, Txid};
 use cosigner::{
     Call,
     attendance::{Attendance, is_in_touch},
@@ -30,6 +30,8 @@ pub(crate) struct SequencerRole {
     attendance: Attendance,
     lag_grace: LagGrace,
     block_duties_done_for: Option<(KeelBlockId, usize)>,
+    /// The Quay commitments that it has sent since the last Keelchain block.
+    commitments_sent: Vec<(OutPoint, Txid)>,
     signing: BTreeMap<SweepPlanId, Signing>,
     /// Each with the tick at which it is next sent.
     sweeps: BTreeMap<SweepPlanId, (Transaction, u32)>,
@@ -37,8 +39,17 @@ pub(crate) struct SequencerRole {
 
 impl SequencerRole {
     pub(crate) fn new(index: SequencerIndex, life: u32) -> Self {
-        let (attendance, lag_grace, signing, sweeps) = Default::default();
-        Self { index, life, attendance, lag_grace, block_duties_done_for: None, signing, sweeps }
+        let (attendance, lag_grace, commitments_sent, signing, sweeps) = Default::default();
+        Self {
+            index,
+            life,
+            attendance,
+            lag_grace,
+            block_duties_done_for: None,
+            commitments_sent,
+            signing,
+            sweeps,
+        }
     }
 
     fn me(&self) -> Member {
@@ -55,6 +66,7 @@ impl SequencerRole {
         }
         let state = stage.state_of(self.me());
         if !node.does(Cheat::Lazy) {
+            self.send_commitments(stage, &state);
             self.sign_plans(stage, &state);
             self.send_sweeps(stage, &state);
         }
@@ -66,8 +78,23 @@ impl SequencerRole {
         }
         let due_at = duties::block_duties_due_at(&state);
         if self.block_duties_done_for.replace(due_at) != Some(due_at) {
+            self.commitments_sent.clear();
             self.do_block_duties(stage, &state);
             cheats::slander(stage, &state, self.me());
+        }
+    }
+
+    fn send_commitments(&mut self, stage: &mut SimulationStage, state: &State) {
+        for key @ (baton, txid) in state.unmined_commitments() {
+            let approval = Approval::Commitment { baton, txid };
+            if !self.commitments_sent.contains(&key)
+                && let Ok(drafts) = state.approved(approval)
+                && let Some(sealed) = stage.seal(self.me(), approval, drafts)
+                && let Ok(finished) = sealed.into_iter().map(Draft::finish).collect()
+                && stage.send(self.me(), Parcel::Each(finished))
+            {
+                self.commitments_sent.push(key);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! A slice of the seeds, and the design's attacks that need a whole bridge.
 
 mod attacks;
+mod commitments;
 mod deadlines;
 mod migrations;
 mod seeds;

@@ -19,6 +19,7 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
         claims::given_up,
         claims::repaid_while_suspended,
         timeouts::voided,
+        timeouts::committed,
     ];
     if cast.context.params().veto_is_on() {
         stories.push(claims::vetoed);

@@ -1,5 +1,5 @@
 use bitcoin::Amount;
-use tx_graph::{Claimant, Draft, Error, EscapePayout, SweepPath, Void};
+use tx_graph::{Claimant, Draft, Error, EscapePayout, QuayCommitment, SweepPath, Void};
 
 use super::props::{self, FEE_RATE, POCKET, Vault, coin};
 use crate::{Cast, Faucet, Step};
@@ -8,6 +8,15 @@ use crate::{Cast, Faucet, Step};
 pub(super) fn voided(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let void = Void { baton: faucet(cast.context.baton().holding(POCKET)), fee_rate: FEE_RATE };
     Ok(vec![Step::new("Void", cast.seal(void.draft(&cast.context)?)?)?])
+}
+
+/// Quay names one of its blocks on Keelchain.
+pub(super) fn committed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let baton = faucet(cast.context.baton().holding(POCKET));
+    let says = |next_baton_value| QuayCommitment { height: 1, digest: [1; 32], next_baton_value };
+    let fee = params::fee_at(FEE_RATE, says(POCKET).draft(baton, &cast.context)?.vbytes());
+    let draft = says(POCKET - fee).draft(baton, &cast.context)?;
+    Ok(vec![Step::new("Quay commitment", cast.seal(draft)?)?])
 }
 
 /// The operators are gone, so a user is paid out of a lot. They return, and the rest is a lot again.

@@ -7,6 +7,7 @@
     reason = "these are tests' steps, named for what they do"
 )]
 
+mod committing;
 mod electing;
 mod lending;
 mod moves;
@@ -101,6 +102,8 @@ pub struct World {
     pub played: Option<Vec<Played>>,
     /// Likewise every event.
     pub events: Option<Vec<Event>>,
+    /// What the newest Quay block took for its parent's digest.
+    pub parent_digest: quay_state::Digest,
     blocks: u64,
 }
 
@@ -155,6 +158,7 @@ impl World {
             genesis,
             played: None,
             events: None,
+            parent_digest: quay_state::Digest([0; 32]),
             blocks: 0,
         };
         world.follow();
@@ -308,8 +312,10 @@ impl World {
     /// Makes a Quay block of `body`.
     pub fn execute(&mut self, body: Body) -> Effects {
         self.blocks += 1;
+        self.parent_digest = quay_state::Digest::of("world", &self.blocks);
         let slot = Slot {
-            height: quay_state::QuayHeight(self.blocks),
+            height: self.height(),
+            parent: self.parent_digest,
             time_ms: self.time_ms,
             proposer: self.proposer,
         };

@@ -28,6 +28,7 @@ impl State {
         self.check_escape_outputs()?;
         self.check_withdrawals()?;
         self.check_batches()?;
+        self.check_commitments()?;
         self.defect.get(&()).copied().map_or(Ok(()), Err)
     }
 

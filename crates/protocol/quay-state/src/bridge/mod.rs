@@ -17,6 +17,7 @@
 //! | `stakes` | the stake outputs that Claims spend |
 //! | `members` | operators and sequencers: joining, suspension and leaving |
 //! | `migration` | the coins that must move when keys change |
+//! | `commitment` | a Keelchain transaction that names a Quay block, so that its loss would show |
 //! | `records` | a finished crossing, and the figures that only readers use |
 //!
 //! | file | holds |
@@ -34,6 +35,7 @@ mod action;
 mod agenda;
 mod approvals;
 mod chain;
+mod commitment;
 mod costs;
 mod defect;
 mod deposit;
@@ -57,6 +59,7 @@ mod withdrawal;
 pub use action::BridgeAction;
 pub use approvals::Approval;
 pub use chain::*;
+pub use commitment::*;
 pub use defect::{Defect, Row};
 pub use deposit::*;
 pub use destinations::Destination;

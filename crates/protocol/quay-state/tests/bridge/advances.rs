@@ -297,11 +297,7 @@ fn an_earlier_releases_fast_opening_is_rejected_and_says_what_to_send() {
 fn offers_are_charged_to_the_blocks_budget_even_if_they_are_refused() {
     let (world, deposit) = ready();
     let action = Action::from(BridgeAction::Advance(world.advance_offer(&[deposit; ADVANCES_MAX])));
-    let slot = quay_state::Slot {
-        height: quay_state::QuayHeight(99),
-        time_ms: world.time_ms,
-        proposer: world.proposer,
-    };
+    let slot = quay_state::Slot::new(quay_state::QuayHeight(99), world.time_ms, world.proposer);
     let mut block = quay_state::Execution::begin(&world.state, slot, None).unwrap();
     let fee = world.state.rules().fee * ADVANCES_MAX as u64;
     let sign = |nonce| LENDER.key().sign(NetworkId([0; 32]), Nonce(nonce), fee, action.clone());

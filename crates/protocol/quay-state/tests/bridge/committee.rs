@@ -226,6 +226,7 @@ fn moving_the_batons_of_many_lanes_leaves_room_for_withdrawals() {
     for block in 0..14 {
         let room = world.state.waiting().withdrawal_room(world.state.settings());
         assert!(room > Amount::ZERO, "there is no room after {block} blocks");
+        world.commit();
         world.mine_with_sequencers(1);
     }
     assert!(world.state.lanes.iter().all(|(_, lane)| lane.roster == RosterId(1)));
@@ -510,7 +511,7 @@ fn a_block_looks_into_one_endorsement_from_each_sequencer() {
         By::Sequencer(by).key().sign(NetworkId([0; 32]), Nonce(nonce), Amount::ZERO, action)
     };
     let body = Body { facts: None, requests: (0..).zip([0, 0, 1]).map(endorsement).collect() };
-    let slot = Slot { height: quay_state::QuayHeight(1), time_ms: 0, proposer: SequencerIndex(0) };
+    let slot = Slot::new(quay_state::QuayHeight(1), 0, SequencerIndex(0));
     let outcomes = Execution::run(&world.state, slot, &body).unwrap().outcomes;
     let accepted = outcomes.iter().map(|(_, outcome)| outcome.is_accepted());
     assert_eq!(Vec::from_iter(accepted), [true, false, true]);

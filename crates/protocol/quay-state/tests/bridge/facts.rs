@@ -35,12 +35,14 @@ fn facts_that_no_chain_could_give_make_a_block_invalid() {
 }
 
 #[test]
-fn facts_with_no_late_donation_are_laid_out_as_in_stored_blocks() {
+fn stored_facts_that_end_before_the_newer_lists_still_decode() {
     let mut world = World::new();
     world.keelchain.mine(world.time_ms);
     world.follow();
     let facts = Facts { time_s: 7, ..world.view.news(&world.state).unwrap().unwrap() };
-    let stored = codec::encode(&facts);
-    assert_eq!(stored.last(), Some(&7));
-    assert_eq!(codec::decode(&stored), Ok(facts));
+    let today = codec::encode(&facts);
+    assert!(today.ends_with(&[7, 0, 0]), "two empty lists follow the time");
+    for missing_lists in 0..=2 {
+        assert_eq!(codec::decode(&today[..today.len() - missing_lists]), Ok(facts.clone()));
+    }
 }

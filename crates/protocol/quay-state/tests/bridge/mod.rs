@@ -10,6 +10,7 @@ mod budgets;
 mod bursts;
 mod cancels;
 mod claims;
+mod commitments;
 mod committee;
 mod coordinators;
 mod credit;

@@ -1,16 +1,34 @@
 //! Which transactions on Keelchain show that a state is not Quay's last.
 
-use bitcoin::opcodes::all::{OP_PUSHBYTES_34, OP_RESERVED};
-use bitcoin::{Sequence, Transaction, Witness};
+use bitcoin::Transaction;
 use quay_state::State;
-use quay_state::bridge::{Approval, BridgeAction, LotId, Member, Traces};
+use quay_state::bridge::{Approval, BridgeAction, LotId, Member, Trace, Traces};
 use testkit::Cast;
 use testkit::world::{By, RATE, World, coins};
-use tx_graph::{Coin, OperatorId, Refund, Release, RosterId, Sweep, output::DepositOutput};
+use tx_graph::{Coin, OperatorId, Refund, Release, RosterId, output::DepositOutput};
+
+/// What a sequencer with `state` finds among `transactions`. Like the sequencer, it reads only those that
+/// spend an output which the state names, and their parents.
+fn trace_among(state: &State, transactions: &[&Transaction]) -> Option<Trace> {
+    let mut traces = Traces::beyond(state);
+    transactions.iter().for_each(|transaction| traces.note_claim(transaction));
+    let outputs = traces.outputs();
+    let spenders = transactions.iter().filter(|transaction| {
+        transaction.input.iter().any(|input| outputs.contains(&input.previous_output))
+    });
+    spenders.filter_map(|spender| traces.read(spender)).max_by_key(|trace| *trace == Trace::Spend)
+}
 
 fn shows_more(state: &State, transactions: &[&Transaction]) -> bool {
-    let mut traces = Traces::beyond(state);
-    transactions.iter().any(|it| traces.read(it) || traces.sealed_coin(it).is_some())
+    trace_among(state, transactions).is_some()
+}
+
+/// What a sequencer with `state` finds in the world's Keelchain and its mempool.
+pub fn trace_on(world: &World, state: &State) -> Option<Trace> {
+    let (chain, mempool) = (world.keelchain.chain(), world.keelchain.mempool());
+    let mined = (0..).map_while(|height| chain.at(height)).flat_map(|block| &block.transactions);
+    let all = mined.chain(mempool.entries().map(|entry| &entry.transaction));
+    trace_among(state, &Vec::from_iter(all.map(|transaction| &transaction.body)))
 }
 
 fn spender(world: &World, outpoint: bitcoin::OutPoint) -> Transaction {
@@ -18,21 +36,21 @@ fn spender(world: &World, outpoint: bitcoin::OutPoint) -> Transaction {
 }
 
 #[test]
-fn a_sweep_shows_the_block_that_planned_it_and_a_refund_shows_none() {
+fn a_sweep_of_a_listed_deposit_shows_the_block_that_stored_its_graphs_and_a_refund_shows_none() {
     let mut world = World::new();
     world.open().unwrap();
-    let opened = world.state.clone();
     let [deposit] = world.deposit([coins(3)]);
+    let listed = world.state.clone();
     let paid = world.keelchain.chain().transaction(&deposit.outpoint.txid).unwrap();
     let paid = paid.transaction.body.clone();
     let sweep = world.sign_plan(world.plan_of(deposit));
-    assert!(shows_more(&opened, &[&paid, &sweep]));
+    assert!(shows_more(&listed, &[&paid, &sweep]));
     assert!(!shows_more(&world.state, &[&paid, &sweep]));
 
     let refund =
         Refund { deposit, terms: world.terms(), destination: world.user_script(), fee_rate: RATE };
     let refund = refund.draft(&world.cast.context).unwrap().sign(&world.cast.user).unwrap();
-    assert!(!shows_more(&opened, &[&paid, &refund.finish().unwrap()]));
+    assert!(!shows_more(&listed, &[&paid, &refund.finish().unwrap()]));
 }
 
 #[test]
@@ -85,12 +103,8 @@ fn quays_own_claim_shows_the_block_that_began_its_escape() {
     assert!(shows_more(&world.state, &[graph.claim().unsigned()]));
 }
 
-#[test]
-fn the_mempool_is_searched_for_quays_own_claim() {
-    let world = World::new();
-    let graph = world.state.escape_graph(world.state.lots.get(&LotId(0)).unwrap()).unwrap();
-    let stake = graph.claim().unsigned().input[0].previous_output;
-    assert!(Traces::beyond(&world.state).escape_stakes().contains(&stake));
+fn committed() -> World {
+    World::committed(Cast::new(4, 4, 0).unwrap())
 }
 
 fn with_frost() -> World {
@@ -104,16 +118,16 @@ fn suspend_an_operator(world: &mut World) {
     }
 }
 
-/// Pays the user's address of the founders' roster. Gives that payment and its signed Sweep.
-fn swept(world: &mut World) -> (Coin, [Transaction; 2]) {
-    let (roster, refund_key) = (RosterId(0), world.terms().refund_key);
-    let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
+/// Pays the user's address of `roster`, and sends its Sweep. Gives the state that first listed the deposit.
+fn sweep_an_address_of(world: &mut World, roster: RosterId) -> (State, Coin, Transaction) {
+    let opening =
+        BridgeAction::OpenAddress { roster, refund_key: world.terms().refund_key, fast: false };
     let _open_already = world.ask(By::User, opening);
-    let address = DepositOutput::new(world.state.founding_context(), &world.terms());
+    let address = DepositOutput::new(world.state.context(roster).unwrap(), &world.terms());
     let deposit = world.fund(address.script_pubkey().into(), coins(7));
-    let paid = world.keelchain.chain().transaction(&deposit.outpoint.txid).unwrap();
-    let paid = paid.transaction.body.clone();
-    (deposit, [paid, world.sign_plan(world.plan_of(deposit))])
+    let (listed, sweep) = (world.state.clone(), world.sign_plan(world.plan_of(deposit)));
+    world.send(&sweep);
+    (listed, deposit, sweep)
 }
 
 fn is_rescue(sweep: &Transaction) -> bool {
@@ -127,125 +141,99 @@ fn a_sweep_of_an_older_address_shows_its_block_whoever_has_joined_since() {
         let mut world = World::new();
         world.open().unwrap();
         change(&mut world);
-        let old = world.state.clone();
-        let (_, [paid, sweep]) = swept(&mut world);
+        let (listed, _, sweep) = sweep_an_address_of(&mut world, RosterId(0));
         assert!(!is_rescue(&sweep));
-        assert!(shows_more(&old, &[&paid, &sweep]));
-        assert!(!shows_more(&world.state, &[&paid, &sweep]));
+        assert_eq!(trace_on(&world, &listed), Some(Trace::Spend));
+        assert_eq!(trace_on(&world, &world.state), None);
     }
 }
 
 #[test]
-fn a_rescue_shows_its_block_though_the_state_lacks_its_address() {
+fn a_rescue_of_a_listed_deposit_shows_its_block() {
     for mut world in [World::new(), with_frost()] {
         suspend_an_operator(&mut world);
-        let old = world.state.clone();
-        let (_, [_, sweep]) = swept(&mut world);
+        let (listed, _, sweep) = sweep_an_address_of(&mut world, RosterId(0));
         assert!(is_rescue(&sweep));
-        assert!(shows_more(&old, &[&sweep]));
-        assert!(!shows_more(&world.state, &[&sweep]));
+        assert_eq!(trace_on(&world, &listed), Some(Trace::Spend));
+        assert_eq!(trace_on(&world, &world.state), None);
     }
 }
 
 #[test]
-fn a_sweep_shows_the_block_that_stored_its_graphs() {
-    let mut world = World::new();
-    world.open().unwrap();
-    let [deposit] = world.deposit([coins(3)]);
-    let planned = world.state.clone();
-    assert!(shows_more(&planned, &[&world.sign_plan(world.plan_of(deposit))]));
+fn a_sweep_of_an_address_that_the_state_lacks_is_shown_by_its_commitment() {
+    for is_rescued in [false, true] {
+        let mut world = committed();
+        if is_rescued {
+            suspend_an_operator(&mut world);
+        }
+        let old = world.state.clone();
+        let (_, _, sweep) = sweep_an_address_of(&mut world, RosterId(0));
+        assert_eq!(is_rescue(&sweep), is_rescued);
+        assert_eq!(trace_on(&world, &old), None, "a Sweep without its commitment shows nothing");
+        world.commit();
+        assert!(matches!(trace_on(&world, &old), Some(Trace::Commitment(_))));
+    }
 }
 
 #[test]
-fn what_is_sealed_for_a_later_lot_shows_its_block_though_its_sweep_shows_none() {
-    let mut world = World::new();
-    let receipt = world.earn(1, coins(12));
-    let (old, lot) = (world.state.clone(), LotId(world.state.next_numbers().lots));
-    let (_, [_, sweep]) = swept(&mut world);
-    world.send(&sweep);
-    world.mine(6);
-    let mut other = world.clone();
-    other.leave_out(1, lot);
-    assert!(shows_more(&old, &[&sweep, &other.redeem(1, lot, &[receipt]).unwrap()]));
-    let (_, claim) = world.claim(1, lot);
-    let release = world.release(1, lot, &[receipt]).unwrap();
-    assert!(!shows_more(&old, &[&claim]));
-    assert!(shows_more(&old, &[&claim, &release]));
-}
-
-#[test]
-#[should_panic(expected = "it passes for a stranger's")] // Known issue N422.
-fn a_sweep_by_the_key_path_of_an_address_that_the_state_lacks_shows_its_block() {
-    let mut world = World::new();
-    let old = world.state.clone();
-    let (_, [paid, sweep]) = swept(&mut world);
-    assert!(shows_more(&old, &[&paid, &sweep]), "it passes for a stranger's");
-}
-
-#[test]
-#[should_panic(expected = "the state has her terms and that roster")] // Known issue TY4.
 fn a_sweep_of_known_terms_under_a_newer_roster_shows_its_block() {
-    let mut world = World::new();
+    let mut world = committed();
     world.open().unwrap();
     world.replace(3).unwrap();
+    world.mine_committing(8);
     let (old, roster) = (world.state.clone(), world.state.roster_id());
-    let refund_key = world.terms().refund_key;
-    world.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
-    let address = DepositOutput::new(world.state.context(roster).unwrap(), &world.terms());
-    let deposit = world.fund(address.script_pubkey().into(), coins(7));
-    let paid = world.keelchain.chain().transaction(&deposit.outpoint.txid).unwrap();
-    let paid = paid.transaction.body.clone();
-    let sweep = world.sign_plan(world.plan_of(deposit));
-    assert!(shows_more(&old, &[&paid, &sweep]), "the state has her terms and that roster");
+    assert_eq!(trace_on(&world, &old), None);
+    sweep_an_address_of(&mut world, roster);
+    world.commit();
+    assert!(trace_on(&world, &old).is_some(), "the state has her terms and that roster");
+}
+
+/// No state lacks the deposit and also passes the comparison, whenever its image was taken.
+#[test]
+fn every_state_either_holds_back_or_mints_a_deposit_that_was_committed_to() {
+    let mut world = committed();
+    let mut images = vec![world.clone()];
+    world.open().unwrap();
+    world.commit();
+    images.push(world.clone());
+    let [deposit] = world.deposit([coins(3)]);
+    images.push(world.clone());
+    world.commit();
+    world.sweep(deposit);
+    images.push(world.clone());
+    let holds_back = |image: &World| trace_on(&world, &image.state).is_some();
+    assert_eq!(Vec::from_iter(images.iter().map(holds_back)), [true, true, true, false]);
+    let before = world.balance(By::User);
+    world.mine(6);
+    assert!(world.balance(By::User) > before + coins(2));
 }
 
 #[test]
-fn a_leaf_that_names_the_seal_but_can_do_without_it_shows_nothing() {
-    let mut world = with_frost();
-    suspend_an_operator(&mut world);
+fn a_sweep_that_is_mined_without_its_commitment_shows_nothing_until_that_is_sent() {
+    let mut world = committed();
     let old = world.state.clone();
-    let (_, [_, sweep]) = swept(&mut world);
-    let forged = |change: fn(&mut Vec<u8>, &mut Vec<u8>)| {
-        let (mut forged, mut items) = (sweep.clone(), sweep.input[0].witness.to_vec());
-        let [.., script, control] = &mut items[..] else { panic!("a rescue takes a leaf") };
-        change(script, control);
-        forged.input[0].witness = Witness::from_slice(&items);
-        shows_more(&old, &[&forged])
-    };
-    assert!(forged(|_, _| {}));
-    assert!(!forged(|script, _| script.insert(0, OP_RESERVED.to_u8())), "that is an OP_SUCCESS");
-    assert!(!forged(|script, _| script.insert(34, OP_PUSHBYTES_34.to_u8())), "the check is data");
-    assert!(!forged(|_, control| control[0] += 2), "a later version of leaf needs nothing");
+    let (_, deposit, _) = sweep_an_address_of(&mut world, RosterId(0));
+    world.mine(1);
+    assert!(world.state.spender(&deposit.outpoint).is_some());
+    assert_eq!(trace_on(&world, &old), None);
+    world.commit();
+    assert!(trace_on(&world, &old).is_some());
 }
 
 #[test]
 fn keys_that_may_all_be_cheats_show_nothing() {
     let mut world = World::new();
     suspend_an_operator(&mut world);
-    let mut old = world.clone();
-    let (_, [_, rescue]) = swept(&mut world);
-    old.replace(3).unwrap();
-    assert!(shows_more(&old.state, &[&rescue]));
+    let (listed, _, rescue) = sweep_an_address_of(&mut world, RosterId(0));
+    world.state = listed;
+    world.replace(3).unwrap();
+    assert!(shows_more(&world.state, &[&rescue]));
     // Two former sequencers and one cheat of four are a quorum.
-    let mut roster = old.state.latest_roster_version().roster().clone();
+    let old = &mut world.state;
+    let mut roster = old.latest_roster_version().roster().clone();
     roster.sequencers[2] = testkit::world::seal_keypair(2).x_only_public_key().0;
     let change = quay_state::bridge::Change::Committee(roster.sequencers);
-    let (next, id) = (old.state.latest_roster_version().amend(change), old.state.rosters.len());
-    quay_state::Forge::insert(&mut old.state.rosters, RosterId(id as u32), next.unwrap().into());
-    assert!(!shows_more(&old.state, &[&rescue]));
-}
-
-#[test]
-fn a_sweep_that_the_state_has_forgotten_shows_nothing_whatever_its_deposit_names() {
-    let mut world = World::new();
-    suspend_an_operator(&mut world);
-    let (_, [mut paid, mut sweep]) = swept(&mut world);
-    paid.version = sweep.version;
-    paid.input[0].sequence = Sequence(sweep.input[0].sequence.0 + 100);
-    assert!(Sweep::plan_of(&paid).unwrap() > world.state.next_numbers().plans);
-    sweep.input[0].previous_output.txid = paid.compute_txid();
-    let mut traces = Traces::beyond(&world.state);
-    traces.note(&paid);
-    assert!(!traces.knows(sweep.compute_txid()));
-    assert_eq!(traces.sealed_coin(&sweep), None);
+    let (next, id) = (old.latest_roster_version().amend(change), old.rosters.len());
+    quay_state::Forge::insert(&mut old.rosters, RosterId(id as u32), next.unwrap().into());
+    assert!(!shows_more(old, &[&rescue]));
 }

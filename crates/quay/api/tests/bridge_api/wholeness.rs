@@ -83,15 +83,31 @@ async fn an_index_of_blocks_that_quay_dropped_takes_no_more_and_answers_nothing(
     assert_eq!(lost.call("/v1/history/items").await.status(), 500);
 }
 
-#[tokio::test]
-#[should_panic(expected = "it lists what Quay dropped")] // Known issue TC5.
-async fn nor_does_one_whose_replica_skipped_past_it() {
-    let (mut kept, mut lost) = two_sides().await;
+/// Whether an index of one withdrawal still answers, after its replica skips to a Quay that `seats` of
+/// the sequencers restarted. `is_dropped` says whether Quay went on from before that withdrawal.
+async fn answers_after_a_skip(is_dropped: bool, seats: std::ops::Range<u8>) -> bool {
+    let (mut kept, mut away) = (Served::new(), Served::new().indexed(Engine::Sqlite).await);
+    away.world.withdraw(coins(7));
+    away.catch_up().await;
+    if !is_dropped {
+        kept.world.withdraw(coins(7));
+        kept.catch_up().await;
+    }
+    kept.world.restart(seats);
+    kept.world.withdraw(coins(3));
     kept.catch_up().await;
-    kept.index = lost.index.clone();
+    kept.index = away.index.clone();
     kept.world.land(Vec::new());
-    _ = kept.try_catching_up().await;
-    assert_ne!(lost.call("/v1/history/items").await.status(), 200, "it lists what Quay dropped");
+    let is_recorded = kept.try_catching_up().await.is_ok();
+    assert_eq!(away.call("/v1/history/items").await.status() == 200, is_recorded);
+    is_recorded
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_replica_skipped_past_it() {
+    assert!(!answers_after_a_skip(true, 0..3).await, "it lists what Quay dropped");
+    assert!(answers_after_a_skip(false, 0..3).await, "a restart that dropped nothing");
+    assert!(answers_after_a_skip(true, 0..1).await, "one cheat can make an index disown itself");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -56,7 +56,9 @@ impl Inquiry {
             let standing = loop {
                 // A witness that proves a block tells the owner not to consent.
                 let lack = self.fetch_what_is_shown(context, proven).await;
-                self.report(lack.filter(|it| *it == Lack::Approval).or(Some(Lack::IntactPeers)));
+                let is_proof =
+                    |lack: &Lack| matches!(lack, Lack::Approval | Lack::CommittedBlock(_));
+                self.report(lack.filter(is_proof).or(Some(Lack::IntactPeers)));
                 tokio::select! {
                     biased;
                     standing = &mut answered => break standing,

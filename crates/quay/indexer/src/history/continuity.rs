@@ -1,7 +1,10 @@
 //! Noticing that an index holds blocks which Quay has dropped, as after a fork or a lost history.
 
-use quay_state::{Digest, Header};
+use quay_state::bridge::Restart;
+use quay_state::{Digest, Header, State};
 use sqlx::{AnyConnection, query_as};
+
+use std::collections::BTreeSet;
 
 use super::{Kind, Order, Paging, Portion, Position, Record, Term};
 use crate::checksum::unseal;
@@ -9,10 +12,12 @@ use crate::{Error, Index};
 
 impl Index {
     /// Fails, and ends all use of the index, if these consecutive `headers` are of another chain than
-    /// those that it holds. It takes none of them, so the next start finds the same.
+    /// those that it holds. It takes none of them, so the next start finds the same. `before` is the
+    /// state that they follow.
     pub(super) async fn check_same_chain(
         &self,
         write: &mut AnyConnection,
+        before: &State,
         headers: &[Header],
     ) -> Result<(), Error> {
         let Some((first, last)) = headers.first().zip(headers.last()) else { return Ok(()) };
@@ -23,12 +28,33 @@ impl Index {
         let newest = newest.bind(first.height.0 as i64 - 1).bind(last.height.0 as i64);
         let row: Option<(i64, Vec<u8>)> = newest.fetch_optional(write).await?;
         let held = row.and_then(|(height, body)| unseal::<Header>(height as u64, &body));
-        let Some(held) = held else { return Ok(()) };
+        let Some(held) = held else { return self.check_restarts(before).await };
         let rival = headers.iter().find(|it| it.height == held.height);
         if rival.map_or(first.parent, Header::digest) == held.digest() {
             return Ok(());
         }
         Err(self.disown(held.height.0))
+    }
+
+    /// The same where no header links the index to Quay, as after a gap. Blocks are dropped only across
+    /// a restart, and Quay's first block after that is newer than all of them.
+    async fn check_restarts(&self, state: &State) -> Result<(), Error> {
+        let (mut denying, mut dropped) = (Vec::new(), None);
+        for restart in
+            BTreeSet::<&Restart>::from_iter(state.restarts.iter().flat_map(|(_, all)| all))
+        {
+            let Some(below) = restart.height.0.checked_sub(1) else { continue };
+            let cursor = Some(*Position::of_blocks(0..=below).end());
+            let paging = Paging { cursor, limit: 1, order: Order::Oldest };
+            let first = self.page(&[Term::Kind(Kind::Block)], paging).await?.items.pop();
+            if let Some(block) = first.filter(|block| block.time_ms < restart.time_ms) {
+                denying.push(*restart);
+                dropped = Some(block.height);
+            }
+        }
+        dropped
+            .filter(|_| state.vouches_for_any(&denying))
+            .map_or(Ok(()), |height| Err(self.disown(height)))
     }
 
     /// Ends all use of the index, whose block at `height` has been shown not to be Quay's.

@@ -24,7 +24,7 @@ impl Index {
         let writing = self.in_time(batch.entries.len(), async {
             self.repair(&batch.entries).await?;
             let mut write = self.begin().await?;
-            self.check_same_chain(&mut write, &batch.headers).await?;
+            self.check_same_chain(&mut write, &batch.before, &batch.headers).await?;
             if let Some(body) = batch.body {
                 store_body(&mut write, &batch.heights, body).await?;
             }

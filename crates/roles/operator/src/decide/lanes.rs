@@ -23,7 +23,7 @@ pub fn open_batches<'a>(state: &'a State, view: &View) -> Vec<OpenBatch<'a>> {
     busy.filter_map(|(_, lane)| front(state, view, lane).ok()?).collect()
 }
 
-/// Mined transactions that spend a baton, and that `state` has no approval for.
+/// Mined transactions that spend a baton, other than Quay commitments, and that `state` has no approval for.
 pub(super) fn strange_spends(state: &State, view: &View) -> Vec<Mined> {
     state.lanes.iter().filter_map(|(_, lane)| front(state, view, lane).err()).collect()
 }
@@ -39,11 +39,25 @@ fn front<'a>(state: &'a State, view: &View, lane: &Lane) -> Result<Option<OpenBa
                     baton,
                 }));
             };
-            baton = state.attempts.get(&(id, spend.txid)).ok_or(spend)?.next_baton;
+            let Some(attempt) = state.attempts.get(&(id, spend.txid)) else {
+                return past_commitments(view, spend).map(|()| None);
+            };
+            baton = attempt.next_baton;
             if !state.remainders.contains(&(id, spend.txid)) {
                 break;
             }
         }
     }
-    view.spender(&baton.outpoint).map_or(Ok(None), Err)
+    view.spender(&baton.outpoint)
+        .map_or(Ok(None), |spend| past_commitments(view, spend).map(|()| None))
+}
+
+/// Fails with the first spend of a lane's batons, from `spend` on, that is no Quay commitment. A
+/// commitment pays nobody, and Quay adopts one that it never approved, so it is no rogue seal.
+fn past_commitments(view: &View, mut spend: Mined) -> Result<(), Mined> {
+    loop {
+        let baton = view.commitment(spend).ok_or(spend)?.next_baton();
+        let Some(next) = view.spender(&baton.outpoint) else { return Ok(()) };
+        spend = next;
+    }
 }

@@ -80,11 +80,7 @@ pub fn report_fees(world: &mut World, units_a_vbyte: u32) {
 }
 
 pub fn execute(world: &mut World, body: &Body) {
-    let slot = Slot {
-        height: quay_state::QuayHeight(1),
-        time_ms: world.time_ms,
-        proposer: world.proposer,
-    };
+    let slot = Slot::new(quay_state::QuayHeight(1), world.time_ms, world.proposer);
     world.state = Execution::run(&world.state, slot, body).unwrap().state;
 }
 

@@ -439,6 +439,28 @@ fn an_operator_cut_off_from_quay_waits_as_long_as_is_safe_and_then_vetoes() {
 }
 
 #[test]
+fn an_unapproved_quay_commitment_stops_no_fronting_and_hides_no_spend_behind_it() {
+    let mut crew = Crew::small();
+    let world = &mut crew.world;
+    let baton = world.state.lanes.get(&LaneId(5)).unwrap().baton;
+    let next_baton_value = baton.value / 10 * 9;
+    let says = tx_graph::QuayCommitment { height: 99, digest: [7; 32], next_baton_value };
+    let commitment = world.cast.seal(says.draft(baton, &world.cast.context).unwrap()).unwrap();
+    let void = Void { baton: commitment.coin(0).unwrap(), fee_rate: RATE };
+    let void = world.cast.seal(void.draft(&world.cast.context).unwrap()).unwrap().finish().unwrap();
+    world.send(&commitment.finish().unwrap());
+    crew.batch(coins(1));
+    crew.run(2);
+    assert_eq!(crew.operators[&0].breach(), None);
+    assert!(crew.offers() > 0);
+
+    crew.world.send(&void);
+    crew.run(2);
+    assert!(crew.world.state.adopted_commitment.is_empty(), "it is not buried yet");
+    assert_eq!(crew.operators[&0].breach(), Some(&Breach::RogueSeal(void.compute_txid())));
+}
+
+#[test]
 fn a_baton_spent_under_an_unapproved_seal_stops_fronting() {
     let mut crew = Crew::small();
     let baton = crew.world.state.lanes.get(&LaneId(5)).unwrap().baton;

@@ -176,11 +176,7 @@ fn quay_captured_an_honest_operators_bond_is_taken() {
     let lie = Facts { false_claims: vec![slander], ..truth };
     assert_eq!(world.view.agrees(&world.state, &lie), Ok(false), "no honest sequencer votes");
 
-    let slot = Slot {
-        height: quay_state::QuayHeight(1),
-        time_ms: world.time_ms,
-        proposer: world.proposer,
-    };
+    let slot = Slot::new(quay_state::QuayHeight(1), world.time_ms, world.proposer);
     let body = Body { facts: Some(codec::encode(&lie).into()), requests: Vec::new() };
     let after = Execution::run(&world.state, slot, &body).unwrap().state;
     let bond = |state: &State| state.operators.get(&OperatorId(0)).unwrap().bond;

@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use super::lateness::LagGrace;
-use super::{Bridge, duties, plan};
+use super::{Bridge, commitments, duties, plan};
 use keel_client::faults;
 
 struct Task {
@@ -67,7 +67,11 @@ async fn coordinate(
     is_signed: Arc<AtomicBool>,
 ) {
     let started = Instant::now();
-    let signed = signing.await;
+    // A sequencer on an old disk notices this Sweep only if it has the block that listed its deposits,
+    // so the Quay commitment to that block goes first. It is sealed while the graphs are signed, and
+    // one that fails or hangs has its own alarm, and holds up no deposit.
+    let committing = timeout(bridge.patience / 2, commitments::publish(&bridge));
+    let (signed, _committed) = tokio::join!(signing, committing);
     // A plan is tried once, so only the next one shows whether the failure lasts. A signer's fault
     // is none of this node's: it ends in an accusation, and never gets here.
     bridge.signer_service.monitor.note_round("signing a plan", signed.as_ref());

@@ -9,11 +9,13 @@
 //! | [`duties`], [`lateness`] | `coordinator`, `plan`, `round` | gets its plans signed and mined |
 //! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
 //! | [`duties`] | `block_duties` | reports fees, ends its suspension, sends Quay's own transactions |
+//! | `quay_state::State::unmined_commitments` | `commitments`, `restart` | seals and sends Quay commitments, and reports its own start |
 //! | `cosigner::payout_relay` | `payout_relay` | sends approved Payouts that their operators haven't |
 //! | `cosigner::early` | `early` | has released lots signed over to their claimants before the window ends |
 
 mod alerts;
 mod block_duties;
+mod commitments;
 mod config;
 mod coordinator;
 mod deep_reorg;
@@ -26,6 +28,7 @@ mod heights;
 pub mod lateness;
 mod payout_relay;
 mod plan;
+mod restart;
 mod round;
 mod stall;
 mod start;
@@ -76,6 +79,8 @@ pub struct Bridge {
     intake: Intake,
     /// The answer to [`ListSealed`].
     sealed: Arc<Mutex<Bytes>>,
+    /// The Quay commitments that this node's Keelchain node was last seen to hold.
+    published: tokio::sync::Mutex<Vec<bitcoin::Txid>>,
 }
 
 impl Bridge {
@@ -149,6 +154,7 @@ impl Bridge {
                 block_time.now_ms()
             }),
             intake: node.sequencer.intake.clone(),
+            published: Default::default(),
             sealed: Arc::new(Mutex::new(wire::frames(&[Vec::<Sealed>::new()]))),
         })
     }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 
 use crate::bridge::{
-    Alarm, BridgeEvent, BridgeRefusal, KeelBlockId, Keelchain, LotId, Mined, Step, Subject, Task,
-    Watch,
+    Alarm, BridgeEvent, BridgeRefusal, KeelBlockId, Keelchain, LotId, Mined, MinedCommitment, Step,
+    Subject, Task, Watch,
 };
 use crate::{OutputKey, SequencerIndex, State, codec};
 
@@ -86,9 +86,12 @@ pub struct Facts {
     /// The timestamp in `tip`'s header.
     pub time_s: u32,
     /// As `stake_donations`, for roots that pay an earlier committee's stake script, each with that
-    /// committee's first roster. Stored blocks lack it, so it comes last and is left out when empty.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "codec::or_empty")]
+    /// committee's first roster. Stored blocks may end before this field, or after it.
+    #[serde(default, deserialize_with = "codec::or_empty")]
     pub late_donations: Vec<(RosterId, Coin)>,
+    /// The buried `spends` of batons that have the form of a Quay commitment, and that Quay never approved.
+    #[serde(default, deserialize_with = "codec::or_empty")]
+    pub unapproved_commitments: Vec<MinedCommitment>,
 }
 
 impl Facts {
@@ -241,7 +244,7 @@ impl Step<'_> {
             // a later one could spend its lots.
             let may_wait = facts.is_partial && facts.spends.last() == Some(spend);
             if self.is_buried(by.height) && !(may_wait && self.verify_graphs_ahead_of(spend)) {
-                outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, spend));
+                outpoints.iter().for_each(|outpoint| self.bury_spend(*outpoint, spend, facts));
             }
         }
         if !facts.is_partial {
@@ -299,7 +302,7 @@ impl Step<'_> {
 
     /// Settles the buried spend of a watched output. Settling a transaction removes the watches on
     /// its other inputs, so each transaction is settled once.
-    fn bury_spend(&mut self, outpoint: OutPoint, spend: &Spend) {
+    fn bury_spend(&mut self, outpoint: OutPoint, spend: &Spend, facts: &Facts) {
         let (by, spent) = (spend.by, &spend.outpoints);
         let Some(watch) = self.watches.remove(&outpoint) else { return };
         match watch.subject {
@@ -310,7 +313,11 @@ impl Step<'_> {
             }
             // A Release is settled by its receipts, and a Challenge by its Take connector.
             Subject::ReleaseConnector(_) => {}
-            Subject::Baton(lane) => self.bury_baton_spend(lane, outpoint, by),
+            Subject::Baton(lane) => {
+                if !self.bury_commitment(lane, (outpoint, by.txid), &facts.unapproved_commitments) {
+                    self.bury_baton_spend(lane, outpoint, by)
+                }
+            }
             Subject::Receipt(operator) => self.bury_receipt_spend(operator, outpoint, by),
             Subject::EscapeOutput => self.bury_escape_output_spend(outpoint, by),
             Subject::OverdueLot(id) => self.bury_unsweep(id),

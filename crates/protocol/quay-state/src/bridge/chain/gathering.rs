@@ -10,7 +10,8 @@ use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 use super::facts::{ARRIVALS_MAX, STAKE_DONATIONS_MAX};
 use super::view::{Output, Place, Summary, paying};
 use crate::bridge::{
-    Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, SCANNED_MAX, Spend, Subject, View,
+    Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, MinedCommitment, SCANNED_MAX,
+    Spend, Subject, View,
 };
 use crate::budget::{Budget, DERIVE, WRITE};
 use crate::{OutputKey, State};
@@ -125,6 +126,7 @@ impl View {
             reached: None,
             time_s: self.block(tip.height).ok_or(Unknown::Behind)?.time_s,
             late_donations,
+            unapproved_commitments: Vec::new(),
         };
         if tip != known.tip || state.has_partial_facts() {
             survey.add_spends(&mut facts);
@@ -301,6 +303,15 @@ impl Survey<'_> {
                 None if watch.spender.is_some() => unspent.push(*outpoint),
                 Some((place, by)) if watch.spender != Some(by) || by.height <= self.buried => {
                     found.insert(place, (by, *outpoint, watch.subject));
+                    // Quay will watch the baton that it adopts, so that baton's spend is due too.
+                    let mut link = (*outpoint, by);
+                    while let Some(adopted) = self.unapproved_commitment(watch.subject, link)
+                        && let baton = adopted.next_baton().outpoint
+                        && let Some((place, by)) = self.spend_of(&baton)
+                    {
+                        found.insert(place, (by, baton, watch.subject));
+                        link = (baton, by);
+                    }
                 }
                 _ => {}
             }
@@ -321,6 +332,8 @@ impl Survey<'_> {
                     outpoints: vec![outpoint],
                     refunds: Vec::from_iter(refund),
                 });
+                let unapproved = self.unapproved_commitment(subject, (outpoint, by));
+                facts.unapproved_commitments.extend(unapproved);
             } else {
                 facts.is_partial = true;
                 break;
@@ -333,6 +346,18 @@ impl Survey<'_> {
         // A Sweep with that many graphs has used up the budget, so it is the last.
         let buried = spends.last().filter(|last| last.by.height <= self.buried);
         facts.is_partial |= buried.is_some_and(|it| self.state.graphs_ahead_of(it).is_some());
+    }
+
+    /// The commitment that spends a baton, if it is buried and Quay never approved it.
+    fn unapproved_commitment(
+        &self,
+        subject: Subject,
+        (outpoint, by): (OutPoint, Mined),
+    ) -> Option<MinedCommitment> {
+        let is_unapproved = matches!(subject, Subject::Baton(_))
+            && by.height <= self.buried
+            && !self.state.commitments.contains(&(outpoint, by.txid));
+        is_unapproved.then(|| self.view.commitment(by))?
     }
 
     /// Each serving operator's oldest Claim that Quay approved no Release for. Anyone can write a

@@ -40,5 +40,5 @@ pub use reburial::Aftermath;
 pub use rows::{
     KeelBlockId, Keelchain, Mined, Reburial, Recollection, Settled, Stride, Subject, Watch,
 };
-pub use traces::Traces;
+pub use traces::{Trace, Traces};
 pub use view::View;

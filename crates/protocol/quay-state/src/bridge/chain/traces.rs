@@ -1,34 +1,39 @@
-//! What Keelchain shows of Quay blocks that a state lacks. See `journal/old-images.md`.
+//! What Keelchain shows of Quay blocks that a state lacks. See `journal/quay-commitments.md`.
 //!
-//! Only a transaction that needed a quorum's seal, or an honest operator's signature, counts. Those
-//! sign only what a confirmed block names, and no stranger or lone cheat can stand in for them.
+//! A state knows some outputs, and what each of their paths needs. A spend of one counts if it needed
+//! the seal or an honest operator's signature, and the state didn't allow it. Those sign only what a
+//! confirmed block names, and no stranger or lone cheat can stand in for them.
 //!
-//! Who must have signed is told in two ways. The state knows some outputs, and so what each of their
-//! paths needs ([`Traces::read`]). Any other output shows its script only when a leaf spends it, and
-//! that leaf may demand the seal ([`Traces::sealed_coin`]).
+//! Outputs that the state doesn't know are never looked for. The blocks that added them are shown by
+//! a Quay commitment, which spends a baton.
 
 use std::collections::{BTreeSet, HashSet};
 
-use bitcoin::{OutPoint, Script, Transaction, TxIn, Txid};
+use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use params::quorum;
-use tx_graph::{ClaimTag, Claimant, Roster, RosterId, SealChecks, Sweep};
+use tx_graph::{ClaimTag, Claimant, QuayCommitment, Refund, RosterId};
 
-use crate::bridge::{Lot, LotId, LotStatus, Subject, SweepPlanId};
-use crate::{OutputKey, State};
+use crate::State;
+use crate::bridge::{Lot, LotId, LotStatus, Subject};
 
-/// Compares a state with the transactions that follow its buried block.
+/// Why a transaction shows a block that a state lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trace {
+    /// It is a Quay commitment. Quay can go on without the block, and loses what the block did.
+    Commitment(QuayCommitment),
+    /// It moves the vault's or users' coins. Without the block, the bridge must be refounded.
+    Spend,
+}
+
+/// Compares a state with the transactions that spend its outputs.
 pub struct Traces {
     state: State,
     /// The transactions that it has approved or seen.
     known: HashSet<Txid>,
-    /// The seals that need an honest sequencer.
-    seals: SealChecks,
     /// The rosters whose key path needs an honest operator.
-    rosters: BTreeSet<RosterId>,
-    /// Its deposits and later ones, and later lots, under those rosters.
-    guarded: HashSet<OutPoint>,
-    /// The transactions so far that name a plan or a lot which it has not reached.
-    later: HashSet<Txid>,
+    honest_key_paths: BTreeSet<RosterId>,
+    /// The rosters whose seal needs an honest sequencer.
+    honest_seals: BTreeSet<RosterId>,
     /// The lots that its plans would make. It has approved no spend of those.
     planned: HashSet<OutPoint>,
     /// Those of the Claims that it has not answered.
@@ -39,45 +44,32 @@ impl Traces {
     /// Begins with what `state` itself has seen.
     pub fn beyond(state: &State) -> Self {
         let mut known = HashSet::from_iter(state.attempts.iter().map(|((_, txid), _)| *txid));
+        known.extend(state.commitments.iter().map(|((_, txid), _)| txid));
         known.extend(state.receipt_spends.iter().map(|((_, txid), _)| txid));
-        let stored = state.plans.iter().filter(|(_, it)| state.is_stored(it));
-        known.extend(stored.map(|(_, it)| it.txid));
-        known.extend(state.unsweeps.iter().map(|(_, it)| it.txid));
-        known.extend(state.settled.iter().flat_map(|(_, it)| &it.txids));
-        known.extend(state.watches.iter().filter_map(|(_, it)| Some(it.spender?.txid)));
-        let rosters = guarded_rosters(state);
-        let deposits = state.deposits.iter().filter(|(_, it)| rosters.contains(&it.roster));
-        let guarded = deposits
-            .map(|(outpoint, _)| *outpoint)
-            .filter(|it| state.watches.contains(it))
-            .collect();
-        let planned = state.lots.iter().filter(|(_, it)| it.plan().is_some());
-        let planned = planned.map(|(_, it)| it.output.outpoint).collect();
+        let stored = state.plans.iter().filter(|(_, plan)| state.is_stored(plan));
+        known.extend(stored.map(|(_, plan)| plan.txid));
+        known.extend(state.unsweeps.iter().map(|(_, overdue)| overdue.txid));
+        known.extend(state.settled.iter().flat_map(|(_, block)| &block.txids));
+        known.extend(state.watches.iter().filter_map(|(_, watch)| Some(watch.spender?.txid)));
+        let planned = state.lots.iter().filter(|(_, lot)| lot.plan().is_some());
         Self {
             state: state.clone(),
             known,
-            seals: honest_seals(state),
-            rosters,
-            guarded,
-            later: HashSet::new(),
-            planned,
+            honest_key_paths: honest_key_paths(state),
+            honest_seals: honest_seals(state),
+            planned: planned.map(|(_, lot)| lot.output.outpoint).collect(),
             release_connectors: HashSet::new(),
         }
     }
 
     /// The outputs whose spenders are worth a look.
     pub fn outputs(&self) -> Vec<OutPoint> {
-        let watched = self.state.watches.iter().filter(|(_, it)| it.subject != Subject::Deposit);
-        let watched = watched.map(|(outpoint, _)| outpoint);
-        watched.chain(&self.guarded).chain(&self.planned).copied().collect()
+        let watched = self.state.watches.iter().map(|(outpoint, _)| *outpoint);
+        let stakes = self.state.lots.iter().filter_map(|(_, lot)| self.next_escape_stake(lot));
+        watched.chain(self.planned.iter().copied()).chain(stakes).collect()
     }
 
-    /// What Quay's next Claim on each lot would spend. The state doesn't watch these, so a spender
-    /// may be older than it, unless that is in the mempool.
-    pub fn escape_stakes(&self) -> Vec<OutPoint> {
-        self.state.lots.iter().filter_map(|(_, lot)| self.next_escape_stake(lot)).collect()
-    }
-
+    /// What Quay's next Claim on `lot` would spend.
     fn next_escape_stake(&self, lot: &Lot) -> Option<OutPoint> {
         match lot.escapes_begun() {
             // This spares deriving the graphs of every lot.
@@ -94,106 +86,63 @@ impl Traces {
         self.known.contains(&txid)
     }
 
-    /// Whether `transaction` shows a block that the state lacks. Give parents before their children.
-    pub fn read(&mut self, transaction: &Transaction) -> bool {
+    /// How `transaction` shows a block that the state lacks, if it does. A Release shows one only once
+    /// its Claim has been given to [`Traces::note_claim`].
+    pub fn read(&self, transaction: &Transaction) -> Option<Trace> {
         let txid = transaction.compute_txid();
-        self.note(transaction);
-        for (vout, output) in (0..).zip(&transaction.output) {
-            let script = &output.script_pubkey;
-            if self.is_guarded_address(script) || self.later.contains(&txid) && self.is_lot(script)
-            {
-                self.guarded.insert(OutPoint::new(txid, vout));
-            }
+        let is_news = transaction.input.iter().any(|input| self.needed_a_block(input, transaction));
+        if self.knows(txid) || !(is_news || self.begins_an_escape(transaction, txid)) {
+            return None;
         }
-        let is_news = transaction.input.iter().any(|it| self.needed_a_block(it, transaction));
-        !self.knows(txid) && (is_news || self.begins_an_escape(transaction, txid))
-    }
-
-    /// A coin that `transaction` spends by the seal, for a plan or a lot that the state has not
-    /// reached. If that coin is a taproot output, this shows a block that the state lacks.
-    ///
-    /// A seal alone would not: the state forgets some transactions that can still be mined, such as
-    /// the Branches of an Escape that has ended.
-    pub fn sealed_coin(&self, transaction: &Transaction) -> Option<OutPoint> {
-        // A stranger can put any number on a parent, such as a deposit, so its own goes first.
-        let own = self.names_later(transaction);
-        let is_later =
-            |it: &&TxIn| own.unwrap_or_else(|| self.later.contains(&it.previous_output.txid));
-        let mut inputs = transaction.input.iter().filter(is_later);
-        let sealed = inputs.find(|it| self.seals.are_demanded_by(&it.witness))?;
-        (!self.knows(transaction.compute_txid())).then_some(sealed.previous_output)
-    }
-
-    /// If it names a plan or a lot, whether the state has yet to let that be signed for.
-    fn names_later(&self, transaction: &Transaction) -> Option<bool> {
-        let (state, next) = (&self.state, self.state.next_numbers());
-        let is_unstored = |id| state.plans.get(&id).is_some_and(|it| !state.is_stored(it));
-        let plan = Sweep::plan_of(transaction);
-        plan.map(|it| it >= next.plans || is_unstored(SweepPlanId(it)))
-            .or_else(|| ClaimTag::read(transaction).map(|it| it.lot >= next.lots))
-    }
-
-    fn is_guarded_address(&self, script: &Script) -> bool {
-        let id = OutputKey::of(script).and_then(|it| self.state.address_keys.get(&it));
-        let address = id.and_then(|it| self.state.addresses.get(it));
-        address.is_some_and(|it| self.rosters.contains(&it.roster))
-    }
-
-    /// Anyone can pay a lot's script, but only its signers can spend that.
-    fn is_lot(&self, script: &Script) -> bool {
-        let context = self.state.context(self.state.roster_id());
-        context.is_ok_and(|it| it.covenant().lot().script_pubkey() == script)
+        let watch = self.state.watches.get(&transaction.input.first()?.previous_output);
+        let spends_a_baton = watch.is_some_and(|watch| matches!(watch.subject, Subject::Baton(_)));
+        let commitment = QuayCommitment::read(transaction).filter(|_| spends_a_baton);
+        Some(commitment.map_or(Trace::Spend, Trace::Commitment))
     }
 
     fn needed_a_block(&self, input: &TxIn, of: &Transaction) -> bool {
         let (state, spent) = (&self.state, input.previous_output);
         // A Challenge takes the key path, and a Release connector's only leaf is the seal's.
         let is_by_leaf = input.witness.taproot_leaf_script().is_some();
-        match state.watches.get(&spent).map(|it| it.subject) {
+        match state.watches.get(&spent).map(|watch| watch.subject) {
             Some(Subject::Baton(_) | Subject::EscapeOutput) => true,
             Some(Subject::ReleaseConnector(_)) => is_by_leaf,
             // A Take's id is its claimant's choice, so an approved one is known by its connector.
             Some(Subject::Lot(id)) => {
                 let mut claims =
                     state.lots.get(&id).into_iter().flat_map(|lot| state.claims_on(lot));
-                let is_approved = claims.any(|claim| {
-                    !matches!(claim, LotStatus::Reserved(_))
-                        && of
-                            .input
-                            .iter()
-                            .any(|it| Some(it.previous_output) == claim.take_connector())
-                });
-                !is_approved
+                let spends =
+                    |outpoint| of.input.iter().any(|it| Some(it.previous_output) == outpoint);
+                !claims.any(|claim| {
+                    !matches!(claim, LotStatus::Reserved(_)) && spends(claim.take_connector())
+                })
             }
-            // A Refund takes the one leaf that has no seal.
-            _ if self.guarded.contains(&spent) => {
-                !is_by_leaf || self.seals.are_demanded_by(&input.witness)
+            // The Refund's is the one leaf that has no seal.
+            Some(Subject::Deposit) => state.deposits.get(&spent).is_some_and(|deposit| {
+                if is_by_leaf {
+                    !Refund::is_path_of(input) && self.honest_seals.contains(&deposit.roster)
+                } else {
+                    self.honest_key_paths.contains(&deposit.roster)
+                }
+            }),
+            _ => {
+                self.planned.contains(&spent)
+                    || is_by_leaf && self.release_connectors.contains(&spent)
             }
-            _ if self.planned.contains(&spent) => true,
-            _ => is_by_leaf && self.release_connectors.contains(&spent),
         }
     }
 
     /// Whether it is Quay's own Claim, for an Escape that the state has not begun.
     fn begins_an_escape(&self, transaction: &Transaction, txid: Txid) -> bool {
-        let tag = ClaimTag::read(transaction).filter(|it| it.claimant == Claimant::Quay);
-        tag.and_then(|it| self.state.lots.get(&LotId(it.lot))).is_some_and(|lot| {
+        let tag = ClaimTag::read(transaction).filter(|tag| tag.claimant == Claimant::Quay);
+        tag.and_then(|tag| self.state.lots.get(&LotId(tag.lot))).is_some_and(|lot| {
             let graphs = self.state.escape_graphs(lot).unwrap_or_default();
-            graphs.iter().skip(lot.escapes_begun()).any(|it| it.claim().txid() == txid)
+            graphs.iter().skip(lot.escapes_begun()).any(|graph| graph.claim().txid() == txid)
         })
     }
 
-    /// Notes what `transaction` tells about its children.
-    pub fn note(&mut self, transaction: &Transaction) {
-        if self.names_later(transaction) == Some(true) {
-            let txid = Some(transaction.compute_txid()).filter(|it| !self.knows(*it));
-            self.later.extend(txid);
-        }
-        self.note_claim(transaction);
-    }
-
     /// Notes `transaction` if it is a Claim that the state has not answered.
-    fn note_claim(&mut self, transaction: &Transaction) {
+    pub fn note_claim(&mut self, transaction: &Transaction) {
         let Some(ClaimTag { lot, claimant: claimant @ Claimant::Operator(operator) }) =
             ClaimTag::read(transaction)
         else {
@@ -204,8 +153,8 @@ impl Traces {
         // Anyone can write a tag, and deriving a Claim is costly.
         if let Some(lot) = state.lots.get(&LotId(lot))
             && !lot.answered.contains(&claimant)
-            && state.stake_output_outpoint(lot, claimant).is_ok_and(|it| it == spent)
-            && state.claim_graph(lot, operator).is_ok_and(|it| it.claim().txid() == txid)
+            && state.stake_output_outpoint(lot, claimant).is_ok_and(|stake| stake == spent)
+            && state.claim_graph(lot, operator).is_ok_and(|graph| graph.claim().txid() == txid)
         {
             self.release_connectors.insert(ClaimTag::release_connector_of(txid));
         }
@@ -213,26 +162,26 @@ impl Traces {
 }
 
 /// The present roster has an honest operator, and so has each lot's. Any other may be all cheats.
-fn guarded_rosters(state: &State) -> BTreeSet<RosterId> {
-    let of_lots = state.lots.iter().map(|(_, it)| it.signers.roster);
+fn honest_key_paths(state: &State) -> BTreeSet<RosterId> {
+    let of_lots = state.lots.iter().map(|(_, lot)| lot.signers.roster);
     let honest = BTreeSet::from_iter(of_lots.chain([state.roster_id()]));
     let honest = honest.into_iter().filter_map(|id| state.rosters.get(&id));
-    let honest =
-        Vec::from_iter(honest.map(|it| &it.roster().operators).filter(|it| !it.is_empty()));
+    let honest = honest.map(|version| &version.roster().operators);
+    let honest = Vec::from_iter(honest.filter(|operators| !operators.is_empty()));
     let guarded = state.rosters.iter().filter(|(_, version)| {
         let operators = &version.roster().operators;
-        honest.iter().any(|it| it.keys().all(|id| operators.contains_key(id)))
+        honest.iter().any(|others| others.keys().all(|id| operators.contains_key(id)))
     });
     guarded.map(|(id, _)| *id).collect()
 }
 
 /// A replaced sequencer counts as a cheat, beside those of the present ones that may be.
-fn honest_seals(state: &State) -> SealChecks {
+fn honest_seals(state: &State) -> BTreeSet<RosterId> {
     let present = &state.latest_roster_version().roster().sequencers;
-    let cheats = present.len() - quorum(present.len());
-    let is_honest = |roster: &&Roster| {
-        let replaced = roster.sequencers.iter().filter(|it| !present.contains(it)).count();
-        cheats + replaced < quorum(roster.sequencers.len())
-    };
-    SealChecks::of(state.rosters.iter().map(|(_, it)| it.roster()).filter(is_honest))
+    let honest = state.rosters.iter().filter(|(_, version)| {
+        let sequencers = &version.roster().sequencers;
+        let replaced = sequencers.iter().filter(|key| !present.contains(key)).count();
+        state.cheats_max() + replaced < quorum(sequencers.len())
+    });
+    honest.map(|(id, _)| *id).collect()
 }

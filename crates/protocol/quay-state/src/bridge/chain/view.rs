@@ -4,10 +4,10 @@ use std::collections::{HashMap, VecDeque};
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
 use params::KeelHeight;
-use tx_graph::{ClaimTag, Coin, Refund};
+use tx_graph::{ClaimTag, Coin, QuayCommitment, Refund};
 
 use crate::OutputKey;
-use crate::bridge::{KeelBlockId, Mined};
+use crate::bridge::{KeelBlockId, Mined, MinedCommitment};
 
 /// The position of an input in the chain. Places sort in the chain's order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,8 @@ pub(super) struct Summary {
     pub(super) coinbase: Vec<Output>,
     /// Transactions that say they are Claims.
     pub(super) claims: Vec<(ClaimTag, Txid)>,
+    /// Transactions that have the form of a Quay commitment.
+    commitments: HashMap<Txid, MinedCommitment>,
 }
 
 /// A run of consecutive blocks. Start it at [`crate::State::first_needed_block`], feed it a
@@ -120,6 +122,11 @@ impl View {
         })
     }
 
+    /// What a mined transaction says, if it has the form of a Quay commitment.
+    pub fn commitment(&self, mined: Mined) -> Option<MinedCommitment> {
+        self.block(mined.height)?.commitments.get(&mined.txid).copied()
+    }
+
     /// Whether this block is on its branch.
     pub fn holds(&self, block: KeelBlockId) -> bool {
         self.block_id(block.height) == Some(block)
@@ -145,6 +152,7 @@ impl View {
             outputs: Vec::new(),
             coinbase: Vec::new(),
             claims: Vec::new(),
+            commitments: HashMap::new(),
         };
         for (transaction, body) in (0..).zip(&block.txdata) {
             let outputs = (0..).zip(&body.output).filter_map(|(vout, output)| {
@@ -163,6 +171,12 @@ impl View {
             }
             summary.outputs.extend(outputs);
             summary.claims.extend(ClaimTag::read(body).map(|tag| (tag, summary.txid(transaction))));
+            if let Some(says) = QuayCommitment::read(body)
+                && let Some(key) = OutputKey::of(&body.output[0].script_pubkey)
+            {
+                let txid = summary.txid(transaction);
+                summary.commitments.insert(txid, MinedCommitment { txid, says, key });
+            }
         }
         summary.outputs.sort_by_key(|output| output.key);
         summary.coinbase.sort_by_key(|output| output.key);

@@ -247,7 +247,7 @@ impl Step<'_> {
 
     /// Forgets the attempts at a batch for which `is_over` holds, with their watches and funding
     /// locks. The lane's present baton stays watched.
-    pub(super) fn drop_attempts(&mut self, id: BatchId, is_over: impl Fn(&Payer) -> bool) {
+    pub(crate) fn drop_attempts(&mut self, id: BatchId, is_over: impl Fn(&Payer) -> bool) {
         let lane = self.batches.get(&id).and_then(|batch| self.lanes.get(&batch.lane));
         let winner = lane.map(|lane| lane.baton.outpoint.txid);
         let over = self.attempts_at(id).filter(|(_, attempt)| is_over(&attempt.payer));
