@@ -61,6 +61,7 @@ pub(crate) async fn each_alone(client: &Client, urls: &[String]) -> Vec<Client> 
 }
 
 /// The last state of a Quay that has halted, under any rules, checked against its certificate.
+#[tasks::boxed]
 pub async fn from_nodes(network: Network, urls: &[String]) -> anyhow::Result<FinalState> {
     let client = Client::new(network, urls)?;
     let height = halted_at(&client, urls).await?.context("no node answers")?;
@@ -69,6 +70,7 @@ pub async fn from_nodes(network: Network, urls: &[String]) -> anyhow::Result<Fin
 
 /// The same, from the founders at `urls` and from every member that has joined or moved since. Any of
 /// those may hold a later block.
+#[tasks::boxed]
 pub async fn from_members(network: Network, urls: &[String]) -> anyhow::Result<FinalState> {
     let mut urls = urls.to_vec();
     loop {

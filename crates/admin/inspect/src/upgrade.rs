@@ -37,6 +37,7 @@ pub struct Arguments {
 }
 
 /// Converts one node's folder, and says what it did.
+#[tasks::boxed(?Send)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { config, from, accept_gap } = arguments;
     let node = subject_of(&config)?;

@@ -97,6 +97,7 @@ impl Client {
     }
 
     /// The best chain's newest block.
+    #[tasks::boxed]
     pub async fn tip(&self) -> Result<RpcBlockId, Error> {
         let info: v31::GetBlockchainInfo =
             self.transport.call("getblockchaininfo", json!([])).await?;
@@ -105,6 +106,7 @@ impl Client {
     }
 
     /// The height of the best header, which is past the tip while the node is catching up.
+    #[tasks::boxed]
     pub async fn header_height(&self) -> Result<u32, Error> {
         let info: v31::GetBlockchainInfo =
             self.transport.call("getblockchaininfo", json!([])).await?;
@@ -112,6 +114,7 @@ impl Client {
     }
 
     /// The indexes that the node lacks, or has not finished building.
+    #[tasks::boxed]
     pub async fn missing_indexes(&self) -> Result<Vec<&'static str>, Error> {
         let kept: v31::GetIndexInfo = self.transport.call("getindexinfo", json!([])).await?;
         let is_missing = |name: &&str| !kept.0.get(*name).is_some_and(|index| index.synced);
@@ -119,6 +122,7 @@ impl Client {
     }
 
     /// The tip, as soon as it isn't `known`, or when `wait` has passed.
+    #[tasks::boxed]
     pub async fn wait_for_tip(
         &self,
         known: BlockHash,
@@ -130,6 +134,7 @@ impl Client {
     }
 
     /// The best chain's block at this height, if it is that long.
+    #[tasks::boxed]
     pub async fn block_at(&self, height: u32) -> Result<Option<RpcBlockId>, Error> {
         const OUT_OF_RANGE: i32 = -8;
         match self.transport.call("getblockhash", json!([height])).await {
@@ -139,11 +144,13 @@ impl Client {
     }
 
     /// Block 0: the cursor of a follower that wants everything.
+    #[tasks::boxed]
     pub async fn genesis(&self) -> Result<RpcBlockId, Error> {
         self.block_at(0).await?.ok_or_else(|| Error::malformed("it has no genesis"))
     }
 
     /// The heights of each branch that a reorg has left behind.
+    #[tasks::boxed]
     pub async fn lost_branches(&self) -> Result<Vec<RangeInclusive<u32>>, Error> {
         let tips: v31::GetChainTips = self.transport.call("getchaintips", json!([])).await?;
         let tips = tips.into_model().map_err(Error::malformed)?.0.into_iter();
@@ -154,6 +161,7 @@ impl Client {
     }
 
     /// Where a block of any branch stands, if Keelchain knows it.
+    #[tasks::boxed]
     pub async fn header_info(&self, hash: BlockHash) -> Result<Option<HeaderInfo>, Error> {
         let info: Option<HeaderInfo> =
             found(self.transport.call("getblockheader", json!([hash, true])).await)?;
@@ -161,17 +169,20 @@ impl Client {
     }
 
     /// The header of a block of any branch.
+    #[tasks::boxed]
     pub async fn header(&self, hash: BlockHash) -> Result<Header, Error> {
         header_of(hash, self.transport.call("getblockheader", json!([hash, false])).await?)
     }
 
     /// A block of any branch.
+    #[tasks::boxed]
     pub async fn block(&self, hash: BlockHash) -> Result<Block, Error> {
         let Hex::<Block>(block) = self.transport.call("getblock", json!([hash, 0])).await?;
         check(block.block_hash() == hash, ANOTHER_BLOCK).map(|()| block)
     }
 
     /// A transaction of the best chain or the mempool.
+    #[tasks::boxed]
     pub async fn transaction(&self, txid: Txid) -> Result<Option<Located>, Error> {
         transaction_of(txid, self.transport.call("getrawtransaction", json!([txid, 1])).await)
     }
@@ -223,6 +234,7 @@ impl Client {
     }
 
     /// An unspent output. `with_mempool` counts what the mempool makes and spends.
+    #[tasks::boxed]
     pub async fn coin(
         &self,
         outpoint: OutPoint,
@@ -232,6 +244,7 @@ impl Client {
     }
 
     /// `coin` for many outpoints in one round trip. The tip may move between them.
+    #[tasks::boxed]
     pub async fn coins(
         &self,
         outpoints: &[OutPoint],
@@ -244,6 +257,7 @@ impl Client {
 
     /// The confirmed coins of these scripts. A relay answers a large scan in pages, and a coin that is
     /// spent before its page is read is then left out.
+    #[tasks::boxed]
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
         self.scan_from(scripts, Amount::ZERO).await
     }
@@ -291,6 +305,7 @@ impl Client {
 
     /// The `OP_RETURN` scripts that directly follow an unspent payment of `value_min` or more to
     /// `script`, each after the height of its block.
+    #[tasks::boxed]
     pub async fn memos(
         &self,
         script: ScriptBuf,
@@ -315,6 +330,7 @@ impl Client {
 
     /// What these blocks of the best chain did to these scripts, in order; then the mempool, if
     /// `with_mempool`.
+    #[tasks::boxed]
     pub async fn activity(
         &self,
         blocks: &[BlockHash],

@@ -111,21 +111,25 @@ impl Controls {
 
     /// Pays all of these outputs or none, and returns where each is. They wait in the mempool, in
     /// version 2 transactions of up to 1,000 outputs.
+    #[tasks::boxed]
     pub async fn faucet(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Error> {
         self.pay(outputs, false).await
     }
 
     /// `faucet`, then as many blocks as it takes to confirm the outputs: one for up to 20,000.
+    #[tasks::boxed]
     pub async fn fund(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Error> {
         self.pay(outputs, true).await
     }
 
     /// Mines blocks now, whatever the pace.
+    #[tasks::boxed]
     pub async fn mine(&self, blocks: u32) -> Result<Vec<BlockHash>, Error> {
         self.transport.call("mine", json!([blocks])).await
     }
 
     /// Changes the pace. The next block is one gap from now.
+    #[tasks::boxed]
     pub async fn set_pace(&self, pace: MiningPace) -> Result<(), Error> {
         let (spacing, gap) = match pace {
             MiningPace::Fixed(gap) => ("fixed", gap),
@@ -138,26 +142,31 @@ impl Controls {
 
     /// Has strangers ask for `fill` of every block (0 to 5), at around `fee_times` the normal rate.
     /// The first of them arrive, and the estimate shows them, before this returns.
+    #[tasks::boxed]
     pub async fn set_strangers(&self, fill: f64, fee_times: f64) -> Result<(), Error> {
         self.transport.call("setstrangers", json!([fill, fee_times])).await
     }
 
     /// Replaces the quirks, until Keelchain restarts.
+    #[tasks::boxed]
     pub async fn set_quirks(&self, quirks: &Quirks) -> Result<(), Error> {
         self.transport.call("setquirks", json!([quirks])).await
     }
 
     /// Replaces the fault on the node's links to those that it follows, until it restarts.
+    #[tasks::boxed]
     pub async fn set_link(&self, link: Link) -> Result<(), Error> {
         self.transport.call("setlink", json!([link])).await
     }
 
     /// Empties the node's mempool. Its peers don't send those transactions again.
+    #[tasks::boxed]
     pub async fn clear_mempool(&self) -> Result<(), Error> {
         self.transport.call("clearmempool", json!([])).await
     }
 
     /// Injects a reorg, whole or not at all.
+    #[tasks::boxed]
     pub async fn reorg(&self, reorg: &Reorg) -> Result<Reorged, Error> {
         let Reorg { depth, conflicts, drop, remine } = reorg;
         let conflicts = Vec::from_iter(conflicts.iter().map(to_hex));
@@ -167,6 +176,7 @@ impl Controls {
     }
 
     /// Every block, orphans too, in the order in which they were mined.
+    #[tasks::boxed]
     pub async fn history(&self) -> Result<Vec<BestChainTimes>, Error> {
         self.transport.call("history", json!([])).await
     }

@@ -64,7 +64,18 @@ impl Endpoint {
         body: &(impl serde::Serialize + Sync),
         limit: Limit,
     ) -> Result<T, Error> {
-        let mut request = self.request()?.json(body);
+        let (status, answer) = self.exchange(self.request()?.json(body), limit).await?;
+        serde_json::from_slice(&answer)
+            .map_err(|error| Error::Malformed(format!("{status}: {error}")))
+    }
+
+    /// Sends `request`, and returns the answer's status and bytes.
+    #[tasks::boxed]
+    async fn exchange(
+        &self,
+        mut request: RequestBuilder,
+        limit: Limit,
+    ) -> Result<(StatusCode, Vec<u8>), Error> {
         if !limit.is_of_silence {
             request = request.timeout(limit.time);
         }
@@ -89,8 +100,7 @@ impl Endpoint {
                 return Err(Error::Unreachable("its answer comes too slowly".to_owned()));
             }
         }
-        serde_json::from_slice(&answer)
-            .map_err(|error| Error::Malformed(format!("{status}: {error}")))
+        Ok((status, answer))
     }
 }
 

@@ -148,6 +148,7 @@ impl Follower {
     /// this is another chain, or one that lost its disk, and no waiting mends that.
     ///
     /// Dropping the future loses no event, but does lose a download under way.
+    #[tasks::boxed]
     pub async fn next(&mut self) -> Result<Event, Error> {
         self.next_noting(|_| Some(())).await
     }
@@ -181,6 +182,7 @@ impl Follower {
 
     /// One attempt, for a caller that wants to know of outages. `None` means that the cursor was
     /// still the tip after `wait`.
+    #[tasks::boxed]
     pub async fn poll(&mut self, wait: Duration) -> Result<Option<Event>, Error> {
         while self.ahead.is_empty() {
             let tip = self.next_tip(wait).await?;

@@ -25,11 +25,13 @@ pub struct Glance {
 
 impl Client {
     /// The ids of all waiting transactions.
+    #[tasks::boxed]
     pub async fn mempool(&self) -> Result<Vec<Txid>, Error> {
         self.transport.call("getrawmempool", json!([])).await
     }
 
     /// These transactions, in one round trip. One that has left the mempool may not be found.
+    #[tasks::boxed]
     pub async fn transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Transaction>>, Error> {
         let calls = Vec::from_iter(txids.iter().map(|txid| json!([txid, 0])));
         let answers = self.transport.batch::<Hex<Transaction>>("getrawtransaction", calls).await?;
@@ -37,12 +39,14 @@ impl Client {
     }
 
     /// A waiting transaction's fees and relatives.
+    #[tasks::boxed]
     pub async fn mempool_entry(&self, txid: Txid) -> Result<Option<MempoolEntry>, Error> {
         let (method, params) = entry_call(&txid);
         found(self.transport.call(method, params).await)
     }
 
     /// `mempool_entry` for many transactions, in one round trip.
+    #[tasks::boxed]
     pub async fn mempool_entries(
         &self,
         txids: &[Txid],
@@ -53,6 +57,7 @@ impl Client {
 
     /// What the node thinks will get a transaction into the next block. A new or quiet node has no
     /// estimate.
+    #[tasks::boxed]
     pub async fn fee_estimate(&self) -> Result<Option<FeeRate>, Error> {
         let (method, params) = estimate_call();
         estimate_of(self.transport.call(method, params).await?)
@@ -60,6 +65,7 @@ impl Client {
 
     /// The going rate: the estimate or, with none, the higher of the normal rate and the mempool's
     /// floor.
+    #[tasks::boxed]
     pub async fn fee_rate(&self) -> Result<FeeRate, Error> {
         if let Some(estimate) = self.fee_estimate().await? {
             return Ok(estimate);
@@ -69,6 +75,7 @@ impl Client {
     }
 
     /// What spends each outpoint, in the mempool or the best chain, all at one moment.
+    #[tasks::boxed]
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
         if outpoints.is_empty() {
             return Ok(Vec::new());
@@ -78,6 +85,7 @@ impl Client {
     }
 
     /// The fee rates, the spenders of `outpoints` and then the entries of `txids`, in one round trip.
+    #[tasks::boxed]
     pub async fn glance(&self, outpoints: &[OutPoint], txids: &[Txid]) -> Result<Glance, Error> {
         let mut calls = vec![estimate_call(), floor_call()];
         // Core refuses an empty list.

@@ -15,11 +15,13 @@ impl Client {
     ///
     /// The mempool is no promise: a restart empties it and a rival may replace what is in it, so
     /// send again until the transaction is mined.
+    #[tasks::boxed]
     pub async fn send(&self, transaction: &Transaction) -> Result<Txid, Error> {
         self.transport.call("sendrawtransaction", send_params(transaction)).await
     }
 
     /// `send` for each in turn, in one round trip, with their signatures checked in parallel.
+    #[tasks::boxed]
     pub async fn send_all(
         &self,
         transactions: &[Transaction],
@@ -31,6 +33,7 @@ impl Client {
     /// Sends a child, last, with parents that may pay nothing. `Ok` means that the child is in the
     /// mempool; its parents may have been mined. After an error, a parent that pays its own way
     /// may still have got in.
+    #[tasks::boxed]
     pub async fn send_package(&self, package: &[Transaction]) -> Result<(), Error> {
         let params = json!([Vec::from_iter(package.iter().map(to_hex)), NO_FEE_RATE_LIMIT]);
         let mut outcome: v31::SubmitPackage = self.transport.call("submitpackage", params).await?;
@@ -54,6 +57,7 @@ impl Client {
 
     /// Those of `wanted` that are in the orphaned blocks up to `newest`, with all that they descend
     /// from there, parents first. It finds none if the node never had that branch.
+    #[tasks::boxed]
     pub async fn lost_transactions(
         &self,
         newest: BlockHash,
@@ -76,6 +80,7 @@ impl Client {
 
     /// Sends `transactions`, which list parents first. One that is refused is tried again in a package
     /// with its refused parents, since a Claim pays no fee of its own. A refusal is no error.
+    #[tasks::boxed]
     pub async fn send_again(&self, transactions: &[Transaction]) -> Result<(), Error> {
         let outcomes = self.send_all(transactions).await?;
         let refused = transactions.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
@@ -91,6 +96,7 @@ impl Client {
     }
 
     /// Whether `send` would take it now. Nothing is sent.
+    #[tasks::boxed]
     pub async fn dry_run(&self, transaction: &Transaction) -> Result<(), Error> {
         let params = json!([[to_hex(transaction)], NO_FEE_RATE_LIMIT]);
         let [verdict]: [v31::MempoolAcceptance; 1] =
@@ -103,12 +109,14 @@ impl Client {
 
     /// Pays the miner on the side to treat a transaction, sent yet or not, as if its fee were this
     /// much higher. Payments add up, so this call is not safe to repeat.
+    #[tasks::boxed]
     pub async fn prioritise(&self, txid: Txid, by: SignedAmount) -> Result<(), Error> {
         let params = json!([txid, 0, by.to_sat()]);
         self.transport.call::<bool>("prioritisetransaction", params).await.map(drop)
     }
 
     /// `prioritise` for each in turn, in one round trip. Fails if any is refused.
+    #[tasks::boxed]
     pub async fn prioritise_all(&self, payments: &[(Txid, SignedAmount)]) -> Result<(), Error> {
         let calls: Vec<_> =
             payments.iter().map(|(txid, by)| json!([txid, 0, by.to_sat()])).collect();

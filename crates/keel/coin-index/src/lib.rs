@@ -66,6 +66,7 @@ impl CoinIndex {
 
     /// Whether it has the block that is the node's tip now, after a short wait if need be. A caller
     /// that also asks the node must not be shown an older chain here.
+    #[tasks::boxed]
     pub async fn is_level(&self) -> bool {
         let (Some(_), Ok(best)) = (self.tip(), self.node.tip().await) else { return false };
         let has_it =
@@ -75,6 +76,7 @@ impl CoinIndex {
 
     /// Follows the node through outages and reorgs, from the checkpoint in `file` if there is one. It
     /// returns, and leaves the index empty, only if there are over `coins_max` coins.
+    #[tasks::boxed]
     pub async fn follow(self, file: PathBuf, coins_max: usize) {
         let saved = self.load(file.clone()).await;
         let mut follower = saved.map(|tip| Follower::new(self.node.clone(), tip, Mode::Full));

@@ -32,6 +32,7 @@ impl Client {
 
     /// The newest header that the first node holds, or `None` if it says that it has had no block.
     /// Even a node that isn't caught up answers this. It is asked once, with no timeout.
+    #[tasks::boxed]
     pub async fn newest_held(&self) -> Result<Option<CertifiedHeader>, Error> {
         let core = &self.core;
         let asked = async {
@@ -46,6 +47,7 @@ impl Client {
     }
 
     /// Asks other nodes than its own for handovers, since all of its own may have been replaced.
+    #[tasks::boxed]
     pub async fn learn_handovers_from(&self, urls: &[String]) -> Result<(), Error> {
         let options = Options { timeout: PATIENCE, ..Options::default() };
         let others = Self::with_options(self.network().clone(), urls, options)?;
@@ -54,6 +56,7 @@ impl Client {
     }
 
     /// Shows `head` to each node that says that it holds less.
+    #[tasks::boxed]
     pub async fn show_to_those_behind(&self, head: &CertifiedHeader) {
         let transport = &self.core.transport;
         let show = async |node| {
@@ -71,6 +74,7 @@ impl Client {
     }
 
     /// Asks every node once for newer handovers. Even a node that isn't caught up answers this.
+    #[tasks::boxed]
     pub async fn survey_handovers(&self) -> Arc<Succession> {
         let core = &self.core;
         let ask = |node| tokio::time::timeout(core.options.timeout, core.fetch_handovers(node));

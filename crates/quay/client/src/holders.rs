@@ -26,6 +26,7 @@ pub struct Holder {
 
 impl Client {
     /// Asks all its nodes at once whether they hold the block above `after`.
+    #[tasks::boxed]
     pub async fn holders(&self, after: QuayHeight) -> Vec<Holder> {
         let ask = |node| timeout(PATIENCE, self.until_it_answers(node, after));
         let answers = join_all((0..self.core.transport.nodes()).map(ask)).await;

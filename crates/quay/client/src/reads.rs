@@ -24,6 +24,7 @@ pub(crate) fn decode_row<V: DeserializeOwned>(row: &Option<Blob>) -> Result<Opti
 
 impl Client {
     /// An account. One that doesn't exist reads as empty.
+    #[tasks::boxed]
     pub async fn account(&self, id: &AccountId) -> Result<Proven<Account>, Error> {
         Ok(self.read(&keys::accounts(id)).await?.map(Option::unwrap_or_default))
     }
@@ -50,6 +51,7 @@ impl Client {
     }
 
     /// As [`Client::read_many`], for rows of different tables. [`codec::decode`] gives their values.
+    #[tasks::boxed]
     pub async fn read_encoded(&self, keys: Vec<Blob>) -> Result<Proven<Rows>, Error> {
         let [key] = match keys.try_into() {
             Ok(one) => one,
@@ -61,12 +63,14 @@ impl Client {
     }
 
     /// As [`Client::read_encoded`], but it gives the checked proof itself, to be shown to others.
+    #[tasks::boxed]
     pub async fn prove(&self, keys: Vec<Blob>) -> Result<ProvenRead, Error> {
         let call = Read { min_height: self.floor(), keys };
         Ok(self.core.race_to_read(|node| self.core.prove_at(node, &call)).await?.1)
     }
 
     /// One node's newest header, which is at the floor or above.
+    #[tasks::boxed]
     pub async fn head(&self) -> Result<Proven<Header>, Error> {
         let Proven { evidence, .. } = self.read_encoded(Vec::new()).await?;
         Ok(Proven { value: evidence.head.header.clone(), evidence })
@@ -74,6 +78,7 @@ impl Client {
 
     /// Asks every node for its handovers and its newest header, and returns the new floor. A client
     /// that has just started should call this, or a node could show it a true but ancient state.
+    #[tasks::boxed]
     pub async fn refresh(&self) -> Result<QuayHeight, Error> {
         match self.refresh_if_up().await {
             Err(Error::Unavailable(_)) => self.head().await.map(|_| self.floor()),
@@ -83,6 +88,7 @@ impl Client {
 
     /// As [`Client::refresh`], but it doesn't wait for nodes to start: it fails at once if each
     /// refuses the connection or gives a false answer.
+    #[tasks::boxed]
     pub async fn refresh_if_up(&self) -> Result<QuayHeight, Error> {
         self.ask_all().await.map(|_| self.floor())
     }
@@ -91,6 +97,7 @@ impl Client {
     /// That is the floor if every sequencer does. It is the next height if a quorum do, and all of
     /// those listed. Only a list of the sequencers may lack as many as may cheat: in any other, the
     /// silent node may be the only honest one.
+    #[tasks::boxed]
     pub async fn fresh_height(&self) -> Option<QuayHeight> {
         let (core, answers) = (&self.core, self.ask_all().await.ok()?);
         let (listed, seats) = (core.transport.nodes(), core.network.sequencers.len());
@@ -146,6 +153,7 @@ impl Client {
     }
 
     /// The greatest height that any node proves when asked once, or the genesis' if none does.
+    #[tasks::boxed]
     pub async fn survey(&self) -> QuayHeight {
         let (core, call) =
             (&self.core, &Read { min_height: QuayHeight::GENESIS, keys: Vec::new() });

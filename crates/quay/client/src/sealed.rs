@@ -12,6 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 impl Client {
     /// All that the sequencers say they last sent, repeats included. Nothing proves it, and some of
     /// it may be stale: check each txid against Quay's state.
+    #[tasks::boxed]
     pub async fn sealed(&self) -> Vec<Sealed> {
         let transport = &self.core.transport;
         let ask = |node| {

@@ -26,6 +26,7 @@ pub struct SnapshotDownload {
 
 impl Client {
     /// Starts to download the state at `min_height` or above.
+    #[tasks::boxed]
     pub async fn snapshot(&self, min_height: QuayHeight) -> Result<SnapshotDownload, Error> {
         let (core, call) = (&self.core, &Snapshot { min_height });
         let start = |node| async move {
@@ -49,6 +50,7 @@ impl SnapshotDownload {
     }
 
     /// The next chunk. After an error, start a new download.
+    #[tasks::boxed]
     pub async fn next(&mut self) -> Result<SnapshotChunk, Error> {
         let time_left =
             SnapshotChunk::time_allowed(self.received_bytes).saturating_sub(self.waited);
@@ -101,6 +103,7 @@ impl SnapshotSources {
     }
 
     /// What `node` gives as the first piece of `subtrie`, unchecked.
+    #[tasks::boxed]
     pub async fn piece(&self, node: usize, subtrie: Subtrie) -> Result<SnapshotPiece, Error> {
         let (core, call) = (&self.client.core, Piece { height: self.evidence.height, subtrie });
         let asking = async { core.transport.call(node, &call).await?.only().await };

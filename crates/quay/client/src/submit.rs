@@ -27,6 +27,7 @@ const FIRST_RULES_WITH_EXPIRY: u32 = 3;
 impl Client {
     /// Pays `amount` to `to`, at the network's fee. To be able to try again after
     /// [`Error::Unavailable`], sign the request yourself and [`submit`](Self::submit) it.
+    #[tasks::boxed]
     pub async fn transfer(&self, from: &Signer, to: AccountId, amount: Amount) -> Answer {
         self.submit(from.sign(self.network().fee, Action::transfer(to, amount))).await
     }
@@ -34,6 +35,7 @@ impl Client {
     /// Sends a request, again and to other nodes if need be, until it is confirmed. Sending one
     /// that has landed already is safe, and returns its first outcome. One that can't land any more
     /// gets the final answer of [`Client::settle`].
+    #[tasks::boxed]
     pub async fn submit(&self, request: Request) -> Answer {
         let size_bytes = request.size_bytes();
         if size_bytes > MAX_REQUEST_BYTES {
@@ -53,6 +55,7 @@ impl Client {
 
     /// Waits, without sending the request, until it can't land any more, which is at its expiry at
     /// the latest. The answer is then its outcome, [`Error::Expired`] or [`Error::Undetermined`].
+    #[tasks::boxed]
     pub async fn settle(&self, request: &Request) -> Answer {
         loop {
             let Proven { value: fate, evidence } = self.fate(request).await?;
@@ -71,6 +74,7 @@ impl Client {
     }
 
     /// What Quay's state proves of a request now.
+    #[tasks::boxed]
     pub async fn fate(&self, request: &Request) -> Result<Proven<Fate>, Error> {
         let mut wanted = request.keys_of_fate();
         wanted.push(keys::upgrades(&()).bytes().clone());
@@ -86,6 +90,7 @@ impl Client {
 
     /// The outcome of an earlier request, or `None` if most nodes know of none: it hasn't landed,
     /// or its block has been pruned.
+    #[tasks::boxed]
     pub async fn outcome(&self, id: RequestId) -> Result<Option<Proven<Outcome>>, Error> {
         self.core.outcome(id).await
     }

@@ -140,6 +140,23 @@ impl<E: Supervisor, T: Timekeeper, D: Disk<E>> Supervisor for Retimed<E, T, D> {
     }
 }
 
+impl<E: Spawner, T: Timekeeper, D: Disk<E>> Retimed<E, T, D> {
+    /// The task is boxed, so that the runtime's own code isn't compiled again for each task.
+    fn spawn_boxed<R: Send + 'static>(
+        self,
+        task: Box<dyn FnOnce(Self) -> BoxFuture<'static, R> + Send>,
+    ) -> Handle<R> {
+        let Self { inner, time, disk, threads } = self;
+        inner.spawn(move |inner| {
+            let work = task(Self { inner, time, disk, threads: threads.clone() });
+            match threads {
+                None => work,
+                Some(threads) => run_on(threads, work).boxed(),
+            }
+        })
+    }
+}
+
 impl<E: Spawner, T: Timekeeper, D: Disk<E>> Spawner for Retimed<E, T, D> {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
@@ -155,14 +172,7 @@ impl<E: Spawner, T: Timekeeper, D: Disk<E>> Spawner for Retimed<E, T, D> {
         Fut: Future<Output = R> + Send + 'static,
         R: Send + 'static,
     {
-        let Self { inner, time, disk, threads } = self;
-        inner.spawn(move |inner| {
-            let work = task(Self { inner, time, disk, threads: threads.clone() });
-            match threads {
-                None => work.left_future(),
-                Some(threads) => run_on(threads, work.boxed()).right_future(),
-            }
-        })
+        self.spawn_boxed(Box::new(move |context| task(context).boxed()))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -14,6 +14,7 @@ const RULES_CHECK_GAP: Duration = Duration::from_millis(500);
 const STALLED_CHECKS: u32 = 10;
 
 /// Raises an alarm while a node that calls itself ready gets no blocks. Even an idle Quay makes them.
+#[tasks::boxed]
 pub async fn expect_blocks(replica: Replica, monitor: Monitor) {
     let (watchdog, mut last) = (monitor.watchdog(Alarm::QuayStalled, OUTAGE_MAX), None);
     let check = || {
@@ -41,12 +42,12 @@ pub fn heed_rules(
     replica: Replica,
     peers: Option<Client>,
     monitor: &Monitor,
-) -> impl Future<Output = ConfirmError> + Send + use<> {
+) -> futures::future::BoxFuture<'static, ConfirmError> {
     let (monitor, known) = (monitor.clone(), replica.known_rules());
     let is_known = monitor.condition("known_rules");
     is_known.set(replica.check_rules(replica.head().state()).is_ok());
     monitor.show("rules_known", known);
-    async move {
+    Box::pin(async move {
         let mut warning = monitor.watchdog(Alarm::UpgradeDue, Duration::ZERO);
         let (mut height, mut idle_checks) = (replica.head().height(), 0);
         loop {
@@ -74,7 +75,7 @@ pub fn heed_rules(
             }
             tokio::time::sleep(RULES_CHECK_GAP).await;
         }
-    }
+    })
 }
 
 async fn ask_peers(peers: &Client, replica: &Replica) -> Option<Upgrades> {

@@ -20,6 +20,7 @@ pub struct Ejections(Mutex<BTreeSet<(Txid, ScriptBuf)>>);
 impl Ejections {
     /// Succeeds if, for each ejection that Quay takes as proven, Keelchain shows a Claim that had
     /// no Release in time, made by the key that `roster` has for the operator.
+    #[tasks::boxed]
     pub async fn check(
         &self,
         keelchain: &Client,

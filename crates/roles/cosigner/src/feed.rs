@@ -85,6 +85,7 @@ impl Feed {
     /// Follows Keelchain for ever, through outages and reorgs, and raises an alarm while a block
     /// that Quay buried is off the chain, or the Keelchain node is of no use, or the view
     /// stays short of that block.
+    #[tasks::boxed]
     pub async fn follow(self, keelchain: Client, replica: Replica, monitor: Monitor) {
         let following = async {
             loop {

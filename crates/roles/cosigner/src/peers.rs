@@ -146,6 +146,7 @@ impl Peers {
     }
 
     /// The height of `member`'s view of Keelchain, by its own word in `/health`.
+    #[tasks::boxed]
     pub async fn keelchain_height_of(&self, member: Member) -> Option<KeelHeight> {
         let Link { url, http, .. } = self.links.read().get(&member).cloned()?;
         let response = http.get(tls::member::url(url).join("/health").ok()?).send().await.ok()?;
@@ -155,6 +156,7 @@ impl Peers {
     }
 
     /// Makes one call, for an answer as of `height` on Quay or later, about a few signatures at most.
+    #[tasks::boxed]
     pub async fn call(
         &self,
         to: Member,
@@ -165,6 +167,7 @@ impl Peers {
     }
 
     /// The same about up to this many `signatures`. No more is read than an honest answer takes.
+    #[tasks::boxed]
     pub async fn call_for(
         &self,
         signatures: usize,

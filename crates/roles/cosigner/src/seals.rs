@@ -27,12 +27,14 @@ pub enum SealError {
 
 impl Peers {
     /// The transactions that `head` approves as `approval`, each with its seal attached.
+    #[tasks::boxed]
     pub async fn seal(&self, head: &Head, approval: Approval) -> Result<Vec<Draft>, SealError> {
         let drafts = head.state().approved(approval)?;
         self.seal_drafts(head, approval, drafts).await
     }
 
     /// [`Peers::seal`], for a caller that has derived the drafts already.
+    #[tasks::boxed]
     pub async fn seal_drafts(
         &self,
         head: &Head,

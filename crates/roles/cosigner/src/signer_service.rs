@@ -65,6 +65,7 @@ impl SignerService {
 
     /// Whether the coins that fund `approval` allow it to be sealed. Asking as soon as it is
     /// approved spares the seal a round trip to Keelchain.
+    #[tasks::boxed]
     pub async fn check_funding(&self, state: &State, approval: Approval) -> Result<(), Refusal> {
         self.funding.check(&self.keelchain, state, approval).await
     }

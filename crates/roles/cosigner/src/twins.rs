@@ -56,6 +56,7 @@ impl Search {
 
     /// A process other than `own` at an address that the configuration, `state` or a sequencer has for
     /// this member. A sequencer's word only says where to look.
+    #[tasks::boxed]
     pub async fn find(&self, state: &State, own: Option<u64>) -> Option<Twin> {
         let mut answers =
             FuturesUnordered::from_iter(state.sequencers().map(|it| self.ask(state, it)));
@@ -76,6 +77,7 @@ impl Search {
     }
 
     /// The id of the process that proves, at `url`, that it holds the key.
+    #[tasks::boxed]
     pub async fn process_at(&self, url: &str) -> Option<u64> {
         let challenge: Challenge = rand::random();
         let (process, signature): (u64, Signature) =
@@ -86,12 +88,14 @@ impl Search {
     }
 
     /// Fails if a twin is running. It comes before the node signs or spends anything.
+    #[tasks::boxed]
     pub async fn check_alone(&self, replica: &Replica) -> Result<(), Twin> {
         let state = replica.head().state().clone();
         self.find(&state, Some(process_id())).await.map_or(Ok(()), Err)
     }
 
     /// Raises an alarm while there is a twin, since one may have been out of reach at the start.
+    #[tasks::boxed]
     pub async fn keep_checking(self, replica: Replica, monitor: Monitor) {
         loop {
             tokio::time::sleep(CHECK_GAP).await;

@@ -29,6 +29,7 @@ pub enum Command {
 }
 
 /// Runs a command for the lender that `config_file` describes.
+#[tasks::boxed(?Send)]
 pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     if let Command::Read(reading) = command {

@@ -44,6 +44,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Runs a watcher until `shutdown`.
+#[tasks::boxed]
 pub async fn run(config: Config, shutdown: Shutdown) -> anyhow::Result<()> {
     let network = config::NetworkFile::load(&config.network_file)?.network;
     let secret = config.key_file.as_ref().map(|file| Secret::unlock(file, network.devnet));

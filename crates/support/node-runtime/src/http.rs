@@ -90,10 +90,21 @@ pub async fn serve_within(
     router: Router,
     shutdown: Shutdown,
 ) {
+    accept_calls(limits, listener, credentials.into(), router, shutdown).await;
+}
+
+#[tasks::boxed]
+async fn accept_calls(
+    limits: Limits,
+    listener: TcpListener,
+    credentials: Credentials,
+    router: Router,
+    shutdown: Shutdown,
+) {
     let limits = limits.within_open_files();
     let most = limits.connections;
     let (router, limiter) = (router.with_state(()), Limiter::within(limits));
-    let credentials = Arc::new(credentials.into());
+    let credentials = Arc::new(credentials);
     let mut upkeep = JoinSet::new();
     upkeep.spawn(tasks::watched(limiter.clone().keep_sampling()));
     upkeep.extend(credentials.certificate.clone().map(|it| tasks::watched(it.keep_fresh())));

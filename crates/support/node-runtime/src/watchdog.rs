@@ -27,8 +27,12 @@ impl Monitor {
     }
 
     /// Spawns a task, and raises an alarm if it panics.
-    #[allow(clippy::disallowed_methods, reason = "it watches the task itself, by name")]
     pub fn spawn(&self, name: &'static str, task: impl Future<Output: Send> + Send + 'static) {
+        self.spawn_boxed(name, Box::pin(futures::FutureExt::map(task, drop)));
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "it watches the task itself, by name")]
+    fn spawn_boxed(&self, name: &'static str, task: futures::future::BoxFuture<'static, ()>) {
         let (monitor, task) = (self.clone(), tokio::spawn(task));
         tokio::spawn(async move {
             if let Some(error) = task.await.err().filter(|error| error.is_panic()) {

@@ -239,7 +239,7 @@ async fn the_vault_is_counted_only_once_the_keelchain_node_has_quays_tip() {
     let once_off = web::overview::Sample::take_within(<_>::default(), head.state(), &client).await;
     assert_eq!(once_off.unwrap_err().to_string(), "the Keelchain node is behind Quay");
     let (routes, refreshing) =
-        web::overview::start(replica, node.rpc_url(), node_runtime::Monitor::new("test"));
+        web::overview::start(replica, node.rpc_url().into(), node_runtime::Monitor::new("test"));
     tokio::spawn(refreshing);
     let url = serve(routes.into()).await + "/overview.json";
     let once = async |holds: fn(&Value) -> bool| loop {
@@ -259,7 +259,7 @@ async fn a_relay_whose_keelchain_node_is_down_raises_an_alarm() {
     let (genesis, folder) = (testkit::world::World::new().genesis, tempfile::tempdir().unwrap());
     let replica = replica::Replica::open(folder.path(), &genesis, <_>::default()).unwrap();
     let monitor = node_runtime::Monitor::new("relay");
-    tokio::spawn(web::overview::start(replica, "http://127.0.0.1:1", monitor.clone()).1);
+    tokio::spawn(web::overview::start(replica, "http://127.0.0.1:1".into(), monitor.clone()).1);
     tokio::time::sleep(10 * node_runtime::OUTAGE_MAX).await;
     assert!(monitor.is_raised(node_runtime::Alarm::KeelchainLost));
 }

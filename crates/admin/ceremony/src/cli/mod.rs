@@ -35,6 +35,7 @@ pub enum Command {
 }
 
 /// Runs one step.
+#[tasks::boxed(?Send)]
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Card(arguments) => card::run(arguments),

@@ -31,6 +31,7 @@ pub struct Arguments {
 }
 
 /// Prints every check, and fails if one does. A warning doesn't fail it.
+#[tasks::boxed(?Send)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut findings = Findings::default();
     match Subject::load(arguments.node) {

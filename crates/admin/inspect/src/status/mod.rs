@@ -36,6 +36,7 @@ pub struct Arguments {
 }
 
 /// Prints the report, and fails if anything in it needs attention.
+#[tasks::boxed(?Send)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let public = arguments.network.load()?;
     let mut report = gather(&public, &arguments).await?;

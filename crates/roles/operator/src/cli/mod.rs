@@ -106,6 +106,7 @@ fn parse_coins(text: &str) -> Result<Amount, bitcoin::amount::ParseAmountError> 
 }
 
 /// Runs one command as the operator that `config_file` describes.
+#[tasks::boxed(?Send)]
 pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     let open = async || OperatorClient::open(config_file).await;
     match command {

@@ -68,7 +68,7 @@ impl Watcher {
     pub fn start(
         self,
         monitor: &Monitor,
-    ) -> (impl Future<Output = anyhow::Result<()>> + Send + use<>, watch::Receiver<Arc<[OpenClaim]>>)
+    ) -> (futures::future::BoxFuture<'static, anyhow::Result<()>>, watch::Receiver<Arc<[OpenClaim]>>)
     {
         let metrics = monitor.metrics();
         let outputs = Outputs {
@@ -89,7 +89,7 @@ impl Watcher {
                 stopped = self.report(outputs.findings.subscribe(), &outputs.monitor) => stopped,
             }
         };
-        (work, open)
+        (Box::pin(work), open)
     }
 
     async fn copy(

@@ -56,11 +56,11 @@ struct OverviewCache {
 }
 
 /// `GET /overview.json`, and the work that keeps it fresh once `monitor` is ready.
-pub fn start<U: Into<keel_client::NodeUrls>>(
+pub fn start(
     replica: Replica,
-    keelchain_url: U,
+    keelchain_url: keel_client::NodeUrls,
     monitor: Monitor,
-) -> (OpenApiRouter, impl Future<Output = ()> + Send + use<U>) {
+) -> (OpenApiRouter, std::pin::Pin<Box<dyn Future<Output = ()> + Send>>) {
     let (sender, latest) = watch::channel(None::<Bytes>);
     let gauge = |name, help| monitor.metrics().gauge(name, help);
     let mut overview_cache = OverviewCache {
@@ -86,7 +86,7 @@ pub fn start<U: Into<keel_client::NodeUrls>>(
             tokio::time::sleep(REFRESH).await;
         }
     };
-    (OpenApiRouter::new().routes(routes!(overview)).with_state(latest), work)
+    (OpenApiRouter::new().routes(routes!(overview)).with_state(latest), Box::pin(work))
 }
 
 /// The vault against what is minted, the sequencers' turns, the operators' health and open claims.

@@ -30,6 +30,7 @@ impl Sample {
     }
 
     /// As [`Sample::take`], after waiting up to `patience` for a node that is a little behind `state`.
+    #[tasks::boxed]
     pub async fn take_within(
         patience: Duration,
         state: &State,
@@ -53,6 +54,7 @@ impl Sample {
     }
 
     /// Adds up `state`, and asks `keelchain` about each of its lots.
+    #[tasks::boxed]
     pub async fn take(state: &State, keelchain: &Client) -> anyhow::Result<Self> {
         let books = state.clone();
         let minted = tokio::task::spawn_blocking(move || minted(&books)).await?;
