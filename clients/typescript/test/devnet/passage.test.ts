@@ -114,7 +114,13 @@ async function useStoredWallets(release: string): Promise<void> {
   const open = (words: string) => bridge.wallet(Keys.fromMnemonic(words));
   const [carol, dave] = [open(mnemonics[0]), open(mnemonics[1])];
 
-  const [[neverLanded], [landed]] = [await carol.resume(), await dave.resume()];
+  const [carols, [landed]] = [await carol.resume(), await dave.resume()];
+  const neverLanded = carols.pop();
+  // 2212981f's client ended before it had noted that Carol's withdrawal had landed.
+  assert.deepEqual(
+    carols.map((outcome) => outcome instanceof Error),
+    release === "2212981f" ? [false] : [],
+  );
   assert.ok(neverLanded instanceof ExpiredError, String(neverLanded));
   assert.ok(landed && !(landed instanceof Error), String(landed));
   for (const wallet of [carol, dave]) {
