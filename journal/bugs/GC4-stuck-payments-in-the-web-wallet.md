@@ -23,6 +23,7 @@ An independent test used the page on a devnet whose mining was paused and whose 
 - "Your deposit was sent" kept the old amount after a higher fee came out of it.
 - Activity was grouped by kind, and lacked coins received on Keelchain. A scan shows only unspent coins, so the page remembers the newest 20 transactions that it has seen. Crossings are dated by their Keelchain block.
 - A rejected withdrawal was both "turned down" and "could still be made", with no new quote. This one has no test.
-- The last payee stayed in the withdrawal form, and a warning said that no deposit was getting through when they had only been slow. These have no test.
+- The last payee stayed in the withdrawal form.
+- A warning said that no deposit was getting through when they had only been slow. This one has no test.
 - "0,5" was refused. "1,500" still is, by a message that gives both readings.
 - Since [a relay passes on all dust](VP5-a-relay-hides-small-coins.md), the page draws only the 20 largest deposits that are too small to cross, and counts the rest. This one has no test.

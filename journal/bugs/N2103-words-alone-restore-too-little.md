@@ -1,5 +1,6 @@
 # N2103: Twelve words don't restore a wallet that acts for another account, or has an outside signer
 
+Component: Wallet
 Status: fixed
 Tests: `words_that_need_an_account_or_a_signer_restore_no_other_wallet`, `words_state_the_needs_that_the_shared_vectors_give`, `words that need an account or a signer open no other wallet`
 

@@ -58,6 +58,7 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
         .withdraw({ address, amount: units, feeMax, noDeadline })
         .catch(toBeShown);
       setChoice("hidden");
+      recipient.setText("");
       return `Your withdrawal of ${coins(units)} was accepted.`;
     };
     const warning = warningIn(quote);

@@ -58,6 +58,7 @@ test("a browser deposits, sends and withdraws, and its words restore it elsewher
       .innerText();
     await alice.press("Confirm withdrawal");
     await alice.sees("Paid", alice.crossing("Withdrawal of 1 coin"));
+    assert.equal(await alice.page.getByLabel("To Keelchain address").inputValue(), "");
     assert.equal((await devnet.wallet("bob", ["balance"])).keelchain, parseCoins("1"));
     const last = left - parseCoins("1") - parseCoins(shownFee.replace(" coins", ""));
     await alice.balance("Quay", (units) => units === last);
