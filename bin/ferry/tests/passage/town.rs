@@ -49,6 +49,10 @@ impl Town {
                 fs::write(file, text.replace(old.as_str().unwrap(), &new)).unwrap();
             }
         }
+        // A lender's owner chooses its limits before upgrading. These were the default.
+        let lender = folder.path().join("lender/lender.toml");
+        let limits = "[policy]\nlimits_coins = [10, 30, 90, 270, 810]\n";
+        fs::write(&lender, fs::read_to_string(&lender).unwrap() + limits).unwrap();
         // Unpacking made copies of the folders that were originals.
         let sequencers = (0..4).map(|nth| folder.path().join(format!("s{nth}/data")));
         for data in sequencers.filter(|it| it.join("engine.v1/original").exists()) {
