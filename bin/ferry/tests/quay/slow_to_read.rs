@@ -26,7 +26,7 @@ pub async fn take_over(quay: &Quay, cheat: NodeId) -> Taps {
     let config = sequencer::Config::load(&quay.cluster.folder_of(cheat).join(CONFIG_FILE)).unwrap();
     let (started, taps) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
-        sequencer::run(&config, async |node| {
+        sequencer::run(&config, |node| {
             let _ = started.send(node.taps.clone());
             Ok(node.plain())
         })

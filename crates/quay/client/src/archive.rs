@@ -63,11 +63,13 @@ struct Page {
 impl Client {
     /// Up to [`Search::FOUND_MAX`] of the finished crossings that `search` asks for. Each is final, so
     /// any header that is still believed may prove it. A list is whole as of that header.
+    #[tasks::boxed]
     pub async fn finished(&self, search: &Search) -> Result<Found, Error> {
         Ok(self.page(search, KeelHeight(0)).await?.found)
     }
 
     /// A crossing that was not in Quay's state at `height`.
+    #[tasks::boxed]
     pub async fn look_up(&self, id: CrossingId, height: QuayHeight) -> Result<Lookup, Error> {
         let (core, search) = (&self.core, Search::One(id));
         if let Some(crossing) = self.finished(&search).await?.crossings.pop() {
@@ -92,6 +94,7 @@ impl Client {
     /// An account's finished crossings of the kind of `from`. It reads them all if there are at most
     /// `whole_max`, and otherwise at least `wanted`. They are whole only as of a header by which
     /// Quay had seen Keelchain's block at `since`.
+    #[tasks::boxed]
     pub async fn finished_of(
         &self,
         (account, from): (AccountId, Cursor),
@@ -139,6 +142,7 @@ impl Client {
     }
 
     /// Up to [`ListDeposits::FOUND_MAX`] of an account's deposits that are in the state, on one node's word.
+    #[tasks::boxed]
     pub async fn deposits_of(&self, account: AccountId) -> Result<Vec<Cursor>, Error> {
         let call = ListDeposits { account, min_height: self.floor() };
         let ask = async |node| {
@@ -150,6 +154,7 @@ impl Client {
     }
 
     /// Some of the leaves that `whole` has after those of `prefix`.
+    #[tasks::boxed]
     pub async fn stretch(&self, prefix: &Archive, whole: &Archive) -> Result<Stretch, Error> {
         let call = FillGap { first: prefix.leaves, end: whole.leaves };
         let ask = async |node| {
@@ -164,6 +169,7 @@ impl Client {
 
     /// The first leaves between `prefix` and `whole`, or else the first that a node has after a gap of
     /// its own. They come with the range that they follow.
+    #[tasks::boxed]
     pub async fn first_stretch(
         &self,
         prefix: &Archive,
@@ -189,6 +195,7 @@ impl Client {
     }
 
     /// Where the gaps of each node that answers end.
+    #[tasks::boxed]
     pub async fn gap_ends(&self) -> Vec<GapEnds> {
         let core = &self.core;
         let call = async |node| core.transport.call(node, &ListGapEnds).await?.only().await;
@@ -198,6 +205,7 @@ impl Client {
     }
 
     /// Some of the history after `cursor`, on the word of the first node that has it.
+    #[tasks::boxed]
     pub async fn history_after(&self, cursor: String) -> Result<Blob, Error> {
         let call = CopyHistory { network: self.network().id, cursor };
         let ask = async |node| self.core.transport.call(node, &call).await?.only().await;

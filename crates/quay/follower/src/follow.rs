@@ -135,7 +135,7 @@ fn start(
     (checks, others): (Option<Arc<dyn SignatureChecks>>, Option<OtherNodes>),
     client: Client,
     monitor: &Monitor,
-) -> impl Future<Output = Stopped> + Send + use<> {
+) -> futures::future::BoxFuture<'static, Stopped> {
     client
         .resume(replica.succession().since(0), QuayHeight::GENESIS)
         .expect("a replica checks its handovers against the same network");
@@ -156,14 +156,14 @@ fn start(
     let expecting = expect_blocks(follower.replica.clone(), monitor.clone());
     let showing = show_while_stalled(follower.replica.clone(), follower.client.clone());
     let heeding = heed_rules(follower.replica.clone(), Some(follower.client.clone()), monitor);
-    async move {
+    Box::pin(async move {
         tokio::select! {
             stopped = follower.run() => stopped,
             unknown = heeding => follower.stop(Stopped::Replica(unknown)),
             () = expecting => unreachable!("it checks for ever"),
             () = showing => unreachable!("it shows for ever"),
         }
-    }
+    })
 }
 
 struct Follower {
@@ -353,6 +353,7 @@ pub(crate) async fn confirm(
 }
 
 /// A recent state, whole and checked against its certificate, for a reader that keeps no replica.
+#[tasks::boxed]
 pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
     let mut slow_tries = AtomicU32::default();
     loop {
@@ -368,6 +369,7 @@ pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
 
 /// As [`download`], and then executes the blocks up to the newest that `client` has seen. A node serves
 /// one snapshot to all who ask within some blocks, which on a quiet bridge may be an old one.
+#[tasks::boxed]
 pub async fn download_newest(client: &Client) -> anyhow::Result<(quay_state::State, QuayHeight)> {
     let (newest, snapshot) = (client.floor(), download(client).await?);
     let (mut state, mut height) = (snapshot.state().clone(), snapshot.header().height);

@@ -48,6 +48,7 @@ pub struct Sources {
 
 /// Fills the index's gaps and mends its damaged entries from `sources`, and raises an alarm while it
 /// has any or can't be written. It also packs its history, and keeps its copy of Quay and its file up to date.
+#[tasks::boxed]
 pub async fn keep_whole(index: Index, replica: Replica, sources: Sources, monitor: Monitor) {
     let (pruned, reached, unfilled) = <_>::default();
     let (mut watchdog, mut place) = (monitor.watchdog(Alarm::IndexIncomplete, PATIENCE), None);

@@ -9,6 +9,7 @@ use crate::{Error, Index};
 
 impl Index {
     /// Saves one part of a checkpoint. Part 0 completes it, and drops all older that no gap needs.
+    #[tasks::boxed]
     pub async fn save_checkpoint_part(
         &self,
         height: u64,

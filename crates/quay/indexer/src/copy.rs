@@ -20,6 +20,7 @@ const NEWEST_BLOCKS: &str =
 
 impl Index {
     /// The height of the newest checkpoint below `height`. With none, the genesis serves.
+    #[tasks::boxed]
     pub async fn checkpoint_below(&self, height: u64) -> Result<u64, Error> {
         self.in_time(0, async {
             let newest = query_scalar::<_, i64>(CHECKPOINT_BELOW).bind(signed(height));
@@ -29,6 +30,7 @@ impl Index {
     }
 
     /// One part of the checkpoint at `height`. It is empty if it is missing.
+    #[tasks::boxed]
     pub async fn checkpoint_part(&self, height: u64, part: u32) -> Result<Vec<u8>, Error> {
         self.in_time(0, async {
             let body = query_scalar("SELECT body FROM checkpoints WHERE height = $1 AND part = $2");
@@ -39,6 +41,7 @@ impl Index {
     }
 
     /// The first of the saved bodies that have blocks above `height`, oldest first.
+    #[tasks::boxed]
     pub async fn blocks_after(&self, height: u64) -> Result<Vec<Vec<u8>>, Error> {
         self.in_time(0, async {
             let bodies = query_scalar(
@@ -50,6 +53,7 @@ impl Index {
     }
 
     /// Whether the copy doesn't lead to the replica's state at `height`, or takes too long to.
+    #[tasks::boxed]
     pub async fn needs_checkpoint(&self, height: u64, state_bytes: u64) -> Result<bool, Error> {
         self.in_time(0, async {
         let saved = self.checkpoint_below(u64::MAX).await? as i64;

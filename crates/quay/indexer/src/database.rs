@@ -76,6 +76,7 @@ pub(crate) enum Repeats {
 
 impl Index {
     /// Opens the SQLite database in `file`, or starts one there.
+    #[tasks::boxed]
     pub async fn open(file: &Path, network: NetworkId) -> Result<Self, Error> {
         let file = std::path::absolute(file).map_err(sqlx::Error::Io)?;
         // Even its slashes are escaped, or the URL's parser would resolve `..` with no regard to links.
@@ -84,6 +85,7 @@ impl Index {
     }
 
     /// Opens the database at a `postgres://` or `sqlite://` URL, and brings its tables up to date.
+    #[tasks::boxed]
     pub async fn connect(url: &str, network: NetworkId) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
         let options = url.parse::<AnyConnectOptions>()?.disable_statement_logging();
@@ -146,6 +148,7 @@ impl Index {
 
     /// Whether the database at `url` can be opened, and the id of its network if it has one. It changes
     /// no table.
+    #[tasks::boxed]
     pub async fn probe(url: &str) -> Result<Option<Vec<u8>>, Error> {
         sqlx::any::install_default_drivers();
         let probe = async {
@@ -161,6 +164,7 @@ impl Index {
 
     /// The same of the SQLite database in `file`. It leaves no new file beside it, which
     /// the indexer's user might be unable to write.
+    #[tasks::boxed]
     pub async fn probe_file(file: &Path) -> Result<Option<Vec<u8>>, Error> {
         let mut log = file.as_os_str().to_owned();
         log.push("-wal");
@@ -173,6 +177,7 @@ impl Index {
     }
 
     /// Moves what is in SQLite's log into the database's own file, without waiting for readers.
+    #[tasks::boxed]
     pub async fn settle(&self) -> Result<(), Error> {
         if self.log_file.is_some() {
             self.writer.execute("PRAGMA wal_checkpoint(PASSIVE)").await?;
@@ -182,6 +187,7 @@ impl Index {
 
     /// Ends all use of an SQLite index, and leaves the whole of it in its one file. It fails if another
     /// program's read, such as a backup, keeps that from being done.
+    #[tasks::boxed]
     pub async fn close(&self) -> Result<(), Error> {
         if self.log_file.is_some() {
             self.readers.close().await;

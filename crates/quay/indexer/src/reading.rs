@@ -17,6 +17,7 @@ type Row = (i64, Vec<u8>, Vec<u8>);
 
 impl Index {
     /// A finished crossing, if the index can prove it.
+    #[tasks::boxed]
     pub async fn find(&self, range: &Archive, id: CrossingId) -> Result<Option<Archived>, Error> {
         self.in_time(0, async {
             let rows = query_as(
@@ -30,6 +31,7 @@ impl Index {
     }
 
     /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
+    #[tasks::boxed]
     pub async fn list(
         &self,
         range: &Archive,
@@ -52,6 +54,7 @@ impl Index {
     }
 
     /// How many crossings it can find in the account's list that `cursor` is in.
+    #[tasks::boxed]
     pub async fn count(
         &self,
         range: &Archive,
@@ -71,6 +74,7 @@ impl Index {
     }
 
     /// Up to `most` of the first leaves of another indexer's gap, if this one has them.
+    #[tasks::boxed]
     pub async fn stretch(&self, gap: Range<u64>, most: usize) -> Result<Option<Stretch>, Error> {
         self.in_time(0, async {
             let rows = query_as(
@@ -92,6 +96,7 @@ impl Index {
     }
 
     /// For each run of leaves that it lacks, oldest first: the range before them, and the range with them.
+    #[tasks::boxed]
     pub async fn archive_gaps(&self) -> Result<Vec<(Archive, Archive)>, Error> {
         self.in_time(0, async {
             let rows = query_as("SELECT first_leaf, end_leaf FROM gaps ORDER BY first_leaf");
@@ -107,11 +112,13 @@ impl Index {
     }
 
     /// The range of its first so many leaves.
+    #[tasks::boxed]
     pub async fn archive_of(&self, leaves: u64) -> Result<Archive, Error> {
         self.in_time(0, peaks_at(&self.readers, leaves)).await
     }
 
     /// Whether it has every leaf of `range`.
+    #[tasks::boxed]
     pub async fn covers(&self, range: &Archive) -> Result<bool, Error> {
         self.in_time(0, async {
             // A gap is only ever made above the count, so the count is read first.
@@ -124,6 +131,7 @@ impl Index {
     }
 
     /// The proofs that [`Index::save_peaks`] has kept, each after its number of leaves. Newest first.
+    #[tasks::boxed]
     pub async fn proven_peaks(&self) -> Result<Vec<(i64, Vec<u8>)>, Error> {
         self.in_time(0, async {
             let saved = query_as("SELECT leaves, body FROM proven_peaks ORDER BY leaves DESC");

@@ -20,6 +20,7 @@ type Row = (i64, Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>);
 impl Index {
     /// Checks some leaves of `range` from `first` on, and lists each under its own account and place
     /// again. It fails if a leaf itself is damaged, lost or can't be looked up. Returns where to go on.
+    #[tasks::boxed]
     pub async fn scrub_archive(&self, range: &Archive, first: u64) -> Result<u64, Error> {
         self.in_time(0, async {
             let end = range.leaves.min(first + SCRUBBED_MAX);

@@ -13,6 +13,7 @@ use crate::{Error, Index, place_of};
 impl Index {
     /// Stores the leaves that `state` has and the index doesn't. If some have left the state
     /// already, it notes a gap and goes on from the state's peaks.
+    #[tasks::boxed]
     pub async fn absorb(&self, state: &State) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -23,6 +24,7 @@ impl Index {
     }
 
     /// Saves a proof of `state`'s peaks. If a gap follows, the leaves so far have no path to any later ones.
+    #[tasks::boxed]
     pub async fn save_peaks(&self, state: &State, proof: Vec<u8>) -> Result<(), Error> {
         let writing = self.in_time(0, async {
             let (mut write, leaves) = (self.begin().await?, state.archive().leaves as i64);
@@ -39,6 +41,7 @@ impl Index {
 
     /// Stores another indexer's leaves, if they follow `prefix` within a gap. They prove its peaks too,
     /// so the gap may go on being one up to there.
+    #[tasks::boxed]
     pub async fn fill(&self, prefix: &Archive, stretch: Stretch) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -61,6 +64,7 @@ impl Index {
     }
 
     /// Writes another indexer's leaves over its own, if they follow `prefix` within `whole`.
+    #[tasks::boxed]
     pub async fn rewrite_leaves(
         &self,
         prefix: &Archive,

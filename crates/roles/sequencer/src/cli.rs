@@ -43,6 +43,7 @@ pub enum Command {
 }
 
 /// Carries out `command` for the node that `config_file` describes.
+#[tasks::boxed(?Send)]
 pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
     let network = follower::read_genesis(&config.genesis_file)?.network();

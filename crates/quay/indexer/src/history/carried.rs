@@ -18,6 +18,7 @@ const FIRST_NUMBER: u32 = FIRST_SCANNED_NUMBER / 8;
 
 impl Index {
     /// Whether [`Self::carry_balances`] is still to be done.
+    #[tasks::boxed]
     pub async fn lacks_old_adjustments(&self) -> Result<bool, Error> {
         let row = query("SELECT position FROM unbalanced").fetch_optional(&self.readers);
         self.in_time(0, async { Ok(row.await?.is_some()) }).await
@@ -25,6 +26,7 @@ impl Index {
 
     /// Makes each account's history add up to its balance in `state`, which follows the `last` block
     /// of the earlier release. It does nothing while any block up to that is missing.
+    #[tasks::boxed]
     pub async fn carry_balances(&self, last: &Header, state: &State) -> Result<(), Error> {
         let (height, coverage) = (last.height.0, self.coverage().await?);
         if coverage.height < height || coverage.gaps.iter().any(|it| it.first_height <= height) {

@@ -16,6 +16,7 @@ use crate::{Error, Index};
 impl Index {
     /// How many Keelchain blocks the entry `burial` stands for, from the one at `height` down. A Quay
     /// that is catching up buries several at once, and names only the last.
+    #[tasks::boxed]
     pub async fn blocks_buried(
         &self,
         (burial, height): (&Entry, u32),
@@ -42,6 +43,7 @@ impl Index {
     ///
     /// Anyone can make a transaction look like a Claim, so one that Quay never saw is recorded only if
     /// `state` still has the lot to derive it from.
+    #[tasks::boxed]
     pub async fn scan(
         &self,
         burial: &Entry,
@@ -86,6 +88,7 @@ impl Index {
 
     /// The burials of the Keelchain blocks that have to be scanned again for damaged entries. They are
     /// oldest first, since a Challenge is known by its claim's entry.
+    #[tasks::boxed]
     pub async fn burials_to_scan_again(&self) -> Result<Vec<Entry>, Error> {
         let mut damaged = self.damaged.lock().clone();
         damaged.retain(|position| Origin::of(*position) == Origin::Keelchain);

@@ -63,6 +63,7 @@ impl Index {
     }
 
     /// The newest block below `height` of which it has an entry.
+    #[tasks::boxed]
     pub async fn landmark_below(&self, height: u64) -> Result<Option<Landmark>, Error> {
         let paging =
             Paging { cursor: Some(Position::new(height, 0)), limit: 1, order: Order::Newest };

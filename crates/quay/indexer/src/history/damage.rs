@@ -42,6 +42,7 @@ impl Index {
 
     /// Checks some entries below `place`, or the newest, and gives them back any terms or position that
     /// they have lost. Returns where to go on, unless it has reached the oldest.
+    #[tasks::boxed]
     pub async fn scrub(&self, place: Option<Position>) -> Result<Option<Position>, Error> {
         self.in_time(0, async {
             let (below, most) = (place.map_or(i64::MAX, |it| it.0), SCRUBBED_MAX);

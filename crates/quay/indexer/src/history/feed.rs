@@ -35,6 +35,7 @@ pub struct Portion {
 
 impl Index {
     /// A reader's place, and what follows it. A new reader starts at the beginning.
+    #[tasks::boxed]
     pub async fn next_for(&self, reader: &str) -> Result<(Position, Next), Error> {
         self.in_time(0, async {
             let place = Counter::Reader(reader).get(&mut *self.readers.acquire().await?).await?;
@@ -45,6 +46,7 @@ impl Index {
     }
 
     /// Moves a reader on to the entry at `to`, unless it has been moved from `from` meanwhile.
+    #[tasks::boxed]
     pub async fn advance(&self, reader: &str, from: Position, to: Position) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -55,6 +57,7 @@ impl Index {
     }
 
     /// Moves a reader past a gap, if that is still one. It comes back if the gap is ever filled.
+    #[tasks::boxed]
     pub async fn step_over(&self, reader: &str, from: Position, gap: Gap) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -68,6 +71,7 @@ impl Index {
     }
 
     /// Has a reader go back to just after `place`, if it is past that.
+    #[tasks::boxed]
     pub async fn replay(&self, reader: &str, place: Position) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -79,6 +83,7 @@ impl Index {
     }
 
     /// Has a reader go on from just after `place`, or from now if that is still to come.
+    #[tasks::boxed]
     pub async fn move_reader(&self, reader: &str, place: Position) -> Result<(), Error> {
         self.in_time(0, async {
             let mut write = self.begin().await?;
@@ -90,6 +95,7 @@ impl Index {
     }
 
     /// The entries that follow `place`, unless it lacks the next block.
+    #[tasks::boxed]
     pub async fn portion_after(&self, place: Position) -> Result<Option<Portion>, Error> {
         self.in_time(0, async {
             let (next, reached) = self.next_after(place).await?;

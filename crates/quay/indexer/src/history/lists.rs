@@ -61,6 +61,7 @@ pub struct Page {
 
 impl Index {
     /// The things that any of `terms` leads to, in the order in which each came to have its term.
+    #[tasks::boxed]
     pub async fn page(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
         // A reorg can give a thing the same term twice.
         let has_term =
@@ -74,6 +75,7 @@ impl Index {
 
     /// The changes of a balance that any of `terms` leads to, each with its own cursor and time. A thing
     /// is listed once for each change that it made. The terms are from [`Term::movements`].
+    #[tasks::boxed]
     pub async fn changes(&self, terms: &[Term], paging: Paging) -> Result<Page, Error> {
         let item = |entry: &Entry, all: &[Entry]| {
             let mut movements = entry.movements();
@@ -117,6 +119,7 @@ impl Index {
     }
 
     /// The things that a block of Quay changed.
+    #[tasks::boxed]
     pub async fn block_page(&self, height: u64, paging: Paging) -> Result<Page, Error> {
         self.in_time(0, async {
             let read = &mut *self.readers.acquire().await?;
@@ -145,6 +148,7 @@ impl Index {
     }
 
     /// The first thing that `term` leads to.
+    #[tasks::boxed]
     pub async fn first(&self, term: Term) -> Result<Option<Item>, Error> {
         // More than one, in case another term has the same key.
         let mut paging = Paging { cursor: None, limit: 2, order: Order::Oldest };

@@ -33,6 +33,7 @@ impl Default for Packing {
 
 impl Index {
     /// Packs some of the oldest entries and proofs that are still in rows. Returns whether it found any.
+    #[tasks::boxed]
     pub async fn pack(&self, packing: Packing) -> Result<bool, Error> {
         self.in_time(PACKS_AT_ONCE * packing.pack_size, async {
             Ok(self.pack_entries(packing).await? | self.pack_proofs(packing.pack_size).await?)
@@ -87,6 +88,7 @@ impl Index {
 
     /// Checks some packs below the number `below`, or the newest, and writes again any that damage has
     /// changed. Returns where to go on, unless it has reached the oldest.
+    #[tasks::boxed]
     pub async fn scrub_packs(&self, below: Option<i64>) -> Result<Option<i64>, Error> {
         self.in_time(0, async {
             let select = query_as(

@@ -103,6 +103,7 @@ fn chains_of(proofs: Vec<(u64, CertifiedOutcomes)>, headers: &BTreeMap<u64, Head
 impl Index {
     /// The outcomes of the block at `height`, if that has a transfer and this index executed it. A
     /// damaged row counts as none, so that the caller asks elsewhere.
+    #[tasks::boxed]
     pub async fn outcomes_at(&self, height: u64) -> Result<Option<CertifiedOutcomes>, Error> {
         self.in_time(0, async { proof_at(&mut *self.readers.acquire().await?, height).await }).await
     }

@@ -80,6 +80,7 @@ struct Sums {
 
 impl Index {
     /// The last `most` buckets that began by `until_ms` and hold something, oldest first.
+    #[tasks::boxed]
     pub async fn stats(
         &self,
         period: Period,

@@ -20,6 +20,7 @@ pub(super) const EVERY_ENTRY: i64 = -1;
 
 impl Index {
     /// Stores what these blocks did, and the crossings that they finished.
+    #[tasks::boxed]
     pub async fn record(&self, mut batch: Batch) -> Result<(), Error> {
         let writing = self.in_time(batch.entries.len(), async {
             self.repair(&batch.entries).await?;
@@ -40,6 +41,7 @@ impl Index {
     }
 
     /// Stores another indexer's entries for these blocks, on its word.
+    #[tasks::boxed]
     pub async fn copy(
         &self,
         heights: RangeInclusive<u64>,
@@ -55,11 +57,13 @@ impl Index {
     }
 
     /// Notes a gap if it lacks blocks up to `height`, since the next that it is given will be above that.
+    #[tasks::boxed]
     pub async fn skip_to(&self, height: quay_state::QuayHeight) -> Result<(), Error> {
         self.noted(self.copy(height.next().0..=height.0, Vec::new()).await)
     }
 
     /// Which blocks it has. What is read afterwards has at least those.
+    #[tasks::boxed]
     pub async fn coverage(&self) -> Result<Coverage, Error> {
         self.in_time(0, async { coverage(&mut *self.readers.acquire().await?).await }).await
     }

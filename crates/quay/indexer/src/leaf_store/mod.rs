@@ -60,6 +60,7 @@ impl LeafStore {
     }
 
     /// The runs of the first so many `leaves` that it lacks, oldest first.
+    #[tasks::boxed]
     pub async fn gaps(&self, leaves: u64) -> Result<Vec<Range<u64>>, Error> {
         Ok(self.lock().await?.lacking(0..leaves))
     }
@@ -76,6 +77,7 @@ impl LeafStore {
 
     /// Renames the file, so that the store starts empty. If that has happened before, the larger of
     /// the two files is kept.
+    #[tasks::boxed]
     pub async fn set_aside(&self) -> Result<(), Error> {
         let mut open = self.open.lock().await;
         if let Some(open) = open.take() {

@@ -25,6 +25,7 @@ type Page = (u64, Vec<Entry>);
 
 impl LeafStore {
     /// A finished crossing, if the store can prove it.
+    #[tasks::boxed]
     pub async fn find(&self, range: &Archive, id: CrossingId) -> Result<Option<Archived>, Error> {
         let (mut open, mut page) = (self.lock().await?, Page::default());
         for posting in lookup::postings(&mut open.database, crossing_key(id)).await? {
@@ -37,6 +38,7 @@ impl LeafStore {
     }
 
     /// Up to `most` of an account's finished crossings of one kind, newest first, starting at `from`.
+    #[tasks::boxed]
     pub async fn list(
         &self,
         range: &Archive,
@@ -68,6 +70,7 @@ impl LeafStore {
     }
 
     /// How many crossings of `range` it has postings for in the account's list that `cursor` is in.
+    #[tasks::boxed]
     pub async fn count(
         &self,
         range: &Archive,
@@ -81,6 +84,7 @@ impl LeafStore {
     }
 
     /// Up to `most` of the first leaves of another node's gap, if this store has them.
+    #[tasks::boxed]
     pub async fn stretch(&self, gap: Range<u64>, most: usize) -> Result<Option<Stretch>, Error> {
         let (mut open, mut page, mut entries) = (self.lock().await?, Page::default(), Vec::new());
         for index in gap.clone().take(most) {
@@ -95,6 +99,7 @@ impl LeafStore {
     }
 
     /// The range of its first so many leaves, if it has those peaks. It has them at both ends of a gap.
+    #[tasks::boxed]
     pub async fn archive_of(&self, leaves: u64) -> Result<Option<Archive>, Error> {
         let positions = Archive::peak_positions(leaves);
         let nodes = self.lock().await?.nodes(positions.clone()).await?;

@@ -15,6 +15,7 @@ const LEAVES_A_PAGE: usize = 256;
 impl LeafStore {
     /// Stores the newest leaves of `state`, if they follow those that the store has. It reads only
     /// the rows `archive` and `finished`, and those of the crossings that `finished` names.
+    #[tasks::boxed]
     pub async fn absorb(&self, state: &State) -> Result<(), Error> {
         let end = state.archive().leaves;
         let Some(gap) = self.gaps(end).await?.pop().filter(|gap| gap.end == end) else {
@@ -29,6 +30,7 @@ impl LeafStore {
     }
 
     /// Stores `leaves`, which follow those of `prefix` in Quay's archive.
+    #[tasks::boxed]
     pub async fn append(&self, prefix: &Archive, leaves: &[Entry]) -> Result<(), Error> {
         self.write(prefix, leaves, None).await
     }

@@ -42,6 +42,7 @@ pub enum Business {
 }
 
 /// Runs one command, and prints its result.
+#[tasks::boxed(?Send)]
 pub async fn run(arguments: Arguments<Command>) -> anyhow::Result<()> {
     let Arguments { wallet, network, json, yes, no_wait, again, id, unsigned, command } = arguments;
     let command = match command {

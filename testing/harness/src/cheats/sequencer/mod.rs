@@ -23,7 +23,7 @@ use super::signer::Signer;
 
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
-    sequencer::run(&config, async |node| {
+    sequencer::run(&config, |node| {
         let bridge = Bridge::start(config.bridge.as_ref().context("there is no bridge")?, &node)?;
         let fact_source = Perjurer { honest: bridge.signer_service.feed.clone(), me: me.clone() };
         let honest = node.sequencer.proposer(Arc::new(fact_source));
