@@ -1,5 +1,6 @@
 # K54: With sealed Takes off, bribed miners can steal lots, and small lots at a profit
 
+Component: Rules
 Status: fixed
 Tests: `a_bribe_over_the_bumps_steals_no_lot_without_the_sequencers_keys`, `no_bridge_is_founded_whose_takes_need_no_seal`
 

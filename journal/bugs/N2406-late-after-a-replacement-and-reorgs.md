@@ -1,5 +1,6 @@
 # N2406: On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 
+Component: Operator
 Status: open
 Tests: `seed_1008941_a_withdrawal_is_paid_in_time_while_sequencers_are_replaced` and `seed_1009070_and_by_operators_that_are_short_of_coins` (each expected to fail); the control is `control_seeds_1008941_and_1009398_pass_with_a_lane_for_each_unburied_batch`
 

@@ -1,5 +1,6 @@
 # N876: Where Takes need no seal, lost mempools make a Challenge dear though nobody bids against it
 
+Component: Operator
 Status: fixed
 Tests: `seed_3003082_a_challenge_that_nobody_outbids_stays_cheap`
 
