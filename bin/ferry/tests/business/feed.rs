@@ -250,7 +250,7 @@ async fn a_transfer_whose_proof_is_gone_stops_the_feed_only_until_its_owner_trus
 async fn an_indexer_that_lists_an_old_deposit_again_gives_way_to_an_honest_one() {
     let firm = Firm::start().await;
     let honest = firm.town.bridge.cluster.url(RELAY_NODE);
-    pay_on_keelchain(&firm, &firm.user.run("deposit").await["address"], 1_000_000).await;
+    firm.pay_on_keelchain(&firm.user.run("deposit").await["address"], 1_000_000).await;
     until(async || (firm.balance().await > FUNDS).then_some(())).await;
     assert_eq!(entries_by(&firm, "a", &[&honest]).await.unwrap().len(), 2);
     let list = format!("{honest}/v1/history/account/{}?order=oldest", firm.user.account());
@@ -273,13 +273,6 @@ async fn an_indexer_that_lists_an_old_deposit_again_gives_way_to_an_honest_one()
     assert_eq!(entries_by(&firm, "a", &[&liar, &honest]).await.unwrap().len(), 3);
 }
 
-async fn pay_on_keelchain(firm: &Firm, address: &Value, units: u64) {
-    let address: Address<NetworkUnchecked> = serde_json::from_value(address.clone()).unwrap();
-    let script_pubkey = address.assume_checked_ref().script_pubkey();
-    let output = TxOut { value: Amount::from_sat(units), script_pubkey };
-    firm.town.bridge.controls.fund(&[output]).await.unwrap();
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn an_indexer_that_fails_is_not_asked_for_each_proof() {
     let firm = paid_in_and_out().await;
@@ -294,7 +287,7 @@ async fn an_indexer_that_fails_is_not_asked_for_each_proof() {
 async fn the_wallet_of_the_descriptor_refunds_a_customers_deposit() {
     let firm = Firm::start().await;
     let server = Server::start(&firm.user, "").await;
-    pay_on_keelchain(&firm, &server.api.addresses(json!(["ann", "bob"])).await[1], 90_000).await;
+    firm.pay_on_keelchain(&server.api.addresses(json!(["ann", "bob"])).await[1], 90_000).await;
     firm.user.until("refund", |it| it["refunds"] != json!([])).await;
     firm.user.until("balance", |it| it["keelchain"].as_u64() > Some(0)).await;
 }
@@ -351,6 +344,25 @@ async fn verify_counts_the_entries_whose_details_a_statement_leaves_out() {
     (entry["proven"], entry["address"], entry["memo"]) = (false.into(), Value::Null, Value::Null);
     let verdict = firm.user.run(&format!("verify {}", firm.write("erased.json", statement))).await;
     assert_eq!(verdict["entries_without_details"], 1);
+}
+
+/// No new block lists a transfer of nothing, so an adjustment of nothing stands for an old one.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_numbers_leap_though_a_change_of_nothing_is_the_last_that_the_feed_has_seen() {
+    let firm = Firm::start().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    let ending_with_nothing = editing(&honest, |page| {
+        let items = page["items"].as_array_mut().unwrap();
+        let Some(last) = items.last() else { return };
+        items.push(json!({
+            "kind": "adjustment", "cause": "adjustment", "change": 0, "height": last["height"],
+            "time_ms": last["time_ms"], "cursor": format!("{}-90", last["height"]),
+        }));
+    });
+    assert_eq!(entries_by(&firm, "a", &[&ending_with_nothing]).await.unwrap().len(), 1);
+    firm.receive(500, "ann").await;
+    let number = entries_by(&firm, "a", &[&honest]).await.unwrap()[1]["number"].as_u64();
+    assert!(number > Some(2), "release b1c5baa3 may have given 2 to the change of nothing");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,6 +12,9 @@ UPDATE service SET unkeyed_end = (SELECT COALESCE(MAX(nonce) + 1, 0) FROM unkeye
 WHERE unkeyed_end IS NULL;
 DROP VIEW unkeyed;
 
+-- The feed's next number is above this. A leap can take it past the last entry's.
+ALTER TABLE service ADD COLUMN leapt_to INTEGER NOT NULL DEFAULT 0;
+
 CREATE INDEX payouts_beyond_ascii ON payouts (key) WHERE key GLOB '*[^ -~]*';
 
 -- Every refund descriptor that addresses have been made from. New ones come from the highest `rank`.

@@ -26,6 +26,11 @@ impl Numbers {
         Self { last: if last == 0 { floor } else { last }, floor }
     }
 
+    /// What to go on from. After a leap it is above the last number that was given.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
     /// The next change with its number.
     ///
     /// A change of nothing has none. Release b1c5baa3 numbered those that it happened to see, before

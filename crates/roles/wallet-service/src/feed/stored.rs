@@ -67,7 +67,9 @@ impl Feed {
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
-                let last = last_number(&mut *write).await?;
+                let leapt_to =
+                    query_scalar("SELECT leapt_to FROM service").fetch_one(&mut *write).await?;
+                let last = last_number(&mut *write).await?.max(leapt_to);
                 let mut numbers = Numbers::after(last, history.generation);
                 for part in listed.into_parts()? {
                     let entries = part?.into_iter().filter_map(|it| numbers.give(it));
@@ -75,6 +77,10 @@ impl Feed {
                     self.name_customers(&mut write, &mut entries).await?;
                     append(&mut write, &entries).await?;
                 }
+                query("UPDATE service SET leapt_to = ?")
+                    .bind(clamped(numbers.last()))
+                    .execute(&mut *write)
+                    .await?;
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
             }
