@@ -25,6 +25,7 @@ mod fee_caps;
 mod forks;
 mod held_up_changes;
 mod invariants;
+mod labels;
 mod lost_deposits;
 mod lost_funding;
 mod migrations;
