@@ -4,6 +4,8 @@ The credit rule, the second lock and the budgets changed many tests with them. A
 the simulation's books or the second checker, and each change to the reviews' tests. All of those keep their names and assertions.
 The shared scenarios that the project ships are unchanged to the byte.
 
+[The changes that came with rules 5](runs/changed-tests-rules-5.md) have a page of their own.
+
 ## Looser, and made strict again
 
 Each passed in its strict form.

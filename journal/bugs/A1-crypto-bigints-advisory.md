@@ -1,5 +1,6 @@
 # A1: The seal's arithmetic uses a library that has a timing advisory
 
+Component: signing
 Status: open
 Tests: `no_crypto_bigint_has_the_timing_advisory` (expected to fail). It shows the dependency, as no leak is known
 

@@ -1,5 +1,6 @@
 # H2: With the veto on, a bribe to miners can still close a lot to an honest operator for good
 
+Component: operator
 Status: open
 Tests: `with_the_veto_on_a_bribe_closes_no_lot_to_an_honest_operator` (expected to fail), `with_the_veto_on_a_lot_migrates_once_it_has_fewer_claims_left_than_a_veto_takes`, `a_bribe_of_a_coin_a_block_closes_no_lot_to_the_honest_operator`
 

@@ -1,5 +1,6 @@
 # K11: Above about 45 times normal fees, a reclaim waited until fees fell
 
+Component: operator
 Status: open
 Tests: `a_user_with_no_coins_gets_past_a_parked_payout_at_sixty_times_normal_fees` (expected to fail), `a_batch_that_nobody_offered_to_pay_lets_its_users_out_though_no_void_is_mined`, `a_reclaim_ends_at_seventyfold_fees`, `a_void_outbids_a_parked_payout_at_sixty_times_normal_fees`, `a_user_who_names_a_fee_rate_takes_either_timeout_path_at_any_fees`
 

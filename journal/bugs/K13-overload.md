@@ -1,5 +1,6 @@
 # K13: Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 
+Component: rules
 Status: open
 Tests: `a_quay_that_cant_keep_up_with_keelchain_refuses_withdrawals_until_it_has_caught_up`, `one_that_catches_up_after_a_stall_refuses_none`, `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail), `such_a_request_has_its_verdict_at_its_expiry`
 

@@ -1,5 +1,6 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
+Component: operator
 Status: open
 Tests: `quay_takes_no_more_than_the_operators_have_the_coins_for` (expected to fail), `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
 

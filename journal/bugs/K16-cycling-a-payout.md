@@ -1,5 +1,6 @@
 # K16: Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
 
+Component: operator
 Status: open
 Tests: `twelve_cheats_that_cycle_a_payout_dont_make_it_late`
 

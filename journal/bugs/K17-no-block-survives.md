@@ -1,5 +1,6 @@
 # K17: Reorgs that leave no block standing between them break the 2 hours
 
+Component: operator
 Status: open
 Tests: `a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing`
 

@@ -1,5 +1,6 @@
 # K19: A leader that takes only a trickle of requests keeps its whole turn
 
+Component: sequencer and consensus
 Status: open
 Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` (expected to fail)
 

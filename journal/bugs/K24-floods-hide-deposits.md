@@ -1,6 +1,7 @@
 # K24: A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
 
-Status: no fix possible
+Component: rules
+Status: a limit
 Tests: `a_flood_of_free_openings_hides_no_deposit` (expected to fail), `a_flood_of_larger_outputs_hides_no_deposit`, `free_openings_close_no_address_that_has_had_a_deposit_though_dust_keeps_none_open`
 
 It is fixed for floods of outputs, and for addresses that have had a deposit.

@@ -1,5 +1,6 @@
 # K29: An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
 
+Component: operator
 Status: open
 Tests: `an_operator_with_700_coins_is_repaid_a_credit_of_one`
 

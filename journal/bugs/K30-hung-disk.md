@@ -1,5 +1,6 @@
 # K30: A disk that hangs stops a node's Challenges and Vetoes
 
+Component: watcher
 Status: open
 Tests: `while_its_disk_hangs_it_challenges_a_claim_whose_graph_quay_withholds` (expected to fail), `while_its_disk_hangs_it_challenges_claims_on_old_lots_and_on_new_ones`, `a_false_graph_that_quay_gives_meanwhile_dismisses_no_claim`
 

@@ -1,5 +1,6 @@
 # K36: Hundreds of addresses can keep large blocks from a node's followers that are not members, and several sequencers can grow it past 256 MiB
 
+Component: node runtime
 Status: open
 Tests: `a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget` (expected to fail), `an_operator_gets_room_for_a_block_however_many_addresses_share_the_budget`, `a_member_keeps_its_room_from_strangers_only_while_members_hold_a_quarter_at_most`
 

@@ -1,5 +1,6 @@
 # K39: Quay's state, and indexers' tables, grow for good
 
+Component: rules
 Status: open
 Tests: `a_double_spent_deposit_leaves_no_rows_behind`
 

@@ -1,5 +1,6 @@
 # K45: With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
 
+Component: operator
 Status: open
 Tests: `a_forged_snapshot_costs_no_operator_its_own_coins` (expected to fail), `on_a_ration_it_takes_only_the_lots_that_are_granted`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it`, `one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot`
 

@@ -1,5 +1,6 @@
 # K46: Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
 
+Component: operator
 Status: open
 Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`, `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault`, `attestations::nor_with_it_off` (all expected to fail)
 

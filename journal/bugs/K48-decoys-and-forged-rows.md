@@ -1,5 +1,6 @@
 # K48: Nine dishonest sequencers can exhaust an operator's memory with forged rows, and have it pay for the Vetoes of made-up lots
 
+Component: operator
 Status: open
 Tests: `decoys_whose_vetoes_are_held_back_cost_it_no_coins` (expected to fail), `decoys_whose_vetoes_are_held_back_leave_a_bump_for_a_real_lot`
 

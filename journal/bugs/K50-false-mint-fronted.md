@@ -1,5 +1,6 @@
 # K50: Nine dishonest sequencers can have running operators front a mint whose Sweep is mined, but is then lost in a reorg
 
+Component: operator
 Status: open
 Tests: `nor_one_whose_sweep_is_mined_but_not_buried` (expected to fail), `no_operator_fronts_a_mint_that_it_has_yet_to_check`
 

@@ -1,5 +1,6 @@
 # K51: With nine dishonest sequencers, an operator that lost its disk signs a second graph for a held-back Sweep
 
+Component: operator
 Status: open
 Tests: `with_an_empty_disk_it_does_sign_a_second_graph_for_a_sweep_that_is_held_back`
 

@@ -1,5 +1,6 @@
 # K52: Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts until the bridge is refounded
 
+Component: operator
 Status: open
 Tests: `quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting`
 

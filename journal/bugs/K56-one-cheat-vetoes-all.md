@@ -1,5 +1,6 @@
 # K56: With the veto at 1, one dishonest operator can freeze the vault
 
+Component: operator
 Status: open
 Tests: `veto_on_one_cheat_freezes_the_vault`
 

@@ -1,5 +1,6 @@
 # K57: With the veto on, absent operators hold up deposits
 
+Component: rules
 Status: open
 Tests: `an_absent_operator_holds_up_no_deposit_with_the_veto_on` (expected to fail), `veto_on_it_looks_up_a_lots_spend_before_it_vetoes`
 

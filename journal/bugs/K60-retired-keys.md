@@ -1,5 +1,6 @@
 # K60: Nine keys of a past committee can stop or deceive a new client
 
+Component: storage and syncing
 Status: open
 Tests: `an_operators_follower_takes_no_block_on_the_word_of_retired_keys`, `a_follower_that_knows_of_the_handovers_takes_no_block_on_the_word_of_retired_keys`, and `a_new_client_that_hears_only_retired_keys_believes_nothing`, which is expected to fail
 

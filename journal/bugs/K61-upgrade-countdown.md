@@ -1,5 +1,6 @@
 # K61: Cheats can halt Quay at an upgrade that three honest sequencers ignore, or use up its countdown after a halt
 
+Component: operating and upgrading
 Status: open
 Tests: `a_leader_that_hides_how_long_quay_was_down_does_not_use_up_an_upgrades_notice`, `a_leader_is_refused_only_for_hiding_a_long_halt_during_a_notice`, `a_cheats_signal_starts_no_rules_that_a_quorum_of_honest_sequencers_lacks` (expected to fail)
 

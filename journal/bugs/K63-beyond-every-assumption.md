@@ -1,6 +1,7 @@
 # K63: All operators together can rob the vault, a reorg of 6 can undo a mint, and four absent sequencers stop payouts
 
-Status: open
+Component: operator
+Status: a limit
 Tests: `all_operators_colluding_rob_the_vault_with_or_without_the_veto`
 
 ## How it shows

@@ -1,5 +1,6 @@
 # K66: The 2 hours were made to depend on short round trips and on a block that isn't reorged
 
+Component: operator
 Status: open
 Tests: `a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing` (expected to fail; shared with K17)
 

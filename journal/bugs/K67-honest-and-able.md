@@ -1,5 +1,6 @@
 # K67: The first trust row asks more of its honest operator than the brief does
 
+Component: operator
 Status: open
 Tests: `a_newcomer_that_is_the_only_honest_operator_is_repaid_from_older_lots` (expected to fail; shared with K3)
 

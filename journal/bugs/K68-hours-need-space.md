@@ -1,5 +1,6 @@
 # K68: The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 
+Component: operator
 Status: open
 Tests: `and_through_bribes_of_2500_times`, `one_lost_key_stops_no_claim_on_a_lot_from_before_a_replacement` (expected to fail; shared with N82 and K62)
 

@@ -1,5 +1,6 @@
 # K69: The promise against nine sequencers with no operator was weakened
 
+Component: operator
 Status: open
 Tests: `nor_one_whose_sweep_is_mined_but_not_buried`, `a_forged_snapshot_costs_no_operator_its_own_coins` (expected to fail; shared with K50 and K45); `quay_captured_an_honest_operators_bond_is_taken`, `twelve_sequencers_take_a_lot_when_no_operator_is_live` (expected to fail)
 

@@ -1,5 +1,6 @@
 # K71: Some failing cases went into the limits unfixed, while the first trust row says that all five promises hold
 
+Component: storage and syncing
 Status: open
 Tests: `a_request_that_a_node_sits_on_is_answered_though_the_others_have_no_room_at_all` (expected to fail; shared with K13)
 

@@ -1,5 +1,6 @@
 # K73: The audit excused late withdrawals that an honest operator could have paid
 
+Component: tests
 Status: open
 Tests: none for what is left. For the rest, `promise_3_is_judged_by_each_withdrawals_own_amount`, `promise_3_holds_while_operators_restart_in_turn`, `a_late_withdrawal_fails_the_run_though_no_operator_was_live`
 

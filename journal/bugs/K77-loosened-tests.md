@@ -1,5 +1,6 @@
 # K77: Some tests were loosened and never restored
 
+Component: tests
 Status: open
 Tests: `no_room_behind_a_third_of_the_least_backlog_is_caught` (expected to fail). For the rest, the audit's and the simulation's `unsweeps::`, `a_lag_excuses_no_room_only_once_it_has_lasted_4_seconds`, `promise_2_a_sweep_that_commits_to_other_deposits`, and the last three in `scripts/checker/test_promises.py`
 

@@ -1,5 +1,6 @@
 # K79: `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, `five-times-peak` needs several machines, and a watcher in `thousand` takes 73 MiB, not 64
 
+Component: tests
 Status: open
 Tests: none for what is left, which takes a slow machine or a full-size run; `machines::whole::` and the audit's `doctored_waits::` for what is fixed
 

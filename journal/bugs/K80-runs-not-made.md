@@ -1,5 +1,6 @@
 # K80: Not every scenario has been run on the final commit, nor a founded bridge at production's timeouts through power loss
 
+Component: tests
 Status: open
 Tests: none yet
 

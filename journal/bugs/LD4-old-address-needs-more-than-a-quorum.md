@@ -1,5 +1,6 @@
 # LD4: After a sequencer is replaced, older deposit addresses need more than a quorum
 
+Component: signing
 Status: open
 Tests: `a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired` (expected to fail), `a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement`, `an_heir_gets_its_places_share_and_can_help_the_next`, `no_helper_adds_up_a_box_that_its_sender_copied`, `a_repair_that_a_helper_spoils_begins_again_with_others`
 

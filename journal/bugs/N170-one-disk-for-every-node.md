@@ -1,5 +1,6 @@
 # N170: The fault tests fail when the one disk that all their nodes share is slow
 
+Component: tests
 Status: open
 Tests: none for what is left. For the rest, `bad_week`, `committee_turns_over`
 

@@ -1,5 +1,6 @@
 # N2102: Overload also sheds changes of policy and closings of keys
 
+Component: sequencer and consensus
 Status: open
 Tests: `no_flood_of_another_kind_sheds_a_change_of_policy_or_a_closing`, `payments_that_fill_a_doors_memory_leave_room_for_a_change_of_policy_and_a_closing`, `a_change_of_policy_is_never_shed` (expected to fail)
 

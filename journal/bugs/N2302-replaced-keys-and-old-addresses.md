@@ -1,5 +1,6 @@
 # N2302: Replaced sequencers keep their hold on old addresses
 
+Component: rules
 Status: open
 Tests: `replaced_sequencers_have_no_hold_on_a_deposit_to_an_address_of_their_time` (expected to fail)
 

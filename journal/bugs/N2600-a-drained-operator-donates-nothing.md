@@ -1,5 +1,6 @@
 # N2600: A burst of deposits waits while the only operator at work has fronted all of its coins
 
+Component: operator
 Status: open
 Tests: `and_with_half_a_coin_left` (expected to fail); its control is `with_the_veto_off_it_restocks_after_a_burst_that_takes_all_of_its_stock`
 

@@ -1,5 +1,6 @@
 # N2700: With the veto on, fees that keep rising leave an honest operator out of new lots
 
+Component: rules
 Status: open
 Tests: `seed_1001089_rising_fees_leave_no_operator_out_of_a_lot` (expected to fail)
 

@@ -1,6 +1,7 @@
 # N2850: A refounding charges nobody for a withdrawal that only lost blocks held
 
-Status: open
+Component: founding and recovery
+Status: a limit
 Tests: `a_withdrawal_that_only_lost_blocks_held_is_charged_for`, which is expected to fail
 
 An independent test restored every member from images, and refounded the bridge once the sequencers [held back](N422-images-of-disks-drop-blocks.md). A withdrawal of 2 coins had been paid after the images. Its user kept the coins and the balance, and its operator lost them. The test here repeats that with 30.

@@ -1,5 +1,6 @@
 # N540: If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
 
+Component: operator
 Status: open
 Tests: `unsent_offers_in_every_lane_dont_hold_up_a_small_withdrawal_in_the_queue` (expected to fail)
 

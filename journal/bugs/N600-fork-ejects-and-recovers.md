@@ -1,5 +1,6 @@
 # N600: Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 
+Component: founding and recovery
 Status: open
 Tests: `without_the_seal_one_missing_operator_freezes_no_lot`, `nor_does_an_earlier_ejection` (both expected to fail), `a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf`
 

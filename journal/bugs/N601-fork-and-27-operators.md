@@ -1,5 +1,6 @@
 # N601: Six sequencers and 27 operators can rob the vault, though an honest operator is running
 
+Component: rules
 Status: open
 Tests: `a_bridge_with_the_veto_on_can_be_refounded` (expected to fail), `nor_does_a_side_that_has_two_thirds_of_the_operators`, `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other`
 

@@ -1,5 +1,6 @@
 # N68: With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
 
+Component: operator
 Status: open
 Tests: `an_operator_that_is_sent_to_a_snapshot_vetoes_no_honest_claim` (expected to fail), `an_operator_that_is_sent_to_a_snapshot_waits_six_blocks_for_its_owner`, `with_the_veto_on_it_gets_the_blocks_that_it_missed_from_another_operator`, `blocks_that_the_sequencers_lack_come_from_an_operator_though_another_lies`, `or_from_the_one_sequencer_that_has_them`, `with_the_veto_on_it_keeps_the_blocks_that_it_has_checked`, `what_it_catches_up_on_is_flushed_at_once`
 

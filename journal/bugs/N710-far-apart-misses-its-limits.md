@@ -1,5 +1,6 @@
 # N710: On three continents, with 3-second blocks, twice the peak narrowly misses its limits
 
+Component: tests
 Status: open
 Tests: none, since it takes a whole machine of 32 cores; `ferry bench scenarios/three-continents.toml` shows it
 

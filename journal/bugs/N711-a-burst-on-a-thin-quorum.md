@@ -1,5 +1,6 @@
 # N711: When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
 
+Component: tests
 Status: open
 Tests: none; `ferry bench scenarios/trade-offs/thin-quorum.toml` shows it
 

@@ -1,5 +1,6 @@
 # N750: A refounding can't correct a crossing that ended over two hours before the halt
 
+Component: founding and recovery
 Status: open
 Tests: `a_deposit_that_another_side_minted_long_before_its_halt_is_kept`, and two that are expected to fail: `a_withdrawal_that_another_side_paid_long_before_its_halt_is_charged_for` and `a_deposit_whose_lot_another_side_has_since_migrated_is_kept`
 

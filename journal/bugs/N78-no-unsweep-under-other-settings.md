@@ -1,5 +1,6 @@
 # N78: With the veto on, a signed Sweep that is never mined holds its stake outputs and a sequencer's replacement for good
 
+Component: operator
 Status: open
 Tests: `a_vanished_deposit_blocks_no_replacement_with_the_veto_on` (expected to fail)
 

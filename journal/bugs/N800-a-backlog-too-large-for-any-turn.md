@@ -1,5 +1,6 @@
 # N800: Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 
+Component: sequencer and consensus
 Status: open
 Tests: none for what is left, which takes 12 cores. `proposer::tests` has the rule for a block's size, but no test in CI plays the stall.
 

@@ -1,5 +1,6 @@
 # N82: Bribes of about 0.1 coin against every Payout make a long queue late
 
+Component: operator
 Status: open
 Tests: `and_through_bribes_of_2500_times` (expected to fail)
 

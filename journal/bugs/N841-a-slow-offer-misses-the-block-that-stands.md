@@ -1,5 +1,6 @@
 # N841: A short batch misses its first block, which may be the only one that reorgs leave standing
 
+Component: operator
 Status: open
 Tests: `a_short_batch_is_paid_in_time_though_only_its_first_block_stands` (expected to fail)
 

@@ -1,5 +1,6 @@
 # N878: When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
 
+Component: operator
 Status: open
 Tests: `and_one_that_needs_its_last_coin_for_fees` (expected to fail), `and_one_that_leaves_too_little_for_a_full_batchs_fee`, `an_operator_that_is_down_to_its_last_coin_pays_a_withdrawal_of_less`, `late_batches_leave_a_poor_operator_the_coins_for_one_that_is_in_time`, `a_poor_operator_splits_a_batch_with_a_coin_that_has_just_lost_a_race`, `poor_operators_each_pay_a_split_of_their_own_and_race_for_none`, `one_coin_pays_a_small_withdrawal_in_each_block_through_repeated_reorgs`, `a_swamped_operator_gives_its_coin_to_a_split_and_not_to_a_cut_or_a_small_batch`, `coins_that_come_back_to_a_drained_operator_go_to_users_before_its_fee_reserve`
 

@@ -1,5 +1,6 @@
 # N895: Operators that return after a flood pay nothing until they have replayed it
 
+Component: tests
 Status: open
 Tests: none, since it takes ten minutes of flood; `ferry bench scenarios/check/away-past-history.toml` shows it
 

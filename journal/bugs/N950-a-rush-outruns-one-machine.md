@@ -1,5 +1,6 @@
 # N950: With an operator away, 3,000 deposits a block outrun one machine of 32 cores
 
+Component: tests
 Status: open
 Tests: none, since it takes a whole machine of 32 cores; `ferry bench scenarios/deposit-rush.toml` shows it
 

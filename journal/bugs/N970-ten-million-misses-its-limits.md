@@ -1,5 +1,6 @@
 # N970: With ten million wallets, a sequencer that lost its disk can take 1.8 GiB, not 1.5, and a restart 5.1 s, not 5
 
+Component: storage and syncing
 Status: open
 Tests: none
 

@@ -1,5 +1,6 @@
 # PC1: Quay confirms withdrawals while it can't follow Keelchain
 
+Component: rules
 Status: fixed
 Tests: `a_quay_that_gets_no_facts_confirms_no_deadline_until_it_has_nearly_caught_up`, `a_sequencer_that_sees_again_takes_its_report_back_with_no_new_block`, `neither_a_cheats_report_nor_ordinary_lag_turns_a_withdrawal_away`, `there_is_no_room_for_withdrawals_while_too_few_sequencers_follow_keelchain`, `a_stall_excuses_no_room_only_if_more_sequencers_report_it_than_can_cheat`
 

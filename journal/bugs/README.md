@@ -5,121 +5,23 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 
 component | open | in all
 --- | ---: | ---:
-[](#) | 83 | 86
 [API and Rust client](#api-and-rust-client) | 0 | 31
-[Founding and recovery](#founding-and-recovery) | 0 | 36
-[Indexer and webhooks](#indexer-and-webhooks) | 0 | 29
-[Lender](#lender) | 0 | 2
-[Node runtime](#node-runtime) | 0 | 14
-[Operating and upgrading](#operating-and-upgrading) | 0 | 50
-[Operator](#operator) | 0 | 114
-[Rules](#rules) | 0 | 68
-[Sequencer and consensus](#sequencer-and-consensus) | 0 | 54
-[Signing](#signing) | 0 | 10
-[Storage and syncing](#storage-and-syncing) | 0 | 40
-[Tests](#tests) | 0 | 9
-[TypeScript client](#typescript-client) | 0 | 59
-[Wallet](#wallet) | 0 | 74
-[Wallet service](#wallet-service) | 0 | 54
-[Watcher](#watcher) | 0 | 3
-[Web app](#web-app) | 0 | 26
-
-## 
-
-**Open**
-
-- [A1](A1-crypto-bigints-advisory.md): The seal's arithmetic uses a library that has a timing advisory
-- [H2](H2-challenged-claim.md): With the veto on, a bribe to miners can still close a lot to an honest operator for good
-- [K11](K11-void-outbid.md): Above about 45 times normal fees, a reclaim waited until fees fell
-- [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
-- [K15](K15-admission-by-past-pace.md): Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
-- [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
-- [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
-- [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
-- [K29](K29-small-credit-waits.md): An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
-- [K30](K30-hung-disk.md): A disk that hangs stops a node's Challenges and Vetoes
-- [K36](K36-many-addresses.md): Hundreds of addresses can keep large blocks from a node's followers that are not members, and several sequencers can grow it past 256 MiB
-- [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
-- [K45](K45-empty-disk-trusts.md): With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
-- [K46](K46-nine-and-an-operator.md): Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
-- [K48](K48-decoys-and-forged-rows.md): Nine dishonest sequencers can exhaust an operator's memory with forged rows, and have it pay for the Vetoes of made-up lots
-- [K50](K50-false-mint-fronted.md): Nine dishonest sequencers can have running operators front a mint whose Sweep is mined, but is then lost in a reorg
-- [K51](K51-second-graph-after-a-lost-disk.md): With nine dishonest sequencers, an operator that lost its disk signs a second graph for a held-back Sweep
-- [K52](K52-six-fork-quay.md): Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts until the bridge is refounded
-- [K56](K56-one-cheat-vetoes-all.md): With the veto at 1, one dishonest operator can freeze the vault
-- [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
-- [K60](K60-retired-keys.md): Nine keys of a past committee can stop or deceive a new client
-- [K61](K61-upgrade-countdown.md): Cheats can halt Quay at an upgrade that three honest sequencers ignore, or use up its countdown after a halt
-- [K63](K63-beyond-every-assumption.md): All operators together can rob the vault, a reorg of 6 can undo a mint, and four absent sequencers stop payouts
-- [K64](K64-lenders-risk.md): A lender loses an advance whose deposit is double-spent
-- [K66](K66-hours-need-short-trips.md): The 2 hours were made to depend on short round trips and on a block that isn't reorged
-- [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
-- [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
-- [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
-- [K71](K71-limits-for-fixes.md): Some failing cases went into the limits unfixed, while the first trust row says that all five promises hold
-- [K73](K73-audit-excuses-late-withdrawals.md): The audit excused late withdrawals that an honest operator could have paid
-- [K77](K77-loosened-tests.md): Some tests were loosened and never restored
-- [K79](K79-undependable-scenarios.md): `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, `five-times-peak` needs several machines, and a watcher in `thousand` takes 73 MiB, not 64
-- [K80](K80-runs-not-made.md): Not every scenario has been run on the final commit, nor a founded bridge at production's timeouts through power loss
-- [LD4](LD4-old-address-needs-more-than-a-quorum.md): After a sequencer is replaced, older deposit addresses need more than a quorum
-- [N170](N170-one-disk-for-every-node.md): The fault tests fail when the one disk that all their nodes share is slow
-- [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
-- [N2103](N2103-words-alone-restore-too-little.md): Twelve words don't restore a wallet that acts for another account, or has an outside signer
-- [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
-- [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
-- [N2600](N2600-a-drained-operator-donates-nothing.md): A burst of deposits waits while the only operator at work has fronted all of its coins
-- [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
-- [N2850](N2850-a-lost-withdrawal-is-charged-to-nobody.md): A refounding charges nobody for a withdrawal that only lost blocks held
-- [N422](N422-images-of-disks-drop-blocks.md): Sequencers on old images of their disks drop confirmed blocks
-- [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
-- [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
-- [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
-- [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
-- [N710](N710-far-apart-misses-its-limits.md): On three continents, with 3-second blocks, twice the peak narrowly misses its limits
-- [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
-- [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
-- [N78](N78-no-unsweep-under-other-settings.md): With the veto on, a signed Sweep that is never mined holds its stake outputs and a sequencer's replacement for good
-- [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
-- [N82](N82-large-bribes-against-every-lane.md): Bribes of about 0.1 coin against every Payout make a long queue late
-- [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
-- [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
-- [N895](N895-replaying-a-flood.md): Operators that return after a flood pay nothing until they have replayed it
-- [N950](N950-a-rush-outruns-one-machine.md): With an operator away, 3,000 deposits a block outrun one machine of 32 cores
-- [N970](N970-ten-million-misses-its-limits.md): With ten million wallets, a sequencer that lost its disk can take 1.8 GiB, not 1.5, and a restart 5.1 s, not 5
-- [TC5](TC5-resynced-indexer-keeps-the-lost-side.md): A resynced indexer keeps the history of a lost side
-- [TD6](TD6-opening-from-before-the-upgrade.md): A free opening from under rules 3 can still land twice
-- [TY4](TY4-known-terms-under-a-new-roster.md): A comeback ignores the Sweep of a returning depositor's next address
-- [TY5](TY5-undo-of-an-empty-folder.md): `upgrade --undo` of a folder that was empty leaves this release's files
-- [U12](U12-hidden-payments-cancel-out.md): An indexer can hide two payments that cancel out
-- [U14](U14-no-indexer-no-history.md): No indexer, no history
-- [U16](U16-rotations-withhold-addresses.md): Rotations withhold addresses
-- [U17](U17-a-replaced-key-takes-refunds.md): A replaced key takes refunds
-- [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
-- [U21](U21-three-scenarios-paid-late.md): Three scenarios paid late
-- [U28](U28-donations-are-lost.md): Donations are lost
-- [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
-- [U36](U36-one-block-behind-is-suspended.md): One block behind is suspended
-- [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
-- [U40](U40-what-a-captured-quay-can-hide.md): What a captured quay can hide
-- [U41](U41-tests-that-fail-under-load.md): Tests that fail under load
-- [U7](U7-deposits-refunded-unswept.md): Deposits refunded unswept
-- [UB1](UB1-the-service-exits-while-quay-is-down.md): The wallet service exits if it is started while Quay is down
-- [WW3](WW3-no-standard-deposit-after-a-fast-one.md): No standard deposit after a fast one
-
-**No fix possible**
-
-- [K24](K24-floods-hide-deposits.md): A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
-- [N876](N876-a-dear-challenge-with-no-rival.md): Where Takes need no seal, lost mempools make a Challenge dear though nobody bids against it
-- [TD1](TD1-operators-stopped-first.md): If the operators stop before the sequencers, one absent member keeps Quay halted
-- [TE2](TE2-old-failed-row-is-not-retried.md): A file's row that failed under version 1 is never tried again
-- [U22](U22-a-cheat-delays-a-reclaim.md): A cheat delays a reclaim
-- [U35](U35-nobody-to-vouch.md): Nobody to vouch
-
-**Fixed**
-
-- [K54](K54-unsealed-takes-outbid.md): With sealed Takes off, bribed miners can steal lots, and small lots at a profit
-- [PC1](PC1-withdrawals-taken-while-blind.md): Quay confirms withdrawals while it can't follow Keelchain
-- [TE4](TE4-old-payouts-are-forgotten.md): A month after the upgrade, a new database pays old keys again
+[Founding and recovery](#founding-and-recovery) | 3 | 40
+[Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
+[Lender](#lender) | 0 | 3
+[Node runtime](#node-runtime) | 1 | 18
+[Operating and upgrading](#operating-and-upgrading) | 1 | 52
+[Operator](#operator) | 26 | 146
+[Rules](#rules) | 8 | 85
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 63
+[Signing](#signing) | 3 | 13
+[Storage and syncing](#storage-and-syncing) | 3 | 44
+[Tests](#tests) | 11 | 20
+[TypeScript client](#typescript-client) | 0 | 60
+[Wallet](#wallet) | 0 | 78
+[Wallet service](#wallet-service) | 0 | 70
+[Watcher](#watcher) | 2 | 5
+[Web app](#web-app) | 0 | 27
 
 ## API and Rust client
 
@@ -161,6 +63,16 @@ component | open | in all
 - [U24](U24-no-retry-after.md): A request that a full queue refused was not told when to try again
 
 ## Founding and recovery
+
+**Open**
+
+- [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
+- [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
+- [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
+
+**A limit**
+
+- [N2850](N2850-a-lost-withdrawal-is-charged-to-nobody.md): A refounding charges nobody for a withdrawal that only lost blocks held
 
 **Fixed**
 
@@ -211,6 +123,7 @@ component | open | in all
 
 - [CN11](CN11-retry-after-as-a-date.md): Webhooks ignore a `Retry-After` that is a date
 - [CN12](CN12-no-replay-after-a-gap-event.md): A replay after a `gap` event's id is refused
+- [GF1](GF1-webhooks-invite-a-double-credit.md): Webhooks send an advanced deposit twice, and some transfers twice
 - [K43](K43-indexer-small-faults.md): An indexer can merge two accounts' webhooks, and stop looking for Challenges with no alarm
 - [N110](N110-outage-called-a-version.md): An indexer whose PostgreSQL drops during its start says that the index is of another version
 - [N113](N113-lenders-history.md): A lender's history shows its advances with no amounts
@@ -234,11 +147,16 @@ component | open | in all
 - [S12](S12-replay-timestamp.md): A stranger can panic a relay's replay route
 - [S3](S3-indexer-loses-its-replica.md): An indexer whose replica is lost or damaged loses payments that it could still fetch
 - [S8](S8-silent-postgresql.md): A lost reply from PostgreSQL hangs the indexer until it is restarted
+- [TC5](TC5-resynced-indexer-keeps-the-lost-side.md): A resynced indexer keeps the history of a lost side
 - [TV6](TV6-an-added-accounts-debit-looks-seen.md): A webhook's replay sends an added account's debit under an id that was seen
 - [TX1](TX1-a-declined-copy-resets-the-pause.md): A declined payer's copy is retried every 0.2 seconds for ever
 - [U43](U43-an-outside-check-was-eased.md): An outside check was eased
 
 ## Lender
+
+**A limit**
+
+- [K64](K64-lenders-risk.md): A lender loses an advance whose deposit is double-spent
 
 **Fixed**
 
@@ -247,9 +165,15 @@ component | open | in all
 
 ## Node runtime
 
+**Open**
+
+- [K36](K36-many-addresses.md): Hundreds of addresses can keep large blocks from a node's followers that are not members, and several sequencers can grow it past 256 MiB
+
 **Fixed**
 
 - [BC6](BC6-spare-node-that-is-behind.md): One dropped call and a stuck spare turn an operator against Quay
+- [GC1](GC1-a-password-that-all-can-read.md): A node runs with a password in a file that every user can read
+- [GH1](GH1-a-waiting-call-holds-its-body.md): An HTTP/2 call that waits for room holds its body unpaid
 - [N1701](N1701-a-mark-in-the-passphrase.md): A byte-order mark became part of a passphrase
 - [N264](N264-two-lender-sends.md): Two equal `ferryd lender send` at once both report one payment
 - [N721](N721-full-node-keeps-members-out.md): A node that was full of strangers dropped members, and didn't answer `/health`
@@ -263,8 +187,13 @@ component | open | in all
 - [ST1](ST1-idle-connections.md): Idle connections kept the memory of their busiest moment
 - [ST5](ST5-out-of-files.md): Idle connections could end a sequencer that had a low limit on open files
 - [TF2](TF2-spares-password-still-published.md): A password with an unescaped sign was published
+- [VP3](VP3-a-tilde-makes-a-folder.md): `~` in a path is taken as a folder's name
 
 ## Operating and upgrading
+
+**Open**
+
+- [K61](K61-upgrade-countdown.md): Cheats can halt Quay at an upgrade that three honest sequencers ignore, or use up its countdown after a halt
 
 **Fixed**
 
@@ -315,11 +244,50 @@ component | open | in all
 - [TR4](TR4-a-refused-state-is-kept.md): A refused `ferryd upgrade` gave the wrong advice later
 - [TW4](TW4-an-empty-disk-during-the-halt.md): After an upgrade's halt, Quay never resumed if it needed a sequencer with an empty disk
 - [TY1](TY1-a-handed-state-passes-for-a-witness.md): An operator that was handed the final state passes for one that was following
+- [TY5](TY5-undo-of-an-empty-folder.md): `upgrade --undo` of a folder that was empty leaves this release's files
 - [U1](U1-converted-backup-drops-blocks.md): Converting a backup made it pass for the original
 - [U44](U44-units-and-containers-never-ran.md): Units and containers never ran
 - [W4](W4-ejected-drain.md): An ejected operator can never take out its stake outputs
 
 ## Operator
+
+**Open**
+
+- [H2](H2-challenged-claim.md): With the veto on, a bribe to miners can still close a lot to an honest operator for good
+- [K11](K11-void-outbid.md): Above about 45 times normal fees, a reclaim waited until fees fell
+- [K15](K15-admission-by-past-pace.md): Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
+- [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
+- [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
+- [K29](K29-small-credit-waits.md): An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
+- [K45](K45-empty-disk-trusts.md): With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
+- [K46](K46-nine-and-an-operator.md): Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
+- [K48](K48-decoys-and-forged-rows.md): Nine dishonest sequencers can exhaust an operator's memory with forged rows, and have it pay for the Vetoes of made-up lots
+- [K50](K50-false-mint-fronted.md): Nine dishonest sequencers can have running operators front a mint whose Sweep is mined, but is then lost in a reorg
+- [K51](K51-second-graph-after-a-lost-disk.md): With nine dishonest sequencers, an operator that lost its disk signs a second graph for a held-back Sweep
+- [K52](K52-six-fork-quay.md): Six dishonest sequencers can fork Quay, have one balance paid twice, and stop payouts until the bridge is refounded
+- [K56](K56-one-cheat-vetoes-all.md): With the veto at 1, one dishonest operator can freeze the vault
+- [K66](K66-hours-need-short-trips.md): The 2 hours were made to depend on short round trips and on a block that isn't reorged
+- [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
+- [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
+- [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
+- [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
+- [N2600](N2600-a-drained-operator-donates-nothing.md): A burst of deposits waits while the only operator at work has fronted all of its coins
+- [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
+- [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
+- [N78](N78-no-unsweep-under-other-settings.md): With the veto on, a signed Sweep that is never mined holds its stake outputs and a sequencer's replacement for good
+- [N82](N82-large-bribes-against-every-lane.md): Bribes of about 0.1 coin against every Payout make a long queue late
+- [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
+- [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
+
+**No fix possible**
+
+- [U35](U35-nobody-to-vouch.md): Nobody to vouch
+
+**A limit**
+
+- [GC2](GC2-a-lost-data-folder-pays-again.md): After a lost data folder, an interrupted `operator send` that is run again pays again
+- [K63](K63-beyond-every-assumption.md): All operators together can rob the vault, a reorg of 6 can undo a mint, and four absent sequencers stop payouts
+- [U22](U22-a-cheat-delays-a-reclaim.md): A cheat delays a reclaim
 
 **Fixed**
 
@@ -331,6 +299,7 @@ component | open | in all
 - [BC4](BC4-more-than-eight-coins.md): An operator with 319 coins never pays 250
 - [BC8](BC8-middling-lots.md): Operators are not repaid from a vault of middling lots
 - [BC9](BC9-mended-split.md): A mended split turns an operator against an honest Quay
+- [GG1](GG1-withdrawals-are-overtaken.md): Withdrawals miss their 2 hours while younger ones are paid
 - [H1](H1-left-out-of-lots.md): With the veto on, a deposit could make lots that no honest operator can be repaid from
 - [H10](H10-restart-launders.md): A restart makes an operator trust a state that it had raised an alarm about
 - [H11](H11-lone-small-escape.md): After an Escape, a lone small withdrawal could wait for ever for others to share its fee
@@ -406,6 +375,7 @@ component | open | in all
 - [N63](N63-stranded-claim-mined-late.md): A Claim that lost its lot before it was mined can still be mined, and costs its stake
 - [N69](N69-slow-start-vetoes-honest-claims.md): With the veto on, an operator that was down for six hours vetoes honest claims if it is slow to catch up with Quay
 - [N840](N840-a-restart-in-a-deep-reorg.md): An operator that restarts during a deep reorg accuses Quay, and stops paying
+- [N876](N876-a-dear-challenge-with-no-rival.md): Where Takes need no seal, lost mempools make a Challenge dear though nobody bids against it
 - [N880](N880-a-refunded-fee-as-capital.md): An operator's books take a refunded migration fee for coins paid in
 - [N90](N90-everyone-saves-and-nobody-claims.md): While a lot is stuck, light traffic leaves every operator saving for it, and none is repaid
 - [N920](N920-splits-that-merge.md): A cheat's splits keep a small withdrawal beside one that nobody can afford
@@ -432,6 +402,7 @@ component | open | in all
 - [TQ2](TQ2-a-veto-by-most-stops-deposits.md): With a veto by most operators, fewer than k that were away stopped deposits
 - [TQ3](TQ3-a-cut-in-the-last-block.md): An operator cuts its only coin in the last block in which it could pay a withdrawal in time
 - [TT3](TT3-a-split-goes-before-an-older-withdrawal.md): A poor operator pays its own split before an older withdrawal
+- [U14](U14-no-indexer-no-history.md): No indexer, no history
 - [U29](U29-quay-fees-as-taken-out.md): The books count Quay's fees as taken out
 - [U34](U34-operators-calls-are-readable.md): Operators' calls to each other can be read on the way
 - [V1](V1-spoiled-plans.md): A cheating sequencer burns every operator's stake outputs by spoiling its own plans
@@ -439,6 +410,21 @@ component | open | in all
 - [WX3](WX3-lost-bond-has-no-date.md): A lost bond is left out of the last day's profit
 
 ## Rules
+
+**Open**
+
+- [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
+- [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
+- [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
+- [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
+- [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
+- [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
+- [U16](U16-rotations-withhold-addresses.md): Rotations withhold addresses
+- [U7](U7-deposits-refunded-unswept.md): Deposits refunded unswept
+
+**A limit**
+
+- [K24](K24-floods-hide-deposits.md): A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
 
 **Not a bug**
 
@@ -451,6 +437,8 @@ component | open | in all
 - [BC1](BC1-escape-of-small-lots.md): A withdrawal from the vault that needs over eight escape outputs is never paid
 - [BC14](BC14-depositor-pays-for-an-escape.md): After an Escape, the next depositor pays many times its quote
 - [BC3](BC3-small-deposits-pin-a-large-one.md): After a rise in fees, small deposits pin the large one that shared their Sweep
+- [GE1](GE1-a-stolen-deposit-is-reported-as-refunded.md): A stolen deposit is reported as refunded
+- [GE2](GE2-a-fee-that-the-wallet-never-showed.md): A deposit loses 59% to a fee that the wallet didn't show
 - [K14](K14-later-deposit-takes-stakes.md): A later deposit can take the stake outputs that an earlier one waits for, which may leave that one to its Refund
 - [K22](K22-receipt-out-of-approvals.md): A receipt whose 32 approved spends all name lost funding is stuck for good
 - [K25](K25-forgotten-advance.md): A deposit that a reorg keeps out for days pays its depositor twice, at its lender's cost
@@ -458,6 +446,7 @@ component | open | in all
 - [K3](K3-newcomer-and-older-lots.md): A newcomer can be repaid from an older lot only after a migration, which any of the lot's signers can refuse
 - [K33](K33-withheld-sweep-is-slow.md): Burying a huge withheld Sweep can make one Quay block take 10 seconds
 - [K53](K53-reorgs-through-a-window.md): With sealed Takes off, reorgs that remove every block of a claim's window let a false claim through
+- [K54](K54-unsealed-takes-outbid.md): With sealed Takes off, bribed miners can steal lots, and small lots at a profit
 - [K75](K75-simulation-excuses.md): The simulation still excuses a late payout after a lost mempool, and a stuck deposit or leaver after any fault or cheat
 - [K76](K76-search-excuses-stranded-stakes.md): The search excused a stranded stake after any restart
 - [LD1](LD1-advanced-and-minted-again.md): Advanced and minted again
@@ -492,12 +481,14 @@ component | open | in all
 - [N881](N881-every-escape-vetoed.md): In one simulated history, a lot ends with no Escape left
 - [N882](N882-a-migration-that-never-ends.md): In one simulated history, operators pay for migrations without end
 - [OT14](OT14-deep-reorg-across-the-upgrade.md): A deep reorg across the upgrade from rules 2 stopped the bridge for good
+- [PC1](PC1-withdrawals-taken-while-blind.md): Quay confirms withdrawals while it can't follow Keelchain
 - [QC1](QC1-replacement-lands-too.md): A payment and its replacement both land
 - [QC10](QC10-free-opening-lands-twice.md): A free opening lands twice, and turns `fast` back on
 - [QC7](QC7-replaced-hot-key-comes-back.md): A replaced hot key comes back and pays
 - [QC8](QC8-thief-locks-out-the-next-hot-key.md): A leaked hot key locks the next one out for 30 days
 - [R13](R13-older-deposits-fall-behind.md): After signers are starved, older deposits are minted later than newer ones
 - [TA4](TA4-unaffordable-batch-keeps-an-old-seal.md): Unaffordable batch keeps an old seal
+- [TD6](TD6-opening-from-before-the-upgrade.md): A free opening from under rules 3 can still land twice
 - [TE1](TE1-padded-id-is-paid-twice.md): An id with leading zeros is paid by a file, and again by `--id`
 - [TI1](TI1-another-sides-key-is-forgotten.md): A refounding forgot the key of another side's withdrawal
 - [TI2](TI2-unkeyed-payouts-after-a-refounding.md): After a refounding, payouts that b1c5baa3 made were paid again
@@ -507,14 +498,29 @@ component | open | in all
 - [TS1](TS1-sweeps-that-a-comeback-ignores.md): On old images, Quay resumes beside a Sweep that only a lost block explains
 - [TW1](TW1-a-newcomer-starts-beside-its-twin.md): A sequencer that took its seat by a replacement started beside its running twin
 - [TW3](TW3-a-bond-is-asked-for-an-old-key.md): After a rotation, the owner was told to send a bond to the old key
+- [U28](U28-donations-are-lost.md): Donations are lost
 - [U39](U39-a-lost-refund-stops-the-bridge.md): A lost Refund or donation stopped the bridge for good
 - [V2](V2-migration-fees.md): Migration fees that can't be planned make slow blocks, and multiply the stake target
 - [V3](V3-blind-admission.md): Free offers hide Payouts from Quay, which then confirms any number of withdrawals
 - [V4](V4-a-batch-with-no-void.md): A reorg of one block leaves a batch a baton that can't pay for its Void
 - [V5](V5-forgotten-refund.md): With production's settings Quay forgets a deposit before its Refund is buried
 - [V8](V8-heavy-transfers.md): A valid block of transfers can write 151 MB
+- [VP1](VP1-a-withdrawal-to-the-vault-is-lost.md): A withdrawal to the vault's own address is paid, and lost
+- [WW3](WW3-no-standard-deposit-after-a-fast-one.md): No standard deposit after a fast one
 
 ## Sequencer and consensus
+
+**Open**
+
+- [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
+- [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
+- [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
+- [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
+- [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
+
+**A limit**
+
+- [TD1](TD1-operators-stopped-first.md): If the operators stop before the sequencers, one absent member keeps Quay halted
 
 **Fixed**
 
@@ -538,6 +544,7 @@ component | open | in all
 - [N320](N320-distant-sequencers-never-link.md): Sequencers that are 250 ms apart refuse each other's calls, and Quay halts
 - [N33](N33-no-alarm-after-a-fast-start.md): A sequencer that was once started with a fast clock raises no alarm when its clock is later stepped up to 30 seconds ahead
 - [N360](N360-no-estimate-stops-payouts.md): An operator whose node has no fee estimate pays nothing, and raises no alarm
+- [N422](N422-images-of-disks-drop-blocks.md): Sequencers on old images of their disks drop confirmed blocks
 - [N51](N51-ready-before-the-witnesses.md): Sequencers on backups of mixed ages are ready on an old state, though an operator holds newer blocks
 - [N550](N550-slow-requests-in-a-storm.md): The start of a storm of false claims held Quay's requests for many seconds, with no sequencer at fault
 - [N590](N590-a-halt-taken-for-overload.md): Quay takes the backlog of a fault for overload
@@ -549,6 +556,7 @@ component | open | in all
 - [O4](O4-narrow-link.md): A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 - [O9](O9-node-comes-back-behind.md): A Keelchain node that comes back without its newest blocks ends the operator's process
 - [OT10](OT10-a-seat-that-was-never-given.md): A seat that was never given
+- [P75](P75-withdrawals-taken-without-keelchain.md): Quay takes withdrawals for 40 seconds after losing Keelchain
 - [PC4](PC4-replacement-is-told-no-room.md): A replacement was told that an idle node had no room
 - [PF1](PF1-second-genesis.md): Sequencers with empty disks start a second chain if the operators were restarted too
 - [PF2](PF2-two-lost-of-four.md): The documented rule for lost disks forks a bridge of four sequencers
@@ -564,6 +572,7 @@ component | open | in all
 - [R8](R8-mark-that-cannot-be-removed.md): A folder that lost votes can keep its mark
 - [TD3](TD3-empty-operators-pass-for-witnesses.md): Operators that hold no block pass for witnesses
 - [TD8](TD8-early-holder-raises-no-alarm.md): A holder of dropped blocks that returns early can stall Quay with no `quay_forked`
+- [TY4](TY4-known-terms-under-a-new-roster.md): A comeback ignores the Sweep of a returning depositor's next address
 - [U13](U13-no-alarm-without-a-quorum.md): A sequencer without its original raises no alarm until nearly a quorum answers
 - [U15](U15-one-peers-flood.md): One peer's flood can take the links' thread, and cheats' free duties can fill most of a block
 - [U18](U18-lost-votes-pass-as-original.md): A folder that has lost its last votes counts as an original
@@ -574,6 +583,12 @@ component | open | in all
 - [V7](V7-junk-advances.md): Junk advances keep withdrawals out for 44 fees a block
 
 ## Signing
+
+**Open**
+
+- [A1](A1-crypto-bigints-advisory.md): The seal's arithmetic uses a library that has a timing advisory
+- [LD4](LD4-old-address-needs-more-than-a-quorum.md): After a sequencer is replaced, older deposit addresses need more than a quorum
+- [U36](U36-one-block-behind-is-suspended.md): One block behind is suspended
 
 **Not a bug**
 
@@ -593,8 +608,15 @@ component | open | in all
 
 ## Storage and syncing
 
+**Open**
+
+- [K60](K60-retired-keys.md): Nine keys of a past committee can stop or deceive a new client
+- [K71](K71-limits-for-fixes.md): Some failing cases went into the limits unfixed, while the first trust row says that all five promises hold
+- [N970](N970-ten-million-misses-its-limits.md): With ten million wallets, a sequencer that lost its disk can take 1.8 GiB, not 1.5, and a restart 5.1 s, not 5
+
 **Fixed**
 
+- [GH2](GH2-redb-backends-contract.md): A backend broke redb's contract
 - [K31](K31-unnoticed-damage.md): Some damage to a node's files loses saved rows unnoticed
 - [K32](K32-damage-ends-a-node.md): Some damage, or a crash during a disk fault, ends a node or keeps it from starting
 - [N107](N107-no-founder-is-up.md): Once no founding sequencer is up, an operator's commands fail, and it can't come back from an empty disk
@@ -638,6 +660,20 @@ component | open | in all
 
 ## Tests
 
+**Open**
+
+- [K73](K73-audit-excuses-late-withdrawals.md): The audit excused late withdrawals that an honest operator could have paid
+- [K77](K77-loosened-tests.md): Some tests were loosened and never restored
+- [K79](K79-undependable-scenarios.md): `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, `five-times-peak` needs several machines, and a watcher in `thousand` takes 73 MiB, not 64
+- [K80](K80-runs-not-made.md): Not every scenario has been run on the final commit, nor a founded bridge at production's timeouts through power loss
+- [N170](N170-one-disk-for-every-node.md): The fault tests fail when the one disk that all their nodes share is slow
+- [N710](N710-far-apart-misses-its-limits.md): On three continents, with 3-second blocks, twice the peak narrowly misses its limits
+- [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
+- [N895](N895-replaying-a-flood.md): Operators that return after a flood pay nothing until they have replayed it
+- [N950](N950-a-rush-outruns-one-machine.md): With an operator away, 3,000 deposits a block outrun one machine of 32 cores
+- [U21](U21-three-scenarios-paid-late.md): Three scenarios paid late
+- [U41](U41-tests-that-fail-under-load.md): Tests that fail under load
+
 **Fixed**
 
 - [K40](K40-shared-keelchain-node.md): A flood at a shared Keelchain node can make withdrawals and Challenges late
@@ -663,6 +699,7 @@ component | open | in all
 - [CN7](CN7-killed-as-it-forgets.md): A TypeScript payer that is killed as it forgets a payment pays twice
 - [CN8](CN8-a-hidden-gap-pays-twice.md): `history.transfers` hides an indexer's gap
 - [CN9](CN9-one-odd-transfer-stops-the-news.md): A transfer to bytes that are no key silences its sender's news
+- [GF2](GF2-a-payments-time-is-unproven.md): TypeScript takes a proven payment's time on the indexer's word
 - [N108](N108-resumed-as-rejected.md): The TypeScript `resume()` reports a payment that landed as rejected
 - [N123](N123-salted-transfer-called-false.md): `history.prove` calls a transfer with a salt false
 - [N131](N131-lost-answer-then-no.md): The TypeScript `send` reports a payment that landed as rejected, after a long outage
@@ -718,6 +755,8 @@ component | open | in all
 
 **Fixed**
 
+- [GB2](GB2-old-id-without-its-zeros.md): An id that b1c5baa3 paid as `007` is paid again as `7`
+- [GC3](GC3-a-damaged-network-file-changes-the-prefix.md): A damaged network file silently gives a devnet's account a real network's prefix
 - [H9](H9-false-announcements.md): Burning 10 coins on false announcements ends deposits for wallets behind a relay
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
@@ -737,6 +776,7 @@ component | open | in all
 - [N197](N197-declined-payment-sent.md): A dropped payment that its user declined, or made another way, is sent by a later `pay --yes`
 - [N198](N198-interrupted-deposit-dropped.md): Nothing says that Keelchain has dropped a deposit whose waiting was ended by Ctrl-C
 - [N199](N199-made-payment-called-lost.md): `status` says that a payment will never be made, though a replacement has made it
+- [N2103](N2103-words-alone-restore-too-little.md): Twelve words don't restore a wallet that acts for another account, or has an outside signer
 - [N2104](N2104-a-hot-keys-all.md): A hot key's `send all` is rejected
 - [N221](N221-balance-misses-change.md): `ferry wallet balance` misses change that is mined while it reads
 - [N222](N222-no-lender-for-small-deposits.md): Wallets promise a lender for a deposit that none will take
@@ -787,6 +827,7 @@ component | open | in all
 - [TX3](TX3-an-interrupted-withdrawal-in-lost-blocks.md): After lost blocks, an interrupted `withdraw` takes a stranger's payout for its own
 - [TX4](TX4-a-released-payment-has-no-floor.md): A payment from b1c5baa3's file gets a floor only from `status`
 - [TX7](TX7-a-floor-above-the-tip-passes-for-silence.md): A repeated `--id` is called paid while Quay is below the wallet's floor
+- [VP4](VP4-a-byte-order-mark-in-json.md): A byte-order mark makes a JSON file unreadable
 - [W10](W10-status-without-quay.md): With Quay down, a restored wallet's `status` misses a refundable deposit
 - [W12](W12-command-line.md): Seven lesser faults of `ferry wallet`
 - [W5](W5-again-twice.md): A command with `--again` pays twice when it is repeated as its error advises
@@ -794,6 +835,10 @@ component | open | in all
 - [WW2](WW2-a-restored-wallet-cant-bump.md): A restored wallet cant bump
 
 ## Wallet service
+
+**A limit**
+
+- [TE2](TE2-old-failed-row-is-not-retried.md): A file's row that failed under version 1 is never tried again
 
 **Fixed**
 
@@ -813,6 +858,10 @@ component | open | in all
 - [EX7](EX7-same-order-gets-409.md): A withdrawal that a file paid gets 409 for the same order
 - [EX8](EX8-data-left-in-the-log.md): After a clean stop, the data isn't in the database's file
 - [EX9](EX9-unproven-transfer-stops-the-feed.md): One transfer with no proof stops the feed for good
+- [GB1](GB1-refounded-feeds-share-numbers.md): Two backups of a refounded bridge's first feed give one number to different entries
+- [GB3](GB3-a-failure-comes-late.md): A payout that Quay rejects sometimes fails 4 s late
+- [GB4](GB4-small-payment-is-never-listed.md): The service never shows a payment that is too small to sweep
+- [GB5](GB5-a-stop-leaves-the-file-incomplete.md): A clean stop during a backup leaves SQLite's file incomplete
 - [LD7](LD7-statement-fails-after-replacements.md): After sequencers are replaced, a new statement fails `verify`
 - [N101](N101-paid-in-part.md): `pay-csv` prints "paid" for a row of which only the first part was paid
 - [N1600](N1600-old-transfer-of-nothing-renumbers.md): A rebuilt feed is renumbered if b1c5baa3 numbered a transfer of nothing
@@ -834,6 +883,7 @@ component | open | in all
 - [TB5](TB5-top-up-stops-the-feed.md): A top-up in a withdrawal's block stops the feed for good
 - [TB6](TB6-unquoted-comma.md): `pay-batch` pays 2 coins for an unquoted `2,500`
 - [TE3](TE3-migration-under-a-running-service.md): A migration strands a running old service's payouts
+- [TE4](TE4-old-payouts-are-forgotten.md): A month after the upgrade, a new database pays old keys again
 - [TE5](TE5-lagging-indexer-strips-a-payment.md): One 404 from a lagging indexer strips a payment's memo for good
 - [TH1](TH1-erased-details-pass-unnoticed.md): `verify` says nothing of payees and fees that a statement leaves out
 - [TH2](TH2-times-and-numbers-as-ids.md): Ids that a spreadsheet saves as times or numbers are paid twice
@@ -848,11 +898,26 @@ component | open | in all
 - [TV4](TV4-a-quote-swallows-short-rows.md): `pay-batch` skips the rows after an unclosed quote, if they lack their last cells
 - [TX2](TX2-a-later-quote-joins-two-rows.md): A later row's quote joins two rows, and a postal address is refused
 - [TX8](TX8-the-example-crashes-on-its-old-books.md): The example exchange crashes on the books that b1c5baa3's example wrote
+- [U12](U12-hidden-payments-cancel-out.md): An indexer can hide two payments that cancel out
+- [U17](U17-a-replaced-key-takes-refunds.md): A replaced key takes refunds
 - [U2](U2-restored-database-pays-again.md): A restored database pays a pending or forgotten key again
 - [U3](U3-two-databases-at-once.md): Two databases that take the same keys at once both pay
 - [U4](U4-restored-wallet-pays-an-id-again.md): A restored wallet pays a used `--id` again
+- [UB1](UB1-the-service-exits-while-quay-is-down.md): The wallet service exits if it is started while Quay is down
+- [VA1](VA1-standby-pays-old-keys-again.md): A standby that is upgraded before its primary pays keys again
+- [VA2](VA2-restore-pays-an-old-failure.md): A restore pays a payout that had failed under b1c5baa3
+- [VA3](VA3-restored-feed-skips-a-credit.md): A restored feed reuses numbers, and a credit is skipped
+- [VA4](VA4-old-file-is-paid-unasked.md): A file that b1c5baa3 left unfinished is paid unasked
+- [VP2](VP2-invisible-character-makes-a-new-id.md): An invisible character makes a new id, which is paid again
+- [W1](W1-standby-credits-nobody.md): After a failover, a deposit is credited to nobody
+- [W2](W2-healthy-through-a-halt.md): The service is healthy through a halt, and with overdue payouts
 
 ## Watcher
+
+**Open**
+
+- [K30](K30-hung-disk.md): A disk that hangs stops a node's Challenges and Vetoes
+- [U40](U40-what-a-captured-quay-can-hide.md): What a captured quay can hide
 
 **Fixed**
 
@@ -865,6 +930,7 @@ component | open | in all
 **Fixed**
 
 - [CN4](CN4-coin-index-loses-a-mined-coin.md): A relay's index of coins loses buried ones
+- [GC4](GC4-stuck-payments-in-the-web-wallet.md): Some stuck Keelchain payments have no way out in the web wallet
 - [N109](N109-due-beyond-a-page.md): The web wallet's notice of what can be taken back counts only the newest 20 withdrawals
 - [N112](N112-evicted-address.md): An open web page never opens its deposit address again after Quay has evicted it
 - [N179](N179-browser-test-waits-for-no-event.md): A browser test now and then waits for an event that never comes

@@ -1,6 +1,7 @@
 # TD1: If the operators stop before the sequencers, one absent member keeps Quay halted
 
-Status: no fix possible
+Component: sequencer and consensus
+Status: a limit
 Tests: `quay_resumes_unaided_with_one_operator_that_had_not_kept_up`, which is expected to fail
 
 ## How it showed

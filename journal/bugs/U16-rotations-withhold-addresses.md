@@ -1,5 +1,6 @@
 # U16: Rotations withhold addresses
 
+Component: rules
 Status: open
 Tests: `rotations_keep_no_wallet_from_an_address_for_two_hours` (expected to fail). The false announcements have none.
 

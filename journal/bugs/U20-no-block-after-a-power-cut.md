@@ -1,5 +1,6 @@
 # U20: No block came for 45 s after every node was killed
 
+Component: sequencer and consensus
 Status: open
 Tests: none: it was seen once, and has not been repeated
 

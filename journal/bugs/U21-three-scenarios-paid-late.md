@@ -1,5 +1,6 @@
 # U21: Three scenarios paid late
 
+Component: tests
 Status: open
 Tests: none
 

@@ -1,6 +1,7 @@
 # U22: A cheat delays a reclaim
 
-Status: no fix possible
+Component: operator
+Status: a limit
 Tests: `a_reclaim_ends_though_a_cheat_offers_and_bribes_against_every_void` (expected to fail)
 
 A cheat that offers on each baton of a lane, and bribes against its Voids, delays a reclaim for as long as it pays.

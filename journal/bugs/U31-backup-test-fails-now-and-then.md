@@ -1,5 +1,6 @@
 # U31: The test of a backup with old blocks fails now and then
 
+Component: sequencer and consensus
 Status: open
 Tests: none that is expected to fail; `a_backup_whose_blocks_are_older_than_its_votes_ends_a_halt` showed it
 

@@ -1,5 +1,6 @@
 # U35: Nobody to vouch
 
+Component: operator
 Status: no fix possible
 Tests: `operators_that_all_missed_blocks_of_an_honest_quay_are_repaid`, which is expected to fail
 

@@ -1,5 +1,6 @@
 # U36: One block behind is suspended
 
+Component: signing
 Status: open
 Tests: `a_signer_that_is_one_block_behind_is_never_accused` (expected to fail)
 

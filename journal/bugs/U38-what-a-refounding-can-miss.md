@@ -1,5 +1,6 @@
 # U38: What a refounding can miss
 
+Component: founding and recovery
 Status: open
 Tests: `the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_have`, and `a_false_claim_costs_its_bond_though_another_side_had_halted_before_it`, which is expected to fail
 

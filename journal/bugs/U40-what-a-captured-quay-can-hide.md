@@ -1,5 +1,6 @@
 # U40: What a captured quay can hide
 
+Component: watcher
 Status: open
 Tests: `a_captured_quay_hides_no_lot_from_a_watcher` (expected to fail), `a_settled_block_that_stops_every_duty_is_reported`
 

@@ -1,5 +1,6 @@
 # U41: Tests that fail under load
 
+Component: tests
 Status: open
 Tests: none
 

@@ -1,5 +1,6 @@
 # U7: Deposits refunded unswept
 
+Component: rules
 Status: open
 Tests: `a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored` (expected to fail), `an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions`
 

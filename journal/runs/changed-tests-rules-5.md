@@ -1,0 +1,113 @@
+# Tests that changed with rules 5
+
+Each fault test, scenario or checker that changed after 2212981f, and why its author holds the new one to be as strict.
+
+## Sealed Takes
+
+The setting `sealed_takes` was deleted ([why](../one-kind-of-take.md)). Its tests now give thieves the sequencers' keys.
+
+| change | why it is as strict, or what is lost |
+| --- | --- |
+| The operator's `attacks::` ran twice, sealed and unsealed. They run once, and thieves forge seals | A forging thief can do all that either could. Stakes and bids are now the shipped, smaller ones. |
+| `attacks::floor` and `attacks::bumps`' thefts run sealed without forgery, and with the veto on and forgery. `attacks::late` runs with the veto on and forgery, and bribes against both the Veto and the Challenge | Same prices and limits. They test bids of up to a tenth of the lot, which production makes only for Vetoes. **Lost:** a Challenge alone at those prices, since no such bid exists now. `a_late_veto_that_pays_the_going_rate…` no longer waits for the Challenge's window first. |
+| `outbid-challenges` is replaced by `outbid-vetoes`: the same 2,000-fold fees, cheats and limits, with forged seals, the veto on and the spike begun before the claims | It tested bids that production makes only for Vetoes. **Please review:** I also tried to keep it for Challenges, whose child is capped at 0.025 coin. It failed at 400 times (13 lots taken by forgers) and at 200 (no theft, slack 4 against a limit of 6), and I dropped it rather than tune it further. **Lost:** a Challenge's CPFP in a spike on real processes. Tests in memory and the simulation still cover it. |
+| `limits::outbidding`: a bribe of 1 coin against an unsealed bridge became ten stakes against a forging thief. The bribe of 20 coins is now really played: the seal keeps the lot, and a forger takes it | The first is scaled to the Challenge's ceiling. The second only checked that such a genesis was refused. |
+| The simulation's `run_both_ways` became one run with forgery. Seeds that drew the setting draw forgery. `OutbidChallenge` bids parts of 0.025 coin, not of a tenth of the lot. The books no longer excuse a Challenge's child over 0.1 coin | Stronger thieves, and stricter books. Each seed is one run of luck where it was two. |
+| `seed_3003082…` (N876) and `seed_1009398…` (N2406) were expected to fail, and now must pass | Both drew unsealed Takes. N2406 keeps two failing seeds. |
+| The search's "lock off" games forge seals | The same games, by the same dice. |
+| `small-storm`, `unguarded`, `bribed`, `long-squeeze` and five files of `scenarios/check/` use the cheat `forge_take_seals`. `operating::status`' thief forges too | No limit or load changed. `long-squeeze` and `scenarios/check/` were not run. |
+| `old_addresses::nothing_is_minted_for_a_lot_that_was_taken_while_quay_stalled…` became `a_lot_cant_be_taken_while_quay_stalls_without_its_graph` | Its defence, `needs_the_seal`, existed only for unsealed Takes. The same attack is played: the Take is refused, and the mint is backed. |
+| `trust::quay_halted_…_released_claims_go_on` halts Quay after the Take's seal is stored | That is what the trust table promises of a sealed bridge. |
+| `seats::a_signed_sweep_of_a_deposit_that_a_reorg_took…` uses the veto in place of the setting | Both have no Unsweep. |
+| `tx-graph`'s heists give the cheat a valid seal. Deleted: `every_path_with_takes_that_need_no_seal`, `where_takes_need_no_seal_that_path_takes_the_lot`, the unsealed halves of `replacement`'s control and of the kernel's corpus | Those scripts no longer exist. The deleted control is replaced by one that spends the stake by that path. |
+
+## The converter
+
+All follow from [rules 5](../rules-5.md).
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `a_conversion_that_was_cut_short_is_run_again_and_can_be_undone` | Replaced by the converter's `a_conversion_that_was_cut_short_at_any_step_is_finished_and_starts_no_node_meanwhile` | The order of moves changed. It now cuts at every move, for all three releases, and compares the files set aside byte for byte. A replica may open once all old files have left, and must then have the converted root. `--undo` is gone. |
+| `a_conversion_is_undone_to_the_byte_and_a_backup_poured_over_it_is_refused`, `the_stored_bridge_keeps_...`, `a_folder_that_the_node_never_used_...` | Their `--undo` parts are deleted, and so is TY5's expected failure | The flag is gone. The refusal of a running node is now checked without it. |
+| `a_log_that_the_old_release_has_only_begun_stops_no_conversion` | Its first half is deleted | It had the old release start while no log was in place. The old log now leaves only after the new files are in, and the old release refuses those. |
+| `the_first_block_under_new_rules_is_saved_at_once_and_needs_no_final_state` | Deleted | No replica reads `final-state`. `folders::` in `replica` restarts a converted folder that never had one. |
+| `a_replica_whose_final_state_is_damaged_starts_again_from_the_genesis` | Damages the converted checkpoint | That is now the only copy that a replica reads. |
+| `a_final_state_is_refused_by_a_folder_that_holds_a_later_block_or_a_rival` | Moved to the converter, on 0.3.0's real log | Same two refusals, and it also checks that no file changed. |
+| `an_account_that_the_last_release_kept_empty_goes_too` | Replaced by `an_empty_account_is_queued_for_the_day_after_its_requests_died` | It checks the queue's row. Deleting a queued account has its own tests. |
+| `the_last_releases_votes_are_moved_in` | Calls the copy that `ferryd upgrade` makes | The old files are no longer removed, so that assertion went. |
+| `end_open_work`, `check_what_was_there` in `passage::` | Skip deposits that are too small, withdrawals that were reclaimed, and deposits of the halting block | Only 0.3.0's bridge has any. `keepsakes::` checks how those deposits end. |
+| `every_configuration_flushes_every_block` | Expects `flush` to be refused | No configuration can choose lazy flushing, as before. |
+| Tests that name `blocks.v2.redb` and the like | Name `.v3` | The files were renamed. |
+
+## Quay commitments
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `a_sequencer_that_lost_its_disk_signs_no_second_vote` (expected to fail, Q8) | Deleted | The second vote is now a stated limit. The next test asserts that it is signed |
+| `a_sequencer_that_says_it_lost_its_disk_is_not_accused_...` | Now `a_sequencer_that_lost_a_vote_with_its_disk_is_not_accused_of_equivocation` | Same faults. It also demands that a node on an image is not accused, where the old test demanded that it was |
+| `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment` (expected to fail, N422) | Passes. It waits until the restart's commitment is in the mempool before the second kill, and expects that reason | No node that is up has the block, so the old reason could never be given. The moments before that commitment is sent are the stated limit |
+| `old_images::members_on_images_from_before_{a_deposit,a_rescued_deposits_address}_...` | The reason is now the commitment, and the images are taken once earlier commitments are buried. The first no longer mines the Sweep | They still demand that no sequencer is ever ready. Without the wait, the commitment to the first start could pass them |
+| `traces::` | Tests of the deleted search are gone: `a_leaf_that_names_the_seal_but_can_do_without_it_shows_nothing`, `a_sweep_that_the_state_has_forgotten_...`, `what_is_sealed_for_a_later_lot_...`. `the_mempool_is_searched_for_quays_own_claim` and `a_sweep_shows_the_block_that_stored_its_graphs` are merged into their neighbours. Sweeps are compared with the state that lists the deposit | A state that lacks the deposit is now shown its commitment, which new tests hold for the key path and the rescue. The helper reads only spenders of the state's outputs, as a sequencer does |
+| `nor_does_one_whose_replica_skipped_past_it` (expected to fail, TC5) | Passes. The kept side now restarts, as it must to drop blocks | It has two controls: a restart that dropped nothing, and one cheat's report |
+| The audit, and `scripts/checker` | Each also checks that every Quay commitment names a block of the record | Only added |
+| `old_disks::{sequencers_on_old_images_wait_for_an_operator_..., a_quorum_that_repeats_its_first_start_..., a_sequencer_that_returns_long_after_...}` | Keelchain's mempool is emptied after the kill | The commitment to the first start would hold them back too, with another reason. Without it they test the wait for a witness alone, as before |
+| `moving_the_batons_of_many_lanes_leaves_room_for_withdrawals` | Its sequencers also send Quay commitments | Same 14 blocks and assertions. A commitment that nobody sends keeps its lane |
+| `facts_with_no_late_donation_are_laid_out_as_in_stored_blocks` | Now `stored_facts_that_end_before_the_newer_lists_still_decode` | Rules 5 always write both lists. Both stored layouts must still decode |
+| The simulation's ending, and `passage::`'s `end_open_work` | Each also demands a buried commitment | Only added |
+
+## Deposit addresses' terms
+
+- `quay-state`, `stuck_sweeps.rs`: its deposits now have the 50% cap, with the same numbers. What the default cap does to a stuck Sweep is in `fee_caps.rs`.
+- `quay-state`, `attacks.rs`, `a_deposit_that_can_not_pay_its_share…`: the 50% cap and a rate of 250 for 380, since no deposit is charged 75% any more.
+- `quay-state`, `old_addresses.rs`: a deposit taken by a dead roster's key is `Lost` and raises `DepositLost`. It was `Refunded`.
+- `quay-state`, `advances.rs`: five tests of fast openings and their replays (TD6 and WW3 among them) became two tests of `fast` as a term. K64's expected failure now asserts the stated limit. `custody.rs`: a renewal no longer carries `fast`.
+- `audit`: "an advance that was never asked for" now forges the row, since no opening asks.
+- Cluster, `wallet::fees`: the test of changing an address's speed is deleted with the feature. `wallet::dropped` and `wallet::advances` use the fast address.
+- TypeScript (`crossing`, `trouble`), the browser and `test_wallet.py`: deposits that are too small come from the faucet, since our wallets refuse to pay them.
+- Simulation: deposits of the least amount use the 50% cap, and every minted deposit is checked against its cap.
+- `scripts/checker`: fast addresses are opened with `open_address_with`.
+- `ceremony::shipped`: the lender's example must set `limits_coins`.
+
+## Withdrawals and stakes
+
+- **The audit (`books/room.rs`) and the independent check (`terms.py`, `had_no_room`)** called a refusal for want of room a broken promise unless Keelchain was ahead of Quay. The manual already said that withdrawals are refused while Keelchain itself is down, but that took 38 s, which few scenarios reached. It now takes 7. So both allow the refusal while the record shows the miner killed, paused or cut off, and for 4 s after. The audit still demands that more sequencers' reports have stood for 4 s than cheats could make, and the independent check that the outage has lasted 4 s. This is looser than before in that one case. `an_outage_of_keelchain_excuses_no_room_only_once_enough_sequencers_report_it` is new, and `reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain` is unchanged.
+- **`anyone_can_give_quay_seeds_and_a_lot_escapes_by_one`** also paid one unit under the price of 12, and expected that to be lost, which was U28. That payment is gone from it. `a_donation_that_is_under_the_least_price_counts`, which was expected to fail, now passes for five sizes.
+
+## History and the archive
+
+- `a_transfer_whose_proof_is_gone_stops_neither_the_feed_nor_a_statement` is now `…stops_the_feed_only_until_its_owner_trusts_the_indexers`. The behaviour changed on purpose: taking an unproven payment let a liar hide one. It first demands the refusal, and then makes all its old assertions with `--trust-indexers`. `verify` is checked as before, with no option.
+- `an_indexer_cannot_hide_repeat_or_misdirect_a_credit` accepted a payment that was blurred into an adjustment, as `proven: false`. It now demands a refusal, which is stricter.
+- `the_only_indexer_cannot_hide_two_payments_that_cancel_out` (U12) was expected to fail. It passes, and checks the cause of the refusal.
+- `a_bridge_with_no_indexer_still_shows_an_old_withdrawal` (U14) was expected to fail. It moved to `bridge_api/operators.rs`, uses an operator's router in place of a sequencer's, and checks lists and proofs too.
+- `a_list_that_is_called_whole_has_a_deposit_that_was_minted_since_the_indexer_stopped` ended by seeing an archived deposit vanish with `has_archive: false`. It now first demands that operators give it, and then kills them and makes the old assertions.
+- TypeScript's "a payment that is hidden while the honest indexer is away is found when that returns" is now "…is given when that returns". It expected `MissedPaymentsError`, and allowed repeats. It now hides the first and last payments too, and demands that nothing is passed or repeated, on a bridge that counts. No test covers an absent honest indexer for uncounted payments, since that defence is deleted.
+- The other offline tests of `history.payments` have a mock Quay node which says that their blocks are from before rules 5. Their assertions are the same.
+- The webhook tests in `bridge_api/indexers.rs` look for `transfer.sent` in place of `as_payer`, and count transfers by their item's kind. `every-way.test.ts` adds up `change`, in place of its own rules. Their counts and sums are the same.
+
+## The wallet service
+
+- `business::version_1::its_payouts_are_made_once…`: rules 5 reject a payout with no key, so the test spends the old nonces with keyed payments. Its one row whose own request had landed now must end `unknown`, and is still never paid again. The case that it covered is in `passage::payouts` (`landed-unheard`), on b1c5baa3's real data.
+- `payment_keys::an_account_still_shows…` and `a_refounding_keeps_the_nonces…`: spend those nonces with `close_key`, for the same reason. Assertions unchanged.
+- `a_files_failed_row_is_tried_again_though_its_database_took_calls` (TE2) and `a_replaced_key_cant_take_a_deposit_that_times_out` (U17) were expected to fail. They are now plain tests of the stated limits, under new names.
+- `business::payouts::a_payout_waits_out_a_rotation…` required the same address after the sole owner's rotation, which is U17. It now requires another, and that a deposit to the old one keeps its reference.
+- `wallet::custody::after_a_rotation…`: the replaced key's `deposit` still fails, with another message.
+- `business::restores::no_address_goes_to_two_customers…`: its SQL names the new table. The OpenAPI count is 9 paths, from 8.
+- The exchange guide now restores a backup from before any customer, which is stricter.
+
+## Wallets
+
+**U27: payments on Keelchain take no key.** Deleted with the feature: the tests of keys in `bin/ferry/tests/wallet/markers.rs` and `clients/typescript/test/offline/markers.test.ts`, `a_restored_wallet_pays_no_id_on_keelchain_again`, `the command line and this client know each other's keys on Keelchain`, and U27's expected failure. Both `markers` files now test that a key is refused, and that payments marked by 2212981f end rightly.
+- Six tests in `markers.rs` were about lagging nodes and second copies. They moved to `copies.rs`, less their `--id`. In `a_node_that_is_behind…` the restored copy adopts the payment by `bump`.
+- `an_id_is_not_called_paid_once_its_payment_is_dropped_or_cancelled` has the same assertions, on payments written into the file as the release wrote them.
+- Four tests in `paying_once.rs`, the test of leading zeros and the test of a rejected order use `withdraw` or `send` where they used `deposit` or `pay`, with the same assertions.
+- The fault test `each key is paid once, through kills, pauses, old storages and wrong clocks` has the same seed, steps and six keys. They are now three transfers and three withdrawals, where they were two of each and two Keelchain payments.
+- The refounding tests check "an id of the old network is refused" with `withdraw --id`, and write the old id into the file, since the old Quay has stopped.
+- TypeScript's Keelchain in memory now counts ancestors in `getmempoolentry`, and refuses a txid that isn't in the mempool, as Core does.
+
+**VP5.** `a_large_scan_comes_whole_in_pages_with_only_its_first_dust` asserted the bug. It now demands all 24,000 outputs, and checks `amount_min`.
+
+**N2103.** Its expected failure asked that words alone restore the other account. `words_that_need_an_account_or_a_signer_restore_no_other_wallet` asks that they open no other wallet, and restore the right one with the option, for `--signer` too.
+
+**GC1.** `no_output_log_or_public_file_has_a_password` gives the configurations that it writes mode 600.
+
+**Web wallet.** `a timeline follows its crossing through a fee bump and a reorg` still demands exactly two rows of activity, now apart from the new row for the faucet's coins. `stuck.test.ts` finds a given-up deposit under its new name.
