@@ -34,6 +34,42 @@ that is no older than its request, and until then its height follows Quay's tip.
 A miner that backdates its block puts timeouts off by that block. If Quay's clock is ahead of Keelchain's they are put off by the difference, and never by more than 1,008 blocks, so that no clock can shut the timeout path.
 A miner that dates a block ahead during an outage can start a timeout early by as much, which Bitcoin limits to 2 hours. An early timeout costs a Void's fee, and no user's coins.
 
+## What operators can pay
+
+With 4,000 coins among the operators, 5,000 were quoted 1 block and took 18 ([W4](bugs/W4-quotes-ignore-operators-coins.md)).
+
+| where the coins' figure could come from | why, or why not (reasoned) |
+| --- | --- |
+| The quoting node scans Keelchain for operators' wallets | It needs nobody's word, but a relay has no Keelchain node. And a cheat can hold coins and not pay, so it proves little. |
+| The quoting node asks each operator | Forty calls for each quote, or a cache in every node, and two nodes would disagree. |
+| Sequencers put the balances in the facts | Every voter must then follow 40 wallets, and a disagreement would halt Quay over a hint. |
+| **Each operator reports to Quay, and only quotes read the row** | Chosen. A lie moves no coin and refuses nobody. |
+
+A report has the operator's float, the blocks in which it expects its Takes, and how long a new Payout takes to be repaid. It is sent when the float moves by over 0.1 coin or a Take is due or made. So only an operator that paid or was repaid in a block reports in it: at most 40 small requests beside the peak's 3,500 (derived), and none on an idle bridge. It is a member's duty, and so causes no commitment on Keelchain.
+
+**A sum of the floats is not enough.** Four operators with 990 coins each can pay 12 parts of 250, not 15, since one operator must afford a whole part. Each then gets back one lot of 500, and is left with a credit of 250 that buys nothing. So the forecast plays each operator's wallet, and takes lots from the real vault.
+The forecast is no rule of Quay's, so it can be improved with no new version.
+
+These are from a devnet of four operators with 1,000 coins each, in one run on a very busy machine. The last three were asked for while the 3,000 were still being repaid.
+
+| coins | quoted, in blocks | real |
+| ---: | --- | --- |
+| 0.001 | 1 | 2 |
+| 1, and 250 | 1 | 1 |
+| 1,000 | 1 | 1 for one part, and 2 for three |
+| 20,000, on another devnet | 3,000 coins in 1, and the rest in 127 | 3,000 in 2 or 3, and the rest in 132 |
+| 3,000 | 2,750 coins in 1, and the rest in 15 | 2,750 in 1, and the rest in 17 |
+| 0.001 | 3 | 2 |
+| 250 | 9 | 7 |
+| 1,000 | 5 | 3 to 5 |
+
+With the machine at its busiest, 5,000 coins were quoted 1 and 15 blocks and took 3 and 42. We take that for the starved nodes, since the first parts were late too.
+The second quote for 0.001 counted the blocks since the last Payout as a stall. It no longer does when no operator can afford anything that waits.
+
+In memory, with no early Takes, quotes of about 45 blocks come within a quarter at each stage of an earlier repayment: `cargo nextest run -p operator floats::`.
+
+**What it leaves out.** Later withdrawals go ahead of parts that are late, so on a bridge that stays overloaded the rest takes longer than it was told. While a signer is suspended, repayment is taken to need the whole timelock, though the signer may be back in a block. And one operator that reports coins that it lacks brings the old optimism back.
+
 ## Limits
 
 Quotes [now warn](bugs/K42-quotes-warn-wrongly.md) while every operator is suspended. If one answers and doesn't pay, the first user still gets no warning, and the first after it mends gets a false one. One cheat that pays a batch every third block hides the first flag, until the pace shows it.

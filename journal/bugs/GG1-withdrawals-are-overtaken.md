@@ -2,7 +2,7 @@
 
 Component: Operator
 Status: fixed
-Tests: `a_batch_that_is_dealt_to_operators_with_no_coins_is_not_passed_over`, `operators_that_are_short_of_coins_are_given_no_more_than_they_pay_in_time`, `a_late_withdrawal_is_overtaken_only_by_a_younger_one_as_large_that_was_paid_by_its_deadline`
+Tests: `an_operator_that_comes_by_coins_pays_the_urgent_batches_whoever_they_were_dealt_to`, `a_batch_that_is_dealt_to_operators_with_no_coins_is_not_passed_over`, `operators_that_are_short_of_coins_are_given_no_more_than_they_pay_in_time`, `a_late_withdrawal_is_overtaken_only_by_a_younger_one_as_large_that_was_paid_by_its_deadline`
 
 ## How it showed
 

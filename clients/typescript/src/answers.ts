@@ -117,9 +117,8 @@ export function withdrawalQuoteIn(
   answer: unknown,
   amount: number,
   { network, settings }: Public,
-  noDeadline: boolean,
 ): WithdrawalQuote {
-  const waits = ["expected_blocks", "final_blocks"] as const;
+  const waits = ["expected_blocks", "first_amount", "first_blocks", "final_blocks"] as const;
   const told = figures(
     answer,
     ["amount", "fee", "fee_rate", "keelchain_height", "unpaid_blocks", ...waits],
@@ -127,7 +126,7 @@ export function withdrawalQuoteIn(
   );
   demand(told.amount === amount, "the quote is for another amount");
   demand(told.fee <= ALL_UNITS, "the fee is more than all the coins there are");
-  if (!noDeadline) figures(answer, ["promised_blocks"], []);
+  demand(told.first_amount <= amount, "more than the amount would arrive first");
   return {
     ...told,
     ...figuresOrNull(answer, ["blocks_since_payout", "promised_blocks"], ["operators_paying"]),

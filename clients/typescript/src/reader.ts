@@ -115,8 +115,7 @@ export class Reader {
     address: string,
     { noDeadline = false } = {},
   ): Promise<api.WithdrawalQuote> {
-    const check = (answer: unknown) =>
-      withdrawalQuoteIn(answer, amount, this.published, noDeadline);
+    const check = (answer: unknown) => withdrawalQuoteIn(answer, amount, this.published);
     return this.#advice(
       "quotes/withdrawal",
       { amount, address, no_deadline: noDeadline || null },

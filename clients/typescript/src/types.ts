@@ -115,9 +115,17 @@ export interface WithdrawalQuote {
   total: number;
   parts: number;
   fee_rate: number;
+  /** Keelchain blocks until its last part is paid. From 2,016 on, no end is in sight. */
   expected_blocks: number;
+  /** What arrives ahead of the rest, or else all of `amount`. */
+  first_amount: number;
+  /** Keelchain blocks until `first_amount` is paid. */
+  first_blocks: number;
   final_blocks: number;
-  /** Null for a withdrawal with no deadline. */
+  /**
+   * Null for a withdrawal with no deadline, and for one that operators have too few coins to pay
+   * within 2 hours. Ask your user before you send that.
+   */
   promised_blocks: number | null;
   /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */
   operators_paying: boolean | null;

@@ -13,6 +13,7 @@ mod false_announcements;
 mod fees;
 mod files;
 mod lagging_indexer;
+mod large;
 mod markers;
 mod mistakes;
 mod no_deadline;

@@ -9,8 +9,12 @@ import { type Direction, QUAY_BEHIND } from "./direction.ts";
 import { checkAffordable, checkCanCross, checkQuayIsUp, takingUris } from "./inputs.ts";
 import type { Proposal } from "./Review.tsx";
 
+/** A quote gives this for any wait that is longer. */
+const FORECAST_BLOCKS_MAX = 2_016;
 const NO_DEADLINE =
   "This is outside the promise of a payout within 2 hours. It waits behind all others, and you can reclaim it if nobody pays.";
+const TOO_FEW_COINS =
+  "Operators have too few coins to pay all of this within 2 hours. You can wait for them to be repaid, or reclaim what is left unpaid.";
 
 export function useWithdrawing(account: Account, amount: Input<number>): Direction {
   const { bridge, parameters, blockMs } = useSite();
@@ -67,12 +71,14 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
       ["It gets", coins(units) + (quote.parts > 1 ? `, in ${quote.parts} parts` : "")],
       ["Fee", coins(quote.fee + requestFee)],
       ["Fee at most, if rates rise", coins(feeMax + requestFee)],
-      ["Expected wait", warning ? "unknown" : wait(quote.expected_blocks, blockMs)],
+      ["Expected wait", warning && warning !== TOO_FEW_COINS ? "unknown" : waitIn(quote, blockMs)],
       [
         "Promised within",
-        noDeadline || quote.promised_blocks === null
+        noDeadline
           ? "no deadline"
-          : wait(quote.promised_blocks, blockMs),
+          : quote.promised_blocks === null
+            ? "no promise"
+            : wait(quote.promised_blocks, blockMs),
       ],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];
@@ -120,7 +126,17 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
 function warningIn(quote: WithdrawalQuote & { noDeadline: boolean }): string | null {
   if (quote.noDeadline) return NO_DEADLINE;
   if (!quote.following_keelchain) return QUAY_BEHIND;
-  return quote.operators_paying !== false
-    ? null
-    : "No operator is paying. You will probably have to reclaim this.";
+  if (quote.operators_paying === false)
+    return "No operator is paying. You will probably have to reclaim this.";
+  return quote.promised_blocks === null ? TOO_FEW_COINS : null;
+}
+
+/** Such as "3,000 coins in 1 block, and the rest in 15 blocks". */
+function waitIn(quote: WithdrawalQuote, blockMs: number | null): string {
+  const last =
+    quote.expected_blocks >= FORECAST_BLOCKS_MAX
+      ? "no foreseeable time"
+      : wait(quote.expected_blocks, blockMs);
+  if (quote.first_amount === quote.amount) return last;
+  return `${coins(quote.first_amount)} in ${wait(quote.first_blocks, blockMs)}, and the rest in ${last}`;
 }

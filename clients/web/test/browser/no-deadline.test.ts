@@ -1,4 +1,4 @@
-// A withdrawal that Quay has no room for.
+// A withdrawal that Quay has no room for, or operators no coins.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -34,4 +34,28 @@ test("going without a deadline is offered only after a refusal, and sent only if
     await user.press("Confirm withdrawal");
     await sent;
     await user.sees("Paid", user.crossing("Withdrawal of 1 coin"));
+  }));
+
+test("a withdrawal that operators can't front at once says what comes first, and promises nothing", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl);
+    await user.createWallet();
+    await user.getTestCoins();
+    await user.deposit("2");
+    await user.balance("Quay", (units) => units > 0);
+    await user.moveFrom("Quay");
+    const short = { first_amount: 25_000_000, expected_blocks: 15, promised_blocks: null };
+    await user.page.route(
+      (url) => url.pathname.endsWith("quotes/withdrawal"),
+      async (route) => {
+        const quote = await (await route.fetch()).json();
+        await route.fulfill({ json: { ...quote, ...short, first_blocks: 1 } });
+      },
+    );
+    await user.type("Amount", "1");
+    await user.press("Review withdrawal");
+    await user.sees(/^0\.25 coins in 1 block.*, and the rest in 15 blocks/);
+    await user.sees(/^no promise$/);
+    await user.page.getByRole("button", { name: "Confirm withdrawal" }).waitFor();
+    assert.match(await user.page.locator(".review").first().innerText(), /too few coins/);
   }));

@@ -22,6 +22,7 @@ mod blocks;
 mod client;
 mod error;
 mod evidence;
+mod forecast;
 mod handovers;
 mod heads;
 mod holders;

@@ -29,6 +29,7 @@ pub enum Warning {
     QuayBehind,
     NobodySweeps,
     NobodyPays,
+    TooFewCoins,
 }
 
 impl Warning {
@@ -59,6 +60,10 @@ impl fmt::Display for Warning {
             Self::NobodyPays => {
                 "The last withdrawals waited unpaid or the operators are away, and none has been paid \
                  since. You may have to reclaim this."
+            }
+            Self::TooFewCoins => {
+                "Operators have too few coins to pay all of this within 2 hours. You can wait for them \
+                 to be repaid, or reclaim what is left unpaid."
             }
         })
     }

@@ -10,7 +10,7 @@ use axum::response::Response;
 use futures::{FutureExt, StreamExt};
 use node_runtime::Job;
 use quay_client::wire::*;
-use quay_state::bridge::{CrossingId, WithdrawalId};
+use quay_state::bridge::{CrossingId, Demand, WithdrawalId};
 use quay_state::{Action, Amount, Blob, Nonce, QuayHeight, codec};
 use serde_json::json;
 use testkit::world::By;
@@ -59,6 +59,11 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
         }
         Handovers::PATH => Some(codec::encode(&Handovers { from: 0 })),
         Newest::PATH => Some(codec::encode(&Newest)),
+        Demand::PATH => Some(codec::encode(&Demand {
+            amount: bitcoin::Amount::ONE_BTC,
+            parts: 1,
+            has_deadline: true,
+        })),
         Search::PATH => Some(codec::encode(&Search::One(CrossingId::Withdrawal(WithdrawalId(0))))),
         ListDeposits::PATH => Some(codec::encode(&ListDeposits { account: user.id(), min_height })),
         FillGap::PATH => Some(codec::encode(&FillGap { first: 0, end: 1 })),

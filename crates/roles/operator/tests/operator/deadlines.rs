@@ -1,6 +1,6 @@
 //! Operators that together have a little too few coins pay the nearest deadline first.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, TxOut};
 use crew::Crew;
 use operator::Trust;
 use params::{KeelHeight, Params};
@@ -20,20 +20,18 @@ struct Outcome {
     offers: usize,
 }
 
-/// Users ask for `per_block` full batches in each block. The crew has no early Takes, so gifts stand
-/// in for those: an operator gets a lot's worth `REPAYMENT_BLOCKS` after it has fronted one.
-fn squeeze(wallet_coins: &[u64], per_block: usize) -> Outcome {
+fn holding(world: &World, operator: u16, value: Amount) -> TxOut {
+    world.cast.context.wallet(OperatorId(operator)).unwrap().holding(value)
+}
+
+/// Operators that hold these many coins, and claim no lot.
+fn crew_with(wallet_coins: &[u64], lots: usize) -> Crew {
     let operators = wallet_coins.len() as u16;
-    let lots = vec![LOT; BLOCKS as usize * per_block / 2 + 20];
-    let size = Size { stake_outputs: lots.len() as u32 + 64, lots, lanes: 64 };
+    let size = Size { stake_outputs: lots as u32 + 64, lots: vec![LOT; lots], lanes: 64 };
     let mut world = World::sized(testkit::Cast::new(operators, 4, 0).unwrap(), |_| {}, &size);
     world.checks_invariants = false;
-    let holding = |world: &World, id, value| {
-        world.cast.context.wallet(OperatorId(id)).unwrap().holding(value)
-    };
-    let wallets =
-        Vec::from_iter((0..).zip(wallet_coins).map(|(id, held)| holding(&world, id, coins(*held))));
-    world.keelchain.faucet(&wallets).unwrap();
+    let wallets = (0..).zip(wallet_coins).map(|(id, held)| holding(&world, id, coins(*held)));
+    world.keelchain.faucet(&Vec::from_iter(wallets)).unwrap();
     world.mine(1);
     let mut crew = Crew::in_world(world);
     for id in 0..operators {
@@ -41,8 +39,14 @@ fn squeeze(wallet_coins: &[u64], per_block: usize) -> Outcome {
         crew.operators.get_mut(&id).unwrap().set_trust(Trust::Quarantined);
     }
     crew.run(8);
+    crew
+}
 
-    let (mut accepted, mut fronted) = (Vec::new(), vec![Amount::ZERO; operators.into()]);
+/// Users ask for `per_block` full batches in each block. The crew has no early Takes, so gifts stand
+/// in for those: an operator gets a lot's worth `REPAYMENT_BLOCKS` after it has fronted one.
+fn squeeze(wallet_coins: &[u64], per_block: usize) -> Outcome {
+    let mut crew = crew_with(wallet_coins, BLOCKS as usize * per_block / 2 + 20);
+    let (mut accepted, mut fronted) = (Vec::new(), vec![Amount::ZERO; wallet_coins.len()]);
     let mut repayments: Vec<(KeelHeight, u16)> = Vec::new();
     for block in 0..BLOCKS + 30 {
         for _ in (0..per_block).filter(|_| block < BLOCKS) {
@@ -99,4 +103,34 @@ fn a_batch_that_is_dealt_to_operators_with_no_coins_is_not_passed_over() {
 fn operators_that_are_short_of_coins_are_given_no_more_than_they_pay_in_time() {
     let accepted = assert_all_in_time(&[2_100; 8]);
     assert!(accepted > 4 * BLOCKS as usize, "only {accepted} were accepted");
+}
+
+/// Returns which of 12 batches, oldest first, an operator pays with coins for `count` of them, once the
+/// oldest two have waited `age_blocks`. The others pay small withdrawals, so all four are dealt to.
+fn paid_with_coins_for(count: usize, age_blocks: u32) -> Vec<usize> {
+    let mut crew = crew_with(&[20; 4], 8);
+    let mut batches = vec![crew.world.withdraw(PART), crew.world.withdraw(PART)];
+    for block in 1..=age_blocks {
+        if block == 3 {
+            batches.extend((0..10).map(|_| crew.world.withdraw(PART)));
+        }
+        crew.world.withdraw(coins(1));
+        if block == age_blocks {
+            let gift = holding(&crew.world, 0, PART + coins(1));
+            crew.work();
+            crew.world.keelchain.faucet(&vec![gift; count]).unwrap();
+        }
+        crew.run(1);
+    }
+    crew.run(8);
+    let is_paid =
+        |nth: &usize| matches!(crew.world.status(batches[*nth]), WithdrawalStatus::Paid(_));
+    (0..batches.len()).filter(is_paid).collect()
+}
+
+#[test]
+fn an_operator_that_comes_by_coins_pays_the_urgent_batches_whoever_they_were_dealt_to() {
+    for age_blocks in 9..=11 {
+        assert_eq!(paid_with_coins_for(2, age_blocks), [0, 1], "after {age_blocks} blocks");
+    }
 }

@@ -8,6 +8,7 @@ mod deadlines;
 mod decoys;
 mod deep_reorgs;
 mod faulty_nodes;
+mod floats;
 mod going_on;
 mod guarding;
 mod hard_times;

@@ -6,7 +6,9 @@ use bitcoin::Amount;
 use indexer::history::date_of;
 use params::coins;
 use quay_client::wall_clock_ms;
+use quay_state::bridge::{Demand, Forecast};
 use serde::Serialize;
+use wallet::{Warning, cli::describe_wait};
 
 use super::sheet::{Row, refuse_lines};
 use crate::{
@@ -26,6 +28,9 @@ pub(crate) struct Plan {
     seen_before: usize,
     transfers: Total,
     withdrawals: Total,
+    /// How long the withdrawals would wait, if operators have too few coins to pay them in time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    too_few_coins: Option<Forecast>,
     fees: Amount,
     fees_max: Amount,
     pub balance: Amount,
@@ -101,7 +106,14 @@ impl Plan {
             }
         }
         faults.sort();
-        refuse_lines(&faults).map(|()| plan)
+        refuse_lines(&faults)?;
+        let Total { rows, amount } = plan.withdrawals;
+        if rows > 0 {
+            let parts = account.bridge.settings().part_count(amount).max(rows as u64);
+            let forecast = account.bridge.forecast(Demand { amount, parts, has_deadline: true });
+            plan.too_few_coins = forecast.await.filter(|forecast| forecast.lacks_coins);
+        }
+        Ok(plan)
     }
 
     fn count(&mut self, order: &Order, fees: &Fees) {
@@ -138,6 +150,12 @@ impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, total) in [("Transfers", &self.transfers), ("Withdrawals", &self.withdrawals)] {
             writeln!(out, "{name:<13}{}, for {}", total.rows, coins(total.amount))?;
+        }
+        if let Some(forecast) = &self.too_few_coins {
+            let about =
+                |blocks| format!("about {blocks} block{}", if blocks > 1 { "s" } else { "" });
+            let wait = describe_wait(forecast, self.withdrawals.amount, about);
+            writeln!(out, "Warning      {} Expect {wait}.", Warning::TooFewCoins)?;
         }
         writeln!(out, "Fees         {}, and {} at most", coins(self.fees), coins(self.fees_max))?;
         writeln!(

@@ -46,25 +46,25 @@ impl Session {
                 let (fee, has_deadline) =
                     self.quote_withdrawal(&script, amount, asked.no_deadline).await?;
                 let quote = format!("Withdrawing {} to {to} costs {}", coins(amount), coins(fee));
-                self.warn(self.bridge.withdrawal_warnings().await?);
+                let forecast = self.warn_of_withdrawal(amount, has_deadline).await?;
+                let expectation = self.expectation(forecast, amount);
                 if asked.quote {
                     return Ok(Report {
-                        text: quote,
-                        json: json!({ "amount": amount, "fee": fee }),
+                        text: format!("{quote}.{expectation}"),
+                        json: json!({
+                            "amount": amount,
+                            "fee": fee,
+                            "expected_blocks": forecast.map(|wait| wait.last_blocks),
+                            "first_amount": forecast.map(|wait| wait.first_amount),
+                            "first_blocks": forecast.map(|wait| wait.first_blocks),
+                        }),
                     });
                 }
                 self.check_settled_with(&script).await?;
                 // With `all`, nothing is left to pay a higher fee from.
                 let fee_max = asked.max_fee.or(fee_of_all).unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
-                let wait = self.pace.about(1);
-                let usually = if !has_deadline {
-                    format!(" {NO_DEADLINE}")
-                } else if self.warnings.is_empty() {
-                    format!(" It usually takes {wait}.")
-                } else {
-                    String::new()
-                };
+                let usually = if has_deadline { expectation } else { format!(" {NO_DEADLINE}") };
                 self.confirm(&format!("{quote}, and at most {}.{usually}", coins(fee_max)))?;
                 let request = if has_deadline {
                     self.bridge.withdrawal(&self.signer, script, amount, fee_max)

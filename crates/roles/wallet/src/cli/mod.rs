@@ -30,6 +30,7 @@ mod session;
 mod timeouts;
 mod trial;
 mod unburied;
+mod waits;
 mod wording;
 
 use std::{
@@ -54,6 +55,7 @@ use replacing::Aim;
 use report::Report;
 use serde_json::json;
 use session::Session;
+pub use waits::describe_wait;
 
 use crate::{coins, words};
 

@@ -71,6 +71,14 @@ impl Session {
         let (fee, has_deadline) = self.quote_withdrawal(&script, amount, asked.no_deadline).await?;
         let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
         ensure!(fee <= fee_max, "it costs {} now; raise --max-fee", coins(fee));
+        let forecast = self.forecast(amount, has_deadline).await;
+        if forecast.is_some_and(|forecast| forecast.lacks_coins) {
+            eprintln!(
+                "Warning: {}{}",
+                crate::Warning::TooFewCoins,
+                self.expectation(forecast, amount)
+            );
+        }
         Ok(match has_deadline {
             true => BridgeAction::Withdraw { script, amount, fee_max },
             false => BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max },

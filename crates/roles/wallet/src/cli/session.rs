@@ -265,9 +265,13 @@ impl Session {
     pub(super) async fn learn_pace(&mut self) {
         let quay = &self.bridge.quay;
         let (delays, backlog) = (keys::delays(&()), keys::backlog(&()));
-        let (Ok(delays), Ok(backlog), Ok(standstill)) =
-            tokio::join!(quay.read(&delays), quay.read(&backlog), self.bridge.standstill())
-        else {
+        let full_part = self.forecast(self.bridge.settings().batch_max, true);
+        let (Ok(delays), Ok(backlog), Ok(standstill), full_part) = tokio::join!(
+            quay.read(&delays),
+            quay.read(&backlog),
+            self.bridge.standstill(),
+            full_part
+        ) else {
             return self.pace = BridgePace::default();
         };
         let delays: Delays = delays.value.unwrap_or_default();
@@ -283,7 +287,8 @@ impl Session {
             are_deposits_moving: delays.are_deposits_moving(),
             are_withdrawals_moving: backlog
                 .value
-                .is_some_and(|it| delays.are_withdrawals_moving(&it)),
+                .is_some_and(|it| delays.are_withdrawals_moving(&it))
+                && !full_part.is_some_and(|forecast| forecast.lacks_coins),
         };
     }
 }

@@ -138,6 +138,7 @@ impl Step<'_> {
         self.credit(account, bond);
         self.absences.remove(&Member::Operator(id));
         self.coins_aside.remove(&id);
+        self.floats.remove(&id);
         self.emit(BridgeEvent::Retired { operator: id, bond });
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
 //! `traffic`, `load`), unless its owner gives up the 2 hours. Its owner may reclaim it once it has
 //! timed out (`reclaims`), either on Quay or out of the vault (`escapes`, `escape_fees`,
-//! `escape_joins`).
+//! `escape_joins`). Quotes go by what operators say that they hold (`floats`, `forecast`).
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
@@ -62,6 +62,8 @@ mod cancels;
 mod escape_fees;
 mod escape_joins;
 mod escapes;
+mod floats;
+mod forecast;
 mod funding_locks;
 mod invariants;
 mod lanes;
@@ -77,12 +79,13 @@ mod turns;
 mod withdrawals;
 
 pub use backlog::{Backlog, LanePace};
+pub use forecast::{Demand, FORECAST_BLOCKS_MAX, Forecast};
 pub use new_lanes::{BLOCK_BATCHES, LANES};
 pub use payouts::FUNDING_COINS_MAX;
 pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{
-    Asked, Attempt, Batch, EscapeOutput, FundingLock, Lane, MinedPart, Offer, Payer, PayerTurn,
-    ReclaimForm, Withdrawal, WithdrawalStatus, Withdrawing,
+    Asked, Attempt, Batch, EscapeOutput, Float, FundingLock, Lane, MinedPart, Offer, Payer,
+    PayerTurn, ReclaimForm, Withdrawal, WithdrawalStatus, Withdrawing,
 };
 pub(crate) use splits::SPLIT_COST;
 pub use traffic::Traffic;

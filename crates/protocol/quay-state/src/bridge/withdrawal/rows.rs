@@ -263,6 +263,17 @@ pub struct PayerTurn {
     pub until: KeelHeight,
 }
 
+/// An operator's own account of its coins. Quay checks none of it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Float {
+    /// Its confirmed coins that may fund Payouts, those of its unmined Payouts included.
+    pub coins: Amount,
+    /// The blocks in which it expects the Takes of its released lots, each with what those bring.
+    pub takes: Arc<[(KeelHeight, Amount)]>,
+    /// The blocks from its next Payout to the Take that would repay it.
+    pub repayment_blocks: u16,
+}
+
 /// Coins of the vault that the seal alone can spend.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EscapeOutput {

@@ -63,7 +63,7 @@ impl State {
         self.likely_payers().min_by_key(|id| (Some(*id) <= after, *id))
     }
 
-    fn likely_payers(&self) -> impl Iterator<Item = OperatorId> {
+    pub(super) fn likely_payers(&self) -> impl Iterator<Item = OperatorId> {
         self.sitting_operators().filter(|id| {
             !self.is_suspended(Member::Operator(*id))
                 && self.operators.get(id).is_some_and(|it| {

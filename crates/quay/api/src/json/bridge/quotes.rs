@@ -6,7 +6,7 @@ use axum::Json;
 use bitcoin::{Address, FeeRate};
 use params::{KeelHeight, Params, coins};
 use quay_client::wire::Problem;
-use quay_state::bridge::BridgeRefusal;
+use quay_state::bridge::{BridgeRefusal, Demand};
 use quay_state::{Amount, QuayHeight, State};
 use replica::Head;
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,6 @@ use crate::service::Service;
 
 /// A payment is mined in one block, and its Sweep in the next.
 const SWEEP_BLOCKS: u32 = 2;
-/// Most withdrawals are paid in the next block.
-const PAYOUT_BLOCKS: u32 = 1;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -159,11 +157,18 @@ pub(super) struct WithdrawalQuote {
     parts: usize,
     /// The going rate, in units for 1,000 vbytes.
     fee_rate: u64,
-    /// Keelchain blocks until its payout is mined. It grows with the queue, and while nothing is paid.
+    /// Keelchain blocks until its last part is paid. It grows with the queue, while nothing is paid, and
+    /// when operators must first be repaid, going by the coins that they report. From 2,016 on it means
+    /// that no end is in sight.
     expected_blocks: u32,
-    /// Blocks until that payout is buried.
+    /// What arrives ahead of the rest, or else all of `amount`.
+    first_amount: u64,
+    /// Keelchain blocks until `first_amount` is paid.
+    first_blocks: u32,
+    /// Blocks until its last payout is buried.
     final_blocks: u32,
-    /// Blocks within which it is paid if one honest operator is live. Null only with `no_deadline`.
+    /// Blocks within which it is paid if one honest operator is live. Null with `no_deadline`, and if
+    /// operators have too few coins to pay all of it that soon. Ask your user before you send it then.
     #[schema(required)]
     promised_blocks: Option<u16>,
     /// True if a Payout was mined in the last 6 blocks. False while withdrawals wait and none has been
@@ -215,10 +220,10 @@ pub(super) async fn withdrawal_quote(
     }
     let fee = parts.iter().map(|(_, fee)| fee.to_sat()).sum();
     let request_fee = state.rules().fee.to_sat();
-    let queue_blocks = backlog.blocks_ahead(state.settings(), &script, Amount::from_sat(amount));
-    let unpaid_blocks = state.delays().unpaid_blocks;
-    let stalled_blocks = if state.owes_a_payout() { unpaid_blocks } else { 0 };
-    let expected_blocks = until_mined(state, stalled_blocks.max(PAYOUT_BLOCKS), queue_blocks);
+    let has_deadline = !asked.no_deadline;
+    let demand =
+        Demand { amount: Amount::from_sat(amount), parts: parts.len() as u64, has_deadline };
+    let forecast = state.forecast(demand);
     Ok(Json(WithdrawalQuote {
         amount,
         fee,
@@ -226,12 +231,14 @@ pub(super) async fn withdrawal_quote(
         total: amount + fee + request_fee,
         parts: parts.len(),
         fee_rate: per_kilo_vbyte(fee_rate),
-        expected_blocks,
-        final_blocks: until_buried(params, expected_blocks),
-        promised_blocks: (!asked.no_deadline).then_some(Params::PAYOUT_BLOCKS),
+        expected_blocks: forecast.last_blocks,
+        first_amount: forecast.first_amount.to_sat(),
+        first_blocks: forecast.first_blocks,
+        final_blocks: until_buried(params, forecast.last_blocks),
+        promised_blocks: (has_deadline && !forecast.lacks_coins).then_some(Params::PAYOUT_BLOCKS),
         operators_paying: state.are_operators_paying(),
         blocks_since_payout: blocks_since(state, state.last_mined().payout),
-        unpaid_blocks,
+        unpaid_blocks: state.delays().unpaid_blocks,
         reclaim_blocks: params.reclaim_blocks,
         following_keelchain: is_following(&service, &head),
         keelchain_height: state.tip().0,
