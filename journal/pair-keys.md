@@ -28,20 +28,21 @@ The key path is the MuSig2 key of those 18 and of the **operators' key**. Three 
 Four absent sequencers include two of one group, so no eight can sign. The same holds for any committee of `4k`, since `k` is never more than the cheats that it allows. Other sizes, and bridges with the veto on, keep today's key path.
 
 **Pair keys need no dealer.** The two holders hash their ECDH secret with the network's id. So a key and a configuration still restore a node, and replacing a sequencer changes only its three keys.
-Each holder posts the public key on Quay, and it counts when both agree. A newcomer gets no key of an earlier roster. For old addresses its seat counts as absent, and the FROST share that it is given already covers that.
+Each holder posts the public key on Quay. It counts when both agree, or after a day if one has posted and the other hasn't disputed it. The founders put the first keys in the genesis. A newcomer gets no key of an earlier roster. For old addresses its seat counts as absent, and the FROST share that it is given already covers that.
 
-**The operators' key is dealt.** An operator draws it, and encrypts it to each seated operator's key. It signs the public key together with the digest of the seated operators' keys. Each operator that can open its copy says so on Quay.
+**The operators' key is dealt.** An operator draws it, and encrypts it to each seated operator's key. It takes those from its own replay of the roster chain, and not from the state. It signs the public key together with the digest of the seated operators' keys. Each operator that can open its copy says so on Quay.
 Once over two thirds have, Quay appends `Change::DepositKeys` to the roster chain, with the pair keys, the operators' key and the dealer's signature. Dealers take turns, so one that deals rubbish costs a turn.
 
 - Wallets and signers check that signature as they replay the chain. Without it, nine sequencers could name an operators' key of their own. The pair keys may rest on Quay's word, as the FROST key does.
-- Every change of operators or sequencers drops the deposit keys, so a leaver never holds a later roster's key. The signed digest keeps an old dealing from being replayed.
+- A change of operators drops the operators' key, and a change of sequencers that seat's three keys, so a leaver never holds a later roster's key. The signed digest keeps an old dealing from being replayed.
 - Until the keys are made again, a roster with every seat filled has today's key path. One with an empty seat has none: see [retiring a seat](retiring-a-seat.md).
+- Only a roster that has a FROST key gets deposit keys. Two replacements in one group end an old address's key path, so it needs a rescue that outlasts them.
 - An address's terms (account, refund key, speed, fee cap) are in its script tree, and its keys come from its roster. Neither changes the other. The rescue leaves stay as they are.
 
-**A plan names its Sweep's signers**: three unlisted sequencers of each group, and one operator. If the lots need substitutes, they are those nine. If a group lacks three, the plan uses the rescue leaf, as today.
-Once the graphs are stored, a signer that fails is replaced within the same plan, since the Sweep's txid and size don't depend on who signs. Every signer of the Sweep checks the graphs and the fee caps first, as now.
+**A plan names its Sweep's signers**: three unlisted sequencers of each group, and one operator that has acknowledged the dealing. If the lots need substitutes, they are those nine. If a group lacks three, the plan uses the rescue leaf, as today.
+Once the graphs are stored, a signer that fails is replaced within the same plan, since the Sweep's txid and size don't depend on who signs. All then draw new nonces. A second failure in a group needs a new plan. Every signer of the Sweep checks the graphs and the fee caps first, as now.
 
-**Every operator saves every graph** as Quay stores it, because only one of them now signs the Sweep. An operator raises an alarm for a buried lot that it signed and whose graph it never got.
+**Every operator saves every graph** as Quay stores it, because only one of them now signs the Sweep. An operator looks on its own Keelchain node for each lot in its signing log, and raises an alarm if one is mined whose graph it never got.
 
 ## Who can spend a deposit
 
@@ -54,7 +55,7 @@ Once the graphs are stored, a signer that fails is replaced within the same plan
 
 ## What it costs
 
-- With all operators up, a plan now depends on nine sequencers too. Of 66 pairs of absent sequencers 18 force the rescue leaf, and of 220 triples 156 do. Two cheats in one group can force it for good, which is today's cost of one absent operator.
+- With all operators up, a plan now depends on nine sequencers too. Of 66 pairs of absent sequencers 18 force the rescue leaf, and of 220 triples 156 do. One cheat can force it for good, by disputing its own keys, which is today's cost of one absent operator.
 - Sequencers sign 18 times a deposit, 0.27 ms each for nine of them, off the thread that executes blocks.
 - A leak of the operators' key can't be traced to one operator.
 - Nothing is deleted. Addresses that were given out need FROST for good.
@@ -62,3 +63,15 @@ Once the graphs are stored, a signer that fails is replaced within the same plan
 ## What its tests must show
 
 Enumerate all 4,096 sets of sequencers against the keys that they hold. Have a captured Quay show wallets a forged operators' key, and a replayed dealing. Sweep an address of each release with an operator away.
+
+## What an attack on paper found
+
+An independent review found no coalition that gains a spend, and confirmed the counts by enumeration. The design above has its mends for these:
+
+| first draft | attack |
+| --- | --- |
+| Every change of members dropped all the keys, and both holders had to post each | One dead sequencer then blocked new keys for good. |
+| A plan named any present operator | A dealer could give the honest one a bad copy, and have it struck as a spoiler. |
+| The alarm for a missing graph went by Quay's state | A captured Quay would show that operator a branch with no such lot. Rescues allow this today. |
+
+For the builder: `Context::covenant` is now both the deposits' key and the lots'. Its users that mean the first are `output/deposit.rs`, `RosterAnnouncement::of`, `Part::of_sweep` and `Part::task`. The announcements' own script must not change.

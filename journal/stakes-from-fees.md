@@ -46,3 +46,17 @@ If small lots are first gathered by migration, so that they number at most twice
 **It changes what every deposit mints.** The audit, the simulation, the independent check, both wallets and lenders each work that out for themselves, and the purse must be moved when a committee is replaced or a bridge refounded.
 
 Meanwhile a donation [can no longer be lost](bugs/U28-donations-are-lost.md) for being too small.
+
+## What an attack on paper found
+
+**An independent review found that this design can't be built as it stands.**
+
+| finding | least mend |
+| --- | --- |
+| After a sequencer is replaced, every lot needs a new stake output: 74 coins for 4,000 lots. Migrations pay nothing into the purse, so the old seal would stay in use. | Keep operators' coins as the fallback |
+| Sweeps that are too small to pay a share still take a stake output, so a stranger can run the stock down and stall small deposits. | The same |
+| No fee cap is over 1 coin, so deposits of over 20,000 coins would be held. A Sweep's fee is also divided equally, so a least deposit beside a large one would owe too much. | A share in proportion, outside the miners' fee, and cut to each cap |
+| The purse is under the seal alone, so nine sequencers could pocket each deposit's whole cap. | Signers bound the share themselves |
+| Lots are often half full, which doubles the price. | 75 millionths |
+
+The option in which operators front the stakes and are repaid out of fees has none of the first four faults, so start from that one.
