@@ -53,4 +53,5 @@ We had hoped to delete the service's choice among lists, and `proven: false`. Ne
 - Payments from before rules 5, from before an account's deletion, or of retired committees still need one honest indexer.
 - How the rest of a span's change is split among fees and adjustments is the indexer's word. It can't add a credit to an account that had none.
 - A liar can give a crossing another block within the span. It can also list one from after the span in place of one within it, but the counts then force the hidden one into a later span.
+- TypeScript holds a backlog in memory until all of it is proven, and a call that fails starts again from its cursor.
 - A count proves nothing of part of a list. So `history.transfers`, a wallet's stream, and `has_archive` before the last page ([K20](bugs/K20-lists-may-be-partial.md)) are as they were.

@@ -87,11 +87,12 @@ export class Indexer {
 
 /** One URL, which streams each call to and from the node that `pick` names. */
 export async function streamingBalancer(context: TestContext, pick: () => string): Promise<string> {
-  const server = createServer(({ url }, response) => {
-    const call = request(pick() + url, { agent: false }, (answer) =>
+  const server = createServer((asked, response) => {
+    const { url, method, headers } = asked;
+    const call = request(pick() + url, { agent: false, method, headers }, (answer) =>
       pipeline(answer, response.writeHead(answer.statusCode!, answer.headers), () => {}),
     );
-    call.on("error", () => response.destroy()).end();
+    asked.pipe(call.on("error", () => response.destroy()));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());

@@ -70,6 +70,13 @@ async fn coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all() {
 
     // Long after Quay has forgotten both crossings, the deposit still doesn't look unfinished.
     town.bridge.controls.mine(town.bridge.public.settings.history_blocks + 1).await.unwrap();
+    let quay = wallet::Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let outpoint = alice.run("status").await["deposits"][0]["deposit"].take();
+    let row = quay_state::keys::deposits(&serde_json::from_value(outpoint).unwrap());
+    crate::operating::site::until(async || quay.read(&row).await.unwrap().value, Option::is_none)
+        .await;
+    assert_eq!(states(&alice.run("status").await["deposits"]), ["minted"], "operators keep it");
+    town.bridge.cluster.kill(&town.bridge.cluster.nodes_of(OPERATOR));
     alice.until("status", |status| states(&status["deposits"]) == ["settled"]).await;
 }
 
