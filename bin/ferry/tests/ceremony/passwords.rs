@@ -46,7 +46,10 @@ async fn no_output_log_or_public_file_has_a_password() {
         ("watcher", format!("network_file = 'network.json'\nquay_urls = {quay}\nlisten")),
         (
             "lender",
-            format!("genesis_file = 'genesis'\nkey_file = 'key'\nquay_urls = {quay}\nlisten"),
+            format!(
+                "genesis_file = 'genesis'\nkey_file = 'key'\nquay_urls = {quay}\n\
+                 policy.limits_coins = [1]\nlisten"
+            ),
         ),
     ]
     .map(|(role, own)| {
