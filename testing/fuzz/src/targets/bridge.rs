@@ -195,8 +195,9 @@ impl Fork {
             let (accounts, burned) =
                 (quay_state::keys::accounts(&request.account), quay_state::keys::burned(&()));
             let fees = [accounts.bytes()[0], burned.bytes()[0]];
-            // Its nonce is spent too, so a sender that is left with nothing is queued for deletion.
-            let is_empty = effects.state.balance(&request.account) == Amount::ZERO;
+            // Its nonce is spent too, so a sender whose fee is all that it has is queued for
+            // deletion, even if it leads the block and so gets part of the fee back.
+            let is_empty = self.state.balance(&request.account) == request.fee;
             let queued = effects
                 .state
                 .emptied
