@@ -71,9 +71,24 @@ Now the owner has the old program halt the devnet by the ordinary vote, with two
 - `ferryd upgrade --undo`. After a vote there is nothing to go back to, since the old release stays halted. Only an unclean halt of 0.1.0 needed it, and a copy of the folder serves as well.
 - The setting `flush`, which had one legal value. `ferryd upgrade` removes its line.
 - The checkpoint and flush that were forced after the first new block. They existed for `--undo`, and to stop depending on `final-state`.
+- The old words `gate`, `ticket`, `tenure`, `rolled`, `rolling`, `harbours` and two uses of `heir`, in the JSON of rows and events. Only the audit's dump shows those. Old words stay where a documented program or a stored file has them: requests, refusals, `network.json`, deeds, `ferry status`, the overview and scenario files.
+
+## What was run
+
+On one busy machine, with the released programs, and 4 sequencers and 3 or 4 operators.
+
+| run | result |
+| --- | --- |
+| A running bridge of 0.3.0, under two senders, a depositor and a withdrawer, upgraded as the guide says. No row had changed yet. | Quay resumed 4 s after the last node had raised `unknown_rules`. All 123 transfers and 17 withdrawals were paid once. |
+| The same, once accounts, addresses and deposits had changed | Quay resumed after 9 s. All 89 transfers, 16 withdrawals and 16 deposits ended once, and no operator was quarantined. |
+| In both runs, an indexer that had stopped before the vote | `ferryd upgrade` refused it. 0.3.0 caught up from `/v1/rules-4` in 0.6 s, and the two indexes then listed the same items. |
+| A devnet that 0.2.0 founded, 0.3.0 converted and ran, and the vote then halted | Its balance and statement were whole, and it paid a withdrawal. 0.3.0's `devnet upgrade --old` had halted uncleanly at its first try. |
+
+Not run: a bridge of full size, a large state, the veto on, a bridge that had replaced a sequencer, and a devnet of 0.1.0.
 
 ## Wrong guesses
 
 - We meant the stored bridge to hold a Keelchain payment that waits in the mempool. The simulated Keelchain doesn't save its mempool, so wallets find that payment dropped. That is the harder case, so it stayed.
 - A deposit of 120 coins was meant to wait for Quay's stake outputs. Operators had donated enough, and it was swept at once. It took 260.
 - Our first order for a crash-safe conversion finished any complete set of drafts on the next run. But 0.1.0 can start again and make more blocks while no new file has been moved in. Drafts now count only once the checkpoint has moved.
+- We first called a folder blank by its log and checkpoint alone. One that had only the checkpoint's copy left passed for empty, and `--from` would have deleted that copy.

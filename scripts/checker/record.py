@@ -95,7 +95,7 @@ class Run:
 
     def seat(self, operator):
         """The last key of an operator that may have rotated."""
-        heir = self.closing["operator"].get(operator, {}).get("heir")
+        heir = self.closing["operator"].get(operator, {}).get("rotated_to")
         return operator if heir is None else self.seat(heir)
 
     def index_rows(self):

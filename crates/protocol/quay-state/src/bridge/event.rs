@@ -53,14 +53,12 @@ pub enum BridgeEvent {
     /// now on.
     Rotated {
         operator: OperatorId,
-        #[serde(rename = "heir")]
         rotated_to: OperatorId,
         account: AccountId,
     },
     /// The operator is gone, and has its bond back in its account.
     Retired { operator: OperatorId, bond: Amount },
     /// The lot's coins are in the new lots of a buried Sweep.
-    #[serde(rename = "rolled")]
     Migrated { lot: LotId, value: Amount, sweep: Txid },
     /// The operator spent a receipt in a way that Quay never approved. Its credit is owed to nobody.
     Forfeited { operator: OperatorId, receipt: OutPoint, amount: Amount },

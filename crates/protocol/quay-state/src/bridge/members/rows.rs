@@ -32,7 +32,6 @@ pub struct Operator {
     /// Whether it has given up its seat.
     pub operator_status: OperatorStatus,
     /// The id of its next key, if it has rotated. That key's bond covers false claims by either.
-    #[serde(rename = "heir")]
     pub rotated_to: Option<OperatorId>,
     /// Where the other members reach it, if it has said.
     pub url: Option<String>,
