@@ -27,17 +27,30 @@ That signer was at most `k` views behind its vote, and in the same turn. So:
 - The doubt still ends after `F`'s turn and the next, at the latest.
 - A block that is confirmed in `F`'s turn, beyond `F + k`, shows that no forgotten skip led to `S`. The doubt then ends after view `F + 2k + 1`.
 - One that is confirmed in the next turn ends it after `S + k`, and after that block's own view.
-- The node may skip any view beyond `F + k`. For the views from `F` to `F + k` it falls back on its log, after the same wait as it does for `F` today.
+- The node may skip any view beyond `F + k`. It falls back on its log, after the same wait as today, from there down to the highest of: `k` below the notarization that led to `F`, that turn's first view, and the view after the newest finalization.
+- Its folder counts as intact again only once a block is confirmed at or after the last doubted view.
 
-So the one open vote becomes `k + 1`: a skip in a view at or below a forgotten vote to finalize. It forks nothing, by the same count. Two quorums share six signers, and three cheats and two forgetful nodes are five.
+So the open views go from two to `2k + 2`. The vote that is open in each is a skip in a view at or below a forgotten vote to finalize. It forks nothing, by the same count. Two quorums share six signers, and three cheats and two forgetful nodes are five.
 
-A restarted node stays silent for `2k` more views, which is 0.9 s. Handoffs between turns stay unpipelined. `k` must be a constant of the links' version, since the bound needs the largest that any honest peer uses.
+A restarted node stays silent for `2k` more views, which is 0.9 s. A node in doubt reports that something waits, or an idle Quay would take a minute to pass those views. Handoffs between turns stay unpipelined. `k` must be a constant of the links' version, since the bound needs the largest that any honest peer uses.
 
 ## What its tests must show
 
-A model of the rule, checked exhaustively for four nodes and `k` up to 2, which fails when any bound is lowered by one. Then the storms of lost and old disks at each depth, with a wiped leader that comes back inside its own lookahead.
+A model of the rule, checked exhaustively for four nodes and `k` up to 2, which fails when any bound is lowered by one. It must check liveness too, against cheats that answer with certificates that nobody else has. Then the storms of lost and old disks at each depth, with a wiped leader that comes back inside its own lookahead.
 
 ## Pipelining the node
 
-Block `n + 1` is executed as its proposal arrives, while block `n` is hashed. Requests stay shared bytes, hashed once. Submissions stream, and each batch is answered with one multiproof.
+The engine verifies one block at a time. So executing block `n + 1` while block `n` is hashed is our own speculation, allowed only for the turn's leader, and one block a view. Requests stay shared bytes, hashed once. Submissions stream, and each batch is answered with one multiproof.
 The ledger alone ran 196,000 transfers a second that way on 8 cores. To leave a quarter of them idle, all else must fall from 19 µs a transfer to about 8.
+
+## What an attack on paper found
+
+An independent review redid the table from the engine's source, and confirmed it. But **the first draft let three cheats and one ordinary restart halt Quay for good**, since we had bounded the doubt only from above.
+A cheating leader gathers notarizations up to `c + k` in private, and goes silent. Eight honest nodes vote to skip `c`. The ninth restarts, is shown the last notarization, and may no longer skip `c`. A model of safety alone would have passed that draft.
+The draft also counted a wiped node as intact while it still had forgotten votes ahead. The rule above has both mends, which nobody has attacked yet.
+
+Three things in today's code also assume no lookahead:
+
+- A leader stops at 4 MiB of unconfirmed blocks, which followers' runs need. Far apart, that caps Quay near 73,000 transfers a second.
+- A node holds 4 blocks for each peer, and needs `2k + 2`.
+- The proposer learns the time from a block's parent, as if a quorum had voted for it.
