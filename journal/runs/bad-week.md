@@ -43,3 +43,18 @@ The release did better in the one pair on 6 cores, but the same code gave 10 and
 - Near block 78 four sequencers can be suspended at once, two of them sound again. No plan is made until they return, a block or two later.
 - A sequencer that came back from being cut off once accused 20 sound operators, for its own plans only. It was not traced.
 - In three runs on 6 cores, a restarted sequencer raised `history_lost`, which then cleared by itself. One was of f72f98c4.
+
+## Under rules 5
+
+Both forms failed at d8d21989 in a whole run of the tests, beside compilers and with the host taking up to 27% of the machine. `bad_week`'s p99 was 48, and the other gave up by block 9.
+Was that the crowd, or a regression? That machine was occupied, so each of these ran once on an 8-core virtual machine of its own, on its real disk.
+
+| build | scenario | deposits' median and p99, against 12 | taken by the host, at one look |
+| --- | --- | --- | ---: |
+| 2212981f | `bad-week` | 7, **13** | 6% |
+| d8d21989 | `bad-week` | 7, 9 | 8% |
+| d8d21989 | `bad-week` | 9, **14** | 17% |
+| d8d21989 | The same on slow disks | 8, 11 | 4% |
+
+That shows no regression, and no margin in either build: the scenario keeps about nine tenths of 8 cores busy. The cure is [cheaper signing](../pair-keys.md), which is not built.
+Meanwhile the two run on the same 8 cores each, with the same limits, but no other timed test runs beside them.
