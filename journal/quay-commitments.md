@@ -29,7 +29,7 @@ The block that approves a commitment names its parent, since it can't name itsel
 It bids 150% of the going rate, and a tenth over any Sweep that is being signed. It may cost a quarter of its baton.
 
 **A deposit waits for nothing to be mined.** Its plan and its commitment are approved in the same Quay block. The coordinator gathers the seal while the graphs are signed, which takes one round against their four, and sends the commitment before the Sweep.
-Then an old state either lacks the commitment, or lists the deposit and so notices its Sweep, or has the graphs too and mints for it. If the commitment can't be sent within half a second, the Sweep goes ahead: cheats must gain no way to stop deposits.
+Then an old state either lacks the commitment, or lists the deposit and so notices its Sweep, or has the graphs too and mints for it. If the commitment has not been sent by the time that the Sweep is signed, and half a second has passed, the Sweep goes ahead: cheats must gain no way to stop deposits.
 
 **Commitments borrow a lane.** They take the highest idle lane, which takes no batch until they are buried. Once its baton is under half full they move on, and an operator refills it like any other. After a replacement they move to a lane under the new seal.
 A lane is lent only while more than 95 others are ready, since the admission of withdrawals counts on those.
@@ -72,6 +72,27 @@ Sequencers whose owners didn't consent raise `quay_forked`. Operators look past 
 | Commit after any pause | An idle Quay pauses before most requests |
 | Adopt only after consent is recorded | A loss that a lagging Keelchain node hid would force a refounding for one transfer |
 | Remove the mark, or the wait for an operator | They still guard the blocks since the newest commitment |
+
+## Measured
+
+Each figure is from one run, on a machine that compilers overloaded several times. So the bytes can be trusted, and the waits can't.
+
+| scenario | commitments | their vbytes a crossing | all vbytes a crossing | limit |
+| --- | ---: | ---: | ---: | ---: |
+| `quiet-hour`, 3,596 crossings | 31 | 3.5 | 159.1 | 165 |
+| A hundredth of the peak, 761 crossings | 61 | 33 | 376 | |
+| The peak, derived | one a block | 0.3 | | 110 |
+
+So on a young bridge the commitments cost about as much as one Payout a block. Letting Payouts stand in for them is the way to save that.
+
+With 12 sequencers, 8 operators and 100 deposits a block, the coordinator's try at the commitment ended before the Sweep was signed in all 43 plans: after 76 ms against 613, by the medians. So no Sweep waited for one.
+The slowest 1% of deposits took 8 blocks in `quiet-hour`, against its limit of 7, while starved sequencers accused each other of missing heartbeats. A run of the peak was starved too. **Neither has been repeated on idle cores.**
+
+## Wrong guesses
+
+- The coordinator first gave up on the commitment after half a second, even if the signing took longer. In that run 6 of the 43 tries failed or were given up so. A try now lasts as long as the signing does.
+- We thought that holding back would be enough to save a deposit. But if no copy of a block is left, no state has a first deposit's address, and a refounding can't tell whose it is. Its owner must open the address again first, and the runbook says so.
+- Three tests of the wait for an operator began to hold back for the commitment to the bridge's first start instead. They now empty the mempool, so that they still test that wait.
 
 ## What is left
 

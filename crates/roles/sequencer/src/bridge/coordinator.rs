@@ -2,15 +2,17 @@
 //! burial.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bitcoin::Transaction;
+use futures::future::{self, Either};
 use keel_client::Refusal;
 use parking_lot::Mutex;
 use quay_state::bridge::{BridgeAction, SweepPlanId};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::lateness::LagGrace;
 use super::{Bridge, commitments, duties, plan};
@@ -67,11 +69,7 @@ async fn coordinate(
     is_signed: Arc<AtomicBool>,
 ) {
     let started = Instant::now();
-    // A sequencer on an old disk notices this Sweep only if it has the block that listed its deposits,
-    // so the Quay commitment to that block goes first. It is sealed while the graphs are signed, and
-    // one that fails or hangs has its own alarm, and holds up no deposit.
-    let committing = timeout(bridge.patience / 2, commitments::publish(&bridge));
-    let (signed, _committed) = tokio::join!(signing, committing);
+    let signed = behind_its_commitment(&bridge, signing).await;
     // A plan is tried once, so only the next one shows whether the failure lasts. A signer's fault
     // is none of this node's: it ends in an accusation, and never gets here.
     bridge.signer_service.monitor.note_round("signing a plan", signed.as_ref());
@@ -87,6 +85,22 @@ async fn coordinate(
             keep_sending(&bridge, id, &sweep).await;
         }
         Err(error) => tracing::error!(plan = %id, %error, "can't sign a plan"),
+    }
+}
+
+/// Signs a Sweep while the Quay commitment to its deposits is sealed and sent. A sequencer on an old disk
+/// notices the Sweep only if it lists those deposits, so the commitment should reach the mempool first.
+///
+/// A commitment that fails or hangs has its own alarm, and must hold up no deposit. So it has as long as
+/// the signing takes, or half of the sequencer's patience if that is longer.
+async fn behind_its_commitment<T>(bridge: &Bridge, signing: impl Future<Output = T>) -> T {
+    let deadline = Instant::now() + bridge.patience / 2;
+    match future::select(pin!(signing), pin!(commitments::publish(bridge))).await {
+        Either::Left((signed, committing)) => {
+            let _sent_or_late = timeout_at(deadline, committing).await;
+            signed
+        }
+        Either::Right((_sent_or_failed, signing)) => signing.await,
     }
 }
 
