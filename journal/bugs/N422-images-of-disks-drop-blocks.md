@@ -37,4 +37,7 @@ Quay now [commits to its blocks on Keelchain](../quay-commitments.md) after user
 ## What is left
 
 The blocks since the newest commitment that the sequencers' Keelchain nodes hold, and a Sweep that is mined without its commitment. [No rule can end the first](../old-images.md#what-cant-be-had), so both are in the trust table.
-They are held by `transfers_after_the_newest_commitment_are_dropped_unnoticed` and `a_sweep_that_is_mined_without_its_commitment_shows_nothing_until_that_is_sent`.
+They are held by `but_blocks_that_no_commitment_has_followed_are_dropped_unnoticed`, `transfers_after_the_newest_commitment_are_dropped_unnoticed` and `a_sweep_that_is_mined_without_its_commitment_shows_nothing_until_that_is_sent`.
+
+Deleting the search gave something up. It had noticed a Sweep by itself if that was a rescue or its address was open, and a later lot's Release or Redeem. Those now show only by a commitment.
+So they go unnoticed while no commitment reaches Keelchain, and on a bridge that has too few lanes to make any.

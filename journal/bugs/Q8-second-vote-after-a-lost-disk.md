@@ -1,7 +1,7 @@
 # Q8: A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 
 Component: sequencer and consensus
-Status: fixed
+Status: a limit
 Tests: `a_sequencer_that_lost_a_vote_with_its_disk_is_not_accused_of_equivocation`
 
 ## How it shows
@@ -53,7 +53,7 @@ Recovery without a disk usually mends that by writing to a quorum before acting,
 The vote forks nothing inside the first trust row, and both ways to prevent it cost more than it does. The wrong answer was the accusation, and that is what is fixed. **The two votes can still be signed**, which is a limit of the design.
 
 A vote to finalize and a vote to skip are the only conflicting pair that the rejoin rule lets an honest sequencer sign. Peers now report that pair as `vote_forgotten`: "forgot a vote, or cheats".
-`equivocation` is kept for votes on two different blocks. Each kind has its own four places in the evidence.
+`equivocation` is kept for votes on two different blocks. Each kind has its own four places in the evidence. The price is that a cheat which finalizes and skips raises only the milder alarm. The test asserts that the second vote is signed.
 
 ## What failed
 

@@ -281,6 +281,24 @@ async fn sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_
     hold_back(cluster, &sequencers, SHOWS_A_COMMITMENT).await;
 }
 
+/// The same, but they stop again as soon as they are ready, and no commitment has reached a mempool that
+/// lasts. This is the limit in the trust table.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn but_blocks_that_no_commitment_has_followed_are_dropped_unnoticed() {
+    let (bridge, [sequencers, operators], _folder) = running_bridge().await;
+    let cluster = &bridge.cluster;
+    back_up(cluster, operators[0]).await;
+    cluster.kill(&[&sequencers[..], &operators[..1]].concat());
+    sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    cluster.start(&sequencers, Disk::Kept).unwrap();
+    cluster.wait_ready(&sequencers, PATIENCE).await.unwrap();
+    kill_without_a_trace(&bridge, [&sequencers, &operators[1..]]).await;
+
+    put_back_images(cluster, &sequencers, Disk::Old);
+    cluster.start(&[&sequencers[..], &operators[..1]].concat(), Disk::Kept).unwrap();
+    cluster.wait_ready(&sequencers, PATIENCE).await.expect("they go on without those blocks");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn four_lost_disks_of_twelve_need_no_consent_and_lose_nothing() {
     let (quay, traffic) = Quay::under_load(plan()).await;
