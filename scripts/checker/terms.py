@@ -67,6 +67,17 @@ def lags(run):
         yield is_lasting
 
 
+def was_blind(run, sent):
+    """Whether a request was under way between the fourth second of an outage of Keelchain and 4 s after it."""
+    for fault in run.lines["fault"]:
+        is_of_the_miner = fault["role"] == "keelchain" and set(fault["victims"]) <= {0}
+        if is_of_the_miner and variant(fault["kind"])[0] in OUTAGES:
+            lasting_ms, until_ms = fault["from_ms"] + CATCHING_UP_MS, fault["until_ms"] or sent["ended_ms"]
+            if lasting_ms <= min(until_ms, sent["ended_ms"]) and sent["due_ms"] <= until_ms + CATCHING_UP_MS:
+                return True
+    return False
+
+
 def had_no_room(run):
     """A Quay that refused everything would never be late, so a refusal needs a queue behind it.
 
@@ -80,14 +91,6 @@ def had_no_room(run):
     def was_behind(sent):
         first = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
         return any(lagging[first:bisect.bisect_right(times, sent["ended_ms"])])
-
-    outages = [it for it in run.lines["fault"] if it["role"] == "keelchain"
-               and set(it["victims"]) <= {0} and variant(it["kind"])[0] in OUTAGES]
-
-    def was_blind(sent):
-        return any(it["from_ms"] + CATCHING_UP_MS <= sent["ended_ms"]
-                   and sent["due_ms"] <= (it["until_ms"] or sent["due_ms"]) + CATCHING_UP_MS
-                   for it in outages)
 
     spans = [(run.tip(sent["ended_ms"]), it["amount"],
               max((height for height, _ in run.paid.get(it["script"], ())), default=NEVER))
@@ -106,7 +109,7 @@ def had_no_room(run):
         own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
         is_crowded = ahead + own >= min(run.founding["lanes"] - 1, 31) / 2
-        holds = is_crowded or was_behind(sent) or was_blind(sent)
+        holds = is_crowded or was_behind(sent) or was_blind(run, sent)
         run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
 
 

@@ -190,3 +190,16 @@ class Excuses(unittest.TestCase):
             run.closing["account"] = {"lender": {"balance": 100 - 10 * fees}}
             advances.repaid(run)
             self.assertEqual(bool(run.broken), is_broken)
+
+
+class Outages(unittest.TestCase):
+    def test_only_an_outage_of_keelchain_that_has_lasted_excuses_no_room_and_only_just_after(self):
+        cases = [(8_000, 3_999, False), (8_000, 4_000, True), (8_000, 12_000, True), (8_000, 12_001, False),
+                 (3_999, 5_000, False), (None, 3_999, False), (None, 60_000, True)]
+        for until_ms, refused_ms, is_excused in cases:
+            for victim in (0, 1):
+                run = blank()
+                run.lines["fault"] = [{"role": "keelchain", "victims": [victim], "kind": "Pause",
+                                       "from_ms": 0, "until_ms": until_ms}]
+                sent = {"due_ms": refused_ms, "ended_ms": refused_ms}
+                self.assertEqual(terms.was_blind(run, sent), is_excused and victim == 0, (until_ms, refused_ms))
