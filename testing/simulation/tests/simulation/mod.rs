@@ -44,6 +44,15 @@ fn run_forging(scenarios: impl Iterator<Item = Scenario>) -> [Coverage; 1] {
     [run_all(scenarios.map(forging_seals))]
 }
 
+/// Runs them all with forged seals, and then with true ones. Only the second run checks the cheats'
+/// statements, and has false Takes meet a seal that they can't get.
+fn run_both_ways(scenarios: impl Iterator<Item = Scenario> + Clone) -> [Coverage; 2] {
+    [true, false].map(|forges_take_seals| {
+        println!("forges_take_seals = {forges_take_seals}");
+        run_all(scenarios.clone().map(|scenario| Scenario { forges_take_seals, ..scenario }))
+    })
+}
+
 /// Each of these runs took each of these paths.
 fn assert_reached(runs: &[Coverage], paths: &[&str]) {
     for coverage in runs {

@@ -2,11 +2,11 @@
 
 use simulation::Scenario;
 
-use crate::simulation::{assert_reached, run_all, run_forging};
+use crate::simulation::{assert_reached, run_all, run_both_ways, run_forging};
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise() {
-    let coverage = run_forging((0..200).map(Scenario::draw));
+    let coverage = run_both_ways((0..200).map(Scenario::draw));
     assert_reached(
         &coverage,
         &[
@@ -39,7 +39,7 @@ fn a_slice_of_seeds_keeps_every_promise() {
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
-    let coverage = run_forging((0..200).map(Scenario::draw_shifting));
+    let coverage = run_both_ways((0..200).map(Scenario::draw_shifting));
     assert_reached(
         &coverage,
         &[
@@ -55,7 +55,7 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_come_and_go() {
 
 #[test]
 fn a_slice_of_seeds_keeps_every_promise_while_sequencers_are_replaced() {
-    let coverage = run_forging((0..200).map(Scenario::draw_replacing));
+    let coverage = run_both_ways((0..200).map(Scenario::draw_replacing));
     assert_reached(&coverage, &["quay: replaces a sequencer", "quay: outlives the founders' seal"]);
 }
 
