@@ -16,7 +16,7 @@ The setting is gone. A test that wants the Challenge to stand alone gives its th
 | The simulation and the search | `forges_take_seals`, drawn by the same seeds that drew the setting |
 | A cluster | The cheat `forge_take_seals`, which reads the sequencers' test keys |
 
-A thief that can forge is strictly stronger than one that can't, so what was played both ways is now played once, with forgery.
+Most of what was played both ways is now played once, with forgery. The simulation's three slices of 200 seeds are still played both ways.
 
 **The byte stays.** A network's id and its rosters' origin are hashes over the parameters, and every bridge's have `true` there. `AlwaysSealed` writes that byte and refuses `false`.
 
@@ -35,11 +35,23 @@ now run with the veto on, which is where that code runs in production. The simul
 
 We expected the simulation to find thefts once the Challenge had only its small stake and its calm bids. None of the seeds in CI did. One seed that was expected to fail, 1009398, stopped failing.
 
-`outbid-vetoes` replaces `outbid-challenges`, at the same 2,000 times the normal rate and with the same limits. We also hoped to keep the old scenario at a lower price, and it failed at both that we tried:
+`outbid-vetoes` plays `outbid-challenges` with the veto on, at the same 2,000 times the normal rate and with the same limits. We also hoped to keep the old scenario at a lower price, and it failed at both that we tried:
 
 | fees, times normal | the cheats' pin costs, to replace | result, with forged seals |
 | ---: | ---: | --- |
 | 400 | 0.034 coin, which is over the ceiling | No Challenge was mined, and the thieves took 13 lots. |
 | 200 | 0.017 coin, which only the last step of the climb pays | No lot was lost, but the last Challenge had 4 blocks to spare, where the limit is 6. |
 
-We dropped it, since searching for a price that passes would show nothing. So a pin in such a spike does beat a Challenge on a real bridge. That costs the vault nothing while the seal holds, and the cheat keeps its stake.
+We then deleted it, and a review objected that failures had driven those changes. The two results are now the limit [GI1](bugs/GI1-a-pin-beats-a-challenge.md), and the scenario is back with its first workload, at 2,000 times, with true seals:
+
+| limit | result | kept |
+| --- | ---: | --- |
+| No lot is taken, no promise is broken, no honest operator loses, and no work is left unfinished | 0 of each | yes |
+| At least 16 false claims are mined | 26 | yes |
+| No false claim outlives its window | 26 did | no |
+| Each Challenge has 6 blocks to spare | -1 | no |
+
+The last two can't hold with the shipped settings. Replacing a pin costs about 0.17 coin at that rate, and the ceiling is 0.025. They held only because the deleted setting raised the ceiling.
+`ferry bench` demands the first of them in every run without bribed miners, so the test expects that one failure and no other.
+
+We also thought that a thief that can forge is strictly stronger, so that playing with forgery alone lost nothing. But forgery switches off the simulation's check of cheats' statements, and no false Take then meets a true seal.

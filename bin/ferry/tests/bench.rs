@@ -71,6 +71,17 @@ fn operators_get_outbid_vetoes_mined_by_cpfp() {
     assert_passes("../../crates/roles/operator/scenarios/outbid-vetoes.toml");
 }
 
+/// Known issue GI1: the false claims outlive their window. Every other limit and promise must hold.
+#[test]
+fn no_lot_is_taken_while_pins_outbid_the_challenges() {
+    let file = "../../crates/roles/operator/scenarios/outbid-challenges.toml";
+    let (code, printed, report) = bench(&Path::new(env!("CARGO_MANIFEST_DIR")).join(file), &[]);
+    let failures = printed.lines().filter_map(|line| line.strip_prefix("FAILED "));
+    let failed = Vec::from_iter(failures.filter_map(|failure| failure.split(' ').next()));
+    assert_eq!((code, failed), (Some(1), vec!["false_claims_matured"]), "{printed}");
+    assert_eq!(report.expect("a run writes a report")["false_claims_reimbursed"], 0);
+}
+
 #[test]
 fn three_operators_gather_vetoes_against_a_captured_quay() {
     assert_passes("../../crates/roles/operator/scenarios/veto-by-three.toml");
