@@ -63,7 +63,7 @@ These are from a devnet of four operators with 1,000 coins each, in one run on a
 | 250 | 9 | 7 |
 | 1,000 | 5 | 3 to 5 |
 
-With the machine at its busiest, 5,000 coins were quoted 1 and 15 blocks and took 3 and 42. We take that for the starved nodes, since the first parts were late too.
+With the machine at its busiest, 5,000 coins were quoted 1 and 15 blocks and took 3 and 42. We take that for the starved nodes, since the first parts were late too. On a quieter machine, 3,000 of them took 1 block and the rest 15 to 17.
 The second quote for 0.001 counted the blocks since the last Payout as a stall. It no longer does when no operator can afford anything that waits.
 
 In memory, with no early Takes, quotes of about 45 blocks come within a quarter at each stage of an earlier repayment: `cargo nextest run -p operator floats::`.
