@@ -45,6 +45,7 @@ async fn every_address_that_was_given_out_still_mints_and_so_do_the_halting_bloc
     };
     let controls = Controls::new(town.url("control"));
     controls.fund(&Vec::from_iter(given.iter().map(output))).await.unwrap();
+    super::sweep_the_large_deposit(&town).await;
     controls.set_pace(MiningPace::Fixed(Duration::from_millis(500))).await.unwrap();
 
     let have_ended = |page: &Value| {

@@ -107,8 +107,33 @@ async fn the_stored_bridge_keeps_its_balances_and_history_and_ends_its_open_work
     town.until("lender", "/health", |it| is_well(it) && it["height"].as_u64() > Some(last)).await;
 }
 
+/// Mines only while no plan is being signed, until 0.3.0's deposit of 130 lots is swept. The stored
+/// timelocks let signers take a plan for 18 blocks, which at the usual pace would be only 9 seconds.
+async fn sweep_the_large_deposit(town: &Town) {
+    let (controls, http) = (Controls::new(town.url("control")), tls::client().build().unwrap());
+    let waits =
+        |item: &Value| item["value"].as_u64() > Some(10_000_000_000) && item["state"] == "waiting";
+    let sweeping = async {
+        while items(
+            &town.until("relay", &history_of("deposit"), |page| !items(page).is_empty()).await,
+        )
+        .iter()
+        .any(waits)
+        {
+            let metrics = http.get(town.url("s0") + "/metrics").send().await.unwrap();
+            if metrics.text().await.unwrap().lines().any(|line| line == "ferry_plans_signing 0") {
+                controls.mine(1).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let swept = tokio::time::timeout(crate::ceremony::party::PATIENCE, sweeping).await;
+    swept.expect("the large deposit is swept");
+}
+
 async fn end_open_work(town: &Town) {
     let old = &town.stored["answers"];
+    sweep_the_large_deposit(town).await;
     Controls::new(town.url("control"))
         .set_pace(MiningPace::Fixed(Duration::from_millis(500)))
         .await

@@ -51,11 +51,7 @@ pub enum BridgeEvent {
     Bonded { operator: OperatorId, amount: Amount },
     /// The operator's seat, bond and balance went to `rotated_to`, which is paid its credit from
     /// now on.
-    Rotated {
-        operator: OperatorId,
-        rotated_to: OperatorId,
-        account: AccountId,
-    },
+    Rotated { operator: OperatorId, rotated_to: OperatorId, account: AccountId },
     /// The operator is gone, and has its bond back in its account.
     Retired { operator: OperatorId, bond: Amount },
     /// The lot's coins are in the new lots of a buried Sweep.
