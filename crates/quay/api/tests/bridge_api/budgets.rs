@@ -42,7 +42,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
     let pay = Action::transfer(By::Stranger.key().id(), Amount::ONE_SAT);
     let request = By::User.key().sign(network.id, Nonce(2_000_000), network.fee, pay);
     let keys = Vec::from_iter((0..20).map(|nth| Blob::from(vec![nth])));
-    let body = match path {
+    let body = match path.trim_start_matches("/v1/rules-4") {
         Submit::PATH => {
             Some(codec::encode(&Submit { min_height, requests: vec![request], is_repeat: true }))
         }
@@ -51,7 +51,9 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
             min_height,
             id: serde_json::from_value(json!(id)).unwrap(),
         })),
-        Follow::PATH => Some(codec::encode(&Follow { after: min_height })),
+        Follow::PATH | "/v1/binary/follow-rules-4" => {
+            Some(codec::encode(&Follow { after: min_height }))
+        }
         Snapshot::PATH => Some(codec::encode(&Snapshot { min_height })),
         Piece::PATH => {
             let height = served.replica.snapshot().unwrap().header.height;
