@@ -5,14 +5,14 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 
 component | open | in all
 --- | ---: | ---:
-[API and Rust client](#api-and-rust-client) | 0 | 31
+[API and Rust client](#api-and-rust-client) | 0 | 32
 [Founding and recovery](#founding-and-recovery) | 3 | 40
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 3
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 146
-[Rules](#rules) | 8 | 85
+[Operator](#operator) | 26 | 147
+[Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 63
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -61,6 +61,7 @@ component | open | in all
 - [TI5](TI5-old-cursors-after-a-refounding.md): After a refounding, old cursors and webhook ids hide new payments
 - [TU1](TU1-a-streamed-payment-has-no-proof.md): An indexer streams a payment with no proof, and tells of no gap
 - [U24](U24-no-retry-after.md): A request that a full queue refused was not told when to try again
+- [W4](W4-quotes-ignore-operators-coins.md): A large withdrawal is quoted 1 block, and takes 18
 
 ## Founding and recovery
 
@@ -286,6 +287,7 @@ component | open | in all
 **A limit**
 
 - [GC2](GC2-a-lost-data-folder-pays-again.md): After a lost data folder, an interrupted `operator send` that is run again pays again
+- [GI1](GI1-a-pin-beats-a-challenge.md): In a fee spike a pin beats a Challenge, and only the seal saves the lot
 - [K63](K63-beyond-every-assumption.md): All operators together can rob the vault, a reorg of 6 can undo a mint, and four absent sequencers stop payouts
 - [U22](U22-a-cheat-delays-a-reclaim.md): A cheat delays a reclaim
 
@@ -413,6 +415,7 @@ component | open | in all
 
 **Open**
 
+- [GA1](GA1-a-plan-too-old-to-sign-stays-open.md): Quay waits for a plan that is too old for any signer
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
@@ -520,6 +523,7 @@ component | open | in all
 
 **A limit**
 
+- [Q8](Q8-second-vote-after-a-lost-disk.md): A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 - [TD1](TD1-operators-stopped-first.md): If the operators stop before the sequencers, one absent member keeps Quay halted
 
 **Fixed**
@@ -564,7 +568,6 @@ component | open | in all
 - [Q10](Q10-halt-at-a-handover.md): At a handover, a small network with two faults can halt for want of blocks that its running nodes hold
 - [Q2](Q2-private-notarization.md): A notarization that only one returning sequencer has seen halts Quay for good
 - [Q4](Q4-no-snapshot-with-nodes-down.md): A relay gets no snapshot while a few of the nodes that it lists are down
-- [Q8](Q8-second-vote-after-a-lost-disk.md): A sequencer that lost its disk can vote to skip a view that it had voted to finalize
 - [Q9](Q9-backup-of-a-running-sequencer.md): A backup that was copied from a running sequencer may not start
 - [QC12](QC12-free-flood-sheds-cancels.md): A free flood of openings shed cancels at a sequencer
 - [QC5](QC5-slow-clock-and-no-alarm.md): A clock that is 4 s slow raises no alarm, and stalls Quay

@@ -38,6 +38,9 @@ All follow from [rules 5](../rules-5.md).
 | `end_open_work`, `check_what_was_there` in `passage::` | Skip deposits that are too small, withdrawals that were reclaimed, and deposits of the halting block | Only 0.3.0's bridge has any. `keepsakes::` checks how those deposits end. |
 | `every_configuration_flushes_every_block` | Expects `flush` to be refused | No configuration can choose lazy flushing, as before. |
 | Tests that name `blocks.v2.redb` and the like | Name `.v3` | The files were renamed. |
+| `operating::versions` | The "newer" files and genesis are version 4 | Version 3 is now this release's. |
+| `passage::` (`Town`) | Sets the stored lenders' `limits_coins`, and three tests comment out `flush` | Both are steps that the guide asks of an owner. |
+| TypeScript's `passage.test.ts` | Runs for all three releases, and takes Bob's expected memos from the release's own answers | It ran for one release, with those memos written out. |
 
 ## Quay commitments
 
@@ -45,9 +48,9 @@ All follow from [rules 5](../rules-5.md).
 | --- | --- | --- |
 | `a_sequencer_that_lost_its_disk_signs_no_second_vote` (expected to fail, Q8) | Deleted | The second vote is now a stated limit. The next test asserts that it is signed |
 | `a_sequencer_that_says_it_lost_its_disk_is_not_accused_...` | Now `a_sequencer_that_lost_a_vote_with_its_disk_is_not_accused_of_equivocation` | Same faults. It also demands that a node on an image is not accused, where the old test demanded that it was |
-| `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment` (expected to fail, N422) | Passes. It waits until the restart's commitment is in the mempool before the second kill, and expects that reason | No node that is up has the block, so the old reason could never be given. The moments before that commitment is sent are the stated limit |
+| `sequencers_on_old_images_are_not_misled_by_an_operator_that_stopped_at_that_moment` (expected to fail, N422) | Passes. It waits until the restart's commitment is in the mempool before the second kill, and expects that reason | No node that is up has the block, so the old reason could never be given. The old timing is the stated limit, and `but_blocks_that_no_commitment_has_followed_are_dropped_unnoticed` plays it |
 | `old_images::members_on_images_from_before_{a_deposit,a_rescued_deposits_address}_...` | The reason is now the commitment, and the images are taken once earlier commitments are buried. The first no longer mines the Sweep | They still demand that no sequencer is ever ready. Without the wait, the commitment to the first start could pass them |
-| `traces::` | Tests of the deleted search are gone: `a_leaf_that_names_the_seal_but_can_do_without_it_shows_nothing`, `a_sweep_that_the_state_has_forgotten_...`, `what_is_sealed_for_a_later_lot_...`. `the_mempool_is_searched_for_quays_own_claim` and `a_sweep_shows_the_block_that_stored_its_graphs` are merged into their neighbours. Sweeps are compared with the state that lists the deposit | A state that lacks the deposit is now shown its commitment, which new tests hold for the key path and the rescue. The helper reads only spenders of the state's outputs, as a sequencer does |
+| `traces::` | Tests of the deleted search are gone: `a_leaf_that_names_the_seal_but_can_do_without_it_shows_nothing`, `a_sweep_that_the_state_has_forgotten_...`, `what_is_sealed_for_a_later_lot_...`. `the_mempool_is_searched_for_quays_own_claim` and `a_sweep_shows_the_block_that_stored_its_graphs` are merged into their neighbours. Sweeps are compared with the state that lists the deposit | **Not as strict in one way.** A rescue, a Sweep of an open address whose deposit the state lacks, and a later lot's Release or Redeem each used to hold sequencers back by itself. Now only a commitment does, so they go unnoticed while none reaches Keelchain, or with 96 lanes or fewer. The trust table says so. In return, transfers and first deposits are noticed. The helper reads only spenders of the state's outputs, as a sequencer does |
 | `nor_does_one_whose_replica_skipped_past_it` (expected to fail, TC5) | Passes. The kept side now restarts, as it must to drop blocks | It has two controls: a restart that dropped nothing, and one cheat's report |
 | The audit, and `scripts/checker` | Each also checks that every Quay commitment names a block of the record | Only added |
 | `old_disks::{sequencers_on_old_images_wait_for_an_operator_..., a_quorum_that_repeats_its_first_start_..., a_sequencer_that_returns_long_after_...}` | Keelchain's mempool is emptied after the kill | The commitment to the first start would hold them back too, with another reason. Without it they test the wait for a witness alone, as before |
@@ -67,10 +70,11 @@ All follow from [rules 5](../rules-5.md).
 - Simulation: deposits of the least amount use the 50% cap, and every minted deposit is checked against its cap.
 - `scripts/checker`: fast addresses are opened with `open_address_with`.
 - `ceremony::shipped`: the lender's example must set `limits_coins`.
+- `fuzz`, `bridge_requests`: a refused request may queue its sender for deletion if the fee was its whole balance. The check used the balance after the block, which is wrong when the sender leads the block and gets half of the fee back. It allows the same one row as before.
 
 ## Withdrawals and stakes
 
-- **The audit (`books/room.rs`) and the independent check (`terms.py`, `had_no_room`)** called a refusal for want of room a broken promise unless Keelchain was ahead of Quay. The manual already said that withdrawals are refused while Keelchain itself is down, but that took 38 s, which few scenarios reached. It now takes 7. So both allow the refusal while the record shows the miner killed, paused or cut off, and for 4 s after. The audit still demands that more sequencers' reports have stood for 4 s than cheats could make, and the independent check that the outage has lasted 4 s. This is looser than before in that one case. `an_outage_of_keelchain_excuses_no_room_only_once_enough_sequencers_report_it` is new, and `reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain` is unchanged.
+- **The audit (`books/room.rs`) and the independent check (`terms.py`, `had_no_room`)** called a refusal for want of room a broken promise unless Keelchain was ahead of Quay. The manual already said that withdrawals are refused while Keelchain itself is down, but that took 38 s, which few scenarios reached. It now takes 7. So both allow the refusal while the record shows the miner killed, paused or cut off, and for 4 s after. The audit still demands that more sequencers' reports have stood for 4 s than cheats could make, and the independent check that the outage has lasted 4 s (`test_only_an_outage_of_keelchain_that_has_lasted_excuses_no_room_and_only_just_after`). This is looser than before in that one case. `an_outage_of_keelchain_excuses_no_room_only_once_enough_sequencers_report_it` is new, and `reports_of_a_stall_excuse_nothing_while_quay_is_level_with_keelchain` is unchanged.
 - **`anyone_can_give_quay_seeds_and_a_lot_escapes_by_one`** also paid one unit under the price of 12, and expected that to be lost, which was U28. That payment is gone from it. `a_donation_that_is_under_the_least_price_counts`, which was expected to fail, now passes for five sizes.
 
 ## History and the archive
@@ -83,6 +87,8 @@ All follow from [rules 5](../rules-5.md).
 - TypeScript's "a payment that is hidden while the honest indexer is away is found when that returns" is now "…is given when that returns". It expected `MissedPaymentsError`, and allowed repeats. It now hides the first and last payments too, and demands that nothing is passed or repeated, on a bridge that counts. No test covers an absent honest indexer for uncounted payments, since that defence is deleted.
 - The other offline tests of `history.payments` have a mock Quay node which says that their blocks are from before rules 5. Their assertions are the same.
 - The webhook tests in `bridge_api/indexers.rs` look for `transfer.sent` in place of `as_payer`, and count transfers by their item's kind. `every-way.test.ts` adds up `change`, in place of its own rules. Their counts and sums are the same.
+- `coins_go_in_move_and_come_out_and_a_restored_wallet_sees_it_all` expected an archived deposit to show as `settled`. It now first demands `minted`, from the operators, once the row has left the state. Then it kills them and makes the old assertion.
+- `every-way.test.ts` failed twice after this change: its balancer (`streamingBalancer`) turned every call into a GET with no body, and `history.payments` now reads the account's row by a POST. The balancer passes on the method, headers and body. The faults, seed, workload, limits and assertions are the same.
 
 ## The wallet service
 
@@ -92,6 +98,8 @@ All follow from [rules 5](../rules-5.md).
 - `business::payouts::a_payout_waits_out_a_rotation…` required the same address after the sole owner's rotation, which is U17. It now requires another, and that a deposit to the old one keeps its reference.
 - `wallet::custody::after_a_rotation…`: the replaced key's `deposit` still fails, with another message.
 - `business::restores::no_address_goes_to_two_customers…`: its SQL names the new table. The OpenAPI count is 9 paths, from 8.
+- `business::feed::a_transfer_of_nothing…` asserts the same number as before, and now the whole list of memos too.
+- `passage::payouts`: the same checks now also run on 2212981f's bridge, whose payout `returned` must stay returned.
 - The exchange guide now restores a backup from before any customer, which is stricter.
 
 ## Wallets
@@ -111,3 +119,50 @@ All follow from [rules 5](../rules-5.md).
 **GC1.** `no_output_log_or_public_file_has_a_password` gives the configurations that it writes mode 600.
 
 **Web wallet.** `a timeline follows its crossing through a fee bump and a reorg` still demands exactly two rows of activity, now apart from the new row for the faucet's coins. `stuck.test.ts` finds a given-up deposit under its new name.
+
+## Links, and the places of tests
+
+- `a_trunk_delays_connecting_and_its_connections_share_its_bandwidth` sends eight times the bytes, and its bound grew with them, since slow start would now hide the sharing. Scenarios with regions are unchanged, but their links now [carry packets](../packet-links.md).
+- The two `bad_week` tests run with [no other timed test beside them](bad-week.md#under-rules-5), on the same 8 cores each.
+- The `passage::` tests mine only while no plan is being signed, until the stored deposit of 130 lots is swept. Two had failed on a busy machine: see [GA1](../bugs/GA1-a-plan-too-old-to-sign-stays-open.md).
+
+## An independent reading
+
+This compares 2212981f with a5468312. Nothing was run.
+
+| looser or lost | least change that restores it |
+| --- | --- |
+| **Old images.** A Sweep whose deposit the state lacks used to hold sequencers back by itself, if it was a rescue or its address was known. So did a later lot's Release or Redeem. `traces::` now asserts that such a Sweep shows nothing without its commitment. The trust table says so, but the account lists this loss of protection as equally strict. | Keep the search of blocks beside commitments, with its tests. |
+| **`outbid-challenges`** went from 2,000-fold fees to 400, failed, went to 200, failed, and was deleted. Failures drove those last two changes. At 200 it found something real: 4 blocks of slack, against 6. `outbid-vetoes` has the veto on, so it is no equal. | Restore the 200-fold form as an expected failure with a bug entry, or make bids climb sooner. Play the 2,000-fold form with true seals, demanding that no lot is taken. |
+| **N422's test** passes only with a new wait for the commitment before the second kill. The old timing is now a stated limit, but no test plays it. | Keep the old timing as a test of that limit. |
+| **"No room" in the Python checker.** The account says that the outage must have lasted 4 s. `was_blind` asks only that it began 4 s before the answer, so a brief pause excuses refusals 4 s later. No test covers it. | Require 4 s between `from_ms` and `until_ms`. Test a short outage, and a late refusal. |
+| **The simulation** plays its three slices of 200 seeds only with forged seals. Forgery switches off the check of cheats' statements, and no false Take meets a true seal. The account omits this. Smaller slices keep both. | Play those slices with true seals too. |
+| **Q8** is marked fixed, though its test was deleted and the second vote is still signed. A cheat that finalizes and skips now raises only `vote_forgotten`. | Keep Q8's expected failure, or call it a limit. |
+| **Bribes against a Challenge** fell from 1 coin to 0.0139 in `limits::outbidding`, and likewise in the simulation. This follows the shipped ceiling, but no simulated operator must now outbid a dear bribe. | Aim `OutbidChallenge` at Vetoes too, at the old prices. |
+| **VA1's copy** changes more than set-up. The standby's first start, where the bug arose, runs 2212981f. It tests recovery from the old bug. | Say so, and cite the script for the overlap of rules 4 and 5, which starts the new standby early. |
+| **The `lost` ending**, which no account mentions for the checkers. The Python checker and the simulation accept it for a deposit that was refunded. The audit refuses that. | Demand that its spender is no Refund. |
+| **The simulation's least deposits** always use the 50% cap, so none meets the default cap in a spike. | Draw the cap. |
+
+The accounts also leave out the links between regions, which now carry packets, and their rewritten test in `links.rs`. Its bound grew with its load. The change to `bridge_requests` that they describe is not in this commit.
+
+**As strict:**
+
+- The audit's "no room" still needs enough lasting reports, though no test shows its excuse ending.
+- `outbid-vetoes` keeps the old prices, limits and pins. Its earlier spike suits a Veto, which is sent at once.
+- `stuck_sweeps` keeps its numbers, and `fee_caps.rs` covers the default cap.
+- "Each key is paid once" keeps its seed, steps and faults. It lost only a deleted feature.
+- The search keeps its dice. The simulation's books lost an excuse for dear children.
+- The three `old_disks::` tests that empty the mempool still test the witness alone.
+- The lying indexers' tests in `business::feed` are stricter.
+- The planted bugs keep their faults. VA3's copy differs only in set-up.
+
+**Not read:** most wallet, browser and offline TypeScript tests, most of `passage::`, the converter's tests, `quay-state`'s `advances.rs`, most of `bridge_api`, and the links' code.
+
+## What was done about it
+
+N422's old timing has a test of the stated limit, and Q8's vote is listed as a limit. `was_blind` demands the 4 s, and has a test. The search of blocks stays deleted, and the trust table says what that leaves.
+
+- **The simulation's three slices of 200 seeds** are played with forged seals and then with true ones, as they were played without and with the seal at 2212981f. Seeds and demanded paths are the same, and both runs must reach every path. The attacks and single seeds that were played both ways are still played only with forgery.
+- **`outbid-challenges`** is back with the workload, seed and 2,000-fold fees of 2212981f, with true seals in place of the deleted setting. It is looser than it was. It demands that no lot is taken, that 16 false claims are mined, and every built-in limit but one. `false_claims_matured = 0` and `challenge_slack_blocks_min = 6` can't hold under the shipped ceiling of 0.025 coin: a run with them gave 26 and -1. The test expects `ferry bench` to fail on `false_claims_matured` alone. `outbid-vetoes` keeps both limits. The forms with forged seals that failed (400-fold and 200-fold) are recorded in GI1, a limit, and no test plays them.
+
+Still looser: bribes against a Challenge, the `lost` ending in the Python checker and the simulation, and the least deposits' cap in the simulation. Nobody has read the changes in this section, or in the one on links, independently.

@@ -315,7 +315,9 @@ export class Wallet {
   async descriptors(): Promise<{ keelchain: string; deposits: string[] }> {
     const { deposits, announcementError } = await this.#onKeelchain();
     if (announcementError) throw announcementError;
-    const addresses = new Set(deposits.outputs.map((output) => output.address));
+    // In the order of their scripts, as the command line lists them.
+    const sorted = [...deposits.outputs].sort((a, b) => (a.script < b.script ? -1 : 1));
+    const addresses = new Set(sorted.map((output) => output.address));
     const watching = [...addresses].map((address) => withChecksum(`addr(${address})`));
     return { keelchain: this.keys.descriptor, deposits: watching };
   }
