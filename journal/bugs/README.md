@@ -8,7 +8,7 @@ component | open | in all
 [API and Rust client](#api-and-rust-client) | 0 | 32
 [Founding and recovery](#founding-and-recovery) | 3 | 40
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
-[Lender](#lender) | 0 | 3
+[Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 26 | 147
@@ -161,6 +161,7 @@ component | open | in all
 
 **Fixed**
 
+- [GJ1](GJ1-a-low-cap-keeps-advance-and-refund.md): A low fee cap lets a depositor keep both an advance and a refund
 - [N208](N208-offers-that-can-only-lose.md): A lender advances from a stale tip, and pays for offers that a rogue seal has made void
 - [WX4](WX4-lenders-export-has-no-dates.md): A lender's export has no dates
 

@@ -3,10 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint};
-use params::KeelHeight;
+use params::{KeelHeight, fee_at};
 use quay_state::bridge::{ADVANCES_MAX, AdvanceOffer, DepositStatus};
 use quay_state::{AccountId, State};
 use serde::{Deserialize, Serialize};
+
+/// A deposit is advanced ahead of its Sweep only if its fee cap would pay this many times normal fees.
+/// Otherwise a lasting spike leaves it unswept, and its owner keeps both the advance and the Refund.
+const SPIKE_TIMES: u64 = 100;
+/// The size of a Sweep of one deposit, by its rescue leaf.
+const LONE_SWEEP_VBYTES: u64 = 212;
 
 /// How much a lender risks.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -129,8 +135,12 @@ fn wanting(state: &State) -> BTreeSet<(Amount, OutPoint, KeelHeight)> {
         |at: KeelHeight| at.depth_at(state.tip()) <= state.params().burial_blocks.into();
     let plans = state.plans.iter();
     let live = plans.filter(|(id, plan)| is_recent(plan.ordered) || state.open_plans.contains(id));
+    let spike_fee = fee_at(state.params().normal_fee_rate, LONE_SWEEP_VBYTES) * SPIKE_TIMES;
     let want = |outpoint| {
         let row = state.deposits.get(&outpoint)?;
+        if row.terms.fee_cap.fee_max(row.value) < spike_fee && state.spender(&outpoint).is_none() {
+            return None;
+        }
         let is_waiting = row.fast && row.advance.is_none() && row.status == DepositStatus::Waiting;
         let mined = row.mined.filter(|it| is_waiting && state.is_far_from_refund(&outpoint, *it));
         Some((row.value, outpoint, mined?))

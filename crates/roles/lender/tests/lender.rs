@@ -64,6 +64,18 @@ fn it_advances_the_smallest_first_as_each_confirmation_raises_the_limit() {
 }
 
 #[test]
+fn a_deposit_whose_fee_cap_could_strand_it_is_advanced_only_once_its_sweep_is_mined() {
+    let mut world = with_float(100);
+    let deposits = world.deposit([1_500_000, 3_000_000].map(Amount::from_sat));
+    world.sweep(deposits[0]);
+    lend(&mut world, OWN);
+    assert_eq!(advanced(&world, deposits), [false, true]);
+    world.mine(1);
+    lend(&mut world, OWN);
+    assert_eq!(advanced(&world, deposits), [true, true]);
+}
+
+#[test]
 fn a_deposit_whose_sweep_stays_unmined_gets_no_more_than_the_first_limit() {
     let mut world = with_float(100);
     let deposits = world.deposit([2, 5, 50].map(coins));
@@ -115,8 +127,8 @@ fn a_smaller_deposit_keeps_its_place_while_its_sweep_is_being_signed() {
 
 #[test]
 fn it_offers_no_more_than_it_has_and_in_requests_that_fit() {
-    let mut world = with_float(2);
-    let deposits = world.deposit([Amount::from_sat(1_500_000); ADVANCES_MAX + 20]);
+    let mut world = with_float(4);
+    let deposits = world.deposit([Amount::from_sat(3_000_000); ADVANCES_MAX + 20]);
     world.sweep(deposits[0]);
     lend(&mut world, OWN);
     assert_eq!(advanced(&world, deposits).into_iter().filter(|it| *it).count(), 133);
