@@ -124,6 +124,9 @@ All follow from [rules 5](../rules-5.md).
 
 - `a_trunk_delays_connecting_and_its_connections_share_its_bandwidth` sends eight times the bytes, and its bound grew with them, since slow start would now hide the sharing. Scenarios with regions are unchanged, but their links now [carry packets](../packet-links.md).
 - The two `bad_week` tests run with [no other timed test beside them](bad-week.md#under-rules-5), on the same 8 cores each.
+- `reclaim_finds_a_withdrawal_behind_ten_thousand_newer_ones` makes its 10,000 with no deadline, since Quay now refuses that many with one while every operator is gone. It failed so.
+- A test of a fast deposit no longer counts a fee for changing speed, and one of history finds two deposits at each of two addresses, where it found four at one. Both failed once `fast` was part of the address.
+- The test of a killed indexer also kills the operators, which now keep the archive too. A TypeScript test pays its too-small deposit from the faucet. Both had failed.
 - The `passage::` tests mine only while no plan is being signed, until the stored deposit of 130 lots is swept. Two had failed on a busy machine: see [GA1](../bugs/GA1-a-plan-too-old-to-sign-stays-open.md).
 
 ## An independent reading

@@ -39,13 +39,20 @@ export async function user(amount: number): Promise<{ wallet: Wallet; mnemonic: 
   return { wallet, mnemonic };
 }
 
-/** Pays a wallet's deposit address less than the least deposit, as only an outside wallet would. */
-export async function depositTooLittle(wallet: Wallet): Promise<string> {
-  const gift = { act: "faucet", address: await wallet.depositAddress(), amount: 50_000 };
+const TOO_LITTLE = 50_000;
+
+/** Pays a deposit address less than the least deposit, as only an outside wallet would. */
+export async function payTooLittle(address: string): Promise<void> {
+  const gift = { act: "faucet", address, amount: TOO_LITTLE };
   const headers = { "content-type": "application/json" };
   const url = `${process.env.FERRY_WEB_URL}/devnet`;
   await fetch(url, { method: "POST", headers, body: JSON.stringify(gift) });
-  const find = async () => (await wallet.payments()).find(({ value }) => value === gift.amount);
+}
+
+/** The same to a wallet's own address. Returns the payment's outpoint. */
+export async function depositTooLittle(wallet: Wallet): Promise<string> {
+  await payTooLittle(await wallet.depositAddress());
+  const find = async () => (await wallet.payments()).find(({ value }) => value === TOO_LITTLE);
   return (await until("the payment", find)).outpoint;
 }
 

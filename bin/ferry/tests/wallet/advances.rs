@@ -25,6 +25,6 @@ async fn a_fast_deposit_is_spendable_after_one_block_at_the_quoted_fee_and_is_cr
     town.bridge.start_mining().await.unwrap();
     let minted = units(&alice.run("deposit 1").await["amount"]);
     assert_eq!(states(&alice.run("status").await["deposits"]), ["advanced", "minted"]);
-    let left = advanced + minted - 100_000_000 - 2 * town.quay_fee_units();
+    let left = advanced + minted - 100_000_000 - town.quay_fee_units();
     assert_eq!(units(&alice.run("balance").await["quay"]), left);
 }

@@ -58,7 +58,9 @@ async fn reclaim_finds_a_withdrawal_behind_ten_thousand_newer_ones() {
     let (signer, amount) = (bridge.quay.signer(alice.key()), bridge.settings().withdrawal_min);
     for _ in 0..50 {
         let withdraw = |_| {
-            bridge.carry_out(bridge.withdrawal(&signer, alice.script(), amount, Amount::ONE_BTC))
+            // With every operator gone, Quay promises the 2 hours to fewer than these.
+            let (script, fee_max) = (alice.script(), Amount::ONE_BTC);
+            bridge.carry_out(bridge.withdrawal_without_deadline(&signer, script, amount, fee_max))
         };
         futures::future::try_join_all((0..200).map(withdraw)).await.unwrap();
     }

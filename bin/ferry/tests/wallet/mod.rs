@@ -123,8 +123,9 @@ async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is
         cluster.wait_ready(&[RELAY_NODE], Duration::from_secs(60)).await.unwrap();
     }
 
-    // The last ones end and leave the state while it is down.
+    // The last ones end and leave the state while it is down, as are the operators' archives.
     cluster.kill(&[RELAY_NODE]);
+    cluster.kill(&cluster.nodes_of(OPERATOR));
     alice.until("status", |status| states(&status["withdrawals"]).is_empty()).await;
     let status = alice.run("status").await;
     assert_eq!(

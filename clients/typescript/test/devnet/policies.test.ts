@@ -6,7 +6,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
 import { accountOf, Keys, newMnemonic, parseCoins } from "../../src/index.ts";
-import { bridge, depositor, strangersAccount, until, user } from "../devnet.ts";
+import { bridge, depositor, payTooLittle, strangersAccount, until, user } from "../devnet.ts";
 
 /** Runs `ferry wallet` with these words. */
 function commandLine(context: TestContext, mnemonic: string) {
@@ -40,11 +40,9 @@ test("a deposit that a stranger can take back is not shown as the wallet's", asy
   const [{ wallet: cheat }, mnemonic] = [await user(parseCoins("0.01")), newMnemonic()];
   const [victim, ferry] = [bridge.wallet(Keys.fromMnemonic(mnemonic)), commandLine(t, mnemonic)];
   const terms = `--account ${victim.account} --descriptor ${cheat.keys.descriptor}`;
-  const outpoint = await cheat.pay(
-    ferry(`addresses ${terms} --range 0..1`).addresses[0].address,
-    50_000,
-  );
-  const deposit = await until("the deposit", () => bridge.deposit(outpoint));
+  await payTooLittle(ferry(`addresses ${terms} --range 0..1`).addresses[0].address);
+  const listed = async () => (await bridge.deposits(victim.account)).items[0];
+  const deposit = await until("the deposit", listed);
 
   assert.deepEqual([(await victim.deposits()).items, ferry("status").deposits], [[], []]);
   assert.equal(deposit.refund_key, cheat.keys.refundKey);

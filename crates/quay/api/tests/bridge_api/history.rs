@@ -231,8 +231,13 @@ async fn check_deposits(story: &mut Story) {
         json!([story.deposits[0]]),
         "once, though it was swept twice"
     );
-    let of_address = story.found(&minted["address"], "address").await;
-    assert_eq!(each(&of_address["items"], "kind"), json!(["deposit"; 4].to_vec()));
+    // Two went to the user's standard address, and two to its fast one.
+    let advanced = story.found(story.deposits[1], "deposit").await["subject"].take();
+    assert_ne!(minted["address"], advanced["address"]);
+    for item in [minted, &advanced] {
+        let of_address = story.found(&item["address"], "address").await;
+        assert_eq!(each(&of_address["items"], "kind"), json!(["deposit"; 2].to_vec()));
+    }
 }
 
 async fn check_withdrawals(story: &mut Story) {
