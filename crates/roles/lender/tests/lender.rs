@@ -127,9 +127,10 @@ fn a_smaller_deposit_keeps_its_place_while_its_sweep_is_being_signed() {
 
 #[test]
 fn it_offers_no_more_than_it_has_and_in_requests_that_fit() {
-    let mut world = with_float(4);
-    let deposits = world.deposit([Amount::from_sat(3_000_000); ADVANCES_MAX + 20]);
+    let mut world = with_float(2);
+    let deposits = world.deposit([Amount::from_sat(1_500_000); ADVANCES_MAX + 20]);
     world.sweep(deposits[0]);
+    world.mine(1);
     lend(&mut world, OWN);
     assert_eq!(advanced(&world, deposits).into_iter().filter(|it| *it).count(), 133);
 }
