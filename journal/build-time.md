@@ -66,6 +66,18 @@ These were measured alone:
 | `panic = "abort"`, which drops the unwinding tables | The store and the vetoer catch panics. |
 | Stripping `cargo build --release` | Profiles and backtraces need the symbols, and that build is the one that developers measure. |
 
+## The result
+
+On an idle 32-core machine, 2212981f and f41571df were built from cold in turn, three times each.
+
+| | 2212981f | f41571df |
+| --- | --- | --- |
+| Seconds | 213, 228, 211 | 150, 143, 155 |
+| CPU seconds | 4,341, 4,481, 4,094 | 3,428, 3,243, 3,419 |
+| `ferryd`, and stripped, MB | 141, 103 | 101, 77 |
+
+The aims were half the time and 50 MB, and both are missed. The `production` profile, which `scripts/release` ships, was not measured.
+
 ## What is left
 
 Half of the old time is probably out of reach. `aws-lc`, then commonware's runtime, storage and consensus, then our `consensus` form a chain that ends about 100 s into the build, and the sequencer and the harness come after it.

@@ -52,3 +52,15 @@ The same again. All six runs passed, and no request was refused.
 | Time that the host kept the cores waiting, s | 1, 4, 3 | 2, 2, 7 |
 
 The median CPU is 2.5% higher, and above the release's range. It was higher on every seed, by 0.4 to 4.2%, and the host was quiet in all six runs. That points to a small cost, but three pairs don't fix its size, and no fix was timed alone.
+
+## Under rules 5
+
+The peak, cut to 30 blocks, in turn on one idle 32-core machine. All six runs passed, with waits of 7 blocks in and 2 out, and nothing refused.
+
+| seed | CPU a crossing at 2212981f, ms | at f41571df | operators' CPU, s | sequencers' | vbytes a crossing |
+| ---: | ---: | ---: | --- | --- | --- |
+| 9501 | 15.24 | 15.58 | 451, 476 | 223, 210 | 105.1, 105.5 |
+| 9502 | 14.33 | 15.09 | 432, 462 | 203, 207 | 105.7, 105.7 |
+| 9503 | 14.69 | 15.40 | 439, 462 | 205, 214 | 105.5, 106.0 |
+
+So the cures cost about 0.6 ms a crossing, or 4%, nearly all of it in operators. [Their archives](../operators-keep-the-archive.md) were put at 0.25 ms, and the rest is untraced. Quay commitments delayed no deposit by a block.
