@@ -316,9 +316,11 @@ export class Wallet {
     const { deposits, announcementError } = await this.#onKeelchain();
     if (announcementError) throw announcementError;
     // In the order of their scripts, as the command line lists them.
-    const sorted = [...deposits.outputs].sort((a, b) => (a.script < b.script ? -1 : 1));
-    const addresses = new Set(sorted.map((output) => output.address));
-    const watching = [...addresses].map((address) => withChecksum(`addr(${address})`));
+    const addresses = new Map(
+      deposits.outputs.map(({ script, address }) => [hex.encode(script), address]),
+    );
+    const scripts = [...addresses.keys()].sort();
+    const watching = scripts.map((script) => withChecksum(`addr(${addresses.get(script)})`));
     return { keelchain: this.keys.descriptor, deposits: watching };
   }
 

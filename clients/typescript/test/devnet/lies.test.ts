@@ -150,7 +150,7 @@ test("a lie in any one field is caught, or changes only what is a node's word", 
       const found = await ask(bridge).catch(() => truth);
       for (const [name, value] of Object.entries(truth)) {
         if (settled.includes(name)) assert.equal(found[name], value, lie);
-        if (name.startsWith("blocks_since_") || name === "fast_blocks")
+        if (name.startsWith("blocks_since_") || ["fast_blocks", "promised_blocks"].includes(name))
           assert.ok(isWhole(found[name] ?? 0), lie);
         else if (typeof value === "number") assert.ok(isWhole(found[name]), lie);
         else if (name.startsWith("operators_"))
