@@ -127,6 +127,7 @@ All follow from [rules 5](../rules-5.md).
 - `reclaim_finds_a_withdrawal_behind_ten_thousand_newer_ones` makes its 10,000 with no deadline, since Quay now refuses that many with one while every operator is gone. It failed so.
 - A test of a fast deposit no longer counts a fee for changing speed, and one of history finds two deposits at each of two addresses, where it found four at one. Both failed once `fast` was part of the address.
 - The test of a killed indexer also kills the operators, which now keep the archive too. A TypeScript test pays its too-small deposit from the faucet. Both had failed.
+- TypeScript's test of lies in one field allows a null `promised_blocks`, which a quote may now have.
 - The test of a lender's float mines its Sweep first, since its deposits are now too small to be advanced before that.
 - The `passage::` tests mine only while no plan is being signed, until the stored deposit of 130 lots is swept. Two had failed on a busy machine: see [GA1](../bugs/GA1-a-plan-too-old-to-sign-stays-open.md).
 
