@@ -9,6 +9,7 @@ mod certificate;
 mod chain;
 mod committees;
 mod error;
+mod invoice;
 mod piece;
 mod succession;
 mod trie;
@@ -20,6 +21,7 @@ pub use chain::{
 };
 pub use committees::Committees;
 pub use error::ProofError;
+pub use invoice::{BadInvoiceProof, InvoiceProof};
 pub use piece::SnapshotPiece;
 pub use succession::{MAX_HANDOVERS, Succession};
 pub use trie::{Hasher, Leaf, Proof};

@@ -44,6 +44,11 @@ impl AccountAddress {
         self.id
     }
 
+    /// Whether it is meant for a devnet.
+    pub fn is_devnet(self) -> bool {
+        self.is_devnet
+    }
+
     /// The account, if the address is for this kind of network.
     pub fn on(self, network: &Network) -> Result<AccountId, BadAccount> {
         match (self.is_devnet, network.devnet) {
@@ -70,8 +75,7 @@ impl State {
 
 impl fmt::Display for AccountAddress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let prefix = if self.is_devnet { DEVNET_PREFIX } else { REAL_PREFIX };
-        bech32::encode_to_fmt::<Bech32m, _>(out, prefix, &self.id.0).map_err(|_| fmt::Error)
+        write(out, &self.id.0, self.is_devnet)
     }
 }
 
@@ -79,22 +83,31 @@ impl FromStr for AccountAddress {
     type Err = BadAccount;
 
     fn from_str(text: &str) -> Result<Self, BadAccount> {
-        let is_devnet = match text.rsplit_once('1').map(|(prefix, _)| Hrp::parse(prefix)) {
-            Some(Ok(prefix)) if [REAL_PREFIX, DEVNET_PREFIX].contains(&prefix) => {
-                prefix == DEVNET_PREFIX
-            }
-            _ if text.contains("quay1") => return Err(BadAccount::Mistyped),
-            _ => return Err(BadAccount::NoPrefix),
-        };
-        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| BadAccount::Mistyped)?;
-        let key = Vec::from_iter(checked.byte_iter()).try_into();
-        let address = key.map(|key| Self::new(AccountId(key), is_devnet));
-        // The last character of the key has four spare bits, and only one spelling is the account's.
-        address
-            .ok()
-            .filter(|it| it.to_string().eq_ignore_ascii_case(text))
-            .ok_or(BadAccount::Mistyped)
+        read(text).map(|(key, is_devnet)| Self::new(AccountId(key), is_devnet))
     }
+}
+
+/// Writes an address that holds `bytes`.
+pub(crate) fn write(out: &mut impl fmt::Write, bytes: &[u8], is_devnet: bool) -> fmt::Result {
+    let prefix = if is_devnet { DEVNET_PREFIX } else { REAL_PREFIX };
+    bech32::encode_to_fmt::<Bech32m, _>(out, prefix, bytes).map_err(|_| fmt::Error)
+}
+
+/// The bytes that an address holds, and whether it is for a devnet.
+pub(crate) fn read<const BYTES: usize>(text: &str) -> Result<([u8; BYTES], bool), BadAccount> {
+    let is_devnet = match text.rsplit_once('1').map(|(prefix, _)| Hrp::parse(prefix)) {
+        Some(Ok(prefix)) if [REAL_PREFIX, DEVNET_PREFIX].contains(&prefix) => {
+            prefix == DEVNET_PREFIX
+        }
+        _ if text.contains("quay1") => return Err(BadAccount::Mistyped),
+        _ => return Err(BadAccount::NoPrefix),
+    };
+    let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| BadAccount::Mistyped)?;
+    let (bytes, mut spelling) = (Vec::from_iter(checked.byte_iter()), String::new());
+    // The last character before the checksum has spare bits, and only one spelling is the address.
+    let is_exact =
+        write(&mut spelling, &bytes, is_devnet).is_ok() && spelling.eq_ignore_ascii_case(text);
+    Ok((bytes.try_into().ok().filter(|_| is_exact).ok_or(BadAccount::Mistyped)?, is_devnet))
 }
 
 impl Serialize for AccountAddress {

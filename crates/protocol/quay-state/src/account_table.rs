@@ -84,6 +84,11 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
             .filter_map(|(_, (id, value))| Some((id, value.as_ref()?)))
     }
 
+    /// The rows in `subtrie` as the last block left them, in an order that all replicas share.
+    pub(crate) fn settled_under(&self, subtrie: Subtrie) -> impl Iterator<Item = (&AccountId, &V)> {
+        self.shards.under(&[subtrie]).map(|(place, value)| (&place.id, value))
+    }
+
     /// Each id whose value differs in `earlier`, in order, with its old value and its new. Layers that
     /// the two tables share are skipped.
     pub fn changes_since<'a>(

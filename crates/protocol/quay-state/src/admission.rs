@@ -106,11 +106,15 @@ impl State {
         match request.action.plain() {
             Action::Keyed { .. } => Err(Rejection::NotAPayment),
             Action::CloseKey { .. } => Ok(self.rules().fee),
-            Action::Transfer { memo, .. } if memo.len() > MAX_MEMO_BYTES => {
+            Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo }
+                if memo.len() > MAX_MEMO_BYTES =>
+            {
                 Err(Rejection::MemoTooLong)
             }
             Action::Transfer { to, .. } if to.is_anyones() => Err(Rejection::Unspendable),
-            Action::Transfer { memo, .. } => Ok(transfer_fee(self.rules().fee, memo)),
+            Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo } => {
+                Ok(transfer_fee(self.rules().fee, memo))
+            }
             Action::Bridge(action) => {
                 let fee = self.bridge_fee(request.account, action)?;
                 // Any fee spends a nonce, which is stored, so it must be the full fee.
@@ -233,6 +237,7 @@ impl State {
     /// expiry isn't so far ahead that a mistake would leave its sender with no verdict.
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
         self.admit_to_pool(request)?;
+        self.invoice_for(request).map_err(|why| Rejection::WouldBeRefused(why.into()))?;
         let balance = self.balance(&request.account) - request.fee;
         let outlay = self.outlay(request, self.authority(request).ok_or(Rejection::Unauthorized)?);
         let amount = outlay.map_err(Rejection::WouldBeRefused)?;

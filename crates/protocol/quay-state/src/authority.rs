@@ -26,7 +26,7 @@ impl HotKey {
         use BridgeAction::*;
         let may_pay = |payee: Payee| self.payees.is_empty() || self.payees.contains(&payee);
         match action.plain() {
-            Action::CloseKey { .. } => true,
+            Action::CloseKey { .. } | Action::CloseInvoice { .. } => true,
             Action::Transfer { to, .. } => may_pay(Payee::Account(*to)),
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 may_pay(Payee::Script(script.clone()))

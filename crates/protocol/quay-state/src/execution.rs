@@ -210,16 +210,27 @@ impl Execution {
         request: &Request,
     ) -> Result<Option<u64>, Refusal> {
         if authority == Authority::Owners {
-            return self.act(request.account, &request.action);
+            return self.carry_out(request);
         }
         let mut spent = request.fee;
-        let result = self.state.outlay(request, authority).and_then(|amount| {
-            self.act(request.account, &request.action).inspect(|_| spent += amount)
-        });
+        let result = self
+            .state
+            .outlay(request, authority)
+            .and_then(|amount| self.carry_out(request).inspect(|_| spent += amount));
         if spent > Amount::ZERO {
             self.state.hot_spending.upsert(request.account, |it| it.add(spent, self.slot.time_ms));
         }
         result
+    }
+
+    /// Carries out a request's action, and settles the invoice that it names, if any.
+    fn carry_out(&mut self, request: &Request) -> Result<Option<u64>, Refusal> {
+        let invoice = self.state.invoice_for(request)?;
+        let number = self.act(request.account, &request.action)?;
+        if let Some(invoice) = invoice {
+            self.state.settle_invoice(&invoice, request, self.slot.height);
+        }
+        Ok(number)
     }
 
     /// Carries out an action whose fee is paid. An action that refuses must have changed nothing.
@@ -233,7 +244,7 @@ impl Execution {
             }
             Action::Bridge(ref action) => self.bridge().act(from, action),
             Action::Keyed { ref action, .. } => self.act(from, action),
-            Action::CloseKey { .. } => Ok(None),
+            Action::CloseKey { .. } | Action::CloseInvoice { .. } => Ok(None),
             Action::Endorse(ref candidacy) => Ok(Some(self.endorse(from, candidacy.as_deref())?)),
             Action::SetPolicy(ref policy) => {
                 self.state.set_policy(from, policy);
@@ -284,6 +295,7 @@ impl Execution {
             self.bridge().commit(new_tip, has_users_request);
         }
         self.state.delete_empty_accounts();
+        self.state.delete_old_invoices(self.slot.height);
         self.state.forget_spilled_nonces();
         let writes = Writes::default();
         let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];

@@ -240,6 +240,7 @@ impl GenesisBuilder {
                 self.0.accounts.upsert(*id, |account| account.nonces = nonces);
             }
         }
+        self.0.invoices = earlier.invoices.clone();
         self.0.policies = earlier.policies.clone();
         self.0.hot_spending = earlier.hot_spending.clone();
     }

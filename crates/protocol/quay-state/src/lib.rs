@@ -29,6 +29,9 @@ mod forge;
 mod generation;
 mod genesis;
 mod ids;
+mod invoice;
+mod invoice_row;
+mod invoices;
 mod key_use;
 mod nonces;
 mod outcome;
@@ -43,6 +46,7 @@ mod spilled_nonces;
 mod state;
 mod subtrie;
 mod table;
+mod tagged_address;
 mod wallet_rows;
 mod work;
 mod work_budget;
@@ -69,6 +73,10 @@ pub use ids::{
     AccountId, Digest, NetworkId, OutputKey, PaymentKey, QuayHeight, RequestId, SequencerIndex,
     Signature,
 };
+pub use invoice::{BadInvoice, Invoice, MAX_INVOICE_LIFETIME, MAX_REFERENCE_BYTES, Reference};
+pub use invoice_row::{
+    INVOICE_RETENTION, InvoicePayment, InvoiceRefusal, InvoiceRow, InvoiceState,
+};
 pub use key_use::{KeyUse, PaymentTerms};
 pub use nonces::{MAX_NONCE_RUNS, NONCE_RUNS_KEPT, Nonce, Nonces};
 pub use outcome::{Event, Outcome, Refusal};
@@ -83,6 +91,7 @@ pub use signing::{REQUEST_NAMESPACE, Signer, all_signed};
 pub use state::{State, is_wallet_key, keys, neighbourhood};
 pub use subtrie::Subtrie;
 pub use table::{Entry, EntryError, Holder, Key, Table};
+pub use tagged_address::TaggedAddress;
 pub use wallet_rows::{LayerLoader, LayerName, ShardLoader, StoredLayer, WalletRows};
 pub use work::{Share, Urgent};
 pub use work_budget::WorkBudget;

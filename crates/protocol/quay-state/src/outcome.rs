@@ -5,7 +5,7 @@ use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CommitteeRefusal, PolicyRefusal,
+    AccountId, CommitteeRefusal, InvoiceRefusal, PolicyRefusal,
     bridge::{BridgeEvent, BridgeRefusal},
 };
 
@@ -58,6 +58,9 @@ pub enum Refusal {
         /// What the action needed.
         amount: Amount,
     },
+    /// The invoice that it names can't be paid or closed so.
+    #[error(transparent)]
+    Invoice(#[from] InvoiceRefusal),
 }
 
 /// Something that a block did, for those who follow the chain. Events are not stored or hashed:

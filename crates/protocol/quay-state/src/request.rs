@@ -48,6 +48,7 @@ pub enum Action {
         /// What it receives. The fee comes on top.
         amount: Amount,
         /// What it is for, in at most [`MAX_MEMO_BYTES`]. Anyone can read it. The state doesn't keep it.
+        /// If it is the code of an [`crate::Invoice`], the transfer pays that invoice or is refused.
         #[serde(default)]
         memo: String,
     },
@@ -71,6 +72,11 @@ pub enum Action {
     CloseKey {
         /// One that the account has neither paid nor closed.
         key: PaymentKey,
+    },
+    /// An invoice's payee: makes sure that it is never paid.
+    CloseInvoice {
+        /// The [`crate::Invoice`], as a payment's memo would have it.
+        code: String,
     },
 }
 

@@ -11,6 +11,8 @@ use crate::bridge::{BridgeAction, SweepPlan, WithdrawalId};
 use crate::{Action, Request, SequencerIndex, State, WorkBudget};
 
 const TRANSFER_US: u64 = 800;
+/// The row that a payment's key or an invoice adds.
+const ROW_US: u64 = TRANSFER_US / 2;
 const ADDRESS_US: u64 = 2_000;
 /// With its part of a Payout, and of the claim that repays that.
 const WITHDRAWAL_US: u64 = 3_000;
@@ -43,7 +45,7 @@ pub enum Share {
     Duties,
     /// Requests that a silent node may hold. Their senders have no verdict until they land or expire.
     Repeats,
-    /// Changes of policy and closings of keys, which stop payments and so must not wait behind them.
+    /// Changes of policy and closings of keys and invoices, which stop payments and so must not wait behind them.
     Keys,
 }
 
@@ -113,7 +115,7 @@ impl Request {
     pub fn work_us(&self) -> (Share, u64) {
         let (share, action_us) = match self.action.plain() {
             Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
-            Action::CloseKey { .. } => (Share::Keys, TRANSFER_US),
+            Action::CloseKey { .. } | Action::CloseInvoice { .. } => (Share::Keys, TRANSFER_US),
             Action::SetPolicy(_) => (Share::Keys, DUTY_US + self.size_bytes() as u64),
             Action::Bridge(action) if action.is_opening() => (Share::Addresses, ADDRESS_US),
             Action::Bridge(
@@ -124,8 +126,9 @@ impl Request {
             }
             _ => (Share::Duties, DUTY_US + self.size_bytes() as u64),
         };
-        let key_us = self.action.key().map_or(0, |_| TRANSFER_US / 2);
-        (share, action_us + key_us + SIGNATURE_US * self.signatures().skip(1).count() as u64)
+        let rows = u64::from(self.action.key().is_some())
+            + u64::from(self.action.invoice_code().is_some());
+        (share, action_us + ROW_US * rows + SIGNATURE_US * self.signatures().skip(1).count() as u64)
     }
 }
 

@@ -10,6 +10,7 @@ mod empty_accounts;
 mod expiry;
 mod forgotten_refund;
 mod gappy_accounts;
+mod invoices;
 mod ledger;
 mod payment_keys;
 mod pins;

@@ -25,7 +25,8 @@ pub(crate) enum Action {
         to: Hex32,
         amount: u64,
         /// What it is for, in at most 256 bytes of UTF-8. Each adds 1/128 of the network's fee, rounded
-        /// up in total. Anyone can read it.
+        /// up in total. Anyone can read it. If it is an invoice's code, the transfer pays that invoice
+        /// or is refused.
         #[schema(required = false, example = "invoice 1042")]
         memo: String,
     },
@@ -41,6 +42,10 @@ pub(crate) enum Action {
     /// Makes sure that nothing is ever paid under `key`. It costs twice the network's fee.
     CloseKey {
         key: Hex32,
+    },
+    /// An invoice's payee makes sure that it is never paid. It costs as much as the payment would.
+    CloseInvoice {
+        code: String,
     },
 }
 

@@ -26,6 +26,7 @@ mod forecast;
 mod handovers;
 mod heads;
 mod holders;
+mod invoices;
 mod nodes;
 mod options;
 mod patience;

@@ -31,7 +31,9 @@ impl Bridge {
         let policy = row.value.unwrap_or(Policy::of_one_key(account));
         let extra = signatures_fee(usual, policy.threshold.into());
         let fee = match &action {
-            Action::Transfer { memo, .. } => transfer_fee(usual, memo) + extra,
+            Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo } => {
+                transfer_fee(usual, memo) + extra
+            }
             Action::SetPolicy(policy) => policy_fee(usual, policy) + extra,
             Action::Bridge(action) if action.withdrawing().is_some() => usual + extra,
             _ => Amount::ZERO,

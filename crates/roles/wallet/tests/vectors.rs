@@ -40,6 +40,7 @@ fn links_are_read_by_bip_321() {
         Err(Unguarded | OffCurve) => json!({ "refused": "unspendable" }),
         Err(Amount) => json!({ "refused": "amount" }),
         Err(Repeated(_)) => json!({ "refused": "repeated" }),
+        Err(Quay(_) | Invoice(_) | Altered | Text { .. }) => json!({ "refused": "quay" }),
         Err(Required) => json!({ "refused": "required" }),
     });
 }

@@ -7,6 +7,7 @@ mod accounts;
 mod advances;
 mod committee;
 mod facts;
+mod invoices;
 mod lag;
 mod policies;
 mod requests;
@@ -115,6 +116,8 @@ pub struct Books<'a> {
     settled: HashSet<TransactionIndex>,
     nonces: HashSet<(accounts::AccountIndex, u64)>,
     used_keys: HashSet<(accounts::AccountIndex, quay_state::PaymentKey)>,
+    /// The codes of the invoices that were paid or closed, in lower case.
+    settled_invoices: HashSet<String>,
 }
 
 impl<'a> Books<'a> {
@@ -168,6 +171,7 @@ impl<'a> Books<'a> {
             settled: HashSet::new(),
             nonces: HashSet::new(),
             used_keys: HashSet::new(),
+            settled_invoices: HashSet::new(),
         }
     }
 

@@ -38,7 +38,7 @@ impl Policies {
             return owners.len() >= policy.threshold.into();
         };
         let payee = match request.action.plain() {
-            Action::CloseKey { .. } => return true,
+            Action::CloseKey { .. } | Action::CloseInvoice { .. } => return true,
             Action::Transfer { to, .. } => Payee::Account(*to),
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 Payee::Script(script.clone())

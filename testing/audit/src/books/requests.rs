@@ -44,7 +44,13 @@ impl Books<'_> {
                 self.note_request_fee(request.account, signed(request.fee));
             }
         }
-        let verdict = self.enter_action((id, request), payer, found);
+        let verdict = match self.breaks_an_invoice(request) {
+            true => Verdict::Refused,
+            false => self.enter_action((id, request), payer, found),
+        };
+        if verdict != Verdict::Refused {
+            self.settled_invoices.extend(request.action.invoice_code().map(str::to_lowercase));
+        }
         if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
             let text = format!("request {id} in Quay block {at} uses a nonce a second time");
             found.add(Promise::Final, text);
@@ -66,7 +72,9 @@ impl Books<'_> {
         found: &mut Violations,
     ) -> Verdict {
         match request.action.plain() {
-            Action::Keyed { .. } | Action::CloseKey { .. } => Verdict::Unjudged,
+            Action::Keyed { .. } | Action::CloseKey { .. } | Action::CloseInvoice { .. } => {
+                Verdict::Unjudged
+            }
             Action::Transfer { to, amount, .. } if self.pay((id, request), payer, *amount) => {
                 self.accounts.credit(*to, signed(*amount));
                 Verdict::Transferred

@@ -8,6 +8,7 @@ mod doctored_answers;
 mod doctored_ledgers;
 mod doctored_waits;
 mod honest;
+mod invoices;
 mod overtaking;
 mod plays;
 mod policies;

@@ -292,6 +292,7 @@ impl Executed<'_> {
                 Action::Bridge(Seat(_)) => "seat",
                 Action::SetPolicy(_) => "set_policy",
                 Action::CloseKey { .. } => "close_key",
+                Action::CloseInvoice { .. } => "close_invoice",
                 _ => "other",
             };
             let refusal =

@@ -238,7 +238,8 @@ pub struct Request {
     pub request: RequestId,
     #[schema(value_type = Account)]
     pub account: AccountAddress,
-    /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy`, `close_key` or `other`.
+    /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy`, `close_key`,
+    /// `close_invoice` or `other`.
     pub action: String,
     pub fee: u64,
     /// Why it changed nothing, if it was refused.

@@ -49,6 +49,7 @@ impl Wording {
                     format!("Have withdrawal {withdrawal} paid out of the vault.")
                 }
             },
+            Action::CloseInvoice { code } => format!("Close the invoice {code:?} unpaid."),
             Action::SetPolicy(policy) => {
                 format!("Replace all of its keys.\n{}", self.policy(policy).text)
             }
