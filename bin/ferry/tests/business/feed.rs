@@ -4,7 +4,7 @@ use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
 use harness::{bridge::OPERATOR, playground::RELAY_NODE};
 use serde_json::{Value, json};
 
-use super::firm::{ADDRESS, FUNDS, Firm, Server, payee, until};
+use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
 use super::liar::liar;
 use crate::wallet::user::PATIENCE;
 
@@ -41,7 +41,10 @@ async fn a_service_with_no_key_credits_each_deposit_to_its_customer() {
         server.api.get("/v1/feed?reference=007").await["entries"].as_array().unwrap().len(),
         1
     );
-    assert_eq!(server.api.get("/v1/feed?after=3").await["entries"], json!([feed[3]]));
+    assert_eq!(
+        server.api.get(&format!("/v1/feed?after={}", feed[2]["number"])).await["entries"],
+        json!([feed[3]])
+    );
 }
 
 type Lie = fn(&mut Vec<Value>);
@@ -109,7 +112,7 @@ async fn a_transfer_of_nothing_has_no_number_in_any_copy_of_the_feed() {
     let statement = firm.user.run("statement").await;
     let memos = statement["entries"].as_array().unwrap().iter().map(|entry| &entry["memo"]);
     assert_eq!(Vec::from_iter(memos), ["capital", "ann"]);
-    assert_eq!(statement["entries"][1]["number"], 2);
+    assert_eq!(statement["entries"][1]["number"].as_u64().unwrap() / 1_000_000, 2);
     firm.user.run(&format!("verify {}", firm.write("all.json", statement))).await;
 }
 
@@ -330,9 +333,12 @@ async fn a_feed_catches_up_by_more_changes_than_it_holds_at_once() {
 async fn a_cursor_past_the_end_of_the_feed_is_refused() {
     let firm = Firm::start().await;
     let server = Server::start(&firm.user, "").await;
-    assert_eq!(server.api.get("/v1/feed?after=1").await["entries"], json!([]));
+    let last = firm.user.run(&format!("statement --database {}", firm.user.file("2"))).await;
+    let last = last["entries"][0]["number"].as_u64().unwrap();
+    assert_eq!(server.api.get(&format!("/v1/feed?after={last}")).await["entries"], json!([]));
     server.api.feed_of(1).await;
-    let code = until(async || server.api.get("/v1/feed?after=2").await.get("code").cloned()).await;
+    let past = format!("/v1/feed?after={}", last + 1);
+    let code = until(async || server.api.get(&past).await.get("code").cloned()).await;
     assert_eq!(code, "invalid");
 }
 
@@ -346,23 +352,52 @@ async fn verify_counts_the_entries_whose_details_a_statement_leaves_out() {
     assert_eq!(verdict["entries_without_details"], 1);
 }
 
-/// No new block lists a transfer of nothing, so an adjustment of nothing stands for an old one.
+/// Appends `item` to the block of the item at `place`.
+fn insert_after(items: &mut Vec<Value>, place: usize, mut item: Value) {
+    let (height, time_ms) = (items[place]["height"].clone(), items[place]["time_ms"].clone());
+    (item["cursor"], item["height"], item["time_ms"]) =
+        (format!("{height}-90").into(), height, time_ms);
+    items.insert(place + 1, item);
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn the_numbers_leap_though_a_change_of_nothing_is_the_last_that_the_feed_has_seen() {
+async fn a_number_stands_for_the_same_payments_whatever_an_indexer_says() {
     let firm = Firm::start().await;
-    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
-    let ending_with_nothing = editing(&honest, |page| {
-        let items = page["items"].as_array_mut().unwrap();
-        let Some(last) = items.last() else { return };
-        items.push(json!({
-            "kind": "adjustment", "cause": "adjustment", "change": 0, "height": last["height"],
-            "time_ms": last["time_ms"], "cursor": format!("{}-90", last["height"]),
-        }));
-    });
-    assert_eq!(entries_by(&firm, "a", &[&ending_with_nothing]).await.unwrap().len(), 1);
+    firm.user.run(&format!("policy set --threshold 1 --owner {}", key_of(&firm.user))).await;
+    let balance = firm.balance().await;
+    firm.pay_on_keelchain(&firm.user.run("deposit").await["address"], 1_000_000).await;
+    until(async || (firm.balance().await > balance).then_some(())).await;
     firm.receive(500, "ann").await;
-    let number = entries_by(&firm, "a", &[&honest]).await.unwrap()[1]["number"].as_u64();
-    assert!(number > Some(2), "release b1c5baa3 may have given 2 to the change of nothing");
+    firm.receive(600, "bob").await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    // Each payment's number and id, in a feed that asks the liar first.
+    let payments_by = async |name: &str, lie: Lie| {
+        let liar = editing(&honest, move |page| lie(page["items"].as_array_mut().unwrap()));
+        let mut entries = entries_by(&firm, name, &[&liar, &honest]).await.unwrap();
+        entries.retain(|entry| entry["proven"] == true);
+        Vec::from_iter(entries.iter().map(|entry| (entry["number"].clone(), entry["id"].clone())))
+    };
+    let truth = payments_by("truth", |items| assert_eq!(items[1]["cause"], "fee")).await;
+    let adding_nothing: Lie = |items| {
+        insert_after(items, 0, json!({ "kind": "adjustment", "cause": "adjustment", "change": 0 }));
+    };
+    let splitting_a_fee: Lie = |items| {
+        items[1]["change"] = (items[1]["change"].as_i64().unwrap() + 1).into();
+        let request = "07".repeat(32);
+        let rest = json!({ "kind": "request", "cause": "fee", "request": request, "change": -1 });
+        insert_after(items, 1, rest);
+    };
+    let shifted = [payments_by("a", adding_nothing).await, payments_by("b", splitting_a_fee).await];
+    assert_eq!(shifted, [truth.clone(), truth.clone()]);
+
+    // No proof gives a deposit's block, so the numbers that depend on that are refused elsewhere.
+    let delaying_a_mint: Lie = |items| {
+        let mint = items.remove(2);
+        insert_after(items, 2, mint);
+    };
+    let moved = payments_by("c", delaying_a_mint).await;
+    assert!(truth.iter().all(|(number, _)| *number != moved[1].0));
+    assert_eq!((&moved[2].0, &moved[3]), (&truth[2].0, &truth[3]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -371,8 +406,10 @@ async fn a_cursor_that_the_feeds_numbers_have_leapt_over_is_refused() {
     let server = Server::start(&firm.user, "").await;
     server.api.feed_of(1).await;
     let (database, leap) = (server.stop().await, 1u64 << 40);
-    let sql =
-        format!("UPDATE entries SET number = {leap}, body = json_set(body, '$.number', {leap})");
+    let sql = format!(
+        "UPDATE entries SET number = {leap}, body = json_set(body, '$.number', {leap});
+        UPDATE service SET feed_count = json_set(feed_count, '$.last', {leap})"
+    );
     super::firm::run_sql(&database, sql).await;
     firm.receive(500, "ann").await;
     let server = Server::start(&firm.user, "").await;
@@ -382,4 +419,17 @@ async fn a_cursor_that_the_feeds_numbers_have_leapt_over_is_refused() {
         server.api.get(&format!("/v1/feed?after={leap}")).await["entries"],
         json!([feed[1]])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_a_release_numbered_under_rules_5_goes_on_as_a_new_one_would() {
+    let firm = Firm::start().await;
+    let honest = firm.town.bridge.cluster.url(RELAY_NODE);
+    entries_by(&firm, "old", &[&honest]).await.unwrap();
+    let sql = "UPDATE entries SET number = 1, body = json_set(body, '$.number', 1);
+        UPDATE service SET feed_count = NULL";
+    super::firm::run_sql(&firm.user.file("old"), sql.into()).await;
+    firm.receive(500, "ann").await;
+    let old = entries_by(&firm, "old", &[&honest]).await.unwrap();
+    assert_eq!(old[1], entries_by(&firm, "new", &[&honest]).await.unwrap()[1]);
 }

@@ -12,8 +12,8 @@ UPDATE service SET unkeyed_end = (SELECT COALESCE(MAX(nonce) + 1, 0) FROM unkeye
 WHERE unkeyed_end IS NULL;
 DROP VIEW unkeyed;
 
--- The feed's next number is above this. A leap can take it past the last entry's.
-ALTER TABLE service ADD COLUMN leapt_to INTEGER NOT NULL DEFAULT 0;
+-- How far the feed has counted, as JSON. It is NULL until this version has added to the feed.
+ALTER TABLE service ADD COLUMN feed_count TEXT;
 
 CREATE INDEX payouts_beyond_ascii ON payouts (key) WHERE key GLOB '*[^ -~]*';
 

@@ -11,7 +11,7 @@ use crate::history::{Change, Subject};
 #[derive(Clone)]
 pub(super) struct DuePayments {
     /// The counts cover no block below this, which is the first under rules 5.
-    first_height: u64,
+    pub first_height: u64,
     /// Nor any that is dated earlier, since an account that is deleted loses its counts.
     since_ms: u64,
     /// Whether the counts cover every block between the checkpoints.
@@ -56,7 +56,6 @@ impl DuePayments {
             (Subject::Transfer(transfer), _) => {
                 let is_paid = transfer.to == own_address && transfer.amount > 0;
                 let is_payer = transfer.from == own_address;
-                // The feed's numbers leap at such a transfer, so this copy would differ from the others.
                 ensure!(is_paid || is_payer, "it lists a transfer that Quay doesn't count");
                 add(&mut listed.transfers_in, is_paid.into());
                 add(&mut listed.transfers_out, is_payer.into());

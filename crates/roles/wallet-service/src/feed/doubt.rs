@@ -20,6 +20,8 @@ pub(crate) struct Doubt {
     pub has_gap: bool,
     /// The returned withdrawals whose requests it doesn't name.
     unnamed_reclaims: usize,
+    /// The unproven entries from before rules 5, each of which moves the numbers of those after it.
+    pub unproven_old_entries: usize,
 }
 
 impl Doubt {
@@ -30,6 +32,7 @@ impl Doubt {
             unproven_credit: self.unproven_credit + more.unproven_credit,
             unproven_debit: self.unproven_debit + more.unproven_debit,
             unnamed_reclaims: self.unnamed_reclaims + more.unnamed_reclaims,
+            unproven_old_entries: self.unproven_old_entries,
             ..more
         }
     }
@@ -50,6 +53,7 @@ impl Doubt {
             unproven_debit: unproven(|it| it.min(0)),
             has_gap: false,
             unnamed_reclaims: reclaims.filter(|it| it.request.is_none()).count(),
+            unproven_old_entries: 0,
         }
     }
 }

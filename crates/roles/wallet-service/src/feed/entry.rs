@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 /// can change, if its customer becomes known.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Entry {
-    /// Its place in the feed, counted from 1. Numbers only rise, and leap at a refounding.
+    /// Its place in the feed. Numbers only rise, by uneven steps, and are below 2^53.
     pub number: u64,
     /// The block of Quay that made it.
     pub height: u64,

@@ -16,6 +16,8 @@ use super::{doubt::Doubt, entry::Entry};
 #[derive(Default)]
 pub(crate) struct Listing {
     pub doubt: Doubt,
+    /// The first block under rules 5.
+    pub first_height: u64,
     /// One JSON array for each part.
     earlier: Option<File>,
     last: Vec<Entry>,
@@ -23,13 +25,15 @@ pub(crate) struct Listing {
 
 impl Listing {
     /// An empty one, for a span in which the account has spent the nonces of so many `requests`.
-    pub(super) fn new(requests: u64) -> Self {
-        Self { doubt: Doubt::of(&[], requests), ..Self::default() }
+    pub(super) fn new(requests: u64, first_height: u64) -> Self {
+        Self { doubt: Doubt::of(&[], requests), first_height, ..Self::default() }
     }
 
     /// Adds the entries of the next blocks.
     pub(super) fn push(&mut self, part: Vec<Entry>) -> anyhow::Result<()> {
         self.doubt = self.doubt.and(&part);
+        let old = part.iter().filter(|entry| entry.height < self.first_height);
+        self.doubt.unproven_old_entries += old.filter(|entry| !entry.proven).count();
         let last = std::mem::replace(&mut self.last, part);
         if last.is_empty() {
             Ok(())

@@ -97,7 +97,7 @@ impl Span<'_> {
         let listed = async {
             // Spent nonces hint at hidden debits only where no count shows them.
             let requests = if due.covers_all { 0 } else { self.to.requests_since(self.from) };
-            let mut listing = Listing::new(requests);
+            let mut listing = Listing::new(requests, due.first_height);
             let (mut tally, mut height, mut unproven) =
                 (Tally::new(self.from, self.to), self.from.height, 0);
             while height < self.to.height {
@@ -287,7 +287,7 @@ impl Span<'_> {
             (Subject::Request { .. }, Cause::Fee) if change < 0 => {
                 return Ok(Entry { fee: -change, ..entry });
             }
-            (Subject::Adjustment { .. }, Cause::Adjustment) => return Ok(entry),
+            (Subject::Adjustment { .. }, Cause::Adjustment) if change != 0 => return Ok(entry),
             _ => anyhow::bail!("its cause doesn't fit its kind"),
         }
         // Proofs from before the feed began may be gone for good, as are those of retired sequencers.

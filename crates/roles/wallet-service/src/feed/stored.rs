@@ -9,7 +9,11 @@ use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_scalar};
 use wallet::Bridge;
 
 use super::{
-    checkpoint::Checkpoint, entry::Entry, listing::Listing, numbers::Numbers, proving::Span,
+    checkpoint::Checkpoint,
+    entry::Entry,
+    listing::Listing,
+    numbers::{Count, Numbers},
+    proving::Span,
 };
 use crate::{
     customers::{references_of, terms_id},
@@ -61,30 +65,63 @@ impl Feed {
             }
             let span = Span { bridge, history, account, from, to, journal: Some(journal) };
             let listed = match to.has_row_of(from) {
-                true => Listing::default(),
-                false => span.entries(Some(&self.database)).await?,
+                true => None,
+                false => Some(span.entries(Some(&self.database)).await?),
             };
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
-                let leapt_to =
-                    query_scalar("SELECT leapt_to FROM service").fetch_one(&mut *write).await?;
-                let last = last_number(&mut *write).await?.max(leapt_to);
-                let mut numbers = Numbers::after(last, history.generation);
-                for part in listed.into_parts()? {
-                    let entries = part?.into_iter().filter_map(|it| numbers.give(it));
-                    let mut entries = Vec::from_iter(entries.map(Entry::without_hearsay));
-                    self.name_customers(&mut write, &mut entries).await?;
-                    append(&mut write, &entries).await?;
+                if let Some(listed) = listed {
+                    self.add_entries(&mut write, listed).await?;
                 }
-                query("UPDATE service SET leapt_to = ?")
-                    .bind(clamped(numbers.last()))
-                    .execute(&mut *write)
-                    .await?;
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
             }
         }
+    }
+
+    async fn add_entries(
+        &self,
+        write: &mut SqliteConnection,
+        listed: Listing,
+    ) -> anyhow::Result<()> {
+        let mut numbers = self.numbers(write, listed.first_height).await?;
+        for part in listed.into_parts()? {
+            let entries = part?.into_iter().filter_map(|entry| numbers.give(entry));
+            let mut entries = Vec::from_iter(entries.map(Entry::without_hearsay));
+            self.name_customers(write, &mut entries).await?;
+            append(write, &entries).await?;
+        }
+        query("UPDATE service SET feed_count = ?")
+            .bind(json(&numbers.count))
+            .execute(write)
+            .await?;
+        Ok(())
+    }
+
+    /// An earlier release may have gone on numbering one by one under rules 5. Those entries are
+    /// counted again here, so that the later ones get the same numbers as in a new database.
+    async fn numbers(
+        &self,
+        from: &mut SqliteConnection,
+        first_height: u64,
+    ) -> anyhow::Result<Numbers> {
+        let after = |count| Numbers::after(count, self.history.generation, first_height);
+        let stored = query_scalar("SELECT feed_count FROM service WHERE feed_count IS NOT NULL");
+        if let Some(count) = parse_all(stored.fetch_all(&mut *from).await?)?.pop() {
+            return Ok(after(count));
+        }
+        let last_old = "SELECT number FROM entries WHERE body ->> 'height' < ? \
+            ORDER BY number DESC LIMIT 1";
+        let last = query_scalar(last_old).bind(clamped(first_height)).fetch_optional(&mut *from);
+        let last = last.await?.unwrap_or(0);
+        let mut numbers = after(Count { last, checksum: 0 });
+        let newer = query_scalar("SELECT body FROM entries WHERE number > ? ORDER BY number");
+        for entry in parse_all(newer.bind(clamped(last)).fetch_all(&mut *from).await?)? {
+            numbers.give(entry);
+        }
+        numbers.count.last = numbers.count.last.max(last_number(from).await?);
+        Ok(numbers)
     }
 
     /// Gives deposits their references, and notes those that have none.
