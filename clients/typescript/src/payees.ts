@@ -84,8 +84,8 @@ async function provenDestination({ quay }: Reader, key: Hex): Promise<Destinatio
 
 function knownAs({ rosters, params }: Reader, script: Hex): BridgeScript | null {
   if (hex.encode(announcementScript(rosters.announcements[0]!)) === script) return "announcement";
-  for (const [id, { jointKey }] of rosters.numbered) {
-    const kind = bridgeScripts(rosters.withId(id), jointKey, params).get(script);
+  for (const [id] of rosters.numbered) {
+    const kind = bridgeScripts(rosters.withId(id), params).get(script);
     if (kind) return kind;
   }
   return null;

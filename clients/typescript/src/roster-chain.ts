@@ -5,10 +5,11 @@
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { hex } from "@scure/base";
 import { demand } from "./errors.ts";
+import { isPoint } from "./keelchain/scripts.ts";
 import { blob, byte, digest, join, raw32, type Reader, varint } from "./quay/codec.ts";
 import { quorum } from "./quay/committees.ts";
 import { row } from "./quay/rows.ts";
-import type { Hex, Params, Roster } from "./types.ts";
+import type { DepositKeys, Hex, Params, Roster } from "./types.ts";
 
 export type Change =
   | { ejected: number[] }
@@ -16,7 +17,10 @@ export type Change =
   | { left: { operator: number; signature: Hex } }
   | { rotated: { operator: number; key: Hex; signature: Hex } }
   | { committee: Hex[] }
-  | { seal_key: Hex };
+  | { seal_key: Hex }
+  | { deposit_keys: { keys: DepositKeys; dealer: number; signature: Hex } };
+
+const [GROUP_SEATS, GROUP_PAIRS] = [4, 6];
 
 const PARAMS = [
   ...["burial_blocks", "release_blocks", "take_blocks", "refund_blocks", "reclaim_blocks"],
@@ -52,16 +56,25 @@ export function decodeChange(from: Reader): Change | null {
       () => ({ rotated: { operator: id(), key: key(), signature: signature() } }),
       () => ({ committee: from.list(key) }),
       () => ({ seal_key: key() }),
+      () => {
+        const keys = { pairs: from.list(key), operators: key() };
+        return { deposit_keys: { keys, dealer: id(), signature: signature() } };
+      },
     ),
   );
 }
 
+const list = (items: Uint8Array[]) => join(varint(items.length), ...items);
+
+function encodeOperators(operators: Roster["operators"]): Uint8Array {
+  return list(Object.entries(operators).map(([id, key]) => join(varint(Number(id)), raw32(key))));
+}
+
 /** What operators sign their statements for, so that each is void on any other bridge. */
 export function originOf({ operators, sequencers, veto_key, seal_key }: Roster, params: Params) {
-  const list = (items: Uint8Array[]) => join(varint(items.length), ...items);
   const option = (key: Hex | null) => (key ? join(byte(1), raw32(key)) : byte(0));
-  const seated = Object.entries(operators).map(([id, key]) => join(varint(Number(id)), raw32(key)));
-  const roster = [list(seated), list(sequencers.map(raw32)), option(veto_key), option(seal_key)];
+  const seated = encodeOperators(operators);
+  const roster = [seated, list(sequencers.map(raw32)), option(veto_key), option(seal_key)];
   const settings = PARAMS.map((name) => varint(Number(params[name])));
   return digest("bridge/founders", ...roster, ...settings);
 }
@@ -69,6 +82,8 @@ export function originOf({ operators, sequencers, veto_key, seal_key }: Roster, 
 /** Every roster so far, by its id. */
 export class RosterChain {
   readonly rosters: Roster[];
+  /** By their roster's id. Only the roster that adds them has any, so every later change drops them. */
+  readonly depositKeys = new Map<number, DepositKeys>();
   readonly #origin: Uint8Array;
   /** Every key that ever sat, by its operator's id. */
   readonly #everyone: Record<string, Hex>;
@@ -104,10 +119,29 @@ export class RosterChain {
     } else if ("committee" in change) {
       next.sequencers = change.committee;
       next.seal_key = null;
-    } else {
+    } else if ("seal_key" in change) {
       next.seal_key = change.seal_key;
+    } else {
+      const { keys, dealer, signature } = change.deposit_keys;
+      const seated = digest("bridge/operators", encodeOperators(next.operators));
+      this.#check(next, dealer, join(byte(5), raw32(keys.operators), blob(seated)), signature);
+      demand(this.#fit(keys, next), "the deposit keys don't fit the roster; don't deposit");
+      this.depositKeys.set(this.rosters.length, keys);
     }
     this.rosters.push(next);
+  }
+
+  /** With the veto on no deposit keys fit, since a quorum and one operator can sign with them. */
+  #fit({ pairs, operators }: DepositKeys, { sequencers, seal_key }: Roster): boolean {
+    const all = [...pairs, operators];
+    return (
+      this.params.veto_operators === 0 &&
+      seal_key !== null &&
+      sequencers.length % GROUP_SEATS === 0 &&
+      pairs.length === (sequencers.length / GROUP_SEATS) * GROUP_PAIRS &&
+      new Set(all).size === all.length &&
+      all.every((key) => isPoint(raw32(key)))
+    );
   }
 
   #consentsNeeded({ operators }: Roster): number {

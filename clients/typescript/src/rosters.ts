@@ -107,6 +107,10 @@ export class Rosters {
     const isEmpty = Object.keys(roster.operators).length === 0;
     return (this.#announcements[id] ??= isEmpty
       ? null
-      : announcementOf(roster, this.published.settings.params));
+      : announcementOf(
+          roster,
+          this.published.settings.params,
+          this.#rosterChain.depositKeys.get(id),
+        ));
   }
 }

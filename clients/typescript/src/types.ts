@@ -34,6 +34,12 @@ export interface Roster {
   seal_key: Hex | null;
 }
 
+/** An address's key path: a key for each pair in a group of four sequencers, and one that all operators share. */
+export interface DepositKeys {
+  pairs: Hex[];
+  operators: Hex;
+}
+
 /** The network file: what identifies a bridge, and where to reach it. */
 export interface Public {
   /** Of the file's format. */

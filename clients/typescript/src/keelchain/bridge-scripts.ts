@@ -4,21 +4,30 @@ import { hex } from "@scure/base";
 import type { ScriptType } from "@scure/btc-signer";
 import { quorum } from "../quay/committees.ts";
 import type { Hex, Params, Roster } from "../types.ts";
-import { branch, commitment, count, leaf, taproot, tree, unspendableKey } from "./scripts.ts";
+import {
+  branch,
+  commitment,
+  count,
+  jointKeyOf,
+  leaf,
+  taproot,
+  tree,
+  unspendableKey,
+} from "./scripts.ts";
 
 export type BridgeScript = "vault" | "baton" | "receipt" | "stake" | "connector" | "announcement";
 
 /** Deriving them takes two tweaks an operator. */
 const derived = new WeakMap<Roster, Map<Hex, BridgeScript>>();
 
-/** `jointKey` is that of all the roster's operators. */
-export function bridgeScripts(roster: Roster, jointKey: Uint8Array, params: Params) {
-  const scripts = derived.get(roster) ?? derive(roster, jointKey, params);
+export function bridgeScripts(roster: Roster, params: Params) {
+  const scripts = derived.get(roster) ?? derive(roster, params);
   derived.set(roster, scripts);
   return scripts;
 }
 
-function derive(roster: Roster, jointKey: Uint8Array, params: Params): Map<Hex, BridgeScript> {
+function derive(roster: Roster, params: Params): Map<Hex, BridgeScript> {
+  const jointKey = jointKeyOf(Object.values(roster.operators));
   const operators = Object.values(roster.operators).map((key) => hex.decode(key));
   const sequencers = roster.sequencers.map((key) => hex.decode(key));
   const enough = quorum(sequencers.length);

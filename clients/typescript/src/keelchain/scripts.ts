@@ -17,7 +17,7 @@ import {
 } from "../deposit-terms.ts";
 import { FerryError } from "../errors.ts";
 import { quorum } from "../quay/committees.ts";
-import type { Hex, Params, Roster } from "../types.ts";
+import type { DepositKeys, Hex, Params, Roster } from "../types.ts";
 
 /** Keelchain's addresses are regtest's. */
 const ADDRESSES = Address({ ...TEST_NETWORK, bech32: "bcrt" });
@@ -108,12 +108,22 @@ export interface RosterAnnouncement {
   rescueRoot: Uint8Array;
 }
 
-export function announcementOf(roster: Roster, params: Params): RosterAnnouncement {
+/** The MuSig2 key of these keys, in any order. */
+export function jointKeyOf(keys: Hex[]): Uint8Array {
+  const points = keys.map((key) => concatBytes(EVEN, hex.decode(key)));
+  return keyAggExport(keyAggregate(sortKeys(points)));
+}
+
+/** Without `shared` keys, the key path is that of all the roster's operators. */
+export function announcementOf(
+  roster: Roster,
+  params: Params,
+  shared?: DepositKeys,
+): RosterAnnouncement {
   // An object lists keys that are numbers in their order, which is the order of the leaves.
   const operators = Object.values(roster.operators).map((key) => hex.decode(key));
-  const points = sortKeys(operators.map((key) => concatBytes(EVEN, key)));
-  const jointKey = keyAggExport(keyAggregate(points));
-  return { jointKey, rescueRoot: rescueRoot(roster, operators, params) };
+  const signers = shared ? [...shared.pairs, shared.operators] : Object.values(roster.operators);
+  return { jointKey: jointKeyOf(signers), rescueRoot: rescueRoot(roster, operators, params) };
 }
 
 /** A key whose secret nobody knows, because it is a hash: the first of a series that is a point. */

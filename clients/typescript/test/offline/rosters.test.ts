@@ -53,3 +53,25 @@ test("nor if an operator has joined since, which might be the only honest one", 
   );
   await assert.rejects(paid, /in a few blocks/);
 });
+
+test("a captured Quay can't show an operators' key of its own, or one dealt before a leaver left", async () => {
+  const { founders, params, steps } = vectors.lineages.find((it: any) =>
+    it.steps.some((step: any) => step.deposit_keys),
+  );
+  const dealt = steps.findLastIndex((step: any) => step.deposit_keys);
+  const newestAfter = (last: Change) => {
+    const changes = [...steps.slice(0, dealt).map((step: any) => step.change), last];
+    const get = async (row: unknown) => (row === rosterId ? dealt + 1 : changes.shift());
+    const published = { ...parameters, roster: founders, settings: { params } };
+    return new Rosters(published, memoryStorage()).newest({ get } as unknown as Quay);
+  };
+  const { change, roster, deposit_keys } = steps[dealt];
+  const { announcement } = await newestAfter(change);
+  assert.deepEqual(announcement, announcementOf(roster, params, deposit_keys));
+  assert.notDeepEqual(announcement, announcementOf(roster, params));
+
+  const keys = { ...deposit_keys, operators: vectors.keys.refundKey };
+  const forged = { deposit_keys: { ...change.deposit_keys, keys } };
+  const replayed = steps.find((step: any) => step.deposit_keys).change;
+  for (const lie of [forged, replayed]) await assert.rejects(newestAfter(lie), /don't deposit/);
+});

@@ -38,8 +38,8 @@ test("a key has the same place in the trie, whatever its first byte", () => {
 });
 
 test("each kind of roster, with each choice, gives the same deposit address and Refund", async () => {
-  for (const { roster, params, variants } of vectors.addresses) {
-    const announcement = announcementOf(roster, params);
+  for (const { roster, params, deposit_keys, variants } of vectors.addresses) {
+    const announcement = announcementOf(roster, params, deposit_keys ?? undefined);
     assert.deepEqual(
       variants.map((variant: any) => variant.choices),
       ALL_CHOICES,
@@ -57,7 +57,7 @@ test("each kind of roster, with each choice, gives the same deposit address and 
 
 test("each kind of roster gives the same scripts of the bridge's own", () => {
   for (const { roster, params, bridge_scripts } of vectors.addresses) {
-    const scripts = bridgeScripts(roster, announcementOf(roster, params).jointKey, params);
+    const scripts = bridgeScripts(roster, params);
     assert.deepEqual(Object.fromEntries(scripts), bridge_scripts);
   }
 });
@@ -77,8 +77,7 @@ test("each kind of payee has the same rows, and is refused for the same amounts"
 
 test("while Quay is down, a payment to the vault is still refused", async () => {
   const { roster, settings } = vectors.parameters;
-  const { jointKey } = announcementOf(roster, settings.params);
-  const [vault] = bridgeScripts(roster, jointKey, settings.params).keys();
+  const [vault] = bridgeScripts(roster, settings.params).keys();
   const wallet = bridgeAt("http://127.0.0.1:1").wallet(keys);
   await assert.rejects(wallet.pay(addressOf(hex.decode(vault!)), 1e8), /the bridge's vault/);
 });
@@ -86,11 +85,13 @@ test("while Quay is down, a payment to the vault is still refused", async () => 
 test("rosters follow from their changes, and from no change that lacks a signature", () => {
   for (const { founders, params, steps } of vectors.lineages) {
     const rosterChain = new RosterChain(founders, params);
-    for (const { row, change, roster, forgeries } of steps) {
+    for (const { row, change, roster, deposit_keys, forgeries } of steps) {
       for (const forgery of forgeries) assert.throws(() => rosterChain.extend(forgery), ProofError);
       assert.deepEqual(decodeChange(new Reader(hex.decode(row))), change);
       rosterChain.extend(change);
       assert.deepEqual(rosterChain.rosters.at(-1), roster);
+      const newest = rosterChain.rosters.length - 1;
+      assert.deepEqual(rosterChain.depositKeys.get(newest) ?? null, deposit_keys);
     }
   }
 });

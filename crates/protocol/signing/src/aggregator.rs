@@ -16,7 +16,7 @@ pub struct Aggregator {
 impl Aggregator {
     /// Starts a session.
     pub fn new(batch: Batch) -> Self {
-        let signers = batch.signers().keys().len();
+        let signers = batch.holders().len();
         Self { batch, nonces: vec![None; signers], aggregated: None, shares: vec![None; signers] }
     }
 
@@ -35,7 +35,7 @@ impl Aggregator {
 
     /// Takes a signer's nonces. A signer that restarted may replace them until they are summed.
     pub fn add_nonces(&mut self, sender: &XOnlyPublicKey, nonces: &Nonces) -> Result<(), Error> {
-        let signer = self.batch.signers().position(sender)?;
+        let (signer, count) = self.expected_of(sender)?;
         if nonces.batch != self.batch.id() {
             return Err(Error::OtherBatch);
         }
@@ -46,8 +46,8 @@ impl Aggregator {
             return Err(Error::NoncesChanged(*sender));
         }
         let read = |bytes: &_| PublicNonce::from_byte_array(bytes).ok();
-        let parsed = wire::parse_all(&nonces.bytes, self.batch.messages().len(), read)
-            .ok_or(Error::BadNonces(*sender))?;
+        let parsed =
+            wire::parse_all(&nonces.bytes, count, read).ok_or(Error::BadNonces(*sender))?;
         self.nonces[signer] = Some((nonces.clone(), parsed));
         Ok(())
     }
@@ -59,7 +59,8 @@ impl Aggregator {
         }
         let nonces = self.all(&self.nonces)?;
         let sum = |message: usize| {
-            AggregatedNonce::new(&nonces.iter().map(|(_, own)| &own[message]).collect::<Vec<_>>())
+            let each = nonces.iter().flat_map(|(_, own)| self.for_message(own, message));
+            AggregatedNonce::new(&each.collect::<Vec<_>>())
         };
         let sums: Vec<_> = (0..self.batch.messages().len()).map(sum).collect();
         let bytes = sums.iter().flat_map(AggregatedNonce::serialize).collect();
@@ -70,7 +71,7 @@ impl Aggregator {
 
     /// Takes a signer's shares, without the cost of checking them.
     pub fn add_shares(&mut self, sender: &XOnlyPublicKey, shares: &Shares) -> Result<(), Error> {
-        let signer = self.batch.signers().position(sender)?;
+        let (signer, count) = self.expected_of(sender)?;
         if shares.batch != self.batch.id() {
             return Err(Error::OtherBatch);
         }
@@ -78,7 +79,7 @@ impl Aggregator {
             (Some((own, _)), Some((sums, _))) if shares.answers == wire::answers(own, sums) => {}
             _ => return Err(Error::OtherNonces(*sender)),
         }
-        let parsed = wire::parse_all(&shares.bytes, self.batch.messages().len(), |share| {
+        let parsed = wire::parse_all(&shares.bytes, count, |share| {
             PartialSignature::from_byte_array(share).ok()
         })
         .ok_or_else(|| Error::BadShares(vec![*sender]))?;
@@ -96,17 +97,18 @@ impl Aggregator {
         let mut signatures = Vec::with_capacity(sums.len());
         for (message, ((sighash, cache), sum)) in self.batch.entries().zip(sums).enumerate() {
             let session = Session::new(cache, *sum, sighash);
-            let shares: Vec<_> = shares.iter().map(|own| &own[message]).collect();
-            let Ok(signature) = session.partial_sig_agg(&shares).verify(&cache.agg_pk(), sighash)
+            let each: Vec<_> =
+                shares.iter().flat_map(|own| self.for_message(own, message)).collect();
+            let Ok(signature) = session.partial_sig_agg(&each).verify(&cache.agg_pk(), sighash)
             else {
                 return Err(Error::BadShares(self.signers_where(|signer| {
-                    let point = self.batch.signers().points[signer];
-                    !session.partial_verify(
-                        cache,
-                        shares[signer],
-                        &nonces[signer].1[message],
-                        point,
-                    )
+                    let shares = self.for_message(shares[signer], message);
+                    let nonces = self.for_message(&nonces[signer].1, message);
+                    let places = &self.batch.holders()[signer].places;
+                    shares.iter().zip(nonces).zip(places).any(|((share, nonce), place)| {
+                        let point = self.batch.signers().points[*place];
+                        !session.partial_verify(cache, share, nonce, point)
+                    })
                 })));
             };
             signatures
@@ -115,13 +117,25 @@ impl Aggregator {
         Ok(signatures)
     }
 
+    /// A signer's place, and how many nonces or shares it must send.
+    fn expected_of(&self, sender: &XOnlyPublicKey) -> Result<(usize, usize), Error> {
+        let (signer, holder) = self.batch.holder(sender)?;
+        Ok((signer, holder.places.len() * self.batch.messages().len()))
+    }
+
+    /// The part of one signer's nonces or shares that is for one message: an item for each key.
+    fn for_message<'a, Item>(&self, own: &'a [Item], message: usize) -> &'a [Item] {
+        let keys = own.len() / self.batch.messages().len();
+        &own[message * keys..][..keys]
+    }
+
     fn all<'a, Answer>(&self, answers: &'a [Option<Answer>]) -> Result<Vec<&'a Answer>, Error> {
         let all: Option<Vec<_>> = answers.iter().map(Option::as_ref).collect();
         all.ok_or_else(|| Error::Waiting(self.missing()))
     }
 
     fn signers_where(&self, holds: impl Fn(usize) -> bool) -> Vec<XOnlyPublicKey> {
-        let keys = self.batch.signers().keys().iter().enumerate();
-        keys.filter(|(signer, _)| holds(*signer)).map(|(_, key)| *key).collect()
+        let holders = self.batch.holders().iter().enumerate();
+        holders.filter(|(signer, _)| holds(*signer)).map(|(_, holder)| holder.name).collect()
     }
 }

@@ -1,11 +1,11 @@
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::hashes::Hash;
 use secp256k1::{musig::KeyAggCache, schnorr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, KeySet, Message, Signature,
+    Error, KeySet, Message, Signature, XOnlyPublicKey,
     key_set::tagged_hash,
     single::{tweak_each, verify_each},
 };
@@ -22,6 +22,16 @@ pub struct Batch {
     signers: KeySet,
     messages: Arc<[Message]>,
     tweaked: Arc<[KeyAggCache]>,
+    holders: Arc<[Holder]>,
+}
+
+/// One party to a session. It answers once a round, for all of its keys.
+#[derive(Debug)]
+pub(crate) struct Holder {
+    /// The key that the party is known by, which need not be one of the signing keys.
+    pub(crate) name: XOnlyPublicKey,
+    /// The places of its keys in the [`KeySet`].
+    pub(crate) places: Vec<usize>,
 }
 
 impl Batch {
@@ -33,12 +43,39 @@ impl Batch {
             contents.extend(message.sighash.to_byte_array());
             contents.extend(cache.agg_pk().to_byte_array());
         }
+        let own = |(place, key): (usize, &_)| Holder { name: *key, places: vec![place] };
         Ok(Self {
+            holders: signers.keys().iter().enumerate().map(own).collect(),
             id: SigningBatchId(tagged_hash("ferrybridge/batch", &[&contents])),
             signers: signers.clone(),
             messages: messages.into(),
             tweaked: tweaked.into(),
         })
+    }
+
+    /// The same batch with [shared](crate::shared) keys. `holders` gives, for each signing key, the
+    /// own key of the party that signs with it in this session.
+    pub fn held_by(
+        self,
+        holders: &BTreeMap<XOnlyPublicKey, XOnlyPublicKey>,
+    ) -> Result<Self, Error> {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, key) in self.signers.keys().iter().enumerate() {
+            let name = holders.get(key).ok_or(Error::MissingSecret(*key))?;
+            places.entry(*name).or_default().push(place);
+        }
+        let holders = places.into_iter().map(|(name, places)| Holder { name, places }).collect();
+        Ok(Self { holders, ..self })
+    }
+
+    pub(crate) fn holders(&self) -> &[Holder] {
+        &self.holders
+    }
+
+    /// The party known by `name`, and its place among the parties.
+    pub(crate) fn holder(&self, name: &XOnlyPublicKey) -> Result<(usize, &Holder), Error> {
+        let found = self.holders.iter().enumerate().find(|(_, holder)| holder.name == *name);
+        found.ok_or(Error::NotASigner(*name))
     }
 
     /// The name that every message of a session carries.

@@ -70,10 +70,6 @@ impl KeySet {
         cache.pubkey_xonly_tweak_add(&tweak.ok()?).ok().map(|_| cache)
     }
 
-    pub(crate) fn position(&self, key: &XOnlyPublicKey) -> Result<usize, Error> {
-        self.keys.iter().position(|signer| signer == key).ok_or(Error::NotASigner(*key))
-    }
-
     /// The secret of the joint key, from the secrets of all its signers (others are ignored).
     ///
     /// A test network's genesis holds every secret, and with this it signs thousands of graphs at

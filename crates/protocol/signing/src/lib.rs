@@ -12,6 +12,8 @@
 //!
 //! [`frost`] has the same two rounds, for a key that any quorum of its holders can sign with.
 //!
+//! [`shared`] makes keys whose whole secret several members hold.
+//!
 //! Nothing here does I/O. The caller must know who really sent each message.
 
 mod aggregator;
@@ -19,6 +21,7 @@ mod batch;
 mod error;
 pub mod frost;
 mod key_set;
+pub mod shared;
 mod signer;
 mod single;
 mod tweaks;

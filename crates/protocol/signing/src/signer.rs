@@ -5,7 +5,10 @@ use secp256k1::{
     rand,
 };
 
-use crate::{AggregatedNonces, Batch, Error, Keypair, Nonces, Shares, key_set::even_secret, wire};
+use crate::{
+    AggregatedNonces, Batch, Error, Keypair, Nonces, Shares, XOnlyPublicKey, key_set::even_secret,
+    wire,
+};
 
 /// The curve library advises a new blinding every few secret multiplications, against side channels.
 const NONCES_A_BLINDING: usize = 8;
@@ -17,7 +20,8 @@ const NONCES_A_BLINDING: usize = 8;
 /// has lost them, and the session starts again.
 pub struct SecretNonces {
     batch: Batch,
-    keypair: secp256k1::Keypair,
+    keypairs: Vec<secp256k1::Keypair>,
+    /// For each message, one for each key.
     secrets: Vec<SecretNonce>,
     public: Nonces,
 }
@@ -40,21 +44,43 @@ impl Batch {
         keypair: &Keypair,
         entropy: impl Fn() -> [u8; 32],
     ) -> Result<(SecretNonces, Nonces), Error> {
-        self.signers().position(&keypair.x_only_public_key().0)?;
-        let keypair = secp256k1::Keypair::from_secret_bytes(even_secret(keypair).secret_bytes())
-            .expect("both versions of the library encode secrets alike");
+        self.begin_as(&keypair.x_only_public_key().0, &[*keypair], entropy)
+    }
+
+    /// [`Batch::begin_with`] for the party known by `name`, with the keys that [`Batch::held_by`]
+    /// gave it. `held` must have their secrets, and any others are ignored.
+    pub fn begin_as(
+        &self,
+        name: &XOnlyPublicKey,
+        held: &[Keypair],
+        entropy: impl Fn() -> [u8; 32],
+    ) -> Result<(SecretNonces, Nonces), Error> {
+        let keypair_at = |place: &usize| {
+            let key = self.signers().keys()[*place];
+            let keypair = held.iter().find(|keypair| keypair.x_only_public_key().0 == key);
+            let secret = even_secret(keypair.ok_or(Error::MissingSecret(key))?);
+            Ok(secp256k1::Keypair::from_secret_bytes(secret.secret_bytes())
+                .expect("both versions of the library encode secrets alike"))
+        };
+        let (_, holder) = self.holder(name)?;
+        let keypairs = holder.places.iter().map(keypair_at).collect::<Result<Vec<_>, Error>>()?;
         let mut bytes = Vec::new();
-        let mut secrets = Vec::with_capacity(self.messages().len());
-        for (position, (sighash, cache)) in self.entries().enumerate() {
-            if position % NONCES_A_BLINDING == 0 {
-                musig::blind_afresh();
+        let mut secrets = Vec::with_capacity(self.messages().len() * keypairs.len());
+        for (sighash, cache) in self.entries() {
+            for keypair in &keypairs {
+                if secrets.len() % NONCES_A_BLINDING == 0 {
+                    musig::blind_afresh();
+                }
+                let (secret, public) = musig::draw_nonce(entropy(), keypair, cache, sighash);
+                secrets.push(secret);
+                bytes.extend(public.serialize());
             }
-            let (secret, public) = musig::draw_nonce(entropy(), &keypair, cache, sighash);
-            secrets.push(secret);
-            bytes.extend(public.serialize());
         }
         let public = Nonces { batch: self.id(), bytes: bytes.into() };
-        Ok((SecretNonces { batch: self.clone(), keypair, secrets, public: public.clone() }, public))
+        Ok((
+            SecretNonces { batch: self.clone(), keypairs, secrets, public: public.clone() },
+            public,
+        ))
     }
 }
 
@@ -70,12 +96,14 @@ impl SecretNonces {
             return Err(Error::OtherBatch);
         }
         let read = |bytes: &_| AggregatedNonce::from_byte_array(bytes).ok();
-        let sums = wire::parse_all(&aggregated.bytes, self.secrets.len(), read)
+        let sums = wire::parse_all(&aggregated.bytes, self.batch.messages().len(), read)
             .ok_or(Error::BadAggregatedNonces)?;
-        let mut bytes = Vec::new();
-        for (((sighash, cache), sum), secret) in self.batch.entries().zip(sums).zip(self.secrets) {
+        let (mut bytes, mut secrets) = (Vec::new(), self.secrets.into_iter());
+        for ((sighash, cache), sum) in self.batch.entries().zip(sums) {
             let session = Session::new(cache, sum, sighash);
-            bytes.extend(musig::share(&session, secret, &self.keypair, cache).serialize());
+            for (keypair, secret) in self.keypairs.iter().zip(secrets.by_ref()) {
+                bytes.extend(musig::share(&session, secret, keypair, cache).serialize());
+            }
         }
         let answers = wire::answers(&self.public, aggregated);
         Ok(Shares { batch: self.batch.id(), answers, bytes: bytes.into() })

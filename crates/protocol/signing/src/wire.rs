@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{SigningBatchId, key_set::tagged_hash};
 
-/// A signer's public nonces: two compressed points for each message.
+/// A signer's public nonces: two compressed points for each message and each of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonces {
     /// The batch that they are for.
@@ -26,7 +26,7 @@ pub struct AggregatedNonces {
     pub bytes: Bytes,
 }
 
-/// A signer's shares of the signatures, 32 bytes for each message.
+/// A signer's shares of the signatures, 32 bytes for each message and each of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shares {
     /// The batch that they are for.

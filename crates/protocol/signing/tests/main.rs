@@ -4,3 +4,4 @@
 mod advisories;
 mod frost;
 mod sessions;
+mod shared;

@@ -18,7 +18,7 @@ use crate::{
 /// same reason, never *pay* an address that was derived from one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RosterAnnouncement {
-    covenant: XOnlyPublicKey,
+    internal_key: XOnlyPublicKey,
     rescue: TapNodeHash,
 }
 
@@ -30,7 +30,7 @@ impl RosterAnnouncement {
 
     /// The announcement of this roster.
     pub fn of(context: &Context) -> Self {
-        Self { covenant: context.covenant().key(), rescue: context.rescue().root }
+        Self { internal_key: context.deposit_signers().joint_key(), rescue: context.rescue().root }
     }
 
     /// The script that every announcement pays. Nobody can spend it, so a scan of the UTXO set
@@ -42,7 +42,7 @@ impl RosterAnnouncement {
 
     /// The outputs that post it.
     pub fn outputs(&self, founders: &Context) -> [TxOut; 2] {
-        let bytes = [self.covenant.serialize(), self.rescue.to_byte_array()].concat();
+        let bytes = [self.internal_key.serialize(), self.rescue.to_byte_array()].concat();
         let bytes = PushBytesBuf::try_from(bytes).expect("64 bytes can be pushed");
         [
             TxOut { value: Self::PRICE, script_pubkey: Self::announcement_script(founders) },
@@ -53,9 +53,9 @@ impl RosterAnnouncement {
     /// The roster announcement in an output's script, if there is one.
     pub fn read(script: &Script) -> Option<Self> {
         let [0x6a, 64, bytes @ ..] = script.as_bytes() else { return None };
-        let (covenant, rescue) = bytes.split_at_checked(32)?;
-        let covenant = XOnlyPublicKey::from_slice(covenant).ok()?;
-        Some(Self { covenant, rescue: TapNodeHash::from_slice(rescue).ok()? })
+        let (key, rescue) = bytes.split_at_checked(32)?;
+        let internal_key = XOnlyPublicKey::from_slice(key).ok()?;
+        Some(Self { internal_key, rescue: TapNodeHash::from_slice(rescue).ok()? })
     }
 
     /// The script of the address with these terms.
@@ -74,6 +74,6 @@ impl RosterAnnouncement {
     }
 
     fn taproot(&self, own: &OwnPaths) -> Taproot {
-        Taproot::new(self.covenant, Some(own.tree(self.rescue)))
+        Taproot::new(self.internal_key, Some(own.tree(self.rescue)))
     }
 }

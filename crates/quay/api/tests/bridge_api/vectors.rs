@@ -1,17 +1,20 @@
 //! Writes what these crates make of some inputs, for the TypeScript client's tests to match.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use quay_state::bridge::{
-    AddressId, BridgeAction, Change, Destination, ReclaimForm, RosterVersion, Settings, Statement,
-    WithdrawalId,
+    AddressId, BridgeAction, Change, Destination, ReclaimForm, RosterChain, RosterVersion,
+    Settings, Statement, WithdrawalId,
 };
 use quay_state::{Action, Amount, Blob, Digest, Expiry, Network, Nonce, OutputKey, codec};
 use serde_json::{Value, json};
 use testkit::world::{RATE, coins};
 use testkit::{Cast, keypair};
-use tx_graph::{BridgeScript, Coin, Context, DepositTerms, FeeCap, OperatorId, Roster, RosterId};
+use tx_graph::{
+    BridgeScript, Coin, Context, DepositKeys, DepositTerms, FeeCap, OperatorId, Roster, RosterId,
+};
 use wallet::{DepositAddress, Keys};
 
 use crate::served::Served;
@@ -124,17 +127,26 @@ fn addresses(keys: &Keys) -> Vec<Value> {
         json!({
             "roster": context.roster(),
             "params": context.params(),
+            "deposit_keys": context.deposit_keys(),
             "variants": Vec::from_iter(keys.terms().variants().map(|terms| with_terms(context, terms))),
             "bridge_scripts": BTreeMap::from_iter(scripts),
         })
     };
-    let with_and_without_a_seal_key = |cast: Cast| {
+    let with_each_kind_of_key = |cast: Cast| {
         let seal_key = Some(keypair("seal").x_only_public_key().0);
         let sealed = Roster { seal_key, ..cast.context.roster().clone() };
         let sealed = Context::new(sealed, cast.context.params().clone()).unwrap();
-        [describe(&cast.context), describe(&sealed)]
+        let described = [describe(&cast.context), describe(&sealed)];
+        let shared = sealed.with_deposit_keys(deposit_keys(cast.sequencers.len(), "dealt"));
+        described.into_iter().chain(shared.ok().as_ref().map(describe))
     };
-    casts.into_iter().map(Result::unwrap).flat_map(with_and_without_a_seal_key).collect()
+    casts.into_iter().map(Result::unwrap).flat_map(with_each_kind_of_key).collect()
+}
+
+fn deposit_keys(sequencers: usize, operators: &str) -> DepositKeys {
+    let key = |name: &str| keypair(name).x_only_public_key().0;
+    let pairs = (0..sequencers / 4 * 6).map(|pair| key(&format!("pair {pair}"))).collect();
+    DepositKeys { pairs, operators: key(operators) }
 }
 
 /// The rows of each kind of payee, and which amounts it may be paid.
@@ -175,9 +187,44 @@ fn roster_chain(veto_operators: u16) -> Value {
     let needed = founders.consents_needed() as u16;
     let false_admissions =
         vec![admitted(new, new, needed - 1), admitted(key("thief"), new, 4), admitted(old, old, 4)];
+    let seated_after = |changes: &[Change]| {
+        let mut chain = RosterChain::new(Arc::new(RosterVersion::new(
+            founders.roster().clone(),
+            founders.params().clone(),
+        )));
+        changes.iter().for_each(|change| chain.extend(change.clone()).unwrap());
+        chain.latest().operators_digest()
+    };
+    let dealt = |keys, (by, signed_key, seated)| Change::DepositKeys {
+        keys,
+        dealer: OperatorId(by),
+        signature: said(by, Statement::Deal(key(signed_key), seated)),
+    };
+    let (first, later) = (seated_after(&[]), seated_after(&[admitted(new, new, needed), left(1)]));
+    let (first_keys, later_keys) = (deposit_keys(4, "first"), deposit_keys(4, "later"));
+    let first_dealing = dealt(first_keys.clone(), (0, "first", first));
+    let doubled = DepositKeys { pairs: vec![key("pair 0"); 6], ..later_keys.clone() };
+    let false_dealings = vec![
+        first_dealing.clone(),
+        dealt(deposit_keys(4, "thief"), (0, "later", later)),
+        dealt(later_keys.clone(), (1, "later", later)),
+        dealt(deposit_keys(8, "later"), (0, "later", later)),
+        dealt(doubled, (0, "later", later)),
+    ];
+    // With the veto on, even a true dealing is refused.
+    let if_no_veto = |change: Change, mut forgeries: Vec<Change>| match veto_operators {
+        0 => (change, forgeries),
+        _ => {
+            forgeries.push(change);
+            (Change::SealKey(key("another seal")), forgeries)
+        }
+    };
     let story = [
+        (Change::SealKey(key("first seal")), vec![first_dealing.clone()]),
+        if_no_veto(first_dealing, Vec::new()),
         (admitted(new, new, needed), false_admissions),
         (left(1), vec![left(0)]),
+        if_no_veto(dealt(later_keys, (0, "later", later)), false_dealings),
         (rotated(key("heir")), vec![rotated(key("thief")), left(1)]),
         (Change::Ejected(vec![OperatorId(3)]), Vec::new()),
         (Change::SealKey(key("seal")), Vec::new()),
@@ -190,7 +237,7 @@ fn roster_chain(veto_operators: u16) -> Value {
         let next = roster_version.amend(change.clone()).unwrap();
         let (row, roster) = (Blob::from(codec::encode(&next)), next.roster());
         steps.push(
-            json!({ "row": row, "change": change, "roster": roster, "forgeries": forgeries }),
+            json!({ "row": row, "change": change, "roster": roster, "deposit_keys": next.deposit_keys(), "forgeries": forgeries }),
         );
         last = Some(next);
     }

@@ -13,7 +13,7 @@ use bitcoin::{
 use params::Params;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tx_graph::{Context, Covenant, OperatorId, Roster};
+use tx_graph::{Context, Covenant, DepositKeys, OperatorId, Roster};
 
 use crate::{
     AccountId, Digest, SequencerIndex,
@@ -107,12 +107,29 @@ impl RosterVersion {
         &self.roster
     }
 
+    /// The shared keys on its addresses' key path. Only the version that adds them has any: every
+    /// later change replaces a holder of one of the keys, or the FROST key that they rely on.
+    pub fn deposit_keys(&self) -> Option<&DepositKeys> {
+        match self.change() {
+            Some(Change::DepositKeys { keys, .. }) => Some(keys),
+            _ => None,
+        }
+    }
+
+    /// Names the set of seated operators, for which an operators' key is dealt.
+    pub fn operators_digest(&self) -> Digest {
+        Digest::of("bridge/operators", &self.roster.operators)
+    }
+
     /// The roster's scripts, derived once. It fails if too few operators are left to run a bridge.
     pub fn context(&self) -> Result<&Arc<Context>, tx_graph::Error> {
         let derive = || {
             let mut context = Context::new(self.roster.clone(), self.params.clone())?;
             if self.seats() > self.roster.operators.len() {
                 context = context.after_an_ejection();
+            }
+            if let Some(keys) = self.deposit_keys() {
+                context = context.with_deposit_keys(keys.clone())?;
             }
             Ok(Arc::new(context.with_former(&self.former)))
         };
@@ -214,6 +231,10 @@ impl RosterVersion {
                 (next.roster.sequencers, next.roster.seal_key) = (sequencers, None);
             }
             Change::SealKey(key) => next.roster.seal_key = Some(key),
+            Change::DepositKeys { keys, dealer, signature } => {
+                let dealt = Statement::Deal(keys.operators, self.operators_digest());
+                self.check_said(dealer, dealt, &signature)?;
+            }
         }
         next.context()?;
         Ok(next)
@@ -279,6 +300,9 @@ pub enum Statement {
     Account(AccountId),
     /// I take this key's seat and answer for its claims, and this account speaks for me.
     Succeed(XOnlyPublicKey, AccountId),
+    /// I have given this key's secret to the operators with this [digest](RosterVersion::operators_digest),
+    /// and to nobody else.
+    Deal(XOnlyPublicKey, Digest),
 }
 
 /// How one roster differs from the last.
@@ -298,4 +322,7 @@ pub enum Change {
     Committee(Vec<XOnlyPublicKey>),
     /// The sequencers have made this FROST key, on Quay's word too.
     SealKey(XOnlyPublicKey),
+    /// Addresses have these keys on their key path. The pair keys rest on Quay's word. The operators'
+    /// key doesn't, or a captured Quay could name one of its own: `dealer` signed [`Statement::Deal`].
+    DepositKeys { keys: DepositKeys, dealer: OperatorId, signature: Signature },
 }
