@@ -19,7 +19,7 @@ use crate::{
     Account, AccountId, Blob, Entry, LayerName, ShardLoader, StoredLayer, Subtrie, Writes,
     codec::{self, DecodeError},
     subtrie::start_of,
-    table::{Entries, Stored, canonical},
+    table::{Entries, Stored, canonical, check_held},
     wallet_rows::{Layered, WalletTable},
 };
 use layer::{Layer, Place, Row, SHARDS, path_of, shard_of, within_shard};
@@ -34,6 +34,8 @@ pub struct AccountTable<V, const PREFIX: u8> {
     written: BTreeMap<AccountId, Option<V>>,
     shards: Arc<Shards<V, PREFIX>>,
     len: usize,
+    /// Whether this is a light state's, which holds no account table.
+    is_absent: bool,
 }
 
 /// The shards, and the large layer that was last merged into a new one: see [`Shard::push`].
@@ -43,7 +45,7 @@ struct Shards<V, const PREFIX: u8>([Shard<V, PREFIX>; SHARDS], Weak<Layer<V>>);
 impl<V, const PREFIX: u8> Default for AccountTable<V, PREFIX> {
     fn default() -> Self {
         let shards = Arc::new(Shards(std::array::from_fn(|_| Shard(Vec::new())), Weak::new()));
-        Self { written: BTreeMap::new(), shards, len: 0 }
+        Self { written: BTreeMap::new(), shards, len: 0, is_absent: false }
     }
 }
 
@@ -65,16 +67,18 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
 
     /// The number of rows.
     pub fn len(&self) -> usize {
+        check_held::<V>(self.is_absent);
         self.len
     }
 
     /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
     /// All rows, in an order that all replicas share.
     pub fn iter(&self) -> impl Iterator<Item = (&AccountId, &V)> {
+        check_held::<V>(self.is_absent);
         let settled = self.shards.0.iter().flat_map(|shard| shard::newest_rows(&shard.0));
         let written = self.written.iter().map(|row| (Place::of(PREFIX, *row.0).start, row));
         let written = written.sorted_by_key(|(start, _)| *start);
@@ -98,6 +102,7 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
     where
         V: PartialEq,
     {
+        check_held::<V>(self.is_absent || earlier.is_absent);
         let shards = self.shards.0.iter().zip(&earlier.shards.0);
         let unshared = shards.flat_map(|(Shard(new), Shard(old))| {
             let shared = new.iter().zip(old).take_while(|(new, old)| Arc::ptr_eq(new, old)).count();
@@ -163,6 +168,7 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
 impl<const PREFIX: u8> AccountTable<Account, PREFIX> {
     /// The sum of all balances. It is counted from the rows, but only once for each layer.
     pub(crate) fn total_units(&self) -> u128 {
+        check_held::<Account>(self.is_absent);
         let units = |account: &Account| account.balance.to_sat();
         let settled = self.shards.0.iter().flat_map(|shard| {
             let layers = shard.0.iter().enumerate();
@@ -317,6 +323,20 @@ impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
             self.shards.push([(place, Some(value))]);
         }
         Ok(())
+    }
+
+    fn erase(&mut self, key: &[u8]) -> Result<(), DecodeError> {
+        self.remove(&codec::decode(key)?);
+        self.forget_writes();
+        Ok(())
+    }
+
+    fn is_absent(&self) -> bool {
+        self.is_absent
+    }
+
+    fn make_absent(&mut self) {
+        *self = Self { is_absent: true, ..Self::default() };
     }
 
     fn entries(&self, prefix: u8) -> Entries<'_> {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    AccountId, Action, Amount, Blob, Body, Candidacy, CommitteeRefusal, Event, MAX_BODY_BYTES,
-    Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State, Successor,
-    Writes,
+    AccountId, Action, Amount, Blob, Body, BridgeEntry, Candidacy, CommitteeRefusal, Event,
+    MAX_BODY_BYTES, Outcome, Refusal, Rejection, Request, RequestId, SequencerIndex, Slot, State,
+    Successor, Writes,
     authority::Authority,
     bridge::{BridgeAction, Facts, Step},
     budget::Budget,
@@ -38,6 +38,8 @@ pub struct Effects {
     pub state: State,
     /// The rows that it changed.
     pub writes: Writes,
+    /// Its entry in the bridge log, if it made one.
+    pub bridge_entry: Option<BridgeEntry>,
     /// One for each request, in order.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
@@ -52,6 +54,7 @@ pub struct Effects {
 pub struct Execution {
     state: State,
     slot: Slot,
+    facts: Option<Blob>,
     /// Whether the facts brought a Keelchain block, or the last part of one.
     new_tip: bool,
     /// Whether it holds a request that is not a member's duty.
@@ -83,6 +86,7 @@ impl Execution {
         let mut execution = Self {
             state: State { time_ms: slot.time_ms, ..parent.clone() },
             slot,
+            facts: facts.cloned(),
             new_tip: false,
             has_users_request: false,
             fee_account: *proposer.ok_or(InvalidBody::UnknownProposer(slot.proposer))?,
@@ -113,7 +117,7 @@ impl Execution {
         Ok(Self::of_body(parent, slot, body)?.finish())
     }
 
-    /// As [`Execution::run`], for a node that keeps no trie: [`Effects::writes`] is left empty.
+    /// As [`Execution::run`], for a node that keeps no trie: [`Effects::writes`] is incomplete.
     pub fn run_without_writes(
         parent: &State,
         slot: Slot,
@@ -276,7 +280,7 @@ impl Execution {
     /// Ends the block.
     pub fn finish(self) -> Effects {
         let mut effects = self.end();
-        effects.writes = effects.state.take_writes();
+        effects.state.take_writes_into(&mut effects.writes);
         effects
     }
 
@@ -293,15 +297,19 @@ impl Execution {
             let (new_tip, has_users_request) = (self.new_tip, self.has_users_request);
             self.bridge().close(new_tip);
             self.bridge().commit(new_tip, has_users_request);
+            self.state.copy_operator_accounts();
         }
         self.state.delete_empty_accounts();
         self.state.delete_old_invoices(self.slot.height);
         self.state.forget_spilled_nonces();
-        let writes = Writes::default();
+        // No write may follow this, or light replicas would miss it.
+        let (height, mut writes) = (self.slot.height, Writes::default());
+        let bridge_entry =
+            self.state.log_block(height, self.facts.as_ref(), &self.events, &mut writes);
         let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];
         let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);
         let (Self { state, outcomes, events, .. }, successor) =
             (self, elected.map(|it| it.successor));
-        Effects { state, writes, outcomes, events, successor, has_spent_a_budget }
+        Effects { state, writes, bridge_entry, outcomes, events, successor, has_spent_a_budget }
     }
 }

@@ -100,44 +100,56 @@ pub struct Table<K, V, S = V> {
     /// The keys that were written, with repeats. Each block ends by emptying it, so a clone has
     /// nothing to copy.
     changed: Vec<K>,
+    /// Whether this is a table that a light state doesn't hold.
+    is_absent: bool,
     value: PhantomData<fn() -> V>,
 }
 
 impl<K, V, S> Default for Table<K, V, S> {
     fn default() -> Self {
-        Self { rows: OrdMap::new(), changed: Vec::new(), value: PhantomData }
+        Self { rows: OrdMap::new(), changed: Vec::new(), is_absent: false, value: PhantomData }
     }
 }
 
 impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
+    fn rows(&self) -> &OrdMap<K, S> {
+        check_held::<V>(self.is_absent);
+        &self.rows
+    }
+
+    /// Whether the present block has written it.
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     /// The value under `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.rows.get(key).inspect(count_visit).map(S::borrow)
+        self.rows().get(key).inspect(count_visit).map(S::borrow)
     }
 
     /// Whether `key` has a value.
     pub fn contains(&self, key: &K) -> bool {
-        self.rows.contains_key(key)
+        self.rows().contains_key(key)
     }
 
     /// The number of rows.
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.rows().len()
     }
 
     /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+        self.rows().is_empty()
     }
 
     /// All rows, in the order of their keys.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.iter().inspect(count_visit).map(|(key, held)| (key, held.borrow()))
+        self.rows().iter().inspect(count_visit).map(|(key, held)| (key, held.borrow()))
     }
 
     /// The rows whose keys are in `range`, in order.
     pub fn range(&self, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.rows.range(range).inspect(count_visit).map(|(key, held)| (key, held.borrow()))
+        self.rows().range(range).inspect(count_visit).map(|(key, held)| (key, held.borrow()))
     }
 
     /// Each key whose value differs in `earlier`, with its old value and its new. Rows that the two
@@ -149,7 +161,7 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     where
         S: PartialEq,
     {
-        earlier.rows.diff(&self.rows).inspect(count_visit).map(|change| match change {
+        earlier.rows().diff(self.rows()).inspect(count_visit).map(|change| match change {
             DiffItem::Add(key, new) => (key, None, Some(new.borrow())),
             DiffItem::Update { old, new } => (new.0, Some(old.1.borrow()), Some(new.1.borrow())),
             DiffItem::Remove(key, old) => (key, Some(old.borrow()), None),
@@ -189,6 +201,12 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
     }
 }
 
+/// An empty answer would pass for the truth, so reading an absent table of `V` is a defect.
+#[inline]
+pub(crate) fn check_held<V>(is_absent: bool) {
+    assert!(!is_absent, "a light state doesn't hold the table of {}", std::any::type_name::<V>());
+}
+
 thread_local! {
     pub(crate) static ROWS_VISITED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
@@ -203,6 +221,14 @@ pub(crate) trait Stored {
 
     /// Adds a row without counting it as a change.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>;
+
+    /// Removes a row without counting that as a change.
+    fn erase(&mut self, key: &[u8]) -> Result<(), DecodeError>;
+
+    fn is_absent(&self) -> bool;
+
+    /// Drops every row, and has later reads panic.
+    fn make_absent(&mut self);
 
     fn row_count(&self) -> usize;
 
@@ -229,6 +255,19 @@ where
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         self.rows.insert(codec::decode(key)?, codec::decode::<V>(value)?.into());
         Ok(())
+    }
+
+    fn erase(&mut self, key: &[u8]) -> Result<(), DecodeError> {
+        self.rows.remove(&codec::decode::<K>(key)?);
+        Ok(())
+    }
+
+    fn is_absent(&self) -> bool {
+        self.is_absent
+    }
+
+    fn make_absent(&mut self) {
+        *self = Self { is_absent: true, ..Self::default() };
     }
 
     fn entries(&self, prefix: u8) -> Entries<'_> {

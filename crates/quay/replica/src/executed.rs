@@ -204,7 +204,8 @@ impl Executed {
 
     /// The result of a child block. Its body is slow to hash, so a caller that has the digest gives it.
     fn child(&self, slot: Slot, body: Body, body_digest: Option<Digest>, effects: Effects) -> Self {
-        let Effects { state, writes, outcomes, events, successor, has_spent_a_budget } = effects;
+        let Effects { state, writes, outcomes, events, successor, has_spent_a_budget, .. } =
+            effects;
         let rows = writes.iter().len() + outcomes.len();
         let parent_tree = self.tree();
         let state_tree = || match &Row::each(&mut Vec::from_iter(writes.iter()))[..] {

@@ -26,6 +26,7 @@ mod forks;
 mod held_up_changes;
 mod invariants;
 mod labels;
+mod log;
 mod lost_deposits;
 mod lost_funding;
 mod migrations;

@@ -122,7 +122,7 @@ impl Bookkeeper {
             self.lines(&[Item::Wallet, Item::Staked, Item::StakeOutputs, Item::Receipts]);
         lines.insert(1, Item::Owed.line(self.owed(state)));
         lines.push(Item::Bond.line(units(me.bond)));
-        lines.push(Item::Balance.line(units(state.balance(&me.account))));
+        lines.push(Item::Balance.line(units(state.operator_account(self.id).balance)));
         lines
     }
 

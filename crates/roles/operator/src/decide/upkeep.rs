@@ -132,7 +132,7 @@ fn migration_fees(turn: &mut DecisionTurn) -> Vec<TxOut> {
         return Vec::new();
     };
     let terms = DepositTerms::new(me.account.0, refund_key);
-    if !state.addresses.contains(&AddressId::of(roster, &terms)) {
+    if state.operator_account(turn.keys.id).fee_address != Some(AddressId::of(roster, &terms)) {
         let opening = BridgeAction::OpenAddress { roster, refund_key, fast: false };
         if !turn.observation.pending.contains(&opening) {
             turn.request(opening);
