@@ -11,6 +11,9 @@ type Kind = Pick<Network, "devnet">;
 
 const prefixOf = ({ devnet }: Kind) => (devnet ? "tquay" : "quay");
 
+/** The kind of network that an account or an invoice says that it is for. */
+export const kindOf = (text: string): Kind => ({ devnet: /^t/i.test(text) });
+
 /** The account of an ed25519 key. */
 export function accountOf(key: Hex, network: Kind): string {
   return bech32m.encode(prefixOf(network), bech32m.toWords(raw32(key)));

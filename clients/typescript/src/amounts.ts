@@ -4,6 +4,8 @@ import { Decimal } from "@scure/btc-signer";
 import { FerryError } from "./errors.ts";
 
 export const UNITS_PER_COIN = 100_000_000;
+/** All the coins that there can be. */
+export const UNITS_MAX = 21_000_000 * UNITS_PER_COIN;
 
 /** "1.5" is 150,000,000. It never rounds. */
 export function parseCoins(text: string): number {

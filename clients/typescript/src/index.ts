@@ -16,6 +16,17 @@ export {
 } from "./encryption.ts";
 export * from "./errors.ts";
 export * from "./history.ts";
+export { type Invoice, invoiceIn, invoiceOf, type InvoiceTerms } from "./invoice.ts";
+export type { Checking, InvoiceProof, InvoiceState } from "./invoice-states.ts";
+export {
+  type Asking,
+  InvoiceError,
+  type Ledger,
+  type LinkPayment,
+  type ListedInvoice,
+  type Route,
+  type Routing,
+} from "./invoicing.ts";
 export type { Holdings } from "./keelchain/balance.ts";
 export { Keelchain } from "./keelchain/client.ts";
 export { firstKeyOf } from "./keelchain/descriptors.ts";
@@ -25,8 +36,8 @@ export { spendOf } from "./keelchain/refunds.ts";
 export { scriptHexOf, scriptOf } from "./keelchain/scripts.ts";
 export type { Unsigned } from "./keelchain/transactions.ts";
 export type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
-export { type Payee, payeeIn, uriOf } from "./keelchain/uris.ts";
 export { Keys, newMnemonic } from "./keys.ts";
+export { isLinkText, linkIn, type Payee, payeeIn, type PaymentLink, uriOf } from "./links.ts";
 export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";
 export type { Fate } from "./quay/fate.ts";
@@ -38,6 +49,7 @@ export {
   type Action,
   type SignedRequest,
 } from "./quay/requests.ts";
+export { type QuayPayee, quayPayeeIn, taggedAddressOf } from "./quay-payees.ts";
 export type { Storage } from "./storage.ts";
 export type * from "./types.ts";
 export {

@@ -12,6 +12,7 @@ import { type DepositChoices, withDefaults } from "./deposit-terms.ts";
 import { demand, FerryError } from "./errors.ts";
 import { AnnouncementReader } from "./keelchain/announcements.ts";
 import { History } from "./history.ts";
+import { InvoiceStates } from "./invoice-states.ts";
 import type { StartWorker } from "./keelchain/bulk.ts";
 import { Keelchain } from "./keelchain/client.ts";
 import { Quay } from "./quay/client.ts";
@@ -65,6 +66,8 @@ export class Reader {
   readonly announcementReader: AnnouncementReader;
   /** On an indexer's word. With none in the network file, the first of its nodes is tried. */
   readonly history: History;
+  /** Anyone's invoices, and proofs of what became of them. */
+  readonly invoices: InvoiceStates;
   readonly storage: Storage;
   readonly network: api.Network;
   readonly params: api.Params;
@@ -91,6 +94,7 @@ export class Reader {
     this.keelchain = new Keelchain(published.keelchain_url, timeoutMs);
     this.rosters = new Rosters(published, storage);
     this.announcementReader = new AnnouncementReader(this.keelchain, published);
+    this.invoices = new InvoiceStates(this.quay, network);
     this.storage = storage;
     this.signingWorker = options.signingWorker;
     this.network = published.network;

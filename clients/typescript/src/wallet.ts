@@ -19,6 +19,7 @@ import {
   RejectedError,
   UnansweredError,
 } from "./errors.ts";
+import { Invoicing } from "./invoicing.ts";
 import { type Holdings, holdingsOf } from "./keelchain/balance.ts";
 import type { StartWorker } from "./keelchain/bulk.ts";
 import { withChecksum } from "./keelchain/descriptors.ts";
@@ -58,6 +59,7 @@ import {
   signRequest,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
+import { quayPayeeIn } from "./quay-payees.ts";
 import { addressesToReopen, Reopener } from "./reopening.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { updates } from "./updates.ts";
@@ -116,6 +118,8 @@ export interface Withdrawing extends Keyed {
 export class Wallet {
   /** The user's Quay account, to give to whoever pays it. */
   readonly account: string;
+  /** Asks to be paid, and pays links. */
+  readonly invoices: Invoicing;
   readonly #pending: Pending;
   /** The signatures of the pending requests that a call is waiting for. */
   readonly #awaited = new Set<Hex>();
@@ -131,6 +135,7 @@ export class Wallet {
     readonly keys: Keys,
   ) {
     this.account = accountOf(keys.accountKey, bridge.network);
+    this.invoices = new Invoicing(bridge, this);
     this.#pending = new Pending(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`);
     this.#payer = new Payer(bridge, {
       keys,
@@ -335,12 +340,15 @@ export class Wallet {
     return this.pay(await this.depositAddress(choices), amount, choices);
   }
 
-  /** Anyone can read `memo`. It takes at most 256 bytes, and each adds to the fee. */
-  async send(account: string, amount: number, memo = "", { key }: Keyed = {}): Promise<Confirmed> {
-    return this.#spend(
-      { transfer: { to: keyOf(account, this.bridge.network), amount, memo } },
-      key,
-    );
+  /**
+   * Pays an account, or a tagged address or an invoice's code, which have their own memos. Anyone can
+   * read `memo`. It takes at most 256 bytes, and each adds to the fee.
+   */
+  async send(payee: string, amount: number, memo = "", { key }: Keyed = {}): Promise<Confirmed> {
+    const { account, memo: fixed } = quayPayeeIn(payee, this.bridge.network);
+    if (fixed && memo) throw new FerryError("that payee takes no memo, since it has one in it");
+    const to = keyOf(account, this.bridge.network);
+    return this.#spend({ transfer: { to, amount, memo: fixed ?? memo } }, key);
   }
 
   /** Returns the id of each part. */

@@ -13,7 +13,7 @@ import {
 import { Kept, type Storage } from "../storage.ts";
 import type { CertifiedHeader, Header, Hex, Network } from "../types.ts";
 import { raw32, Reader } from "./codec.ts";
-import { Committees, headerDigest, quorum } from "./committees.ts";
+import { Committees, headerDigest, quorum, trimmed } from "./committees.ts";
 import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
 import { NoAnswer, Node, Nodes, PATIENCE_MS, Undecided, wordsIn } from "./nodes.ts";
 import {
@@ -49,6 +49,12 @@ export interface Confirmed {
 interface ProvenRead {
   head: CertifiedHeader;
   values: rows.ProvenValue[];
+}
+
+/** A row's proof as a stranger gets it: with the handovers from the founders to its signers. */
+export interface SavedRead {
+  handovers: CertifiedHeader[];
+  read: ProvenRead;
 }
 
 export interface Status {
@@ -125,6 +131,27 @@ export class Quay {
   async readFrom(node: Node, wanted: rows.Row<unknown>[]): Promise<rows.Rows> {
     const [floor, keys] = [this.floor, wanted.map((row) => row.key)];
     return this.check(node, floor, keys, await node.call("/v1/rows", { min_height: floor }, keys));
+  }
+
+  /** A row, and all that someone else needs to check it. */
+  readToShow({ key }: rows.Row<unknown>): Promise<{ rows: rows.Rows; saved: SavedRead }> {
+    return this.nodes.ask("read", async (node) => {
+      const { floor } = this;
+      const given: ProvenRead = await node.call("/v1/rows", { min_height: floor }, [key]);
+      const proven = await this.check(node, floor, [key], given);
+      const read = { head: trimmed(given.head), values: given.values };
+      return { rows: proven, saved: { handovers: [...this.#committees.handovers], read } };
+    });
+  }
+
+  /** Checks what {@link readToShow} gave someone, against the committees that this client knows. */
+  checkSaved({ handovers, read }: SavedRead, { key }: rows.Row<unknown>): rows.Rows {
+    const committees = this.#committees.upTo(this.#committees.handovers.length);
+    handovers.forEach((handover) => committees.extend(handover));
+    committees.verify(read.head);
+    const isBelieved = read.head.header.height >= committees.believedFrom;
+    demand(isBelieved, "too many of the sequencers who certified it have retired");
+    return new rows.Rows(read.head.header, [key], read.values);
   }
 
   /** Checks a read that was asked for when the floor was at `floor`. */

@@ -26,7 +26,7 @@ export function headerDigest(header: Header): Hex {
 }
 
 /** Only what was checked. A handover is kept for good, and a node could pad it to fill the storage. */
-function trimmed({ header, certificate }: CertifiedHeader): CertifiedHeader {
+export function trimmed({ header, certificate }: CertifiedHeader): CertifiedHeader {
   const { height, parent, time_ms, proposer, body, state_root, state_bytes, outcomes_root } =
     header;
   const { epoch, view, parent_view, signatures } = certificate;

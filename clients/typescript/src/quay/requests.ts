@@ -16,7 +16,8 @@ export type Action =
   | { bridge: { reclaim: { withdrawal: number; form: ReclaimForm } } }
   | { bridge: { cancel: { withdrawal: number } } }
   | { keyed: { key: Hex; action: Action } }
-  | { close_key: { key: Hex } };
+  | { close_key: { key: Hex } }
+  | { close_invoice: { code: string } };
 
 interface Opening {
   account: Hex;
@@ -92,6 +93,7 @@ export function transferFee(fee: number, memo = ""): number {
 export function feeFor(action: Action, fee: number): number {
   if ("keyed" in action) return feeFor(action.keyed.action, fee) + fee;
   if ("close_key" in action) return 2 * fee;
+  if ("close_invoice" in action) return transferFee(fee, action.close_invoice.code);
   if ("transfer" in action) return transferFee(fee, action.transfer.memo);
   return withdrawalIn(action) ? fee : 0;
 }
@@ -99,6 +101,7 @@ export function feeFor(action: Action, fee: number): number {
 function encode(action: Action): Uint8Array {
   if ("keyed" in action) return join(byte(4), id32(action.keyed.key), encode(action.keyed.action));
   if ("close_key" in action) return join(byte(5), id32(action.close_key.key));
+  if ("close_invoice" in action) return join(byte(6), blob(utf8ToBytes(action.close_invoice.code)));
   if ("transfer" in action) {
     const { to, amount, memo = "" } = action.transfer;
     return join(byte(0), id32(to), varint(amount), blob(utf8ToBytes(memo)));

@@ -4,7 +4,18 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hex } from "@scure/base";
-import { FerryError, firstKeyOf, Keys, mnemonicIn, newMnemonic, payeeIn } from "../../src/index.ts";
+import {
+  FerryError,
+  firstKeyOf,
+  Keys,
+  linkIn,
+  mnemonicIn,
+  newMnemonic,
+  payeeIn,
+  quayPayeeIn,
+  uriOf,
+} from "../../src/index.ts";
+import { invoiceRow } from "../../src/invoice-states.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
 
 const path = new URL("../../../../../testing/wallet-vectors.json", import.meta.url);
@@ -13,6 +24,16 @@ const vectors = JSON.parse(readFileSync(path, "utf8"));
 const READERS: Record<string, (text: string) => object> = {
   words: (text) => ({ mnemonic: mnemonicIn(text), address: Keys.fromMnemonic(text).address }),
   links: payeeIn,
+  payment_links: (text) => {
+    const { quay, invoice, ...rest } = linkIn(text);
+    const { account, memo } = quayPayeeIn(quay!);
+    const { expiry_s, reference } = invoice ?? {};
+    const row = invoice && invoiceRow(invoice, { devnet: true }).key;
+    const written = uriOf(linkIn(text));
+    return JSON.parse(
+      JSON.stringify({ written, ...rest, account, memo, expiry_s, reference, row }),
+    );
+  },
   descriptors: (text) => {
     const { key, origin } = firstKeyOf(text);
     const fingerprint = origin.fingerprint.toString(16).padStart(8, "0");

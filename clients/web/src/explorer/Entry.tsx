@@ -65,5 +65,12 @@ export function Entry({ item, isOpen, sight, page }: Props) {
 
 export function shown(value: NonNullable<Fact[1]>) {
   if (typeof value === "string") return /^\w{64}$/.test(value) ? <code>{value}</code> : value;
+  if ("invoice" in value) {
+    return (
+      <a href={hashOf(value)}>
+        <code>{value.invoice}</code>
+      </a>
+    );
+  }
   return "quoted" in value ? <q dir="auto">{value.quoted}</q> : <Link name={value} />;
 }

@@ -18,11 +18,14 @@ import { useSite } from "../site.ts";
 import { useLive } from "../ui/hooks.ts";
 import { Button, Card, Copyable, Loading, Notice } from "../ui/parts.tsx";
 import { Entry } from "./Entry.tsx";
+import { InvoicePage, ProofChecker } from "./InvoicePage.tsx";
 import { Link } from "./Link.tsx";
 import { useConfirmations, useSight, useStandstill } from "./sight.ts";
 
 /** A list of so few is shown open. */
 const OPEN_MAX = 2;
+/** A code, alone or in a link. Its own page says what is wrong with a mistyped one. */
+const INVOICE = /(?:^|[?&]quay=)(t?quayinv1\w*)(?:&|$)/i;
 
 export function ExplorerPage({ hash }: { hash: string }) {
   const [place, reach, stopped] = [placeOf(hash), useSight(), useStandstill()];
@@ -50,15 +53,20 @@ export function ExplorerPage({ hash }: { hash: string }) {
           <h1>No such page</h1>
           <p class="empty">The link is cut short or mistyped. Search for its id instead.</p>
         </>
+      ) : place.invoice ? (
+        <InvoicePage key={hash} code={place.invoice} />
       ) : place.search ? (
         <Matches key={hash} text={place.search} sight={sight} />
       ) : (
         <List key={hash} place={place} sight={sight} />
       )}
-      <p class="hint">
-        These pages take one indexer's word. Your wallet checks its own balance and crossings
-        against the sequencers' signatures.
-      </p>
+      {!place.name && !place.search && <ProofChecker />}
+      {!place.invoice && (
+        <p class="hint">
+          These pages take one indexer's word. Your wallet checks its own balance and crossings
+          against the sequencers' signatures.
+        </p>
+      )}
     </>
   );
 }
@@ -67,6 +75,8 @@ function SearchBox({ text }: { text: string }) {
   const field = useRef<HTMLInputElement>(null);
   const search = (event: Event) => {
     event.preventDefault();
+    const [, invoice] = field.current!.value.trim().match(INVOICE) ?? [];
+    if (invoice) return void (location.hash = hashOf({ invoice }));
     const asked = field.current!.value.trim().replace(/^bitcoin:(\w+).*/i, "$1");
     // Twelve words that were pasted by mistake must not leave the page.
     const isPhrase = /[^a-z0-9:]/i.test(asked);
@@ -79,7 +89,7 @@ function SearchBox({ text }: { text: string }) {
         ref={field}
         defaultValue={text}
         aria-label="Search"
-        placeholder="A txid, address, account, request or block"
+        placeholder="A txid, address, account, invoice or block"
         autocomplete="off"
         spellcheck={false}
       />

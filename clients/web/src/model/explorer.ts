@@ -3,6 +3,7 @@
 import type { Item, Listing, PageType } from "@ferrybridge/client";
 import type { Tone } from "../ui/parts.tsx";
 import { coins, count } from "./format.ts";
+import { invoiceInMemo } from "./invoice.ts";
 
 export const TITLES: Record<PageType, string> = {
   account: "Quay account",
@@ -32,6 +33,8 @@ export type Name = { type: PageType; id: string | number };
 export interface Place {
   name?: Name;
   search?: string;
+  /** An invoice's code. */
+  invoice?: string;
   filter?: Filter;
   cursor?: string;
 }
@@ -54,11 +57,12 @@ export function isPage(hash: string): boolean {
 
 export function placeOf(hash: string): Place {
   const [, type, id = "", query] = partsOf(hash) ?? [];
-  const { search, filter = "", cursor } = Object.fromEntries(new URLSearchParams(query));
+  const { search, invoice, filter = "", cursor } = Object.fromEntries(new URLSearchParams(query));
   return {
     name: type ? { type: type as PageType, id } : undefined,
     filter: Object.hasOwn(FILTERS, filter) ? (filter as Filter) : undefined,
     search,
+    ...(invoice && { invoice }),
     cursor,
   };
 }
@@ -112,7 +116,10 @@ const ADJUSTMENTS = {
 };
 
 /** A fact with no value is left out. Quoted text is a stranger's. */
-export type Fact = [label: string, value: string | Name | { quoted: string } | null];
+export type Fact = [
+  label: string,
+  value: string | Name | { quoted: string } | { invoice: string } | null,
+];
 
 export interface Description {
   title: string;
@@ -232,7 +239,9 @@ function describeAlone(item: Item, { wasCancelled, refunded }: Ending): Descript
         facts: [
           ["From", account(item.from)],
           ["To", account(item.to)],
-          ["Sender's memo", item.memo ? { quoted: item.memo } : null],
+          invoiceInMemo(item.memo)
+            ? ["Invoice", { invoice: item.memo }]
+            : ["Sender's memo", item.memo ? { quoted: item.memo } : null],
           ["Fee", coins(item.fee)],
         ],
       };

@@ -1,9 +1,17 @@
 import type { ComponentChildren } from "preact";
-import { useId, useState } from "preact/hooks";
+import { useEffect, useId, useState } from "preact/hooks";
+
+interface Props {
+  label: string;
+  tabs: [string, ComponentChildren][];
+  /** The tab to turn to, each time that `when` becomes something new. */
+  turn?: { to: number; when: unknown };
+}
 
 /** Every panel stays mounted, so that what was typed or sent there isn't forgotten. */
-export function Tabs({ label, tabs }: { label: string; tabs: [string, ComponentChildren][] }) {
+export function Tabs({ label, tabs, turn }: Props) {
   const [chosen, choose] = useState(0);
+  useEffect(() => void (turn?.when && choose(turn.to)), [turn?.when]);
   const id = useId();
   const move = (event: KeyboardEvent) => {
     const targets = { ArrowRight: chosen + 1, ArrowLeft: chosen - 1, Home: 0, End: -1 };

@@ -2,15 +2,17 @@ import { uriOf } from "@ferrybridge/client";
 import { Copyable } from "../ui/parts.tsx";
 import { QrCode } from "../ui/QrCode.tsx";
 import type { Account } from "./account.ts";
+import { Requesting } from "./Requesting.tsx";
 
-export function ReceivePanel({ account: { wallet, keys } }: { account: Account }) {
+export function ReceivePanel({ account }: { account: Account }) {
+  const { wallet, keys } = account;
   return (
     <div class="stack">
       <Way
         label="Quay account"
         text={wallet.account}
         code={wallet.account}
-        hint="For payments on Quay, which arrive in a second."
+        hint="For payments on Quay, which arrive in a second. Anyone who has it can read your balance and every payment."
       />
       <hr />
       <Way
@@ -19,6 +21,8 @@ export function ReceivePanel({ account: { wallet, keys } }: { account: Account }
         code={uriOf({ address: keys.address })}
         hint="Coins paid here stay on Keelchain until you move them."
       />
+      <hr />
+      <Requesting account={account} />
     </div>
   );
 }

@@ -1,6 +1,7 @@
 import type { TransferItem } from "@ferrybridge/client";
 import { shown } from "../explorer/Entry.tsx";
 import { coins, date, shorten } from "../model/format.ts";
+import { invoiceInMemo } from "../model/invoice.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Badge, Facts } from "../ui/parts.tsx";
 
@@ -9,7 +10,9 @@ export function Transfer({ item, own }: { item: TransferItem; own: string }) {
   const isSent = item.from === own;
   const [status, side, other] = isSent ? ["Sent", "To", item.to] : ["Received", "From", item.from];
   const rows: Parameters<typeof Facts>[0]["rows"] = [[side, shown({ type: "account", id: other })]];
-  if (item.memo) rows.push(["Memo", <q dir="auto">{item.memo}</q>]);
+  const invoice = invoiceInMemo(item.memo);
+  if (invoice) rows.push(["Invoice", shown({ invoice: invoice.code })]);
+  else if (item.memo) rows.push(["Memo", <q dir="auto">{item.memo}</q>]);
   if (isSent) rows.push(["Fee", coins(item.fee)]);
   rows.push(["When", date(item.time_ms)]);
   return (

@@ -1,6 +1,7 @@
 import { isEncrypted } from "@ferrybridge/client";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { DevnetControls } from "../DevnetControls.tsx";
+import { linkToPayIn } from "../model/invoice.ts";
 import {
   forgetWords,
   keysIn,
@@ -40,8 +41,8 @@ function fromStorage(): Held {
 }
 
 /** Anyone on the way could change a page that came without TLS, and have it give away the words. */
-export function WalletPage() {
-  if (isSecureContext) return <HeldWallet />;
+export function WalletPage({ hash }: { hash: string }) {
+  if (isSecureContext) return <HeldWallet link={linkToPayIn(hash)} />;
   return (
     <Notice tone="bad" title="The wallet doesn't open over plain HTTP.">
       Anyone between you and this site could steal your words. Use its https:// address, or run{" "}
@@ -50,7 +51,7 @@ export function WalletPage() {
   );
 }
 
-function HeldWallet() {
+function HeldWallet({ link }: { link?: string }) {
   const [{ saved, secret }, setHeld] = useState<Held>(() =>
     lastHeld?.secret && !isLockedElsewhere() && lastHeld.saved === savedWords()
       ? lastHeld
@@ -110,11 +111,16 @@ function HeldWallet() {
   };
   const onLock = isEncrypted(saved) ? lock : undefined;
   return (
-    <OpenWallet key={secret} isFresh={isFresh} keeping={{ secret, onSeal, onLock, onForget }} />
+    <OpenWallet
+      key={secret}
+      {...{ isFresh, link }}
+      keeping={{ secret, onSeal, onLock, onForget }}
+    />
   );
 }
 
-function OpenWallet({ keeping, isFresh }: { keeping: Keeping; isFresh: boolean }) {
+function OpenWallet(props: { keeping: Keeping; isFresh: boolean; link?: string }) {
+  const { keeping, isFresh, link } = props;
   const { hasControls } = useSite();
   const account = useAccount(useMemo(() => keysIn(keeping.secret), []));
   const { crossings, clock, unlisted } = useCrossings(account);
@@ -129,9 +135,10 @@ function OpenWallet({ keeping, isFresh }: { keeping: Keeping; isFresh: boolean }
       <div class="columns wallet">
         <Tabs
           label="Move coins"
+          turn={{ to: 1, when: link }}
           tabs={[
             ["Move", <MovePanel account={account} />],
-            ["Send", <SendPanel account={account} />],
+            ["Send", <SendPanel account={account} link={link} />],
             ["Receive", <ReceivePanel account={account} />],
           ]}
         />

@@ -16,11 +16,17 @@ const NO_DEADLINE =
 const TOO_FEW_COINS =
   "Operators have too few coins to pay all of this within 2 hours. You can wait for them to be repaid, or reclaim what is left unpaid.";
 
+function addressIn(text: string): string {
+  const { address, quay } = payeeIn(text);
+  if (quay) throw new Error("that can be paid on Quay itself, at once and for less: use Send");
+  return address;
+}
+
 export function useWithdrawing(account: Account, amount: Input<number>): Direction {
   const { bridge, parameters, blockMs } = useSite();
   // A quote is a node's word, so the cost that is shown comes from what will be signed.
   const requestFee = parameters.network.fee;
-  const recipient = useInput((text) => (text ? payeeIn(text).address : account.keys.address));
+  const recipient = useInput((text) => (text ? addressIn(text) : account.keys.address));
   const likelyAddress = recipient.value ?? account.keys.address;
   // The choice is offered only once Quay has had no room, and lasts for one withdrawal.
   const [choice, setChoice] = useState<"hidden" | "offered" | "made">("hidden");

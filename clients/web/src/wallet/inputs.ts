@@ -1,6 +1,6 @@
 // Checks that are made before anything is signed.
 
-import { formatCoins, parseCoins, payeeIn } from "@ferrybridge/client";
+import { formatCoins, linkIn, parseCoins } from "@ferrybridge/client";
 import { coins } from "../model/format.ts";
 import { type Input, useInput } from "../ui/Form.tsx";
 import { type Account, balanceOn } from "./account.ts";
@@ -29,12 +29,12 @@ export function useAmount(least: number): Input<number> {
   });
 }
 
-/** A BIP 21 URI that is pasted into `payee` puts its amount in `amount`. */
+/** A link or an invoice that is pasted into `payee` puts its amount in `amount`. */
 export function takingUris<T>(payee: Input<T>, amount: Input<number>): Input<T> {
   const setText = (text: string) => {
     payee.setText(text);
     try {
-      const asked = payeeIn(text.trim()).amount;
+      const asked = linkIn(text).amount;
       if (asked !== undefined) amount.setText(formatCoins(asked));
     } catch {
       // The field says what is wrong when it is submitted.

@@ -3,12 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseCoins } from "@ferrybridge/client";
-import jsQR from "jsqr";
-import type { Page } from "playwright-core";
 import { checkAccessible } from "../support/browser.ts";
+import { scanQrCode } from "../support/scanner.ts";
 import { inWorld } from "../support/world.ts";
-
-const QR_PIXELS = 400;
 
 test("a browser deposits, sends and withdraws, and its words restore it elsewhere", (t) =>
   inWorld(t, async ({ devnet, arrive, sent }) => {
@@ -113,25 +110,6 @@ test("a browser deposits, sends and withdraws, and its words restore it elsewher
   }));
 
 /** Reads the pixels of the code as it is drawn, with a decoder that isn't the encoder's. */
-async function scanQrCode(page: Page): Promise<string | undefined> {
-  const picture = await page.getByRole("img", { name: /QR code/ }).screenshot();
-  const pixels = await page.evaluate(
-    async ([bytes, side]) => {
-      const canvas = new OffscreenCanvas(side, side).getContext("2d")!;
-      canvas.drawImage(
-        await createImageBitmap(new Blob([new Uint8Array(bytes)])),
-        0,
-        0,
-        side,
-        side,
-      );
-      return canvas.getImageData(0, 0, side, side).data;
-    },
-    [[...picture], QR_PIXELS] as const,
-  );
-  return jsQR(pixels, QR_PIXELS, QR_PIXELS)?.data;
-}
-
 test("a fast deposit shows its fee first, and is advanced by a lender", (t) =>
   inWorld(t, async ({ devnet, arrive }) => {
     const alice = await arrive(devnet.webUrl);

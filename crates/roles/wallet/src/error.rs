@@ -58,6 +58,12 @@ pub enum Error {
     TooManyAddresses(u64),
     #[error("it has good signatures of {got} of the account's owners, and needs {needed}")]
     TooFewSignatures { got: usize, needed: usize },
+    #[error(transparent)]
+    Invoice(#[from] quay_state::BadInvoice),
+    #[error("an invoice must last from one second to 364 days")]
+    InvoiceLifetime,
+    #[error(transparent)]
+    InvoiceProof(#[from] quay_proof::BadInvoiceProof),
 }
 
 impl From<BridgeRefusal> for Error {

@@ -13,6 +13,7 @@ mod deposits;
 mod descriptor;
 mod error;
 mod indexers;
+mod invoices;
 mod keys;
 mod link;
 mod link_error;

@@ -1,7 +1,10 @@
 //! The vectors that the TypeScript client is held to as well.
 
+use bitcoin::hex::DisplayHex;
 use serde_json::{Value, json};
-use wallet::{Descriptor, Keys, Link, LinkError, PsbtError, Signed, WordsError, mnemonic_in};
+use wallet::{
+    Descriptor, Keys, Link, LinkError, PaymentLink, PsbtError, Signed, WordsError, mnemonic_in,
+};
 
 /// Holds `read` to each case of a list, in the `fields` that a case may have.
 fn check(list: &str, fields: &[&str], read: impl Fn(&str) -> Value) {
@@ -42,6 +45,41 @@ fn links_are_read_by_bip_321() {
         Err(Repeated(_)) => json!({ "refused": "repeated" }),
         Err(Quay(_) | Invoice(_) | Altered | Text { .. }) => json!({ "refused": "quay" }),
         Err(Required) => json!({ "refused": "required" }),
+    });
+}
+
+#[test]
+fn links_for_quay_are_read_and_written_as_in_typescript() {
+    let fields = [
+        "written",
+        "address",
+        "account",
+        "memo",
+        "amount",
+        "label",
+        "message",
+        "expiry_s",
+        "reference",
+        "row",
+    ];
+    check("payment_links", &fields, |text| match text.parse::<PaymentLink>() {
+        Ok(link) => json!({
+            "written": link.to_string(),
+            "address": link.keelchain,
+            "account": link.quay.map(|payee| payee.account()),
+            "memo": link.quay.and_then(|payee| payee.memo()),
+            "amount": link.amount,
+            "label": link.label,
+            "message": link.message,
+            "expiry_s": link.invoice().map(|invoice| invoice.expiry_s),
+            "reference": link.invoice().map(|invoice| invoice.reference.to_lower_hex_string()),
+            "row": link.invoice().map(|invoice| invoice.row().bytes().clone()),
+        }),
+        Err(error) => {
+            let causes =
+                ["changed", "mistyped", "reference", "amount", "not a Quay account", "quay"];
+            json!({ "refused": causes.into_iter().find(|cause| error.to_string().contains(cause)) })
+        }
     });
 }
 

@@ -4,16 +4,17 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, Denomination, Txid};
-use clap::{Args, Subcommand};
-use quay_state::{AccountAddress, bridge::WithdrawalId};
+use clap::{Args, Subcommand, ValueEnum};
+use quay_state::{AccountAddress, Invoice, bridge::WithdrawalId};
 
 use super::{
     NetworkOptions,
     amounts::parse_coins,
     customers::Addresses,
+    invoice_arguments::{InvoiceCommand, NewInvoice},
     policy_arguments::{PolicyCommand, Rotation, Unsigned},
 };
-use crate::{Descriptor, Link, coins};
+use crate::{Descriptor, LinkError, PaymentLink, QuayPayee, coins};
 
 /// The arguments of `ferry wallet`. Other crates add commands by naming a `C` of their own.
 #[derive(Debug, Args)]
@@ -71,19 +72,28 @@ pub enum Command {
         /// Coins to pay, or `all`.
         #[arg(value_parser = parse_size)]
         amount: Size,
-        /// The account, which begins with quay1 (tquay1 on a devnet).
-        to: AccountAddress,
+        /// The account, which begins with quay1 (tquay1 on a devnet), or an invoice's code.
+        to: QuayPayee,
         /// What it is for, such as an invoice's number. Anyone can read it, and it adds to the fee.
         #[arg(long, default_value = "", hide_default_value = true)]
         memo: String,
     },
     /// Move coins to Keelchain: to an address, or else to this wallet's own.
     Withdraw(Withdraw),
-    /// Pay an address out of this wallet's Keelchain coins.
+    /// Ask to be paid: make an invoice, and print its link. It needs no network.
+    Request(NewInvoice),
+    /// List or close invoices, and prove or check what became of one.
+    #[command(subcommand)]
+    Invoice(InvoiceCommand),
+    /// Pay a link or an invoice, on Quay if it allows that and the coins there are enough. Or pay an
+    /// address out of this wallet's Keelchain coins.
     Pay {
         /// Who gets how much.
         #[command(flatten)]
         payee: Payee,
+        /// The ledger on which to pay a link that allows both.
+        #[arg(long, value_name = "LEDGER")]
+        on: Option<Ledger>,
         /// Send nothing, and print a PSBT for an outside wallet to sign.
         #[arg(long)]
         psbt: bool,
@@ -165,15 +175,35 @@ pub enum Command {
     Addresses(Box<Addresses>),
 }
 
+/// Where a payment is made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Ledger {
+    /// In a second, and for good.
+    Quay,
+    /// From this wallet's Keelchain coins.
+    Keelchain,
+}
+
 impl Command {
+    /// A `send` in place of a `pay` that could be made on Quay. Any other command stays as it is.
+    pub(super) fn on_quay(self) -> anyhow::Result<Self> {
+        if let Self::Pay { payee, on: None | Some(Ledger::Quay), psbt: false } = &self
+            && let (amount, Some(PaymentLink { quay: Some(to), .. })) = payee.clone().link()?
+        {
+            return Ok(Self::Send { amount, to, memo: String::new() });
+        }
+        Ok(self)
+    }
+
     /// The payment that this asks for, in words that are the same at every run.
     pub(super) fn order(&self) -> anyhow::Result<String> {
         let crossing = |verb, payee: &Payee| {
-            let (size, to) = payee.clone().resolve()?;
+            let (size, link) = payee.clone().link()?;
+            let to = link.and_then(|link| link.keelchain);
             Ok(format!("{verb} {size}{}", to.map_or_else(String::new, |to| format!(" {to}"))))
         };
         match self {
-            Self::Pay { payee, psbt: false } => crossing("pay", payee),
+            Self::Pay { payee, psbt: false, .. } => crossing("pay", payee),
             Self::Withdraw(Withdraw { payee, quote: false, .. }) => crossing("withdraw", payee),
             Self::Send { amount, to, memo } if memo.is_empty() => Ok(format!("send {amount} {to}")),
             Self::Send { amount, to, memo } => Ok(format!("send {amount} {to} --memo {memo}")),
@@ -291,14 +321,15 @@ impl fmt::Display for Size {
     }
 }
 
-/// An amount and a Keelchain address. A bitcoin: URI may give both.
+/// An amount and whom to pay. A bitcoin: URI or an invoice may give both.
 #[derive(Debug, Clone, Args)]
 pub struct Payee {
-    /// Coins that the address gets, with the fee on top; `all`; or a bitcoin: URI with an amount.
+    /// Coins that the address gets, with the fee on top; `all`; a bitcoin: URI with an amount; or an invoice.
     #[arg(value_name = "AMOUNT", value_parser = parse_size_or_uri)]
-    first: (Size, Option<Address>),
+    first: (Size, Option<Box<PaymentLink>>),
     /// A Keelchain address, or a bitcoin: URI.
-    to: Option<Link>,
+    #[arg(value_parser = parse_link)]
+    to: Option<Box<PaymentLink>>,
 }
 
 impl Payee {
@@ -307,13 +338,24 @@ impl Payee {
         Self { first: (Size::Coins(amount), None), to: None }
     }
 
+    /// The amount, and the address that a withdrawal pays.
     pub(super) fn resolve(self) -> anyhow::Result<(Size, Option<Address>)> {
-        let Some(Link { address, amount: asked }) = self.to else { return Ok(self.first) };
-        let (size, None) = self.first else { bail!("the URI names the address already") };
-        if let Some(asked) = asked {
+        let (size, link) = self.link()?;
+        ensure!(
+            link.as_ref().is_none_or(|link| link.quay.is_none()),
+            "that can be paid on Quay itself, at once and for less; use `ferry wallet pay`"
+        );
+        Ok((size, link.and_then(|link| link.keelchain)))
+    }
+
+    pub(super) fn link(self) -> anyhow::Result<(Size, Option<PaymentLink>)> {
+        let (size, first) = self.first;
+        let Some(link) = self.to else { return Ok((size, first.map(|link| *link))) };
+        ensure!(first.is_none(), "the URI names the address already");
+        if let Some(asked) = link.amount {
             ensure!(size == Size::Coins(asked), "the URI asks for {}; give it alone", coins(asked));
         }
-        Ok((size, Some(address)))
+        Ok((size, Some(*link)))
     }
 }
 
@@ -327,22 +369,32 @@ fn parse_size(text: &str) -> Result<Size, String> {
     if text == "all" { Ok(Size::All) } else { parse_coins(text).map(Size::Coins) }
 }
 
-fn parse_size_or_uri(text: &str) -> anyhow::Result<(Size, Option<Address>)> {
-    if !text.contains(':') {
+fn parse_size_or_uri(text: &str) -> anyhow::Result<(Size, Option<Box<PaymentLink>>)> {
+    if !text.contains(':') && !Invoice::is_meant_by(text.trim()) {
         return Ok((parse_size(text).map_err(anyhow::Error::msg)?, None));
     }
-    let Link { address, amount } = text.parse()?;
-    Ok((Size::Coins(amount.context("that URI has no amount; give one before it")?), Some(address)))
+    let link = parse_link(text)?;
+    let amount = link.amount.context("that URI has no amount; give one before it")?;
+    Ok((Size::Coins(amount), Some(link)))
+}
+
+/// A bare account is refused, since whoever gives one may have meant an address.
+fn parse_link(text: &str) -> Result<Box<PaymentLink>, LinkError> {
+    match text.trim().parse() {
+        Ok(QuayPayee::Account(_) | QuayPayee::Tagged(_)) => Err(LinkError::Account),
+        _ => text.parse().map(Box::new),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Link;
 
     const ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
     fn resolve(first: &str, to: Option<&str>) -> Option<(Size, Option<Address>)> {
-        let to = to.map(str::parse).transpose().ok()?;
+        let to = to.map(parse_link).transpose().ok()?;
         Payee { first: parse_size_or_uri(first).ok()?, to }.resolve().ok()
     }
 

@@ -28,9 +28,8 @@ impl Session {
         let (amount, fee_of_all) = match size {
             Size::Coins(amount) => (amount, None),
             Size::All => {
-                let budget = self
-                    .spendable_on_quay(self.bridge.quay.network().fee + self.fee_of_id())
-                    .await?;
+                let budget =
+                    self.all_on_quay(self.bridge.quay.network().fee + self.fee_of_id()).await?;
                 let (amount, fee) = self.bridge.quote_within(&script, budget).await?;
                 (amount, Some(fee))
             }

@@ -8,6 +8,7 @@ use quay_state::{QuayHeight, Request, RequestId, bridge::Change};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    known_invoices::KnownInvoices,
     named::NamedPayments,
     record::{Asked, Made, Record},
 };
@@ -52,6 +53,9 @@ pub(super) struct Memory {
     /// The payments that were given an `--id`.
     #[serde(default)]
     pub(super) named: NamedPayments,
+    /// The newest invoices that it has made or paid.
+    #[serde(default)]
+    pub(super) invoices: KnownInvoices,
     /// Whether the outside signer has shown that it signs this network's Refunds.
     #[serde(default)]
     pub(super) signs_refunds: bool,

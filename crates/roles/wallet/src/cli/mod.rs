@@ -9,7 +9,11 @@ mod customers;
 mod depositing;
 mod estimates;
 mod file;
+mod invoice_arguments;
+mod invoice_proofs;
+mod invoice_report;
 mod keyed;
+mod known_invoices;
 mod memory;
 mod named;
 mod needs;
@@ -17,6 +21,7 @@ mod old_requests;
 mod on_keelchain;
 mod outside;
 mod overview;
+mod paying_links;
 mod payments;
 mod policies;
 mod policy_arguments;
@@ -25,6 +30,7 @@ mod proposals;
 mod record;
 mod replacing;
 mod report;
+mod requesting;
 mod running;
 mod session;
 mod timeouts;
@@ -42,10 +48,11 @@ use std::{
 pub use amounts::parse_coins;
 use anyhow::Context;
 use arguments::Target;
-pub use arguments::{Arguments, Command, Deposit, Making, Payee, Replace, Size, Withdraw};
+pub use arguments::{Arguments, Command, Deposit, Ledger, Making, Payee, Replace, Size, Withdraw};
 pub use asking::confirm;
 use bip39::Mnemonic;
 pub use file::WalletFile;
+use invoice_arguments::InvoiceCommand;
 use needs::Needs;
 pub use network_file::NetworkOptions;
 use node_runtime::Passphrase;
@@ -57,7 +64,7 @@ use serde_json::json;
 use session::Session;
 pub use waits::describe_wait;
 
-use crate::{coins, words};
+use crate::{Bridge, coins, words};
 
 const WORDS_BYTES_MAX: u64 = 65_536;
 /// How long owners have to sign a request: over a weekend.
@@ -80,6 +87,8 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         unsigned.is_some() || valid_hours.is_none(),
         "--valid-hours goes with --unsigned"
     );
+    // Only Quay has payment keys and accounts with several owners.
+    let command = if id.is_some() || unsigned.is_some() { command.on_quay()? } else { command };
     let report = match command {
         command if let Some(path) = &unsigned => {
             anyhow::ensure!(id.is_none(), "--unsigned needs no --id: its file lands only once");
@@ -96,6 +105,15 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Submit { files } => proposals::submit(network.load()?, &files).await?,
         Command::Addresses(addresses) => addresses.run(network.load()?).await?,
+        Command::Invoice(InvoiceCommand::Show { invoice }) => {
+            invoice_proofs::show(&Bridge::new(network.load()?)?, &invoice).await?
+        }
+        Command::Invoice(InvoiceCommand::Prove { invoice, file }) => {
+            invoice_proofs::prove(&Bridge::new(network.load()?)?, &invoice, &file).await?
+        }
+        Command::Invoice(InvoiceCommand::Check { file, invoice, offline }) => {
+            invoice_proofs::check(&Bridge::new(network.load()?)?, &file, invoice, offline).await?
+        }
         Command::New(making) => {
             let needs = needs_of(&making);
             let mnemonic = needs.new_mnemonic();
@@ -136,7 +154,13 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<Report> {
     match command {
-        Command::New(_)
+        Command::Request(asked) => session.request(asked),
+        Command::Invoice(InvoiceCommand::List { all }) => session.list_invoices(all).await,
+        Command::Invoice(InvoiceCommand::Close { invoice }) => {
+            session.online().await?.close_invoice(invoice).await
+        }
+        Command::Invoice(_)
+        | Command::New(_)
         | Command::Restore(_)
         | Command::Encrypt
         | Command::Decrypt
@@ -155,7 +179,7 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         }
         Command::Send { amount, to, memo } => session.online().await?.send(to, amount, memo).await,
         Command::Withdraw(withdraw) => session.online().await?.withdraw(withdraw).await,
-        Command::Pay { payee, psbt } => session.pay(payee, psbt).await,
+        Command::Pay { payee, on, psbt } => session.pay_link(payee, on, psbt).await,
         Command::Status { all } => session.status(all).await,
         Command::Bump { replace, from_amount: false } => session.replace(Aim::Pay, replace).await,
         Command::Bump { replace, .. } => session.replace(Aim::PayLess, replace).await,

@@ -1,11 +1,11 @@
 //! `pay`, and getting any payment on Keelchain into a block, once, whatever the mempool does with it.
 
 use anyhow::{Context, bail, ensure};
-use bitcoin::{FeeRate, Script, TxOut, Txid};
+use bitcoin::{Address, FeeRate, Script, TxOut, Txid};
 use serde_json::json;
 use tx_graph::{Coin, Draft};
 
-use super::{Payee, Report, Session, Size, coins};
+use super::{Report, Session, Size, coins};
 use super::{
     payments::now_ms,
     record::{Made, Payment, Record},
@@ -22,9 +22,12 @@ pub(super) const IS_RESERVED: &str = "nothing was sent, and each payment that is
                            see `ferry wallet status`";
 
 impl Session {
-    pub(super) async fn pay(&mut self, payee: Payee, as_psbt: bool) -> anyhow::Result<Report> {
-        let (size, to) = payee.resolve()?;
-        let to = to.context("name the address to pay, after the amount")?;
+    pub(super) async fn pay(
+        &mut self,
+        size: Size,
+        to: Address,
+        as_psbt: bool,
+    ) -> anyhow::Result<Report> {
         let script = to.script_pubkey();
         let payment = |amount| Payment::OnKeelchain { script: script.clone(), amount };
         let size = if as_psbt { size } else { self.size_to_finish(size, payment) };

@@ -202,7 +202,7 @@ impl Session {
         Ok(report)
     }
 
-    async fn connect_promptly(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn connect_promptly(&mut self) -> anyhow::Result<()> {
         self.connect_within(QUAY_PATIENCE).await?;
         if !matches!(tokio::time::timeout(QUAY_PATIENCE, self.settle()).await, Ok(Ok(()))) {
             eprintln!("An earlier request still has no answer, and may yet land.");

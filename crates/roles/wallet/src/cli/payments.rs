@@ -13,9 +13,7 @@ use bitcoin::{
     Amount,
     hashes::{Hash, sha256},
 };
-use quay_state::{
-    AccountAddress, Action, Fate, PaymentKey, Rejection, Request, RequestId, transfer_fee,
-};
+use quay_state::{Action, Fate, PaymentKey, Rejection, Request, RequestId, transfer_fee};
 use serde_json::json;
 
 use super::{
@@ -24,7 +22,7 @@ use super::{
     record::{Made, Payment, Record},
     running::Running,
 };
-use crate::Error;
+use crate::{Error, QuayPayee};
 
 const RESUMED: &str = "An earlier run of this command made this payment and was interrupted, so no \
                        other is made. To pay another time, add one more --again.";
@@ -62,13 +60,21 @@ pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64)
 }
 
+/// The memo of a transfer to `payee`, for which the user has `given` one, or an empty one.
+pub(super) fn memo_for(payee: QuayPayee, given: String) -> anyhow::Result<String> {
+    let Some(fixed) = payee.memo() else { return Ok(given) };
+    ensure!(given.is_empty(), "that payee takes no --memo, since its address has one in it");
+    Ok(fixed)
+}
+
 impl Session {
     pub(super) async fn send(
         &mut self,
-        to: AccountAddress,
+        payee: QuayPayee,
         size: Size,
         memo: String,
     ) -> anyhow::Result<Report> {
+        let (to, memo) = (payee.account(), memo_for(payee, memo)?);
         let network = self.bridge.quay.network();
         let (key, plain_fee) = (to.on(network)?, transfer_fee(network.fee, &memo));
         let fee = plain_fee + self.fee_of_id();
@@ -78,10 +84,16 @@ impl Session {
         let payment = |amount| Payment::Send { to: key, amount, memo: memo.clone() };
         let amount = match self.size_to_finish(size, payment) {
             Size::Coins(amount) => amount,
-            Size::All => self.spendable_on_quay(fee).await?,
+            Size::All => self.all_on_quay(fee).await?,
         };
         ensure!(amount > Amount::ZERO, "the amount must be more than nothing");
-        let id = match self.made_before(payment(amount), accepted)? {
+        let made = match accepted {
+            None if let Some(id) = self.paid_under_memo(&payment(amount)).await? => {
+                Some(Made::OnQuay(id, None))
+            }
+            _ => self.made_before(payment(amount), accepted)?,
+        };
+        let id = match made {
             Some(Made::OnQuay(id, _)) => id,
             _ => {
                 self.confirm(&format!(
@@ -98,8 +110,19 @@ impl Session {
         })
     }
 
-    /// The account's balance, less a request's `fee` and what a hot key must leave.
-    pub(super) async fn spendable_on_quay(&self, fee: Amount) -> anyhow::Result<Amount> {
+    /// What `all` comes to. It fails if that is nothing.
+    pub(super) async fn all_on_quay(&self, fee: Amount) -> anyhow::Result<Amount> {
+        let (balance, spendable) = self.holdings_on_quay(fee).await?;
+        ensure!(
+            spendable > Amount::ZERO,
+            "the wallet has {} on Quay, too little for the fee",
+            coins(balance)
+        );
+        Ok(spendable)
+    }
+
+    /// The account's balance, and that less a request's `fee` and what a hot key must leave.
+    pub(super) async fn holdings_on_quay(&self, fee: Amount) -> anyhow::Result<(Amount, Amount)> {
         let balance = self.bridge.quay.account(&self.signer.id()).await?.value.balance;
         let policy = self.bridge.policy(self.signer.id()).await?;
         let kept = match policy.hot_key.as_ref().map(|it| it.key)
@@ -108,10 +131,7 @@ impl Session {
             true => policy.rotation_fee(self.bridge.quay.network().fee),
             false => Amount::ZERO,
         };
-        let left = balance.checked_sub(fee + kept).filter(|it| *it > Amount::ZERO);
-        left.with_context(|| {
-            format!("the wallet has {} on Quay, too little for the fee", coins(balance))
-        })
+        Ok((balance, balance.checked_sub(fee + kept).unwrap_or_default()))
     }
 
     /// `size`, unless that is `all` and an interrupted run has put a number to it. `payment` is what

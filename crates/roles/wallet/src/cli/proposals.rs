@@ -29,7 +29,9 @@ impl Session {
     ) -> anyhow::Result<Report> {
         let network = self.bridge.quay.network();
         let action = match command {
+            Command::Invoice(super::InvoiceCommand::Close { invoice }) => invoice.closing(),
             Command::Send { amount, to, memo } => {
+                let (to, memo) = (to.account(), super::payments::memo_for(to, memo)?);
                 ensure!(
                     memo.len() <= quay_state::MAX_MEMO_BYTES,
                     quay_state::Rejection::MemoTooLong
@@ -98,7 +100,7 @@ impl Session {
 }
 
 pub(super) const UNSIGNED_USE: &str = "--unsigned goes with `send`, `withdraw`, `cancel` of a withdrawal, \
-                                       `reclaim`, `policy set` and `rotate`";
+                                       `reclaim`, `invoice close`, `policy set` and `rotate`";
 
 fn exactly(size: Size) -> anyhow::Result<Amount> {
     match size {
