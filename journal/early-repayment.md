@@ -1,5 +1,7 @@
 # Repaying after the window, or at once
 
+**Replaced by [the prompt Take](prompt-takes.md)**, which needs no other operator.
+
 ## The problem
 
 An operator waits `take_blocks` for its lot so that a false claim can be challenged. But 6 blocks after an honest claim its

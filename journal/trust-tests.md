@@ -19,6 +19,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | --- | --- |
 | All five promises hold | The [scenarios](../docs/reference/scenarios.md) with the [audit](../docs/reference/audit.md), `cheats::`, and the [simulation](../docs/internals/testing.md) |
 | Every lot can repay an honest operator of its roster, though it was left out of the lot or its claim was challenged | operator: `left_out::`, `redeems::`; quay-state: `redeems::`; the end of each simulated run; `scenarios/check/left-out.toml` |
+| A prompt Take needs 9 sequencers and its claimant, and repays a claim once, even on the other side of a fork | `prompt_takes::` in tx-graph and quay-state; operator: `takes::`; the search |
 | Only a lender can lose by an advance, and within its limits | `scenarios/advance-reorgs.toml`; quay-state: `advances::`; the `lender` crate's tests; `operating::`: `lending::` |
 | With sealed Takes, even if no Challenge is mined | `scenarios/bribed-miners.toml`; `cheats::`: `false_claims_take_nothing_though_bribed_miners_leave_out_every_challenge`; `takes::` in tx-graph and quay-state |
 | If thieves hold the sequencers' keys, bribed miners cost lots | `cheats::`: `bribed_miners_lose_the_vault_its_lots_to_thieves_that_forge_seals` |

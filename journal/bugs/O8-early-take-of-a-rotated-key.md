@@ -2,7 +2,7 @@
 
 Component: signing
 Status: fixed
-Tests: `no_signer_gives_a_cheating_sequencer_the_early_take_of_a_rotated_key`
+Tests: `it_needs_nine_sequencers_and_the_operator_that_it_pays`
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Only the coordinator's list of due Takes left such a key out.
 
 ## Fix
 
-Each signer refuses it too, in `EarlyTake::new`.
+Each signer refused it too. Early Takes have since gone, and [a prompt Take](../prompt-takes.md) needs the claimant's own key.
 
 ## Cost
 

@@ -19,10 +19,15 @@ def repayments(run):
 
 
 def takes(run):
-    """Each Take, with its gate and the lot's value."""
+    """Each Take, with its gate and the lot's value. A prompt Take names its Claim, and spends no gate."""
+    owners = receipts(run)
+    # Anyone can write a Claim's tag, so one whose Release spent receipts goes first.
+    tagged = sorted((it for _, it in run.transactions(run.final) if it["claims"]), key=lambda it:
+                    owners.keys().isdisjoint((run.spender.get(f"{it['txid']}:1") or {"spends": []})["spends"]))
     for height, transaction, left, is_redeem in repayments(run):
         if not is_redeem:
-            yield height, transaction, transaction["spends"][-1], left
+            gates = (f"{it['txid']}:0" for it in tagged if it["claims"] == transaction["settles"])
+            yield height, transaction, next(gates, transaction["spends"][-1]), left
 
 
 def redeems(run):
@@ -50,6 +55,11 @@ def released(run):
         holds = release and not owners.keys().isdisjoint(release["spends"])
         holds = holds and height - run.mined[release["txid"]] >= depth
         run.expect("released", holds, f"{take['txid']} took a lot with no buried Release")
+        if take["settles"] and holds:
+            keys = {owners[it] for it in release["spends"] if it in owners}
+            payees = {run.by_wallet.get(it["script_pubkey"]) for it in take["outputs"]}
+            holds = keys == payees and not run.params["veto_operators"]
+            run.expect("released", holds, f"{take['txid']} is no prompt Take that Quay may seal")
 
 
 def redeemed(run):
@@ -145,6 +155,12 @@ def taken_before_burial(run):
         return swap(run.mined, release, height - run.params["burial_blocks"] + 1)
 
 
+def promptly_taken_by_a_stranger(run):
+    for _, take, _, _ in takes(run):
+        if take["settles"]:
+            return swap(take["outputs"][0], "script_pubkey", "stranger")
+
+
 def redeemed_to_a_stranger(run):
     for redeem, _ in redeems(run):
         return swap(redeem["outputs"][-1], "script_pubkey", "stranger")
@@ -176,6 +192,7 @@ def fee_not_burned(run):
 SPOILERS = (
     (released, taken_with_no_release),
     (released, taken_before_burial),
+    (released, promptly_taken_by_a_stranger),
     (redeemed, redeemed_to_a_stranger),
     (credited, credit_outlives_its_receipt),
     (credited, credit_a_unit_more),

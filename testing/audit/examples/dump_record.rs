@@ -14,6 +14,7 @@ use quay_state::bridge::{self, LaneId, LotId, WithdrawalId};
 use quay_state::{Account, AccountId, Action, Genesis, codec, keys};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+use tx_graph::{ClaimTag, PromptTake};
 use tx_graph::{OperatorId, RosterId};
 
 fn main() -> Result<()> {
@@ -109,7 +110,14 @@ fn line(entry: Entry) -> Result<Value> {
             let block: bitcoin::Block = bitcoin::consensus::deserialize(&entry.block)?;
             let transactions = block.txdata.iter().map(|it| {
                 let spends: Vec<_> = it.input.iter().map(|input| input.previous_output).collect();
-                json!({"txid": it.compute_txid(), "spends": spends, "outputs": it.output})
+                let (claims, settles) = (ClaimTag::read(it), PromptTake::tag_of(it));
+                json!({
+                    "txid": it.compute_txid(),
+                    "spends": spends,
+                    "outputs": it.output,
+                    "claims": claims,
+                    "settles": settles,
+                })
             });
             json!(["keelchain", {
                 "height": entry.height,

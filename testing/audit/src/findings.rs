@@ -65,6 +65,8 @@ pub const NUMBERS: &[&str] = &[
     "claims_reimbursed",
     "claims_reimbursed_early",
     "lots_redeemed",
+    "coins_reimbursed",
+    "claimed_coins_share",
     "reimbursement_wait_blocks_p50",
     "reimbursement_wait_blocks_p99",
     "coins_fronted_mean",

@@ -69,6 +69,8 @@ pub struct Crew {
     pub requests: Vec<(u16, BridgeAction, Result<(), BridgeRefusal>)>,
     /// Turned off to hold back what needs a seal.
     pub is_sealing: bool,
+    /// Turned off to leave every claim to its pre-signed Take.
+    pub seals_prompt_takes: bool,
     /// Whether the operators' requests reach Quay.
     pub takes_requests: bool,
     /// Turned off to leave them with Keelchain's last answers, as a slow link does.
@@ -126,6 +128,7 @@ impl Crew {
             open_claims: Vec::new(),
             requests: Vec::new(),
             is_sealing: true,
+            seals_prompt_takes: true,
             takes_requests: true,
             is_answering: true,
             is_caught_up: true,
@@ -257,7 +260,8 @@ impl Crew {
             Duty::SendSealed { approval, draft, claim } => {
                 let Ok(approved) = self.world.state.approved(approval) else { return };
                 assert_eq!(approved[0].seal_sighashes(), draft.seal_sighashes());
-                if !self.is_sealing {
+                let is_prompt = matches!(approval, Approval::PromptTake { .. });
+                if !self.is_sealing || (is_prompt && !self.seals_prompt_takes) {
                     return;
                 }
                 if !self.sealed.contains(&draft.txid()) {

@@ -23,12 +23,12 @@ const VETOED: Kind = "a Veto of a cheat's claim";
 const TAKE_CONNECTOR_ALONE: Kind = "a cheat's Take connector is spent alone";
 const TAKE: Kind = "a cheat's Take";
 const UNRELEASED_TAKE: Kind = "a cheat's Take, signed before Quay saw its Release";
-const EARLY_TAKE: Kind = "an early Take";
+const PROMPT_TAKE: Kind = "a cheat's prompt Take";
 const KEY_THEFT: Kind = "a lot whose signers are all cheats is spent";
 pub(crate) const ENDS_A_CHEATS_CLAIM: [Kind; 4] =
     [DESTROYED, CHALLENGED, VETOED, TAKE_CONNECTOR_ALONE];
 pub(crate) const PAYS_A_CHEAT: [Kind; 8] =
-    [PAYOUT, CLAIM, RELEASE, TAKE, UNRELEASED_TAKE, EARLY_TAKE, KEY_THEFT, REDEEM];
+    [PAYOUT, CLAIM, RELEASE, TAKE, UNRELEASED_TAKE, PROMPT_TAKE, KEY_THEFT, REDEEM];
 
 /// Where the cheats send what they take.
 pub(crate) fn loot() -> ScriptBuf {
@@ -59,6 +59,7 @@ impl Game {
                 if self.harvested.insert((lot.output.outpoint, claimant, is_released)) {
                     match claimant {
                         Claimant::Quay => self.veto_escape(lot),
+                        Claimant::Operator(id) if is_released && HONEST.contains(&id.0) => {}
                         Claimant::Operator(id) if is_released => self.harvest_takes(lot, id),
                         Claimant::Operator(id) => self.harvest_claim(lot, id, CLAIM),
                     }
@@ -99,19 +100,10 @@ impl Game {
         let state = self.world().state.clone();
         let graph = state.claim_graph(lot, operator).unwrap();
         let context = state.context(lot.signers.roster).unwrap();
-        if !HONEST.contains(&operator.0) {
-            // Other outputs than before, since that Take's witness may lack the seal.
-            self.keep_take(TAKE, (lot, &graph), context.wallet(operator).unwrap().script_pubkey());
-        }
-        if !state.params().veto_is_on() {
-            let (early, covenant) =
-                (graph.early_take(context).unwrap(), state.covenant(&lot.signers).unwrap());
-            let shares = self.world().cast.session(&covenant, early.messages(&covenant.key()));
-            let early = early.attach(&covenant.key(), &shares.unwrap()).unwrap().finish().unwrap();
-            match self.fancies("sending early Takes") {
-                true => self.send(EARLY_TAKE, early),
-                false => self.hoard.keep(EARLY_TAKE, early),
-            }
+        // Other outputs than before, since that Take's witness may lack the seal.
+        self.keep_take(TAKE, (lot, &graph), context.wallet(operator).unwrap().script_pubkey());
+        if let Ok(take) = self.world().prompt_take(operator.0, LotId(lot.output.number)) {
+            self.hoard.keep(PROMPT_TAKE, take);
         }
     }
 

@@ -111,6 +111,7 @@ impl Hoard {
             (Some(_), _) => "an honest Claim",
             (_, [ReleaseConnector(_), ..]) => "an honest Release",
             (_, [TakeConnector(_), Lot(_)] | [Lot(_), TakeConnector(_)]) => "an honest Take",
+            (_, [Lot(_)]) => "an honest prompt Take",
             (_, [Lot(_), Receipt(_), ..]) => "an honest Redeem",
             (_, [TakeConnector(_)]) => "an honest Veto, or stake's recovery",
             (_, [Baton(_), ..]) => "an honest Payout",

@@ -16,13 +16,7 @@ use crate::{Violation, keel::Keel};
 const SHARE_BYTES: usize = 32;
 
 /// A member in one of its lives, and what it signs.
-type Session = ((Member, u32), Subject);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
-    Plan(SweepPlanId, Part),
-    EarlyTake(LotId),
-}
+type Session = ((Member, u32), (SweepPlanId, Part));
 
 #[derive(Default)]
 pub(crate) struct Signed {
@@ -44,18 +38,12 @@ impl Signed {
         call: &Call,
         answer: &Answer,
     ) {
-        let subject = match *call {
-            Call::Nonces { plan, part } | Call::Shares { plan, part, .. } => {
-                Subject::Plan(plan, part)
-            }
-            Call::EarlyNonces(lot) | Call::EarlyShares { lot, .. } => Subject::EarlyTake(lot),
-            _ => return,
-        };
-        let session = (signer, subject);
+        let (Call::Nonces { plan, part } | Call::Shares { plan, part, .. }) = *call else { return };
+        let session = (signer, (plan, part));
         if let Answer::Nonces(nonces) = answer {
             self.latest.insert(session, nonces.clone());
         }
-        if let (Answer::Shares(_), Subject::Plan(_, Part::Graph(id))) = (answer, subject)
+        if let (Answer::Shares(_), Part::Graph(id)) = (answer, part)
             && let Some(lot) = state.lots.get(&id)
         {
             self.graphs.entry(lot.output.outpoint).or_default().insert(id);

@@ -1,4 +1,4 @@
-//! Operators are repaid at once if all of a lot's signers agree, and after the window if not.
+//! Operators are repaid as soon as a Release is buried, whoever is away. With the veto on they wait.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -31,31 +31,39 @@ fn play_file(text: &str, settings: &[&str]) -> BTreeMap<String, f64> {
     report.numbers
 }
 
-fn assert_the_window_repays_despite(how: &str) {
-    let fault = format!("[[fault]]\nat_block = 0\ndo = 'cheat'\nrole = 'operator'\nhow = '{how}'");
-    let numbers = play(&fault, &[]);
+/// The numbers of a run in which one operator has this fault, and no claim waits for the window.
+fn repaid_promptly_despite(fault: &str) -> BTreeMap<String, f64> {
+    let numbers = play(&format!("[[fault]]\nat_block = 0\nrole = 'operator'\n{fault}"), &[]);
+    assert!(numbers["claims_reimbursed_early"] >= 2.0, "{numbers:?}");
+    assert_eq!(numbers["claims_reimbursed_early"], numbers["claims_reimbursed"]);
+    numbers
+}
+
+fn assert_repaid_promptly_despite_a_cheat(how: &str) {
+    // Only deposits ask an operator for a signature.
+    let fault = format!("do = 'cheat'\nhow = '{how}'\n[[traffic]]\ndeposits = 1");
+    let numbers = repaid_promptly_despite(&fault);
     assert!(numbers[&format!("attempts_{how}")] >= 1.0, "{numbers:?}");
-    assert_eq!(numbers["claims_reimbursed_early"], 0.0);
 }
 
 #[test]
-fn early_takes_land_when_every_signer_agrees() {
-    assert!(play("", &[])["claims_reimbursed_early"] >= 2.0);
+fn prompt_takes_land_with_a_signer_dead() {
+    assert_eq!(repaid_promptly_despite("do = 'kill'")["claimed_coins_share"], 1.0);
 }
 
 #[test]
-fn with_the_setting_off_every_take_waits() {
-    assert_eq!(play("", &["early_take=false"])["claims_reimbursed_early"], 0.0);
+fn with_the_veto_on_every_take_waits() {
+    assert_eq!(play("", &["veto_operators=1"])["claims_reimbursed_early"], 0.0);
 }
 
 #[test]
-fn the_window_repays_when_one_signer_withholds_its_share() {
-    assert_the_window_repays_despite("withhold_signatures");
+fn prompt_takes_land_when_one_signer_withholds_its_share() {
+    assert_repaid_promptly_despite_a_cheat("withhold_signatures");
 }
 
 #[test]
-fn the_window_repays_when_one_signer_spoils_its_share() {
-    assert_the_window_repays_despite("bad_signatures");
+fn prompt_takes_land_when_one_signer_spoils_its_share() {
+    assert_repaid_promptly_despite_a_cheat("bad_signatures");
 }
 
 /// Takes fall due from about block 45. Were they to wait for Quay, none would be mined before 90.
@@ -66,6 +74,6 @@ fn stored_seals_repay_while_every_sequencer_is_down() {
     let scenario = WITHDRAWALS
         .replace("blocks = 12", "blocks = 36")
         .replace("[[traffic]]", "[[traffic]]\nto_block = 12");
-    let numbers = play_file(&[&scenario, halt].concat(), &["early_take=false"]);
+    let numbers = play_file(&[&scenario, halt].concat(), &["veto_operators=1"]);
     assert!(numbers["reimbursement_wait_blocks_p50"] < 70.0, "{numbers:?}");
 }

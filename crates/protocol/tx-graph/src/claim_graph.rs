@@ -40,7 +40,6 @@ pub struct ClaimGraph {
     challenge: Draft,
     veto: Option<Draft>,
     take_inputs: [Input; 2],
-    early_take_inputs: [Input; 2],
     /// The Take with placeholder outputs, which neither the covenant's signature nor the seal
     /// covers.
     any_take: Draft,
@@ -91,10 +90,6 @@ impl ClaimGraph {
             )?,
             release_input: release_connector_output.spend_by_seal(release_connector),
             take_inputs,
-            early_take_inputs: [
-                covenant.lot().spend(lot.coin()),
-                take_connector_output.spend_by_covenant(take_connector),
-            ],
             claim,
             take_connector,
             take_connector_output,
@@ -150,15 +145,9 @@ impl ClaimGraph {
     }
 
     /// An input that spends the Take connector with its operator's key alone. That recovers the
-    /// stake and gives up the lot.
+    /// stake, and gives up the pre-signed Take.
     pub fn stake(&self) -> Input {
         self.take_connector_output.spend_by_operator(self.take_connector)
-    }
-
-    /// The Take with no wait, to the operator's wallet. The whole covenant still has to sign it.
-    pub fn early_take(&self, context: &Context) -> Result<Draft, Error> {
-        let wallet = context.wallet(self.operator)?.script_pubkey();
-        take::early(context.params(), &self.early_take_inputs, wallet)
     }
 
     /// The Veto. The veto key still has to sign it, or `veto_operators` operators if that is over 1.

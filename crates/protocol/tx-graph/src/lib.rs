@@ -67,6 +67,6 @@ pub use stake_tree::StakeTree;
 pub use taproot::{Taproot, commitment};
 pub use terms::{DepositTerms, FeeCap, UnknownFeeCap};
 pub use transaction::{
-    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, QuayCommitment,
-    Redeem, Refund, Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,
+    Bump, Cash, ClaimTag, EscapePayout, Merge, MigratedLots, Payment, Payout, PromptTake,
+    QuayCommitment, Redeem, Refund, Release, Sweep, SweepPath, SweptDeposit, Unsweep, Void,
 };

@@ -1,6 +1,6 @@
 //! What a signer can be asked, and what it answers.
 
-use quay_state::bridge::{Approval, LotId, SweepPlanId};
+use quay_state::bridge::{Approval, SweepPlanId};
 use serde::{Deserialize, Serialize};
 use signing::{AggregatedNonces, Nonces, Shares, Signature};
 use tx_graph::SealShare;
@@ -34,10 +34,6 @@ pub enum Call {
     Rescue { plan: SweepPlanId },
     /// From any member, to a sequencer: seal what Quay approved.
     Seal(Approval),
-    /// From a sequencer: the first round of a released lot's early Take.
-    EarlyNonces(LotId),
-    /// From the same sequencer: the second round.
-    EarlyShares { lot: LotId, nonces: AggregatedNonces },
     /// From a sequencer, to another: a member is late with a heartbeat, so call the roll yourself.
     Alert,
 }
@@ -50,11 +46,7 @@ impl Call {
             | Self::Shares { plan, .. }
             | Self::Rescue { plan }
             | Self::Seal(Approval::Sweep { plan }) => Some(plan),
-            Self::Heartbeat
-            | Self::Alert
-            | Self::Seal(_)
-            | Self::EarlyNonces(_)
-            | Self::EarlyShares { .. } => None,
+            Self::Heartbeat | Self::Alert | Self::Seal(_) => None,
         }
     }
 }

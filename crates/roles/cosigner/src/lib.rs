@@ -16,7 +16,6 @@ mod call;
 pub mod checks;
 mod cosigner;
 pub mod duties;
-pub mod early;
 mod ejections;
 mod envelope;
 mod feed;

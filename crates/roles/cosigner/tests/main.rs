@@ -2,4 +2,3 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod cosigner;
-mod rotated_key;

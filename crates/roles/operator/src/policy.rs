@@ -39,8 +39,8 @@ pub struct Policy {
     /// With the veto on, how long a claim may be overdue for Quay's approval before it is vetoed
     /// unheard. It lets an operator that was away catch up with Quay first.
     pub doubt_ms: u64,
-    /// How long a Take that is due may lack its seal before the operator gives up the lot and takes
-    /// back its stake. Quay then owes it the lot's value as a balance.
+    /// With the veto on, how long a Take that is due may lack its seal before the operator gives up
+    /// the lot and takes back its stake. Quay then owes it the lot's value as a balance.
     pub unsealed_blocks: u32,
     /// This seat's earlier keys that nobody else holds. Only these are sent credit for the lots that
     /// they alone can claim, since whoever holds such a key can keep what it claims.

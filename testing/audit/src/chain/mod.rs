@@ -78,7 +78,7 @@ pub enum Kind {
     /// It spends a baton, and names a Quay block.
     QuayCommitment(tx_graph::QuayCommitment),
     Claim(ClaimTag),
-    /// It spends a lot and the Take connector of this operator's Claim.
+    /// It spends a lot: with the Take connector of this operator's Claim, or alone in a prompt Take.
     Take {
         operator: OperatorId,
         lot: u64,

@@ -7,7 +7,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{Amount, OutPoint, Script, ScriptBuf, SignedAmount, TxIn, Txid, consensus};
 use quay_state::AccountId;
-use tx_graph::{ClaimTag, Claimant, Payout, QuayCommitment, output::DepositOutput};
+use tx_graph::{ClaimTag, Claimant, Payout, PromptTake, QuayCommitment, output::DepositOutput};
 
 use super::{
     Block, BlockIndex, Chain, Kind, Output, Role, ScriptIndex, Swept, Transaction, TransactionIndex,
@@ -210,7 +210,9 @@ impl<'a> Reader<'a> {
                 Some(&Kind::Claim(ClaimTag { lot: number, claimant: Claimant::Operator(id) })) => {
                     Kind::Take { operator: id, lot: number, value: lot.value }
                 }
-                _ => spent.iter().find_map(|it| redeem(it, lot)).unwrap_or(Kind::Other),
+                _ => (spent.iter().find_map(|it| redeem(it, lot)))
+                    .or_else(|| self.prompt_take(transaction, lot))
+                    .unwrap_or(Kind::Other),
             };
         }
         if spending(Role::Baton).next().is_some() {
@@ -231,6 +233,16 @@ impl<'a> Reader<'a> {
                 .any(|stake_output| spent.iter().any(|(_, output)| output.script == stake_output))
         };
         ClaimTag::read(transaction).filter(spends_own_stake_output).map_or(Kind::Other, Kind::Claim)
+    }
+
+    /// What a spend of `lot` alone is, if it pays the wallet of the claimant that its tag names.
+    fn prompt_take(&self, transaction: &bitcoin::Transaction, lot: &Output) -> Option<Kind> {
+        let ClaimTag { lot: number, claimant } = PromptTake::tag_of(transaction)?;
+        let &Role::Wallet(operator) = self.roles.get(&transaction.output[0].script_pubkey)? else {
+            return None;
+        };
+        let take = Kind::Take { operator, lot: number, value: lot.value };
+        (claimant == Claimant::Operator(operator)).then_some(take)
     }
 
     /// The output that commits to these deposits' addresses and amounts, if all are deposits.

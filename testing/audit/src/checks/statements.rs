@@ -156,7 +156,9 @@ impl<'a> Flows<'a> {
         for (id, mut changes) in changes {
             let net = changes.iter().map(|it| it.1).sum();
             let refunded = sum(inputs, |it| self.migration_fees.get(&it.0) == Some(&id));
-            if inputs.iter().any(|it| self.owner(it).is_some_and(|it| it.0 == id)) {
+            if matches!(transaction.kind, Kind::Take { operator, .. } if operator == id)
+                || inputs.iter().any(|it| self.owner(it).is_some_and(|it| it.0 == id))
+            {
                 changes.extend(self.explain((id, net), (index, version), inputs, &outputs));
                 changes.push(("upkeep", refunded));
                 for (at, _) in &outputs {
@@ -225,6 +227,7 @@ impl<'a> Flows<'a> {
             () if spends("staked") && sum(outputs, |it| !is_fitting(it)).to_sat() == 0 => {
                 "stakes_lost"
             }
+            () if repaid > Amount::ZERO => "claim_fees",
             () if spends("staked") || spends("receipts") || spends("stake_outputs") => "claim_fees",
             () if inputs.iter().all(is_own) && is_child => "claim_fees",
             () if inputs.iter().all(is_own) => "wallet_fees",

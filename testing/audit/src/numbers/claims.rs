@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bitcoin::{Amount, OutPoint, SignedAmount};
 use tx_graph::{Claimant, OperatorId};
 
-use super::take_connectors::{Claim, Fate, mined_claims};
+use super::take_connectors::{Claim, Fate, Taken, mined_claims};
 use super::{Numbers, second_half, wait_blocks};
 use crate::books::Books;
 use crate::chain::Kind;
@@ -42,11 +42,11 @@ impl Numbers {
         self.set("honest_operator_loss_coins", loss.to_btc());
     }
 
-    /// A Take or a Redeem repays its operator's oldest payouts first. Returns each lot's value and when it went.
-    fn add_takes(&mut self, books: &Books, vault: &Vault) -> HashMap<u64, (Amount, u32)> {
+    /// A Take or a Redeem repays its operator's oldest payouts first. Returns each lot's Take.
+    fn add_takes(&mut self, books: &Books, vault: &Vault) -> HashMap<u64, Taken> {
         let mut unrepaid = HashMap::<OperatorId, VecDeque<(u32, Amount)>>::new();
         let (mut taken, mut waits, mut earned, mut stolen) = (HashMap::new(), Vec::new(), 0, 0);
-        let mut redeemed = 0;
+        let (mut redeemed, mut claimed_coins, mut repaid_coins) = (0, 0.0, 0.0);
         for (height, index) in books.chain.mined() {
             match books.chain[index].kind {
                 Kind::Payout(operator) => {
@@ -57,7 +57,9 @@ impl Numbers {
                 Kind::Take { operator, mut value, .. }
                 | Kind::Redeem { operator, mut value, .. } => {
                     match books.chain[index].kind {
-                        Kind::Take { lot, .. } => _ = taken.insert(lot, (value, height)),
+                        Kind::Take { lot, .. } => {
+                            taken.insert(lot, Taken { operator, value, height, index });
+                        }
                         _ => redeemed += 1,
                     }
                     if vault.thefts.contains(&index) {
@@ -65,6 +67,10 @@ impl Numbers {
                         continue;
                     }
                     earned += 1;
+                    repaid_coins += value.to_btc();
+                    if let Kind::Take { .. } = books.chain[index].kind {
+                        claimed_coins += value.to_btc();
+                    }
                     let payouts = unrepaid.entry(operator).or_default();
                     while let Some((paid, owed)) = payouts.pop_front() {
                         if owed > value {
@@ -80,6 +86,9 @@ impl Numbers {
         }
         self.set_count("claims_reimbursed", earned);
         self.set_count("lots_redeemed", redeemed);
+        let share = if repaid_coins > 0.0 { claimed_coins / repaid_coins } else { 0.0 };
+        self.set("claimed_coins_share", share);
+        self.set("coins_reimbursed", repaid_coins);
         self.set_count("false_claims_reimbursed", stolen);
         self.set_waits("reimbursement_wait_blocks", waits, &[50, 99]);
         taken

@@ -1,4 +1,4 @@
-//! What became of each operator's Claim, as the spend of its Take connector shows.
+//! What became of each operator's Claim, as the spends of its lot and its Take connector show.
 
 use std::collections::HashMap;
 
@@ -23,6 +23,14 @@ pub(super) struct Claim {
     /// due.
     pub has_matured: bool,
     is_theft: bool,
+}
+
+/// A lot's Take on the final chain.
+pub(super) struct Taken {
+    pub operator: OperatorId,
+    pub value: Amount,
+    pub height: u32,
+    pub index: TransactionIndex,
 }
 
 #[derive(Clone, Copy)]
@@ -56,12 +64,12 @@ impl Claim {
     }
 }
 
-/// In the order of the chain. `taken` has the value of each lot that was taken, and the height.
+/// In the order of the chain.
 pub(super) fn mined_claims(
     books: &Books,
     vault: &Vault,
     closing: &Closing,
-    taken: &HashMap<u64, (Amount, u32)>,
+    taken: &HashMap<u64, Taken>,
 ) -> Vec<Claim> {
     let chain = books.chain;
     // Quay's word that a lot is gone counts only if its other lots add up to Keelchain's vault.
@@ -79,6 +87,8 @@ pub(super) fn mined_claims(
             |by: TransactionIndex| chain[by].outputs.iter().map(|it| it.value).sum::<Amount>();
         let value = lot_value(books, closing, taken, lot).unwrap_or(Amount::ONE_SAT);
         let is_false = !books.is_backed(operator, lot, value);
+        let own_take = taken.get(&lot).filter(|take| take.operator == operator);
+        let spend = own_take.map(|take| (take.index, take.height)).or(spend);
         let fate = match spend {
             None if taken.contains_key(&lot) || (is_false && is_gone(lot)) => Fate::Overtaken,
             None => Fate::Standing,
@@ -89,7 +99,7 @@ pub(super) fn mined_claims(
         let due = mined + u32::from(books.founding.settings.params.take_blocks);
         let has_matured = is_false
             && spend.map_or(chain.height() + 1, |(_, at)| at) >= due
-            && taken.get(&lot).map_or(!is_gone(lot), |(_, at)| *at >= due);
+            && taken.get(&lot).map_or(!is_gone(lot), |take| take.height >= due);
         let is_theft = spend.is_some_and(|(by, _)| vault.thefts.contains(&by));
         Some(Claim {
             operator,
@@ -109,13 +119,13 @@ pub(super) fn mined_claims(
 fn lot_value(
     books: &Books,
     closing: &Closing,
-    taken: &HashMap<u64, (Amount, u32)>,
+    taken: &HashMap<u64, Taken>,
     lot: u64,
 ) -> Option<Amount> {
     let founding_value = books.founding.lots.get(&LotId(lot)).map(|it| it.value);
     taken
         .get(&lot)
-        .map(|(value, _)| value)
+        .map(|take| &take.value)
         .or(closing.lot_values.get(&lot))
         .copied()
         .or(founding_value)

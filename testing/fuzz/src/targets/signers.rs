@@ -59,10 +59,11 @@ fn valid_calls(state: &State, plan: SweepPlanId, signer: &Identity) -> Vec<Call>
         Approval::Sweep { plan },
         Approval::Release { lot, txid },
         Approval::Take { lot },
+        Approval::PromptTake { lot, operator: tx_graph::OperatorId(0), fee_step: 0 },
         Approval::Redeem { operator: tx_graph::OperatorId(0), txid },
         Approval::Attempt { batch: Default::default(), txid },
     ];
-    let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }, Call::EarlyNonces(lot)];
+    let mut calls = vec![Call::Heartbeat, Call::Rescue { plan }];
     calls.extend(seals.map(Call::Seal));
     for part in Part::of_sweep(state, row).chain([Part::Graph(lot)]) {
         let cosigner::Task::Covenant(batch) = part.task(state, row, &sweep).unwrap() else {

@@ -22,12 +22,10 @@ pub(super) struct Signer {
 impl Respond for Signer {
     fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
         async move {
-            // By the Sweep's turn, or an early Take's second round, everyone has done all of the work.
+            // By the Sweep's turn, everyone has done all of the work.
             let is_last = matches!(
                 envelope.call,
-                Call::Shares { part: Part::Sweep(_) | Part::Seal { .. }, .. }
-                    | Call::Rescue { .. }
-                    | Call::EarlyShares { .. }
+                Call::Shares { part: Part::Sweep(_) | Part::Seal { .. }, .. } | Call::Rescue { .. }
             );
             if is_last && self.me.does(Cheat::WithholdSignatures) {
                 self.me.tried(Cheat::WithholdSignatures, 1);

@@ -4,7 +4,7 @@ mod search {
     const GAMES: u64 = 1_000;
 
     /// A check proves nothing about a path that no game takes.
-    const PATHS: [&str; 16] = [
+    const PATHS: [&str; 18] = [
         "rules: Quay is forked",
         "rules: forged seals",
         "rules: some miners are honest",
@@ -21,6 +21,8 @@ mod search {
         "a Void",
         "an escape payout",
         "an honest Take",
+        "an honest prompt Take",
+        "a cheat's prompt Take",
     ];
 
     #[test]

@@ -154,6 +154,7 @@ impl Seat<'_> {
         // What is not the miner's, in a Payout or a payment, goes to batons, stakes or migrations.
         let (item, fee) = match kind {
             Some(Move::Refund) => (Item::Upkeep, 0),
+            Some(Move::PromptTake) if owed != 0 => (Item::ClaimFees, gain),
             _ if spent.is_empty() => (Item::PaidIn, gain),
             Some(Move::Payout(_) | Move::Refill) => (Item::PayoutFees, -units(it.fee)),
             Some(Move::TakeConnector { end: End::Challenged | End::Vetoed, .. }) => {

@@ -26,6 +26,7 @@ pub(super) fn note_move(stage: &mut SimulationStage, it: &Move) {
         Move::Merge => "buried: Merge",
         Move::Cash => "buried: Cash",
         Move::Redeem => "buried: Redeem",
+        Move::PromptTake => "buried: prompt Take",
         Move::Bump => "buried: bump",
         Move::Claim => "buried: claim",
         Move::TakeConnector { tag, end, .. } => match (tag.claimant, end) {

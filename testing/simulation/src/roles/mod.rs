@@ -1,7 +1,6 @@
 //! Each role's calls, retries and timers. They stand in for the real nodes' asynchronous drivers,
 //! and leave the decisions to the code that those drivers call.
 
-mod early;
 mod handovers;
 mod lenders;
 mod operator;

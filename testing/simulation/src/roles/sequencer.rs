@@ -244,7 +244,6 @@ impl SequencerRole {
         if state.work_budgets.get(&self.index) != budget.as_ref() {
             stage.report_work_budget(me, budget);
         }
-        super::early::send_due(stage, state, self.index);
         self.seal_takes(stage, state);
         let own = duties::own_to_send(state, &stage.node(me).feed.view(), self.index);
         for approval in own {

@@ -179,7 +179,6 @@ fn draw_settings(seed: u64, dice: &mut Rng) -> Settings {
         signing_ms: pick(dice, &[3_000, 6_000, 12_000]),
         history_blocks: pick(dice, &[49, 288]),
         bond: lot_max / LOT_PER_BOND,
-        early_take: seed % 5 < 2,
         frost_rescue: !seed.is_multiple_of(3),
         ..Settings::new(Params { lot_max, veto_operators, ..Params::test() })
     }

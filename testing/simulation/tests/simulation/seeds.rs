@@ -34,7 +34,7 @@ fn a_slice_of_seeds_keeps_every_promise() {
             "reorg: revives a loser",
         ],
     );
-    assert_reached(&coverage, &["signing: a Take's seal is stored"]);
+    assert_reached(&coverage, &["signing: a Take's seal is stored", "buried: prompt Take"]);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 use bitcoin::{Amount, FeeRate};
 use params::DUST_VALUE;
 use tx_graph::{
-    Bump, Cash, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, Redeem, Release, SweepPath,
+    Bump, Cash, ClaimGraph, Claimant, Coin, Draft, Error, Merge, Payout, PromptTake, Redeem,
+    Release, SweepPath,
 };
 
 use super::props::{self, FEE_RATE, HERO, POCKET, Vault, coin};
@@ -59,11 +60,12 @@ pub(super) fn repaid_while_suspended(cast: &Cast, faucet: Faucet<'_>) -> Result<
     Ok(steps)
 }
 
-/// All of the lot's signers spare a released claim its wait.
-pub(super) fn repaid_early(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
-    let (vault, mut steps) = released(cast, faucet)?;
-    let take = cast.sign_by_covenant(part(&vault).early_take(&cast.context)?)?;
-    steps.push(Step::new("Take, early", take)?);
+/// The seal spares a released claim its wait.
+pub(super) fn repaid_promptly(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
+    let (context, (vault, mut steps)) = (&cast.context, released(cast, faucet)?);
+    let take = PromptTake { operator: HERO, fee_step: 6 };
+    let take = cast.seal(take.draft(context, context.covenant(), &vault.lot)?)?;
+    steps.push(Step::new("Take, prompt", take.sign(&cast.operators[0])?)?);
     Ok(steps)
 }
 

@@ -28,7 +28,7 @@ pub fn stories(cast: &Cast) -> Vec<Story> {
             timeouts::escaped as Story,
             timeouts::recovered,
             timeouts::escape_vetoed,
-            claims::repaid_early,
+            claims::repaid_promptly,
         ]);
         stories.push(claims::redeemed);
     }

@@ -79,6 +79,7 @@ pub(super) fn sweep(
 /// Keelchain.
 pub(super) struct Vault {
     pub(super) steps: Vec<Step>,
+    pub(super) lot: Lot,
     pub(super) graph: LotGraph,
     pub(super) signatures: GraphSignatures,
 }
@@ -129,7 +130,7 @@ impl Vault {
             }
         }
         let graph = LotGraph::new(context, covenant, &plan)?;
-        Ok(Self { steps, signatures: cast.sign_graph(covenant, &graph)?, graph })
+        Ok(Self { lot: plan.lot, steps, signatures: cast.sign_graph(covenant, &graph)?, graph })
     }
 }
 

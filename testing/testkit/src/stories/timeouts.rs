@@ -22,7 +22,7 @@ pub(super) fn committed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Er
 /// The operators are gone, so a user is paid out of a lot. They return, and the rest is a lot again.
 pub(super) fn escaped(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let context = &cast.context;
-    let Vault { mut steps, graph, signatures } =
+    let Vault { mut steps, graph, signatures, .. } =
         Vault::new(cast, faucet, context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
     let (part, signatures) = (&graph.escapes()[0], &signatures.escapes[0]);
     part.verify(signatures)?;
@@ -49,7 +49,7 @@ pub(super) fn escaped(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Erro
 
 /// Quay claims a lot while an operator is live, and that operator objects, until no spare is left.
 pub(super) fn escape_vetoed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
-    let Vault { mut steps, graph, signatures } =
+    let Vault { mut steps, graph, signatures, .. } =
         Vault::new(cast, faucet, cast.context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
     let objector = &cast.operators[cast.operators.len() / 2];
     for (nth, (part, signatures)) in (1..).zip(graph.escapes().iter().zip(&signatures.escapes)) {
@@ -67,7 +67,7 @@ pub(super) fn escape_vetoed(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>
 /// The seal's keys are lost, so those who are left take a lot out by the recovery leaves.
 pub(super) fn recovered(cast: &Cast, faucet: Faucet<'_>) -> Result<Vec<Step>, Error> {
     let (context, wait_blocks) = (&cast.context, cast.context.params().escape_blocks);
-    let Vault { mut steps, graph, signatures } =
+    let Vault { mut steps, graph, signatures, .. } =
         Vault::new(cast, faucet, context.covenant(), SweepPath::Covenant, Claimant::Quay)?;
     let (part, signatures) = (&graph.escapes()[0], &signatures.escapes[0]);
     let branch = steps.pop().ok_or(Error::Empty("Branch"))?.draft;

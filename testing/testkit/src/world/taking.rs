@@ -3,7 +3,7 @@
 use bitcoin::Transaction;
 use quay_state::{
     SequencerIndex,
-    bridge::{Approval, BridgeAction, LotId},
+    bridge::{Approval, BridgeAction, BridgeRefusal, LotId},
 };
 use tx_graph::{ClaimGraph, Draft, OperatorId};
 
@@ -16,6 +16,13 @@ impl World {
         let signatures = self.state.graphs.get(&lot).unwrap().claims[&graph.operator()];
         let take = graph.take(&signatures, &self.user_script(), RATE).unwrap();
         self.send(&self.finish_take(take, graph.operator().0));
+    }
+
+    /// An approved, sealed and signed prompt Take, not yet sent.
+    pub fn prompt_take(&self, operator: u16, lot: LotId) -> Result<Transaction, BridgeRefusal> {
+        let approval = Approval::PromptTake { lot, operator: OperatorId(operator), fee_step: 7 };
+        let sealed = self.cast.seal(self.state.approved(approval)?.remove(0))?;
+        Ok(self.signed(sealed, operator).finish()?)
     }
 
     /// The best that `operator` can make of a Take. The seal is valid if Quay approves the Take or

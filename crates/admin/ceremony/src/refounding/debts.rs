@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{Amount, OutPoint, Transaction};
 use quay_state::bridge::{LotStatus, Tallied};
 use quay_state::{AccountId, State};
-use tx_graph::{ClaimTag, Claimant};
+use tx_graph::{ClaimTag, Claimant, PromptTake, output::KeyOutput};
 
 use super::books::{Books, Column, add, take};
 use super::chain::Chain;
@@ -93,13 +93,13 @@ async fn taken_lots(
     let (settled, mut taken) = (settled_spends(old, (vault, mints)), Column::new());
     for (lot, _, spender) in vault.spent.iter().filter(|it| matches!(it.0.guard, Guard::Lot(_))) {
         let is_settled = settled.contains(&lot.coin.outpoint);
-        let signer = signer_beside(old, spender, chain).await?;
+        let signer = signer_of(old, spender, chain).await?;
         if let Some(taker) = signer.or_else(|| taker(old, lot, spender)).filter(|_| !is_settled) {
             add(&mut taken, taker, lot.coin.value);
         }
     }
     for (value, spender) in &vault.spent_unlisted {
-        if let Some(taker) = signer_beside(old, spender, chain).await? {
+        if let Some(taker) = signer_of(old, spender, chain).await? {
             add(&mut taken, taker, *value);
         }
     }
@@ -160,13 +160,17 @@ fn on_every_side(old: &OldBridge, account: AccountId, what: Tallied) -> Amount {
     old.sides.iter().map(|state| state.tally(account, what)).min().unwrap_or_default()
 }
 
-/// The operator whose coin a transaction spends second: a Redeem's receipt, or a Take's connector.
+/// The operator that signed a spend of a lot. A prompt Take's leaf names its key. Otherwise its coin
+/// is spent second: a Redeem's receipt, or a Take's connector.
 /// This needs no row of the lot, and no output, since the operator chooses those and the fee.
-async fn signer_beside(
+async fn signer_of(
     old: &OldBridge,
     spender: &Transaction,
     chain: &impl Chain,
 ) -> anyhow::Result<Option<AccountId>> {
+    if let Some(key) = PromptTake::key_of(spender) {
+        return Ok(old.operator_scripts.get(KeyOutput::wallet(key).script_pubkey()).copied());
+    }
     let Some(coin) = spender.input.get(1).map(|it| it.previous_output) else { return Ok(None) };
     let Some((_, maker)) = chain.mined(coin.txid).await? else { return Ok(None) };
     let is_connector =

@@ -361,6 +361,23 @@ async fn a_redeem_that_is_mined_after_the_halt_is_charged_for_whatever_its_fee()
 }
 
 #[tokio::test]
+async fn so_is_a_prompt_take() {
+    let mut world = world();
+    let (lot, receipt) = (LotId(0), world.earn(1, coins(12)));
+    let (_, claim) = world.claim(1, lot);
+    let release = world.release(1, lot, &[receipt]).unwrap();
+    world.keelchain.submit_package(vec![claim, release]).unwrap();
+    world.mine(6);
+    // This step pays over a hundredth of the lot.
+    let approval = Approval::PromptTake { lot, operator: OperatorId(1), fee_step: 30 };
+    world.send(&world.signed(world.sealed(approval).remove(0), 1).finish().unwrap());
+    world.keelchain.mine(world.time_ms);
+    let settled = refound(&mut world, &[], Vec::new()).await;
+    assert_has(&settled, By::Operator(0), BOND);
+    assert_has(&settled, By::Operator(1), BOND + coins(2));
+}
+
+#[tokio::test]
 async fn another_sides_take_is_charged_for_wherever_it_paid_the_lot() {
     let mut world = world();
     let other = on_another_side(&mut world, |world| {

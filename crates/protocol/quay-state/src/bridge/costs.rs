@@ -115,7 +115,10 @@ impl State {
         match subject {
             Subject::Deposit => overdue + end(self.deposits.get(&outpoint).map(|it| &it.plans)),
             Subject::EscapeOutput => end(self.escape_outputs.get(&outpoint).map(|it| &it.plans)),
-            Subject::Lot(lot) => self.lot_cost() + self.redeems_cost(lot) + end(migrations(lot)),
+            Subject::Lot(lot) => {
+                let prompt_takes = DERIVE * (1 + self.lapsed_on(lot).count());
+                self.lot_cost() + prompt_takes + self.redeems_cost(lot) + end(migrations(lot))
+            }
             Subject::Baton(lane) => {
                 let batches = self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.batches);
                 let settled = batches.filter(|id| self.attempts.contains(&(**id, by.txid)));

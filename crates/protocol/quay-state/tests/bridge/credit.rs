@@ -138,7 +138,7 @@ fn a_claim_that_is_rolled_away_or_vetoed_is_repaid_once_by_its_old_release_or_a_
 }
 
 #[test]
-fn a_gate_spent_alone_and_a_release_in_one_block_pay_the_lot_as_a_balance() {
+fn a_gate_spent_alone_and_a_release_in_one_block_pay_for_the_lot_once() {
     for is_take_connector_first in [true, false] {
         let mut unreleased = Unreleased::new(World::new());
         let mut block = vec![unreleased.release.clone(), unreleased.take_connector_alone()];
@@ -146,8 +146,12 @@ fn a_gate_spent_alone_and_a_release_in_one_block_pay_the_lot_as_a_balance() {
         let Unreleased { world, credit, .. } = &mut unreleased;
         world.mine(37);
         bury_in_one_block(world, block);
-        assert_eq!(holdings(world), (*credit - LOT_VALUE, LOT_VALUE));
-        assert_eq!(world.state.lots.get(&LOT).unwrap().status, LotStatus::Free);
+        // A claim that was released first keeps its lot, for a prompt Take.
+        let balance = if is_take_connector_first { LOT_VALUE } else { Amount::ZERO };
+        assert_eq!(holdings(world), (*credit - LOT_VALUE, balance));
+        let is_free = world.state.lots.get(&LOT).unwrap().status == LotStatus::Free;
+        assert_eq!(is_free, is_take_connector_first);
+        assert_eq!(world.prompt_take(0, LOT).is_err(), is_take_connector_first);
         assert_eq!(world.margin(), Some(Amount::ZERO));
     }
 }

@@ -33,6 +33,7 @@ mod migrations;
 mod old_addresses;
 mod overload;
 mod parts;
+mod prompt_takes;
 mod redeems;
 mod rescued_lots;
 mod retried_migrations;

@@ -106,8 +106,8 @@ fn the_sequencers_that_still_sit_seal_a_lot_from_before_a_replacement() {
 }
 
 #[test]
-fn recovering_the_stake_frees_the_lot_and_repays_its_claimant_on_quay() {
-    let mut world = World::new();
+fn with_the_veto_on_recovering_the_stake_frees_the_lot_and_repays_its_claimant_on_quay() {
+    let mut world = World::of(testkit::Cast::new(4, 4, 1).unwrap(), |_| {});
     let graph = claim(&mut world);
     world.mine(36);
     world.store_take_seals();

@@ -9,8 +9,8 @@ use crate::{Coin, Context, Covenant, Error, Input, Leaf, Lot, OperatorId, Taproo
 /// it, so whichever is mined decides the claim.
 ///
 /// Until `take_blocks` it can be spent only with the covenant's signature: by the pre-signed
-/// transactions that kill the claim, or an early Take. A path that the operator could use sooner
-/// would let it pin the Challenge out of the mempool.
+/// transactions that kill the claim. A path that the operator could use sooner would
+/// let it pin the Challenge out of the mempool.
 #[derive(Clone, Debug)]
 pub struct TakeConnector {
     pub(super) taproot: Taproot,
@@ -37,7 +37,7 @@ impl TakeConnector {
         Ok(Self { taproot, own, veto_leaf, lot_node, beside_own })
     }
 
-    /// Spends it in the pre-signed Challenge, or in an early Take.
+    /// Spends it in the pre-signed Challenge.
     pub fn spend_by_covenant(&self, coin: Coin) -> Input {
         self.taproot.spend_by_key(coin)
     }

@@ -38,16 +38,24 @@ impl ClaimTag {
             return None;
         };
         let bits = Stamp::Claim.read(transaction.lock_time, input.sequence);
-        let bits = bits.filter(|_| transaction.version == V3)?;
-        let claimant = match bits as u16 {
-            QUAY_ID => Claimant::Quay,
-            id => Claimant::Operator(OperatorId(id)),
-        };
-        Some(Self { lot: bits >> u16::BITS, claimant })
+        bits.filter(|_| transaction.version == V3).map(Self::from_bits)
     }
 
     /// A transaction that carries this tag.
     pub(crate) fn draft(self, stake_output: Input, outputs: [TxOut; 2]) -> Result<Draft, Error> {
+        let (lock_time, sequence) = Stamp::Claim.write(self.to_bits()?);
+        Draft::new(V3, lock_time, vec![stake_output.with_sequence(sequence)], outputs.into())
+    }
+
+    pub(super) fn from_bits(bits: u64) -> Self {
+        let claimant = match bits as u16 {
+            QUAY_ID => Claimant::Quay,
+            id => Claimant::Operator(OperatorId(id)),
+        };
+        Self { lot: bits >> u16::BITS, claimant }
+    }
+
+    pub(super) fn to_bits(self) -> Result<u64, Error> {
         if self.lot > Self::LOT_MAX {
             return Err(Error::LotNumber(self.lot));
         }
@@ -55,8 +63,7 @@ impl ClaimTag {
             Claimant::Operator(OperatorId(id)) => id,
             Claimant::Quay => QUAY_ID,
         };
-        let (lock_time, sequence) = Stamp::Claim.write(self.lot << u16::BITS | u64::from(id));
-        Draft::new(V3, lock_time, vec![stake_output.with_sequence(sequence)], outputs.into())
+        Ok(self.lot << u16::BITS | u64::from(id))
     }
 }
 

@@ -19,6 +19,8 @@ pub(super) enum Stamp {
     Claim = 0xB000_0000,
     /// A Payout's credit.
     Credit = 0xC000_0000,
+    /// A prompt Take's lot and claimant.
+    PromptTake = 0xD000_0000,
 }
 
 impl Stamp {

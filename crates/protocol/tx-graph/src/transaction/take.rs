@@ -8,8 +8,6 @@ use params::Params;
 
 use crate::{Covenant, Draft, Error, Input, Lot};
 
-const EARLY_FEE_MULTIPLE: u64 = 2;
-
 /// The Take's inputs. The lot has the same timelock as the Take connector, or a Claim that was
 /// mined before its lot existed could take the lot at once.
 pub(crate) fn inputs(
@@ -27,15 +25,4 @@ pub(crate) fn draft(
     fee_rate: FeeRate,
 ) -> Result<Draft, Error> {
     Draft::emptying(inputs.to_vec(), destination, fee_rate)
-}
-
-/// The early Take: the same two inputs by their key paths, with no timelock. The whole covenant
-/// signs it afresh, so its fee is fixed. If that proves too low, the ordinary Take replaces it.
-pub(crate) fn early(
-    params: &Params,
-    inputs: &[Input; 2],
-    destination: &Script,
-) -> Result<Draft, Error> {
-    let normal = params.normal_fee_rate;
-    draft(inputs, destination, normal.checked_mul(EARLY_FEE_MULTIPLE).ok_or(Error::Overflow)?)
 }

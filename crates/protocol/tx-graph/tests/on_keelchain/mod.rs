@@ -5,5 +5,6 @@ mod attacks;
 mod fees;
 mod heist;
 mod paths;
+mod prompt_takes;
 mod stage;
 mod takes;

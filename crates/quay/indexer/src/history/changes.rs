@@ -197,10 +197,17 @@ impl Executed<'_> {
         let mut changes = Vec::new();
         for id in BTreeSet::from_iter(lots.chain(lapsed)) {
             let (old, mut new) = (approved(before, id), approved(after, id));
-            let taker = before.lots.get(&id).and_then(|lot| spender(facts, lot.output.outpoint));
+            let lot = before.lots.get(&id);
+            let taker = lot.and_then(|lot| spender(facts, lot.output.outpoint));
+            let promptly_taken = lot.zip(taker).and_then(|(lot, taker)| {
+                Some(before.claim_with_prompt_take(lot, taker)?.take_connector()?.txid)
+            });
             for (&txid, claim) in &old {
                 new.entry(txid).or_insert_with(|| {
-                    let spend_txid = spender(facts, tx_graph::ClaimTag::take_connector_of(txid));
+                    let spend_txid = match promptly_taken == Some(txid) {
+                        true => taker,
+                        false => spender(facts, tx_graph::ClaimTag::take_connector_of(txid)),
+                    };
                     let is_taken = spend_txid.is_some() && spend_txid == taker;
                     let state = if is_taken { ClaimStep::Taken } else { ClaimStep::Cancelled };
                     Claim { state, spend_txid, ..claim.clone() }

@@ -2,7 +2,6 @@
 //! Each refusal is shown beside the same call succeeding.
 
 mod addresses;
-mod early;
 mod ejections;
 mod fee_caps;
 mod floods;

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keel_client::{Client, Connected, Event, Follower, Mode, RpcBlockId};
 use params::KeelHeight;
 use quay_state::State;
-use tx_graph::{ClaimTag, OperatorId};
+use tx_graph::{ClaimTag, OperatorId, PromptTake};
 
 use super::last_output::BatchSizes;
 use super::posting::{Inputs, Posting, Rules, is_claim};
@@ -42,6 +42,8 @@ pub(super) struct Journal {
     /// The time in the header of each block that has a posting, by height.
     times_s: BTreeMap<u32, u32>,
     pledges: BTreeMap<OutPoint, Pledge>,
+    /// The lots that the key's prompt Takes have spent, each with the height of that.
+    promptly_taken: BTreeMap<OutPoint, u32>,
     /// Outputs that the key has had since the start. One that isn't here is older.
     made: BTreeSet<OutPoint>,
 }
@@ -49,8 +51,8 @@ pub(super) struct Journal {
 impl Journal {
     /// An empty journal, for a bridge that was founded at that block.
     pub fn new(keelchain: Client, KeelHeight(founded_at): KeelHeight) -> Self {
-        let (cursor, postings, times_s, pledges, made) = Default::default();
-        Self { keelchain, founded_at, cursor, postings, times_s, pledges, made }
+        let (cursor, postings, times_s, pledges, promptly_taken, made) = Default::default();
+        Self { keelchain, founded_at, cursor, postings, times_s, pledges, promptly_taken, made }
     }
 
     /// It reads the blocks after this one.
@@ -137,6 +139,11 @@ impl Journal {
             || (height <= self.founded_at
                 && made.iter().any(|it| rules.holding(&it.output) != Some(Item::Wallet)));
         for transaction in &block.transactions {
+            if let Some((lot, value)) = self.promptly_taken_by(rules, transaction).await? {
+                self.promptly_taken.insert(lot, height);
+                postings.push(rules.post_prompt_take(height, transaction, value));
+                continue;
+            }
             let inputs = self.spend(height, transaction, &own).await?;
             let posting = rules.post((height, is_of_earlier_bridge), transaction, &inputs);
             let (txid, is_claim) = (posting.txid, is_claim(transaction, &inputs));
@@ -158,6 +165,26 @@ impl Journal {
         Ok(())
     }
 
+    /// The lot that `transaction` takes and its value, if it is a prompt Take of this key's. Such a
+    /// Take spends none of the key's coins, so only the key's signature tells it from a gift.
+    async fn promptly_taken_by(
+        &self,
+        rules: &Rules,
+        transaction: &Transaction,
+    ) -> anyhow::Result<Option<(OutPoint, Amount)>> {
+        if PromptTake::key_of(transaction) != Some(rules.key) {
+            return Ok(None);
+        }
+        let outpoint = transaction.input[0].previous_output;
+        let (_, lot) = self.look_up((0, outpoint)).await?;
+        Ok(PromptTake::is_signed_by(transaction, &lot, rules.key).then_some((outpoint, lot.value)))
+    }
+
+    /// Whether a prompt Take of this key's has spent the lot at `outpoint`.
+    pub fn has_promptly_taken(&self, outpoint: OutPoint) -> bool {
+        self.promptly_taken.contains_key(&outpoint)
+    }
+
     /// Whether the key had stake outputs or receipts by `height`, though this bridge didn't exist.
     fn served_earlier_bridge(&self, height: u32) -> bool {
         let mut earlier = self.postings.iter().take_while(|it| it.block <= height);
@@ -167,6 +194,7 @@ impl Journal {
 
     fn forget_after(&mut self, height: u32) {
         self.postings.truncate(self.postings.partition_point(|it| it.block <= height));
+        self.promptly_taken.retain(|_, mined| *mined <= height);
         self.pledges.retain(|_, pledge| pledge.mined <= height);
         for pledge in self.pledges.values_mut() {
             pledge.spent = pledge.spent.filter(|it| *it <= height);

@@ -2,14 +2,16 @@
 
 use bitcoin::Amount;
 use books::{Due, Item, in_blocks, units};
-use cosigner::early::Willing;
 use params::coins;
 use quay_state::State;
 use quay_state::bridge::{Lot, LotStatus, Operator, OperatorStatus, Reservation, StuckLots};
 use tx_graph::{Claimant, OperatorId};
 
 use super::journal::Journal;
-use crate::{Policy, decide::may_cash_idle_credit};
+use crate::{
+    Policy,
+    decide::{may_cash_idle_credit, takes_promptly},
+};
 
 /// How many lots are named in a list.
 const LOTS_NAMED: usize = 8;
@@ -47,7 +49,7 @@ impl Outlook<'_> {
         due.push(self.waiting(owed - due.iter().map(|it| it.units).sum::<i64>()));
         let total = |item| self.journal.total(item);
         let others = [
-            ("Stakes", total(Item::Staked), "Each with the lot that it claims."),
+            ("Stakes", total(Item::Staked), "Each when its Claim's timelock ends."),
             (
                 "Stake outputs",
                 total(Item::StakeOutputs),
@@ -61,7 +63,8 @@ impl Outlook<'_> {
     }
 
     fn claims(&self) -> Vec<Due> {
-        let (params, willing) = (self.state.params(), Willing::new(self.state));
+        let (params, is_prompt) = (self.state.params(), takes_promptly(self.state, self.id));
+        let wait_blocks = if is_prompt { params.burial_blocks } else { params.take_blocks };
         let claim = |lot: &Lot| {
             let claim = self.state.claims_on(lot).find(|it| it.operator() == Some(self.id))?;
             let (LotStatus::Reserved(Reservation { take_connector, .. })
@@ -70,21 +73,14 @@ impl Outlook<'_> {
                 return None;
             };
             let take_connector = self.journal.take_connector(take_connector);
-            take_connector.is_none_or(|it| it.spent.is_none()).then_some(())?;
-            let mined = take_connector.map_or(self.tip + 1, |it| it.mined);
-            let (early, late) =
-                (mined + u32::from(params.burial_blocks), mined + u32::from(params.take_blocks));
-            let is_early = willing.can_repay(lot) && early < late;
-            let mut when =
-                format!("To the wallet {}", self.wait(if is_early { early } else { late }));
-            if is_early {
-                when += &format!(", or {} if a signer is away", self.wait(late));
-            }
-            Some(Due {
+            let is_taken = self.journal.has_promptly_taken(lot.output.outpoint)
+                || take_connector.is_some_and(|it| it.spent.is_some());
+            let due = take_connector.map_or(self.tip + 1, |it| it.mined) + u32::from(wait_blocks);
+            (!is_taken).then(|| Due {
                 what: format!("Claim on lot {}", lot.output.number),
                 units: units(lot.output.value),
-                block: Some((self.tip + 1).max(if is_early { early } else { late })),
-                when: when + ".",
+                block: Some(due.max(self.tip + 1)),
+                when: format!("To the wallet {}.", self.wait(due)),
             })
         };
         let mut claims =
@@ -152,7 +148,10 @@ impl Outlook<'_> {
             ),
             (exit_blockers.receipts, "Receipts, which its node cashes once it has no lot to claim"),
             (exit_blockers.merges, "Merges that would send it credit, until they are buried"),
-            (exit_blockers.stakes, "Stakes of claims that lost their lots, until they are back"),
+            (
+                exit_blockers.stakes,
+                "Stakes of claims whose lots have left the vault, until they are back",
+            ),
             (exit_blockers.earlier_keys, "Earlier keys of its seat that are still leaving"),
             (
                 exit_blockers.deposit_blocks as usize,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, Txid, transaction::Version};
+use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, Txid, XOnlyPublicKey, transaction::Version};
 use books::{Item, units};
 use params::DUST_VALUE;
 use quay_state::State;
@@ -93,6 +93,7 @@ impl Inputs {
 
 /// Tells an operator's outputs from others.
 pub(super) struct Rules {
+    pub key: XOnlyPublicKey,
     own: [(ScriptBuf, Item); 3],
     /// The key's deposit address under each roster.
     migration_fees: BTreeSet<ScriptBuf>,
@@ -114,6 +115,7 @@ impl Rules {
             (KeyOutput::receipt(key), Item::Receipts),
         ];
         let mut rules = Self {
+            key,
             own: own.map(|(output, item)| (output.script_pubkey().into(), item)),
             migration_fees: BTreeSet::new(),
             upkeep: [RosterAnnouncement::announcement_script(state.founding_context())].into(),
@@ -178,6 +180,16 @@ impl Rules {
         let own = units(inputs.own.iter().map(|it| it.1).sum());
         let others = sum(inputs.others.iter().map(|it| &it.1));
         posting.add(fee, sum(&transaction.output) - own - refunded - others);
+        posting
+    }
+
+    /// Posts a prompt Take of a lot of this value.
+    pub fn post_prompt_take(&self, block: u32, take: &Transaction, lot: Amount) -> Posting {
+        let (mut posting, received) = (Posting::new(block, take, "Take"), sum(&take.output));
+        posting.add(Item::Wallet, received);
+        posting.add(Item::Repaid, units(lot));
+        posting.add(Item::Owed, -units(lot));
+        posting.add(Item::ClaimFees, received - units(lot));
         posting
     }
 

@@ -3,18 +3,14 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Amount;
-use cosigner::early::Willing;
 use params::KeelHeight;
-use quay_state::{
-    State,
-    bridge::{BridgeAction, Float, LotStatus},
-};
+use quay_state::bridge::{BridgeAction, Float, LotStatus};
 use tx_graph::{ClaimTag, OperatorId};
 
-use super::{Observation, Wallet, funds::is_float};
+use super::{Observation, Wallet, funds::is_float, takes_promptly};
 
-/// An early Take that hasn't come this long after it was due is taken to have been refused.
-const EARLY_GRACE_BLOCKS: u32 = 4;
+/// A prompt Take that isn't mined this long after it was due is no longer counted on.
+const PROMPT_GRACE_BLOCKS: u32 = 4;
 
 /// A report of this operator's float, if Quay's last is out of date. Fees and a stranger's dust are
 /// too little to make it so, and an idle bridge therefore gets none.
@@ -36,7 +32,6 @@ pub(super) fn float_report(
 
 fn float_of(observation: &Observation, me: OperatorId, wallet: &Wallet) -> Float {
     let (state, params) = (observation.state, observation.state.params());
-    let willing = Willing::new(state);
     let coins: Amount =
         wallet.coins().filter(|coin| is_float(params, coin)).map(|coin| coin.value).sum();
     // A Payout also pays its fee, and may have to refill its baton.
@@ -45,36 +40,25 @@ fn float_of(observation: &Observation, me: OperatorId, wallet: &Wallet) -> Float
     let mut takes = BTreeMap::<KeelHeight, Amount>::new();
     for (_, lot) in state.vault().claimed() {
         let LotStatus::Released { operator, take_connector, .. } = lot.status else { continue };
-        if state.rotated_to(operator) != me || observation.view.spender(&take_connector).is_some() {
+        if state.rotated_to(operator) != me
+            || observation.view.spender(&lot.output.outpoint).is_some()
+        {
             continue;
         }
         let release =
             observation.view.spender(&ClaimTag::release_connector_of(take_connector.txid));
         let released = release.map(|by| by.height).unwrap_or_default();
-        let early = released + params.burial_blocks;
-        let is_early = willing.can_repay(lot) && observation.tip() < early + EARLY_GRACE_BLOCKS;
-        let height = if is_early { early } else { released + params.take_blocks };
+        let prompt = released + params.burial_blocks;
+        let is_prompt =
+            takes_promptly(state, operator) && observation.tip() < prompt + PROMPT_GRACE_BLOCKS;
+        let height = if is_prompt { prompt } else { released + params.take_blocks };
         *takes.entry(height).or_default() += lot.output.value;
     }
     let take_blocks =
-        if can_claim_early(state, &willing) { params.burial_blocks } else { params.take_blocks };
+        if takes_promptly(state, me) { params.burial_blocks } else { params.take_blocks };
     Float {
         coins: coins - overhead,
         takes: takes.into_iter().collect(),
         repayment_blocks: params.burial_blocks.saturating_add(take_blocks),
     }
-}
-
-/// Whether the lots that operators would claim next can be taken early. They prefer such lots, so
-/// a full lot's worth is enough.
-fn can_claim_early(state: &State, willing: &Willing) -> bool {
-    let vault = state.vault();
-    let (early, slow): (Vec<_>, Vec<_>) =
-        vault.free_groups().partition(|group| willing.can_repay(group.sample));
-    let mut total = Amount::ZERO;
-    slow.is_empty()
-        || early.iter().flat_map(|group| group.lots()).any(|(_, lot)| {
-            total += lot.output.value;
-            total >= state.params().lot_max
-        })
 }

@@ -3,7 +3,6 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use bitcoin::{Amount, FeeRate};
-use cosigner::early::Willing;
 use params::fee_at;
 use quay_state::{
     State,
@@ -64,7 +63,6 @@ pub(super) struct Choice<'a> {
     pub(super) is_redeem: bool,
     merit: Merit,
     is_stuck_lot: bool,
-    is_prompt: bool,
 }
 
 /// The least that a lot must hold to have each merit, if it can have it at all.
@@ -144,7 +142,7 @@ pub(super) fn choose<'a>(
 ) -> Option<Choice<'a>> {
     let (state, me) = (turn.observation.state, turn.keys.id);
     let (bars, keys) = (Bars::new(turn, reach, fee_rate)?, claimants(turn));
-    let (stuck_lots, willing) = (StuckLots::new(state), Willing::new(state));
+    let stuck_lots = StuckLots::new(state);
     let judge = |lot: &'a Lot| {
         let is_stuck_lot = stuck_lots.includes(lot);
         let terms = |&(claimant, held): &(OperatorId, Amount), is_redeem| {
@@ -157,19 +155,9 @@ pub(super) fn choose<'a>(
         let key = keys.iter().find(|it| state.is_open_to(lot, it.0))?;
         let is_redeem = !state.may_claim(lot, key.0);
         let (claimant, cost, merit) = terms(key, is_redeem)?;
-        // While a signer is away, only the lots that were made without it can be taken early.
-        let is_prompt = !is_redeem && lot.signers.operators.contains(&me) && willing.can_repay(lot);
         let is_contested = (!is_redeem && may_be_migrated_away(state, lot))
             || (!is_stuck_lot && may_be_redeemed_away(state, lot));
-        (!is_contested).then_some(Choice {
-            lot,
-            claimant,
-            cost,
-            is_redeem,
-            merit,
-            is_stuck_lot,
-            is_prompt,
-        })
+        (!is_contested).then_some(Choice { lot, claimant, cost, is_redeem, merit, is_stuck_lot })
     };
     let least = bars.small_coin.map_or(bars.middling, |it| it.min(bars.middling));
     let (vault, most) = (state.vault(), reach + keys.iter().map(|(_, held)| *held).max()?);
@@ -199,7 +187,7 @@ pub(super) fn needs_repaying(turn: &DecisionTurn) -> bool {
 }
 
 /// The best of the lots that `reach` pays for, and that dwarf `chosen`. A claim ties up its receipts
-/// for as long whatever its lot, and anyone can keep making small lots that are stuck or prompt.
+/// for as long whatever its lot, and anyone can keep making small lots that are stuck.
 fn first_much_larger<'a>(
     turn: &DecisionTurn,
     choices: &[Choice<'a>],
@@ -242,12 +230,12 @@ fn claimants(turn: &DecisionTurn) -> Vec<(OperatorId, Amount)> {
     std::iter::once((me, Amount::ZERO)).chain(earlier).collect()
 }
 
-/// Orders lots of equal merit: those that can be taken early, then the largest, and among those
-/// about as large, the ones that other operators won't pick.
+/// Orders lots of equal merit: the largest first, and among those about as large, the ones
+/// that other operators won't pick.
 fn rank(turn: &DecisionTurn, equals: &mut [Choice]) {
-    let best = equals.iter().map(|it| (it.is_prompt, it.lot.output.value)).max();
+    let best = equals.iter().map(|it| it.lot.output.value).max();
     let (best, operators) =
-        (best.unwrap_or_default().1, turn.observation.state.operators.len() as u32);
+        (best.unwrap_or_default(), turn.observation.state.operators.len() as u32);
     equals.sort_by_cached_key(|it| {
         let value = it.lot.output.value;
         let class = if (best - best / NEAR_ENOUGH..=best).contains(&value) { best } else { value };
@@ -255,7 +243,7 @@ fn rank(turn: &DecisionTurn, equals: &mut [Choice]) {
         let run = stake_output.map_or(0, |stake_output| stake_output.index / RUN_STAKE_OUTPUTS);
         let distance = (run + operators - u32::from(turn.keys.id.0) % operators) % operators;
         (
-            Reverse((it.is_prompt, class)),
+            Reverse(class),
             distance,
             stake_output.map(|stake_output| (stake_output.tree, stake_output.index)),
         )

@@ -102,14 +102,13 @@ pub(super) fn exposed_stakes<'a>(
     me: OperatorId,
 ) -> impl Iterator<Item = (&'a Lot, &'a Reservation)> + use<'a> {
     let Observation { state, view, .. } = *observation;
-    let own = state.stakes.iter().filter(move |((operator, _), _)| *operator == me);
-    own.filter_map(move |(_, lot)| {
+    state.stakes_of(me).filter_map(move |(_, lot)| {
         let LotStatus::Reserved(held) = &lot.status else { return None };
         let stake_output = state.stake_output_outpoint(lot, Claimant::Operator(me)).ok()?;
         let is_exposed = view.spender(&stake_output)?.txid == held.take_connector.txid
             && view.spender(&held.release_connector).is_none()
             && view.spender(&held.take_connector).is_none();
-        is_exposed.then_some((&**lot, held))
+        is_exposed.then_some((lot, held))
     })
 }
 

@@ -1,16 +1,17 @@
-//! Taking back stakes: that of a claim whose lot was spent by something else, such as a withheld
-//! migration, and whole trees of a size that new lots no longer get.
+//! Taking back stakes: that of a claim whose lot was spent by a prompt Take or by something else,
+//! such as a withheld migration, and whole trees of a size that new lots no longer get.
 
 use std::collections::BTreeSet;
 
-use quay_state::bridge::Lot;
+use bitcoin::OutPoint;
+use params::KeelHeight;
+use quay_state::bridge::{Lot, LotStatus, Mined};
 use tx_graph::{Coin, Draft, StakeTree, output::KeyOutput};
 
 use super::{
     fees::{LEISURELY, rate_of},
     funds::fee_reserve_spend_max,
     turn::{DecisionTurn, Outcome, report},
-    wallet::first_input,
 };
 
 /// An upper bound on the size of a transaction that spends a stake alone.
@@ -22,9 +23,9 @@ const NODES_MAX: usize = 256;
 /// Claim was never mined.
 pub(super) fn recover(turn: &mut DecisionTurn) {
     let observation = turn.observation;
-    for ((operator, take_connector), lot) in observation.checked.stakes.iter() {
-        if *operator == turn.keys.id && observation.view.spender(take_connector).is_none() {
-            report("stake", send(turn, lot), turn);
+    for (take_connector, lot) in observation.checked.stakes_of(turn.keys.id) {
+        if observation.view.spender(&take_connector).is_none() {
+            report("stake", send(turn, lot, take_connector), turn);
         }
     }
     report("outdated stake trees", spend_outdated_trees(turn), turn);
@@ -80,18 +81,21 @@ pub(super) fn spend_nodes(turn: &mut DecisionTurn, nodes: Vec<Coin>) -> Outcome 
     turn.send(Draft::emptying(inputs, wallet, LEISURELY.bid(turn.leisurely_rate(), 0).min(most))?)
 }
 
-fn send(turn: &mut DecisionTurn, lot: &Lot) -> Outcome {
+fn send(turn: &mut DecisionTurn, lot: &Lot, take_connector: OutPoint) -> Outcome {
     let (observation, me) = (turn.observation, turn.keys.id);
-    let graph = observation.checked.claim_graph(lot, me)?;
-    let stake_output = first_input(graph.claim());
+    let stake_output = observation.checked.stake_output_outpoint(lot, turn.keys.claimant())?;
     let mut most = fee_reserve_spend_max(turn.context().params());
-    let (input, waited_blocks) = if let Some(claim) = observation.view.spender(&stake_output) {
+    // A released Claim is mined, even if it is too old to be in the view.
+    let old_claim = matches!(lot.status, LotStatus::Released { .. })
+        .then_some(Mined { txid: take_connector.txid, height: KeelHeight(0) });
+    let claim = observation.view.spender(&stake_output).or(old_claim);
+    let (input, waited_blocks) = if let Some(claim) = claim {
         let depth = claim.height.depth_at(observation.tip());
         let waited = depth.checked_sub(observation.state.params().stake_blocks().into());
-        let Some(waited_blocks) = waited.filter(|_| claim.txid == graph.claim().txid()) else {
+        let Some(waited_blocks) = waited.filter(|_| claim.txid == take_connector.txid) else {
             return Ok(());
         };
-        (graph.stake(), waited_blocks)
+        (observation.checked.claim_graph(lot, me)?.stake(), waited_blocks)
     } else {
         // Whoever saw the Claim could still have it mined, with no Release to follow it.
         let unspent = turn.wallet.tree_nodes().find(|(coin, _)| coin.outpoint == stake_output);

@@ -1,5 +1,5 @@
-//! The end of a claim: sending the Take once its timelock has passed, or taking back just the stake
-//! if no seal comes.
+//! The end of a claim that no prompt Take has ended: sending the pre-signed Take once its timelock
+//! has passed. With the veto on, the operator takes back just the stake if no seal comes.
 
 use std::collections::BTreeMap;
 
@@ -62,7 +62,7 @@ fn take(
 ) -> Outcome {
     let (state, view, me) = (turn.observation.state, turn.observation.view, turn.keys.id);
     let tip = turn.observation.tip();
-    if view.spender(&take_connector).is_some() {
+    if [take_connector, lot.output.outpoint].iter().any(|input| view.spender(input).is_some()) {
         return Ok(());
     }
     let (tree, index) = state.stake_output_of(lot, Claimant::Operator(me))?;
@@ -88,8 +88,9 @@ fn take(
     let draft = graph.take(signatures.ok_or(tx_graph::Error::OtherGraph)?, wallet, rate)?;
     match lot.take_seal() {
         Some(seal) => turn.send(draft.attach_input_seal(seal)?),
-        None if tip.since(*unsealed.entry(take_connector).or_insert(tip))
-            > turn.policy.unsealed_blocks =>
+        None if !state.has_prompt_takes()
+            && tip.since(*unsealed.entry(take_connector).or_insert(tip))
+                > turn.policy.unsealed_blocks =>
         {
             tracing::warn!(lot = %id, "no seal for a Take: giving up the lot, for the stake");
             turn.send(Draft::emptying(vec![graph.stake()], wallet, rate)?)

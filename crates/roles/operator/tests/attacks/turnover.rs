@@ -250,6 +250,7 @@ fn an_operator_that_was_away_for_a_week_still_takes_the_lot_that_it_paid_for() {
     let mut stage = AuditStage::new(vec![coins(100); 3]);
     stage.crew.keep_only(|id| id == 0);
     stage.world().earn(0, coins(100));
+    stage.crew.seals_prompt_takes = false;
     stage.run(20);
     let world = stage.world();
     world.store_take_seals();

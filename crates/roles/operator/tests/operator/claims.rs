@@ -196,8 +196,8 @@ fn a_lot_that_is_not_worth_its_fees_is_left_alone() {
     let mut crew = Crew::new(4, 0, vec![coins(500), coins(1), coins(2)], coins(1_000));
     crew.batch(coins(4));
     crew.run(30);
-    let is_free = |lot| crew.world.state.lots.get(&LotId(lot)).unwrap().status == LotStatus::Free;
-    assert_eq!([0, 1, 2].map(is_free), [true, true, false]);
+    let status = |lot| crew.world.state.lots.get(&LotId(lot)).map(|lot| &lot.status);
+    assert_eq!([0, 1, 2].map(status), [Some(&LotStatus::Free), Some(&LotStatus::Free), None]);
 }
 
 #[test]
@@ -279,25 +279,5 @@ fn a_lot_that_is_left_under_an_old_seal_is_claimed_though_it_is_small() {
         crew.run(8);
         let small = crew.world.state.lots.get(&LotId(0)).unwrap();
         assert_eq!(small.status != LotStatus::Free, is_replaced);
-    }
-}
-
-#[test]
-fn a_lot_that_can_be_taken_early_is_claimed_before_a_larger_one_that_cant() {
-    for is_suspended in [false, true] {
-        let mut crew = Crew::new(4, 0, vec![coins(100); 2], coins(1_000));
-        crew.keep_only(|id| id == 0);
-        for accuser in (0..2).filter(|_| is_suspended) {
-            let members = vec![Member::Operator(OperatorId(3))];
-            crew.world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
-        }
-        crew.world.open().unwrap();
-        let [deposit] = crew.world.deposit([coins(60)]);
-        crew.world.sweep(deposit);
-        crew.batch(coins(120));
-        crew.run(8);
-        let claimed = crew.world.state.lots.iter().filter(|(_, it)| it.status != LotStatus::Free);
-        let is_old: Vec<_> = claimed.map(|(_, it)| it.output.value == coins(100)).collect();
-        assert_eq!(is_old, [!is_suspended]);
     }
 }

@@ -10,7 +10,7 @@ use tx_graph::OperatorId;
 
 const PART: Amount = coins(250);
 const LOT: Amount = coins(500);
-/// From a Payout to the early Take that repays it, in turn for successive lots.
+/// From a Payout to the prompt Take that repays it, in turn for successive lots.
 const REPAYMENT_BLOCKS: [u32; 5] = [12, 16, 12, 13, 17];
 const BLOCKS: u32 = 60;
 
@@ -42,8 +42,8 @@ fn crew_with(wallet_coins: &[u64], lots: usize) -> Crew {
     crew
 }
 
-/// Users ask for `per_block` full batches in each block. The crew has no early Takes, so gifts stand
-/// in for those: an operator gets a lot's worth `REPAYMENT_BLOCKS` after it has fronted one.
+/// Users ask for `per_block` full batches in each block. These operators claim no lot, so gifts stand
+/// in for Takes: an operator gets a lot's worth `REPAYMENT_BLOCKS` after it has fronted one.
 fn squeeze(wallet_coins: &[u64], per_block: usize) -> Outcome {
     let mut crew = crew_with(wallet_coins, BLOCKS as usize * per_block / 2 + 20);
     let (mut accepted, mut fronted) = (Vec::new(), vec![Amount::ZERO; wallet_coins.len()]);

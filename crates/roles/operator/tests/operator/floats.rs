@@ -35,12 +35,10 @@ fn run_reporting(crew: &mut Crew, blocks: u32) -> usize {
     count
 }
 
-/// A crew has no early Takes.
 fn crew() -> Crew {
     let size = testkit::world::Size { lots: vec![coins(500); 24], lanes: 64, stake_outputs: 64 };
     let cast = testkit::Cast::new(4, 4, 0).unwrap();
-    let mut world =
-        testkit::world::World::sized(cast, |settings| settings.early_take = false, &size);
+    let mut world = testkit::world::World::sized(cast, |_| {}, &size);
     let wallet =
         |id| world.cast.context.wallet(tx_graph::OperatorId(id)).unwrap().holding(coins(1_100));
     world.keelchain.faucet(&Vec::from_iter((0..4).map(wallet))).unwrap();

@@ -18,7 +18,6 @@ fn rows_visited_when_idle(veto_operators: u16, lots: usize) -> u64 {
         let before = State::rows_visited();
         crew.ticks(20);
         let (state, view) = (&crew.world.state, &crew.world.view);
-        assert_eq!(cosigner::early::due(state, view, SequencerIndex(0)), []);
         assert_eq!(cosigner::takes::to_seal(state, view, SequencerIndex(0)), []);
         visited += State::rows_visited() - before;
     }

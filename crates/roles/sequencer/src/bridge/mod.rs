@@ -11,7 +11,6 @@
 //! | [`duties`] | `block_duties` | reports fees, ends its suspension, sends Quay's own transactions |
 //! | `quay_state::State::unmined_commitments` | `commitments`, `restart` | seals and sends Quay commitments, and reports its own start |
 //! | `cosigner::payout_relay` | `payout_relay` | sends approved Payouts that their operators haven't |
-//! | `cosigner::early` | `early` | has released lots signed over to their claimants before the window ends |
 
 mod alerts;
 mod block_duties;
@@ -19,7 +18,6 @@ mod commitments;
 mod config;
 mod coordinator;
 mod deep_reorg;
-mod early;
 mod fact_source;
 mod gauges;
 pub mod going_rate;

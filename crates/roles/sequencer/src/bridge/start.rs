@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cosigner::SignerService;
 
 use super::{
-    Bridge, block_duties, commitments, config::Config, coordinator, deep_reorg, early, gauges,
-    heartbeats, heights, payout_relay, restart, stall, takes, work_budget,
+    Bridge, block_duties, commitments, config::Config, coordinator, deep_reorg, gauges, heartbeats,
+    heights, payout_relay, restart, stall, takes, work_budget,
 };
 use crate::Node;
 
@@ -30,7 +30,6 @@ impl Bridge {
         monitor.spawn("sending Quay commitments", commitments::run(bridge.clone()));
         monitor.spawn("reporting its start", restart::run(bridge.clone()));
         monitor.spawn("carrying Payouts", payout_relay::run(bridge.clone()));
-        monitor.spawn("early Takes", early::run(bridge.clone()));
         monitor.spawn("sealing Takes", takes::run(bridge.clone()));
         Ok(bridge)
     }

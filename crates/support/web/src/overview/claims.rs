@@ -9,7 +9,7 @@ use params::{KeelHeight, Params};
 use quay_state::State;
 use quay_state::bridge::{LotId, LotStatus, Mined};
 use serde::Serialize;
-use tx_graph::{ClaimTag, Claimant, OperatorId};
+use tx_graph::{ClaimTag, Claimant, OperatorId, PromptTake};
 
 const TAKE_CONNECTOR_VOUT: u32 = 0;
 /// More than a storm's worth. Each is a real Claim, and so has cost its maker a stake.
@@ -118,12 +118,23 @@ impl Claims {
 
     fn note_spends(&mut self, transaction: &Transaction, height: KeelHeight) {
         let spent = || transaction.input.iter().map(|input| input.previous_output);
+        if let Some(ClaimTag { lot, claimant: Claimant::Operator(operator) }) =
+            PromptTake::tag_of(transaction)
+            && let Some(claim) = self.0.values_mut().find(|claim| {
+                (claim.lot, claim.operator) == (LotId(lot), Some(operator))
+                    && spent().eq([claim.lot_outpoint])
+            })
+        {
+            let by = Mined { txid: transaction.compute_txid(), height };
+            claim.end = Some(End { by, took_the_lot: true });
+        }
         for outpoint in spent() {
             let Some(claim) = self.0.get_mut(&outpoint.txid) else { continue };
             if outpoint.vout == TAKE_CONNECTOR_VOUT {
                 let by = Mined { txid: transaction.compute_txid(), height };
                 let took_the_lot = spent().any(|outpoint| outpoint == claim.lot_outpoint);
-                claim.end = Some(End { by, took_the_lot });
+                // After a prompt Take, this spend only returns the stake.
+                claim.end.get_or_insert(End { by, took_the_lot });
             } else {
                 claim.release_connector_spent = Some(height);
             }

@@ -108,15 +108,13 @@ impl Traces {
             Some(Subject::Baton(_) | Subject::EscapeOutput) => true,
             Some(Subject::ReleaseConnector(_)) => is_by_leaf,
             // A Take's id is its claimant's choice, so an approved one is known by its connector.
-            Some(Subject::Lot(id)) => {
-                let mut claims =
-                    state.lots.get(&id).into_iter().flat_map(|lot| state.claims_on(lot));
+            Some(Subject::Lot(id)) => !state.lots.get(&id).is_some_and(|lot| {
                 let spends =
                     |outpoint| of.input.iter().any(|it| Some(it.previous_output) == outpoint);
-                !claims.any(|claim| {
-                    !matches!(claim, LotStatus::Reserved(_)) && spends(claim.take_connector())
-                })
-            }
+                let taker = state.claims_on(lot).find(|claim| spends(claim.take_connector()));
+                let taker = taker.or_else(|| state.claim_with_prompt_take(lot, of.compute_txid()));
+                taker.is_some_and(|claim| !matches!(claim, LotStatus::Reserved(_)))
+            }),
             // The Refund's is the one leaf that has no seal.
             Some(Subject::Deposit) => state.deposits.get(&spent).is_some_and(|deposit| {
                 if is_by_leaf {

@@ -78,7 +78,7 @@ impl State {
             payouts: payouts.count(),
             receipts: receipts.count(),
             merges: merges.count(),
-            stakes: self.stakes.iter().filter(|((operator, _), _)| *operator == id).count(),
+            stakes: self.stakes_of(id).count(),
             earlier_keys: self.earlier_keys(id).count(),
             deposit_blocks: needed_until.map_or(0, |until| until.since(self.tip())),
         }
