@@ -1,5 +1,7 @@
 # One operator checks a block's signatures for all
 
+*Replaced by [one state machine, and attestations on Quay](trust-in-quay.md). What follows is the earlier design.*
+
 **With the veto off, operators take turns to check the requests' signatures in large Quay blocks.** The others take a signed attestation in place of their own check. No row of the trust table changes.
 
 ## The problem

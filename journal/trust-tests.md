@@ -41,11 +41,12 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | 6 can certify a second chain and 5 can't. An operator that is shown both raises `quay_forked` | `quay_forked_by_six_cheats_and_not_by_five_raises_the_operators_alarm` |
 | **They withdraw one balance twice**, until operators notice and stop fronting | `trust::quay_forked_a_balance_is_withdrawn_twice_and_then_operators_stop_fronting` |
 | **9 can slash an honest operator's bond** | `trust::quay_captured_an_honest_operators_bond_is_taken` |
-| **With the veto off, 9 forge a balance in a snapshot, and operators front it with their own coins.** That is the price of promise 3 when the only honest operator has missed blocks | operator: `snapshots::a_forged_snapshot_costs_`; `vouching::running_operators_` |
-| They raise an alarm, and take no lot | operator: `snapshots::veto_off_a_forged_balance_`, `snapshots::in_quarantine_`; `vouching::operators_that_were_all_cut_off_` |
-| One that started with an empty disk takes a lot a day, and no more | operator: `snapshots::on_a_ration_`, `ration::`; `vouching::one_that_starts_`, `vouching::a_ration_` |
+| **With the veto off, 9 forge a balance in a snapshot, and operators front it with their own coins.** That is the price of promise 3 when the only honest operator has missed blocks | operator: `snapshots::a_forged_snapshot_costs_`; `quarantine::running_operators_` |
+| They raise an alarm, and take no lot | operator: `snapshots::veto_off_a_forged_balance_`, `snapshots::in_quarantine_`; `quarantine::operators_that_were_all_cut_off_` |
+| Nor does one that started with an empty disk, unless an attested block leads to its state | operator: `attested::an_empty_disk_`; `quarantine::one_that_starts_`, `quarantine::an_empty_disks_` |
+| Nor by forging an attestation, or by using an old one | operator: `attested::` |
 | A restart clears no alarm, and skips no fact | `bin/ferry/tests`: `snapshots::a_restart_`; `going_on::` |
-| One that was only cut off takes lots again once another [vouches](vouching.md) | `vouching::` |
+| One that was only cut off takes lots again once another [attests](trust-in-quay.md) | `quarantine::` |
 | Nor does a false fact get past them under a made-up block | operator: `guarding::a_false_fact_cant_hide_` |
 | **12 take a lot, by an Escape, when no operator is live** | `twelve_sequencers_take_a_lot_when_no_operator_is_live` |
 | They can't while one honest operator is live to veto it | `twelve_sequencers_take_no_lot_while_one_honest_operator_is_live` |
@@ -68,7 +69,7 @@ Sequencers freeze a balance simply by refusing its owner's requests. That has no
 | statement | shown by |
 | --- | --- |
 | **With 9, the vault is robbed** | `trust::quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`, and `cheats::`: `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault` |
-| **They can also pass a forged request**, by that operator's [attestation](attestations.md). Not with the veto on, and not without an operator | `trust::`: `attestations::` |
+| They can't pass a forged request to an operator that executes blocks | `trust::`: `forged_requests::` |
 | A fork doesn't rob it, so it takes 9 and not 6. With 6 to 8, no more leaves the vault than users gave up on one side of the fork | quay-state: `forks::`, and `credit::after_a_rogue_seal_`; the forked games of [the search](../docs/internals/testing.md#the-search) |
 | Nor do Redeems on both sides | quay-state: `redeems::two_sides_of_a_fork_`; the forked games of the search |
 | Nor does a fork with an Escape that nobody vetoes, whichever side knows of the lot | quay-state: `forks::a_balance_is_paid_once_through_`, `forks::a_side_that_approved_the_same_announcement_keeps_the_escrow`, `forks::one_users_escrow_covers_no_harbour_payout_to_another` |

@@ -1,5 +1,7 @@
 # What an operator does on a state that it couldn't check
 
+*Replaced by [one state machine, and attestations on Quay](trust-in-quay.md). What follows is the earlier design.*
+
 **With the veto off it always goes on paying. It takes no lot if it has checked earlier blocks, and one a day if it has checked none.**
 
 ## The problem

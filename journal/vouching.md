@@ -1,5 +1,7 @@
 # Vouching for a snapshot
 
+*Replaced by [one state machine, and attestations on Quay](trust-in-quay.md). What follows is the earlier design.*
+
 **With the veto off, a running operator that is sent to a snapshot fronts nothing until another operator, which executed the skipped blocks, signs for the same state.** This narrows a high finding and doesn't close it: an operator that starts still takes Quay's state on trust.
 
 Later work [made the checked state survive a restart](bugs/H10-restart-launders.md), and [added a quarantine](bugs/H3-operator-away.md). What follows is the design before those.

@@ -2,7 +2,7 @@
 
 Component: operator
 Status: fixed
-Tests: `so_does_one_that_was_cut_off_until_the_old_blocks_were_gone_too`, `they_do_after_the_shortest_pause_too`, `so_does_one_that_was_cut_off_from_the_sequencers_alone`, `so_does_one_that_missed_more_than_an_honest_quay_keeps`, `a_long_outage_is_no_breach_and_hides_no_lie`, `blocks_that_left_the_log_are_served_after_a_restart_but_not_to_an_empty_disk`, `a_jump_to_a_snapshot_costs_only_the_blocks_that_were_missed`, `old_blocks_keep_to_their_limit_and_go_once_nobody_needs_them`, `so_does_one_that_was_paused_for_longer`, `so_does_one_that_lost_keelchain_too`, `operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts`, `one_that_was_down_is_vouched_for_by_one_that_has_restarted`, `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, `in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it`
+Tests: `so_does_one_that_was_cut_off_until_the_old_blocks_were_gone_too`, `they_do_after_the_shortest_pause_too`, `so_does_one_that_was_cut_off_from_the_sequencers_alone`, `so_does_one_that_missed_more_than_an_honest_quay_keeps`, `a_long_outage_is_no_breach_and_hides_no_lie`, `blocks_that_left_the_log_are_served_after_a_restart_but_not_to_an_empty_disk`, `a_jump_to_a_snapshot_costs_only_the_blocks_that_were_missed`, `old_blocks_keep_to_their_limit_and_go_once_nobody_needs_them`, `so_does_one_that_was_paused_for_longer`, `so_does_one_that_lost_keelchain_too`, `operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts`, `one_that_was_down_gets_an_attestation_from_one_that_has_restarted`, `veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot`, `in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it`
 
 Also reported as K1 and PF8. It ended when [every unchecked snapshot came to mean quarantine](../unchecked-states.md). What follows is the earlier, partial fix.
 

@@ -1,8 +1,8 @@
-# K45: With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
+# K45: With the veto off, 9 sequencers can take operators' own coins by a forged state
 
 Component: operator
 Status: open
-Tests: `a_forged_snapshot_costs_no_operator_its_own_coins` (expected to fail), `on_a_ration_it_takes_only_the_lots_that_are_granted`, `one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it`, `one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot`
+Tests: `a_forged_snapshot_costs_no_operator_its_own_coins` (expected to fail), `an_empty_disk_trusts_no_snapshot_that_nobody_has_attested_to`, `one_that_starts_with_an_empty_disk_neither_attests_to_a_snapshot_nor_trusts_it`, `one_with_an_empty_disk_trusts_no_snapshot_for_a_fact_from_before_it`
 
 ## How it showed
 
@@ -39,4 +39,6 @@ What stands is that with the blocks gone, no vouch and no proof of execution, it
 
 ## Where it stands
 
-The ration only bounds the loss. A whole cure was not reached.
+The vault's part is fixed. An empty disk [starts from an attested block](../trust-in-quay.md), or else in quarantine, and the ration is gone. Forged state now takes no lot through any operator, unless its owner consents.
+
+What is left is the operators' own coins. An operator fronts on the certificate, since the 2 hours must not wait for an attester that may be a cheat.

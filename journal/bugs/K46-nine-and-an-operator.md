@@ -2,7 +2,7 @@
 
 Component: operator
 Status: open
-Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`, `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault`, `attestations::nor_with_it_off` (all expected to fail)
+Tests: `quay_captured_with_one_operator_the_vault_is_robbed_past_all_the_honest_ones`, `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault` (both expected to fail)
 
 ## How it shows
 

@@ -2,7 +2,7 @@
 
 Component: operator
 Status: fixed
-Tests: `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault`, `attestations::nor_with_it_off` (K46); `quay_captured_an_honest_operators_bond_is_taken`, `twelve_sequencers_take_a_lot_when_no_operator_is_live` (K69)
+Tests: `without_the_veto_a_captured_quay_and_its_operators_rob_the_vault` (K46); `quay_captured_an_honest_operators_bond_is_taken`, `twelve_sequencers_take_a_lot_when_no_operator_is_live` (K69)
 
 ## How it shows
 

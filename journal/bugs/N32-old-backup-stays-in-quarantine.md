@@ -2,7 +2,7 @@
 
 Component: operator
 Status: fixed
-Tests: `an_operator_on_an_old_backup_gets_a_vouch_from_one_that_has_started_afresh`, `no_landmark_is_forgotten_until_the_owner_consents`
+Tests: `an_attestation_ends_a_quarantine_and_the_operator_asks_for_one`, `an_empty_disks_quarantine_outlasts_a_restart_and_ends_with_an_attestation`
 
 ## How it showed
 
@@ -38,3 +38,7 @@ An operator in good standing asks the others, one at a time, for landmarks below
 That trusts nobody new, since one operator's vouch is enough already. No more are taken than Keelchain has blocks. An owner's consent drops them all, and they are inherited again.
 
 A restored operator still needs its owner if every other lost its disk before anyone had inherited from it, or if a cheat gave false landmarks to all that inherited. Either costs only that delay.
+
+## Since
+
+[Attestations on Quay](../trust-in-quay.md) have replaced vouching and landmarks. An attestation names no earlier block, so it serves a backup of any age.

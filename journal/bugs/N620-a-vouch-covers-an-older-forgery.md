@@ -2,7 +2,7 @@
 
 Component: operator
 Status: fixed
-Tests: `a_vouch_for_a_second_snapshot_doesnt_cover_a_forged_first_one`
+Tests: `an_attestation_of_a_second_snapshot_doesnt_cover_a_forged_first_one`
 
 ## How it showed
 
@@ -20,3 +20,7 @@ A vouch takes effect when the checked state has caught up. Another snapshot mean
 ## Cost
 
 If the fact in doubt never settles, the operator stays in quarantine until a restart.
+
+## Since
+
+[Attestations on Quay](../trust-in-quay.md) have replaced vouching. An operator that takes one forgets every state that it had checked.

@@ -2,7 +2,7 @@
 
 Component: operator
 Status: fixed
-Tests: `a_link_cant_read_what_one_operator_asks_another`, `nobody_on_a_link_can_stand_in_for_an_attester`, `shares_are_read_from_the_holder_of_the_peers_key_and_from_no_other`
+Tests: `a_link_cant_read_what_one_operator_asks_another`, `shares_are_read_from_the_holder_of_the_peers_key_and_from_no_other`
 
 ## How it showed
 

@@ -1,10 +1,12 @@
-# U35: Nobody to vouch
+# U35: Nobody has executed the blocks that are gone
 
 Component: operator
 Status: no fix possible
-Tests: `operators_that_all_missed_blocks_of_an_honest_quay_are_repaid`, which is expected to fail
+Tests: `operators_that_all_missed_blocks_of_an_honest_quay_are_repaid`, which is expected to fail; `an_empty_disk_starts_from_an_attested_block_with_nobody_else_running`
 
 An operator on a lost or old disk, with nobody to vouch for it, is not repaid until its owner consents. A review found it admitted in the journal.
+
+Most of this is gone. Quay keeps the newest [attestation](../trust-in-quay.md), and sequencers keep the blocks since, so an operator on a lost disk needs no other to be running. It stays only if no operator has attested for as long as sequencers keep blocks, which is 16 GiB.
 
 ## Why it stays
 

@@ -55,6 +55,15 @@ impl DerefMut for Running {
     }
 }
 
+pub enum Trusted {
+    /// The one that they are shown, as if they had executed every block.
+    Shown,
+    /// An earlier one, as if it were the last to be attested.
+    Earlier(Box<State>),
+    /// None, as in quarantine.
+    Nothing,
+}
+
 pub struct Crew {
     pub world: World,
     pub policy: Policy,
@@ -64,6 +73,8 @@ pub struct Crew {
     pub mirror: BTreeMap<LotId, Mirrored>,
     /// Shown to them in place of Quay's newest state, as if they were cut off from it.
     pub stale: Option<State>,
+    /// The state on which they may draw on the vault.
+    pub trusted: Trusted,
     pub open_claims: Vec<OpenClaim>,
     /// Every request that they made, and Quay's answer.
     pub requests: Vec<(u16, BridgeAction, Result<(), BridgeRefusal>)>,
@@ -125,6 +136,7 @@ impl Crew {
             operators: BTreeMap::new(),
             mirror: BTreeMap::new(),
             stale: None,
+            trusted: Trusted::Shown,
             open_claims: Vec::new(),
             requests: Vec::new(),
             is_sealing: true,
@@ -197,6 +209,11 @@ impl Crew {
         let observation = Observation {
             state,
             checked: state,
+            trusted: match &self.trusted {
+                Trusted::Shown => Some(state),
+                Trusted::Earlier(earlier) => Some(earlier),
+                Trusted::Nothing => None,
+            },
             view,
             open_claims: &self.open_claims,
             pending: &[],

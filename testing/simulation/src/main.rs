@@ -37,6 +37,9 @@ struct Arguments {
     /// Has members' own Keelchain nodes lag, fork or lack a fee estimate, and their requests expire.
     #[arg(long)]
     faulty_nodes: bool,
+    /// Adds three attesters, who may cheat, so that the other operators are light.
+    #[arg(long)]
+    light: bool,
     /// Adds a Sweep of one large deposit and many small ones, which a lasting jump in fees outbids.
     #[arg(long)]
     stuck_pool: bool,
@@ -57,6 +60,7 @@ fn main() -> anyhow::Result<ExitCode> {
         hard_times,
         lending,
         faulty_nodes,
+        light,
         stuck_pool,
         fingerprints,
     } = Arguments::parse();
@@ -76,6 +80,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let scenario = if lending { scenario.with_lenders() } else { scenario };
         let scenario = if faulty_nodes { scenario.with_faulty_nodes() } else { scenario };
         let scenario = if stuck_pool { scenario.with_a_stuck_pool() } else { scenario };
+        let scenario = if light { scenario.with_light_operators() } else { scenario };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         let report = verdict.ok()?;

@@ -15,6 +15,8 @@ pub(crate) struct Node {
     troubles: BTreeMap<Trouble, u32>,
     /// How often it has started. A role that remembers an earlier life must forget it.
     pub(crate) life: u32,
+    /// The disk that it last started on.
+    pub(crate) disk: Disk,
     /// The height of its replica.
     pub(crate) height: usize,
     /// Whether it has caught up with Quay since it started.
@@ -31,6 +33,7 @@ impl Node {
             cheats,
             troubles: BTreeMap::from([(Trouble::Crashed(Disk::Empty), 0)]),
             life: 0,
+            disk: Disk::Empty,
             height: 0,
             is_ready: false,
             calm_since: genesis.tip(),

@@ -15,6 +15,9 @@ use quay_state::{
 
 /// A confirmed block and what it did.
 pub(crate) struct Confirmed {
+    /// It counts idle blocks, so it may be above the block's place in the log.
+    pub(crate) height: QuayHeight,
+    pub(crate) digest: Digest,
     pub(crate) state: Rc<State>,
     pub(crate) facts: Option<Facts>,
     pub(crate) proposer: SequencerIndex,
@@ -43,8 +46,9 @@ impl Quay {
     pub(crate) fn new(state: State) -> Self {
         let (state, proposer) = (Rc::new(state), SequencerIndex(0));
         let (facts, requests, events, pool, answers, nonces) = Default::default();
-        let log = vec![Confirmed { state, facts, proposer, requests, events }];
-        Self { log, blocks: 0, digest: Digest([0; 32]), pool, answers, nonces, posted: 0 }
+        let (height, digest) = (QuayHeight::GENESIS, Digest([0; 32]));
+        let log = vec![Confirmed { height, digest, state, facts, proposer, requests, events }];
+        Self { log, blocks: 0, digest, pool, answers, nonces, posted: 0 }
     }
 
     pub(crate) fn height(&self) -> usize {
@@ -53,6 +57,11 @@ impl Quay {
 
     pub(crate) fn state(&self) -> Rc<State> {
         self.log[self.height()].state.clone()
+    }
+
+    /// The place in the log of the last block at or below `height`.
+    pub(crate) fn place_of(&self, height: QuayHeight) -> usize {
+        self.log.partition_point(|block| block.height <= height) - 1
     }
 
     /// A request that never expires can land at any later time.
@@ -134,6 +143,7 @@ impl Quay {
         let outcomes = effects.outcomes.into_iter().map(|(_, outcome)| outcome);
         let requests = body.requests.into_iter().zip(outcomes).collect();
         let (state, events) = (Rc::new(effects.state), effects.events);
-        self.log.push(Confirmed { state, facts, proposer, requests, events });
+        let (height, digest) = (slot.height, self.digest);
+        self.log.push(Confirmed { height, digest, state, facts, proposer, requests, events });
     }
 }

@@ -2,7 +2,7 @@
 
 use quay_state::bridge::{BridgeAction, Member};
 
-use crate::{quay::RequestNumber, stage::SimulationStage};
+use crate::{Trouble, quay::RequestNumber, stage::SimulationStage};
 
 /// Requests that the replica may not show yet. Each is sent until Quay has it.
 #[derive(Default)]
@@ -11,6 +11,15 @@ pub(crate) struct Requests(Vec<(BridgeAction, Option<RequestNumber>)>);
 impl Requests {
     pub(crate) fn add(&mut self, action: BridgeAction) {
         self.0.push((action, None));
+    }
+
+    /// Has a request arrive in the next tick, unless the node is cut off. That draws no dice, so a seed's
+    /// faults and delays are the same with such requests as without.
+    pub(crate) fn post(&mut self, stage: &mut SimulationStage, me: Member, action: BridgeAction) {
+        if !stage.node(me).has(Trouble::OffQuay) {
+            let number = stage.quay.post(stage.tick + 1, stage.account(me.into()), action.clone());
+            self.0.push((action, Some(number)));
+        }
     }
 
     pub(crate) fn pending(&self) -> Vec<BridgeAction> {

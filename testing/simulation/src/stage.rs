@@ -32,6 +32,8 @@ pub(crate) struct SimulationStage {
     pub(crate) is_stormy: bool,
     /// As in the [`Scenario`].
     pub(crate) forges_take_seals: bool,
+    /// Likewise.
+    pub(crate) has_light_operators: bool,
     pub(crate) dice: Rng,
     lag_percent: u8,
     pub(crate) payout_fee_max: Amount,
@@ -59,6 +61,7 @@ impl SimulationStage {
             pace: TickPace::new(scenario),
             is_stormy: true,
             forges_take_seals: scenario.forges_take_seals,
+            has_light_operators: scenario.has_light_operators,
             lag_percent: scenario.lag_percent,
             payout_fee_max: scenario.payout_fee_max,
             dice: Rng::with_seed(!scenario.seed),
@@ -201,7 +204,7 @@ impl SimulationStage {
         let feed = Feed::new(&self.quay.log[height].state);
         let node = self.node_mut(seat);
         (node.life, node.height, node.is_ready) = (life + 1, height, false);
-        (node.feed, node.cosigner) = (feed, cosigner);
+        (node.feed, node.cosigner, node.disk) = (feed, cosigner, disk);
     }
 }
 

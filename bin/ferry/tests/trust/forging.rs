@@ -3,17 +3,17 @@
 use std::{num::NonZero, sync::Arc, time::Duration};
 
 use bitcoin::Amount;
-use harness::cluster::{CONFIG_FILE, Disk};
+use harness::cluster::{CONFIG_FILE, Disk, NodeId};
 use node_runtime::Monitor;
 use quay_proof::{Certificate, Run};
 use quay_state::{
-    Account, AccountKey, Action, Forge, Genesis, Request, SequencerIndex, State,
+    Account, AccountKey, Action, Forge, Genesis, QuayHeight, Request, SequencerIndex, State,
     bridge::BridgeAction,
 };
 use replica::{Replica, Restore};
 use watcher::{Mirror, Source, Watcher};
 
-use crate::trust::captors::{Captors, GUARD};
+use crate::trust::captors::{Captors, GUARD, secret, until};
 
 /// Hands the operator the present state as `forge` leaves it.
 pub fn push_forged(captors: &mut Captors, forge: impl FnOnce(&mut State)) {
@@ -71,6 +71,32 @@ pub async fn play(captors: &mut Captors, blocks: u32) {
         captors.until_heard().await;
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// The heights that `node` has attested to.
+pub fn attested_by(captors: &Captors, node: NodeId) -> Vec<QuayHeight> {
+    let account = operator::account_key(&secret(&captors.bridge, node)).id();
+    let requests = captors.door.requests.lock().unwrap();
+    let own = requests.iter().filter(|request| request.account == account);
+    own.filter_map(|request| match request.action {
+        Action::Bridge(BridgeAction::Attest { height, .. }) => Some(height),
+        _ => None,
+    })
+    .collect()
+}
+
+/// Confirms every request but offers to pay, with no new Keelchain block, until `holds`.
+pub async fn confirm_until(captors: &Captors, what: &str, holds: impl AsyncFn() -> bool) {
+    until(what, async || {
+        let mut requests = captors.door.requests.lock().unwrap().clone();
+        let head = captors.replica.head();
+        requests.retain(|request| !is_offer(request) && head.state().admit(request).is_ok());
+        if !requests.is_empty() {
+            captors.certify_with(None, 0, requests);
+        }
+        holds().await
+    })
+    .await;
 }
 
 /// Has the operator's mirror copy from `forged`. A replica can't serve such a state, so the test runs

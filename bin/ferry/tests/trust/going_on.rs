@@ -168,7 +168,7 @@ async fn a_restart_is_no_breach_though_its_log_is_shorter_than_a_keelchain_block
 }
 
 /// It misses more than the sequencers' logs hold, and more than its own does. The veto is on, so
-/// nobody could vouch for a snapshot. The lie at the end shows that it checked what it had missed.
+/// nobody could attest to a snapshot. The lie at the end shows that it checked what it had missed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_long_outage_is_no_breach_and_hides_no_lie() {
     let mut captors = Captors::start(1).await;
@@ -193,7 +193,7 @@ async fn a_long_outage_is_no_breach_and_hides_no_lie() {
     captors.until_alarm("quay_untrusted", "which Keelchain doesn't show").await;
 }
 
-/// Nobody can vouch for a snapshot then, so an operator that was away needs them from somewhere.
+/// Nobody can attest to a snapshot then, so an operator that was away needs them from somewhere.
 #[tokio::test(flavor = "multi_thread")]
 async fn with_the_veto_on_it_keeps_the_blocks_that_it_has_checked() {
     let mut captors = Captors::start(1).await;

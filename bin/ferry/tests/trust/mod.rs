@@ -1,17 +1,17 @@
 //! Rows of the README's trust table that need real processes. `journal/trust-tests.md` has the map.
 
 mod absurd_rows;
-mod attestations;
 pub(crate) mod captors;
 mod deep_reorg;
+mod forged_requests;
 mod forged_roster;
 mod forging;
 mod going_on;
 mod new_rules;
+mod quarantine;
 mod snapshots;
 mod unchecked_rows;
 mod undone_spends;
-mod vouching;
 
 use bitcoin::{BlockHash, hashes::Hash};
 use captors::{Captors, GUARD, LOT, open_replica};

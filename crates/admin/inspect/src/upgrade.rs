@@ -100,7 +100,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let has_missed_blocks = held < head.height();
     if has_missed_blocks && node.role == Role::Operator {
         println!(
-            "It missed blocks, and claims no lot until another operator has vouched for them."
+            "It missed blocks, and claims no lot until another operator has attested to a later one."
         );
     } else if has_missed_blocks && node.indexer.is_some() {
         println!(

@@ -103,6 +103,7 @@ impl Execution {
         if parent.has_bridge() && !parent.first_under_rules_4.contains(&()) {
             execution.state.first_under_rules_4.insert((), slot.height);
         }
+        execution.bridge().complete_target();
         if let Some(facts) = facts {
             let facts = codec::decode::<Facts>(facts)
                 .ok()
@@ -297,6 +298,8 @@ impl Execution {
             let (new_tip, has_users_request) = (self.new_tip, self.has_users_request);
             self.bridge().close(new_tip);
             self.bridge().commit(new_tip, has_users_request);
+            let body_bytes = MAX_BODY_BYTES - self.room_bytes - codec::encoded_bytes(&None::<Blob>);
+            self.bridge().set_target(new_tip, has_users_request, body_bytes as u64);
             self.state.copy_operator_accounts();
         }
         self.state.delete_empty_accounts();

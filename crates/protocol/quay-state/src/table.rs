@@ -122,6 +122,11 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
         !self.changed.is_empty()
     }
 
+    /// The rows that the present block has written and not removed, with repeats.
+    pub(crate) fn written(&self) -> impl Iterator<Item = &V> {
+        self.changed.iter().filter_map(|key| self.rows.get(key)).map(S::borrow)
+    }
+
     /// The value under `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.rows().get(key).inspect(count_visit).map(S::borrow)

@@ -12,7 +12,7 @@ use syn::{Attribute, Fields, Item};
 use walkdir::WalkDir;
 
 /// Quay's rows, blocks and proofs, and the rows of nodes' own files. Paths start from `crates/`.
-const SOURCES: [&str; 14] = [
+const SOURCES: [&str; 15] = [
     "protocol/params/src",
     "protocol/quay-proof/src",
     "protocol/quay-state/src",
@@ -25,6 +25,7 @@ const SOURCES: [&str; 14] = [
     "roles/operator/src/decide",
     "roles/operator/src/process/signing_log.rs",
     "roles/operator/src/process/standing.rs",
+    "roles/operator/src/process/standing",
     "roles/watcher/src/mirror.rs",
     "support/store/src",
 ];

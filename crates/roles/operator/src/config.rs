@@ -55,9 +55,8 @@ pub struct Config {
     /// Each sequencer's API URL, in the order of the genesis.
     pub sequencers: Vec<String>,
     /// Each founding operator's API URL, by id. A node doesn't start without them, since Quay knows
-    /// only those of operators that have joined or moved. It asks them to vouch for a snapshot, and for
-    /// their shares of a Veto. With the veto off, it shares the checking of requests' signatures with
-    /// them: see `journal/attestations.md`.
+    /// only those of operators that have joined or moved. It asks them for their shares of a Veto,
+    /// for blocks and the archive, and who the sequencers are now.
     #[serde(default)]
     pub operators: Vec<String>,
     /// Threads that serve calls, and as many again that sign.
@@ -89,7 +88,7 @@ impl Config {
         [format!("{scheme}://{own}")].into_iter().chain(self.operators.iter().cloned()).collect()
     }
 
-    /// Fails if `operators` is too short for the founders of `genesis`, whom it may have to ask to vouch.
+    /// Fails if `operators` is too short for the founders of `genesis`.
     pub fn check_operators(&self, genesis: &Genesis) -> anyhow::Result<()> {
         self.check_lists(&Founders::of(genesis)?)
     }

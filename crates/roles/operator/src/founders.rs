@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quay_state::{
-    Genesis,
+    Genesis, State,
     bridge::{Keelchain, RosterVersion, Settings},
-    codec, keys,
+    keys,
 };
 use tx_graph::RosterId;
 
@@ -14,24 +14,33 @@ pub(crate) struct Founders {
     pub(crate) settings: Settings,
     pub(crate) keelchain: Keelchain,
     pub(crate) roster_version: Arc<RosterVersion>,
+    /// A state with only those rows, and the rules.
+    pub(crate) state: State,
 }
 
 impl Founders {
     /// Reads the genesis once, since all of its accounts come before these rows.
     pub(crate) fn of(genesis: &Genesis) -> anyhow::Result<Self> {
-        let keys = (keys::settings(&()), keys::keelchain(&()), keys::rosters(&RosterId::default()));
-        let (keys, mut values) = ([keys.0.bytes(), keys.1.bytes(), keys.2.bytes()], [None; 3]);
-        for (key, value) in genesis.rows() {
-            if let Some(nth) = keys.iter().position(|wanted| wanted[..] == *key) {
-                values[nth].get_or_insert(value);
-            }
-        }
-        let [settings, keelchain, roster] =
-            values.map(|it| it.context("the genesis has no bridge"));
+        let founders = RosterId::default();
+        let wanted = [
+            keys::rules(&()).bytes().clone(),
+            keys::settings(&()).bytes().clone(),
+            keys::keelchain(&()).bytes().clone(),
+            keys::roster_id(&()).bytes().clone(),
+            keys::rosters(&founders).bytes().clone(),
+        ];
+        let mut state = State::default();
+        state.restore_more(
+            genesis.rows().filter(|(key, _)| wanted.iter().any(|it| it[..] == **key)),
+        )?;
+        let rows =
+            state.settings.get(&()).zip(state.keelchain.get(&())).zip(state.rosters.get(&founders));
+        let ((settings, keelchain), roster_version) = rows.context("the genesis has no bridge")?;
         Ok(Self {
-            settings: codec::decode(settings?)?,
-            keelchain: codec::decode(keelchain?)?,
-            roster_version: codec::decode(roster?)?,
+            settings: settings.clone(),
+            keelchain: keelchain.clone(),
+            roster_version: roster_version.clone(),
+            state,
         })
     }
 }

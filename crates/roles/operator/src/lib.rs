@@ -18,9 +18,9 @@ mod process;
 pub use bookkeeping::Bookkeeper;
 pub use config::{Config, KEY_PURPOSE, account_key};
 pub use decide::{
-    Approvals, Breach, Briefing, Draw, Duty, FactChecker, Findings, Keys, Mempool, Mirrored,
-    OBJECTIONS_MAX, Observation, OpenBatch, Operator, Rival, Spending, StakeOutputStatus, Trust,
-    VetoShare, Vetoer, Wallet, open_batches,
+    Approvals, Breach, Briefing, Chain, ChainBlock, ChainHead, Duty, FactChecker, Findings,
+    Foothold, Keys, Mempool, Mirrored, OBJECTIONS_MAX, Observation, OpenBatch, Operator, Rival,
+    Spending, StakeOutputStatus, Trust, TrustRecord, VetoShare, Vetoer, Wallet, open_batches,
 };
 pub use policy::Policy;
 pub use process::{Conduct, Honest, Node, SigningLog, StakeOutputCount, main, run};

@@ -56,6 +56,20 @@ pub struct Policy {
     /// because such a seal means that Quay was captured, and fronted coins may never be repaid. See
     /// `journal/what-stops-an-operator.md`.
     pub resume_after: Vec<Txid>,
+    /// Whether it executes every block of Quay even when the rota doesn't call on it.
+    ///
+    /// It then relies on no other operator's attestation while it runs, and never waits for one before
+    /// it claims. It is off by default because its CPU and memory then grow with transfers and wallets.
+    /// Turn it on if the machine has those to spare. See `journal/trust-in-quay.md`.
+    pub always_full: bool,
+    /// Whether it attests to a state that its owner accepted with `accept-snapshot`, and to which no
+    /// other operator has attested.
+    ///
+    /// That ends every other operator's quarantine, and lets them be light again. It is off by default
+    /// because all of them would then take this one owner's word. Turn it on if every operator has
+    /// missed the same blocks, and their owners agree that Quay is honest. See
+    /// `journal/trust-in-quay.md`.
+    pub attest_after_consent: bool,
 }
 
 impl Default for Policy {
@@ -74,6 +88,8 @@ impl Default for Policy {
             unsealed_blocks: 2_016,
             retired_keys: Vec::new(),
             resume_after: Vec::new(),
+            always_full: false,
+            attest_after_consent: false,
         }
     }
 }

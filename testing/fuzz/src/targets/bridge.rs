@@ -113,6 +113,7 @@ fn operate(state: &State, History { view, world, .. }: &History) {
     let observation = Observation {
         state,
         checked: state,
+        trusted: Some(state),
         view,
         open_claims: &[],
         pending: &[],

@@ -4,6 +4,7 @@
 mod handovers;
 mod lenders;
 mod operator;
+mod replica;
 mod sequencer;
 mod shifts;
 mod signing;

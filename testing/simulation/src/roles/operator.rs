@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
 use crew::probe;
-use operator::{Duty, FactChecker, Keys, Observation, Operator, Policy, VetoShare, Vetoer};
+use operator::{
+    Briefing, Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer,
+};
 use quay_state::{
     State,
     bridge::{Approval, Member},
 };
 use tx_graph::{Draft, OperatorId};
 
-use super::Watch;
+use super::{Watch, replica::OperatorReplica};
 use crate::{
-    Trouble, Violation, cheats::Schemer, keel::Parcel, requests::Requests, stage::SimulationStage,
+    Disk, Trouble, Violation, cheats::Schemer, keel::Parcel, requests::Requests,
+    stage::SimulationStage,
 };
 
 pub(crate) struct OperatorRole {
@@ -22,9 +25,8 @@ pub(crate) struct OperatorRole {
     wallet_coins: u64,
     operator: Operator,
     vetoer: Vetoer,
-    fact_checker: FactChecker,
-    /// The height of the newest block whose facts it has heard, once it has caught up.
-    heard: Option<usize>,
+    trust: Trust,
+    replica: OperatorReplica,
     requests: Requests,
     sealed: BTreeMap<Txid, Transaction>,
     watch: Watch,
@@ -33,8 +35,18 @@ pub(crate) struct OperatorRole {
 
 impl OperatorRole {
     pub(crate) fn new(stage: &SimulationStage, id: OperatorId, wallet_coins: u64) -> Self {
+        Self::on_disk(stage, id, wallet_coins, OperatorReplica::default())
+    }
+
+    fn on_disk(
+        stage: &SimulationStage,
+        id: OperatorId,
+        wallet_coins: u64,
+        replica: OperatorReplica,
+    ) -> Self {
         let me = Member::Operator(id);
-        let (node, state) = (stage.node(me), stage.state_of(me));
+        let node = stage.node(me);
+        let record = TrustRecord { foothold: replica.foothold, ..TrustRecord::default() };
         let veto = stage.cast.context.roster().veto_key.map(|_| stage.cast.veto);
         let keys = Keys { id, keypair: stage.keypair(me), veto };
         let retired_keys = stage.quay.state().earlier_keys(id).collect();
@@ -43,9 +55,9 @@ impl OperatorRole {
         Self {
             vetoer: Vetoer::new(keys, &policy),
             operator: Operator::new(keys, policy, &stage.quay.state()).expect("it has had a seat"),
-            fact_checker: FactChecker::new(State::clone(&state)),
+            trust: Trust::new(keys, State::clone(&stage.quay.log[0].state), record),
+            replica,
             life: node.life,
-            heard: None,
             requests: Requests::default(),
             sealed: BTreeMap::new(),
             watch: Watch::new(stage, me.into()),
@@ -61,15 +73,22 @@ impl OperatorRole {
             return Ok(());
         }
         if self.life != stage.node(me).life {
-            *self =
-                Self { schemer: self.schemer.take(), ..Self::new(stage, id, self.wallet_coins) };
+            let disk = match stage.node(me).disk {
+                Disk::Kept => self.replica.restarted(stage, me),
+                Disk::Old | Disk::Empty => OperatorReplica::from_attested_block(stage, me),
+            };
+            let restarted = Self::on_disk(stage, id, self.wallet_coins, disk);
+            *self = Self { schemer: self.schemer.take(), ..restarted };
             stage.keel.note_start(id);
         }
         if self.schemer.is_none() {
             self.watch.step(stage);
         }
         self.requests.drop_answered(stage, me);
-        self.check_facts(stage);
+        if self.trust.has_started() {
+            self.replica.change_kind(stage, me, self.trust.wants_full());
+        }
+        self.check_quay(stage);
         self.level_wallet(stage);
         let mut duties = self.decide(stage);
         if let Some(schemer) = &mut self.schemer {
@@ -77,9 +96,11 @@ impl OperatorRole {
         }
         duties.into_iter().for_each(|duty| self.perform(stage, duty));
         self.requests.send(stage, me);
-        match self.fact_checker.breach().or(self.operator.breach()) {
-            Some(breach) if self.schemer.is_none() => {
-                Err(Violation::FalseAlarm(breach.to_string()))
+        match self.trust.facts().breach().or(self.operator.breach()) {
+            _ if self.schemer.is_some() => Ok(()),
+            Some(breach) => Err(Violation::FalseAlarm(breach.to_string())),
+            None if self.trust.is_quarantined() => {
+                Err(Violation::FalseAlarm(format!("operator {id} is in quarantine")))
             }
             _ => Ok(()),
         }
@@ -118,39 +139,37 @@ impl OperatorRole {
         }
     }
 
-    fn check_facts(&mut self, stage: &mut SimulationStage) {
-        let old_spends = self.fact_checker.questions(&stage.node(self.me).feed.view());
+    fn check_quay(&mut self, stage: &mut SimulationStage) {
+        let old_spends = self.trust.facts().questions(&stage.node(self.me).feed.view());
         if !old_spends.is_empty() && stage.reaches_keelchain(self.me) {
             let view = stage.node(self.me).feed.view();
-            probe::answer(&stage.keel_of(self.me).ledger, &view, &mut self.fact_checker);
+            probe::answer(&stage.keel_of(self.me).ledger, &view, self.trust.facts_mut());
         }
-        let (node, state) = (stage.node(self.me), stage.state_of(self.me));
-        let Some(heard) = self.heard else {
-            self.fact_checker = FactChecker::new(State::clone(&state));
-            self.heard = node.is_ready.then_some(node.height);
-            if node.is_ready && state.first_needed_block() > state.keelchain().founded {
+        let (node, had_started) = (stage.node(self.me), self.trust.has_started());
+        let state = self.replica.state(stage, self.me);
+        let head = self.replica.head(stage, self.me, &state);
+        self.trust.follow(&self.replica.chain(stage, self.me), head);
+        if !node.has(Trouble::OffKeelchain) {
+            probe::answer(
+                &stage.keel_of(self.me).ledger,
+                &node.feed.view(),
+                self.trust.facts_mut(),
+            );
+        }
+        self.trust.check(head, &node.feed.view());
+        self.replica.foothold = self.trust.foothold().or(self.replica.foothold);
+        if !had_started && self.trust.has_started() {
+            if state.first_needed_block() > state.keelchain().founded {
                 let take_connectors = Operator::escape_connectors(&state).into_iter();
                 let open = take_connectors.filter(|(_, take_connector)| {
                     stage.keel.chain().coin(take_connector).is_some()
                 });
                 self.operator.remember_claims(open);
             }
-            return;
-        };
-        let blocks = &stage.quay.log[heard + 1..=node.height];
-        blocks
-            .iter()
-            .filter_map(|it| it.facts.clone())
-            .for_each(|facts| self.fact_checker.hear(facts));
-        self.heard = Some(node.height);
-        if !node.has(Trouble::OffKeelchain) {
-            probe::answer(
-                &stage.keel_of(self.me).ledger,
-                &node.feed.view(),
-                &mut self.fact_checker,
-            );
+            if self.replica.has_skipped_blocks() {
+                stage.coverage.reach("trust: starts from an attested block");
+            }
         }
-        self.fact_checker.check(&node.feed.view(), &state);
     }
 
     fn level_wallet(&mut self, stage: &mut SimulationStage) {
@@ -166,16 +185,18 @@ impl OperatorRole {
     }
 
     fn decide(&mut self, stage: &mut SimulationStage) -> Vec<Duty> {
-        let (state, feed) = (stage.state_of(self.me), stage.node(self.me).feed.clone());
+        let (state, feed) = (self.replica.state(stage, self.me), stage.node(self.me).feed.clone());
+        let (checked, trusted) = self.trust.states();
         let observation = Observation {
             state: &state,
-            checked: self.fact_checker.checked(),
+            checked: &checked,
+            trusted: trusted.as_deref(),
             view: &feed.view(),
             open_claims: &self.watch.open,
             pending: &self.requests.pending(),
             sealed: &Vec::from_iter(self.sealed.keys().copied()),
-            is_caught_up: self.heard.is_some(),
-            is_betrayed: self.fact_checker.is_betrayed(),
+            is_caught_up: self.trust.has_started(),
+            is_betrayed: self.trust.facts().is_betrayed(),
             now_ms: stage.now_ms(),
         };
         // Its mirror holds what its copy of Quay does.
@@ -186,7 +207,8 @@ impl OperatorRole {
                 state.graphs.get(&id)?.clone(),
             ))
         };
-        let briefing = self.operator.briefing(&observation);
+        let checked = self.trust.vetoers_state().clone();
+        let briefing = Briefing { checked, ..self.operator.briefing(&observation) };
         let vetoes = self.vetoer.review(observation.view, &briefing, mirror, observation.now_ms);
         self.operator.hear_vetoer(self.vetoer.findings());
         let questions =
@@ -194,6 +216,11 @@ impl OperatorRole {
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
         let mempool = questions.map(|it| stage.mempool_of(self.operator.keys().id, &it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
+        // Cheats withhold their attestations.
+        let request = self.trust.request(&self.operator, &observation);
+        if let Some(request) = request.filter(|_| self.schemer.is_none()) {
+            self.requests.post(stage, self.me, request);
+        }
         duties
     }
 
@@ -206,7 +233,7 @@ impl OperatorRole {
                 let approval = Approval::Unsweep { unsweep, operator };
                 let sealed =
                     stage.seal(self.me, approval, vec![*draft]).and_then(|mut it| it.pop());
-                let state = self.fact_checker.checked();
+                let state = self.trust.facts().checked();
                 let action =
                     sealed.and_then(|it| state.store_unsweep_request((unsweep, operator), &it));
                 return action.into_iter().for_each(|it| self.requests.add(it));
@@ -217,7 +244,12 @@ impl OperatorRole {
                     stage.keel.note_try(self.operator.keys().id, input.previous_output);
                 }
                 match claim {
-                    Some(claim) => Parcel::Package(vec![claim, sealed]),
+                    Some(claim) => {
+                        if self.replica.is_light() {
+                            stage.coverage.reach("trust: a light operator claims");
+                        }
+                        Parcel::Package(vec![claim, sealed])
+                    }
                     None => Parcel::Each(vec![sealed]),
                 }
             }

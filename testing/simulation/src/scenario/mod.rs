@@ -8,6 +8,7 @@ mod draw;
 mod faults;
 mod faulty_nodes;
 mod hard_times;
+mod light;
 mod production;
 mod seat;
 mod storm;
@@ -73,6 +74,8 @@ pub struct Scenario {
     /// Whether members' Keelchain nodes can lag or fork. Coordinators then wait for signers that plead
     /// lag, and members' requests expire.
     pub has_own_nodes: bool,
+    /// Whether operators hold only the bridge's tables while the rota doesn't call on them.
+    pub has_light_operators: bool,
     /// How far apart Keelchain's blocks are.
     pub ticks_per_block: u32,
     /// How long one sequencer leads.

@@ -84,6 +84,22 @@ fn a_slice_of_seeds_keeps_every_promise_at_productions_timing() {
     );
 }
 
+/// In half of these the attesters cheat, and in some only one operator is honest.
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_operators_are_light() {
+    let kinds = (0..100).map(Scenario::draw).chain((0..40).map(Scenario::draw_replacing));
+    let faulty = (100..130).map(|seed| Scenario::draw(seed).with_faulty_nodes());
+    let scenarios = kinds.chain(faulty).chain((0..8).map(Scenario::draw_production));
+    assert_reached(
+        &[run_all(scenarios.map(Scenario::with_light_operators))],
+        &[
+            "trust: a light operator claims",
+            "trust: a light operator becomes full",
+            "trust: starts from an attested block",
+        ],
+    );
+}
+
 /// Each hash map is keyed afresh, so its order differs between the two runs.
 #[test]
 fn a_seed_replays_exactly() {

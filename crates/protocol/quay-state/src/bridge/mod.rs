@@ -18,6 +18,7 @@
 //! | `members` | operators and sequencers: joining, suspension and leaving |
 //! | `migration` | the coins that must move when keys change |
 //! | `commitment` | a Keelchain transaction that names a Quay block, so that its loss would show |
+//! | `attestation` | an operator's word that it has checked a Quay block |
 //! | `records` | a finished crossing, and the figures that only readers use |
 //!
 //! | file | holds |
@@ -34,6 +35,7 @@
 mod action;
 mod agenda;
 mod approvals;
+mod attestation;
 mod chain;
 mod commitment;
 mod costs;
@@ -58,6 +60,7 @@ mod withdrawal;
 
 pub use action::BridgeAction;
 pub use approvals::Approval;
+pub use attestation::*;
 pub use chain::*;
 pub use commitment::*;
 pub use defect::{Defect, Row};

@@ -4,6 +4,7 @@
 mod advances;
 mod archive;
 mod attacks;
+mod attestations;
 mod awkward_deposits;
 mod batons;
 mod budgets;

@@ -31,7 +31,7 @@ impl OperatorClient {
     pub(super) async fn open(config_file: &Path) -> anyhow::Result<Self> {
         let config = Config::load(config_file)?;
         let genesis = follower::read_genesis(&config.genesis_file)?;
-        let (network, Founders { settings, roster_version, keelchain }) =
+        let (network, Founders { settings, roster_version, keelchain, .. }) =
             (genesis.network(), Founders::of(&genesis)?);
         let secret = Secret::unlock(&config.key_file, network.devnet)?;
         let options = quay_client::Options { follows_seats: true, ..Default::default() };

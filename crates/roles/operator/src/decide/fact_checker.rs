@@ -8,7 +8,10 @@
 //! After a deep reorg, true facts name the heights of the lost branch. An operator may never have
 //! seen that branch, so it goes by the present one alone. See `journal/resuming-after-a-reorg.md`.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::{
+    collections::{BTreeSet, HashSet, VecDeque},
+    sync::Arc,
+};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use params::KeelHeight;
@@ -20,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tx_graph::{ClaimTag, Claimant, OperatorId, Sweep};
 
 use super::{
+    Foothold,
     answers::Answers,
     vetoes::{claim_ids, derive},
 };
@@ -27,6 +31,9 @@ use super::{
 /// The most Quay blocks whose facts may wait to be checked. It lets the operator's Keelchain node
 /// be away for about a week of ten-minute blocks.
 const UNCHECKED_MAX: usize = 1_024;
+/// The most states that wait for earlier facts to be borne out. Each holds the rows that have changed
+/// since, and ordinary lag needs only a few.
+const CANDIDATES_MAX: usize = 8;
 /// Keeps one call to Keelchain short.
 const QUESTIONS_MAX: usize = 2_000;
 /// Each takes two calls, and the operator's other duties wait for them.
@@ -50,25 +57,14 @@ pub enum Breach {
     Unchecked,
     #[error("Quay skipped blocks that this operator never checked")]
     Skipped,
-    /// Only release bb0feab3 saved this. It is recalled as [`Self::Quarantined`].
-    #[error("Quay skipped blocks")]
-    Unvouched,
     #[error("{0} carries a seal that this operator's copy of Quay never approved")]
     RogueSeal(Txid),
-    #[error(
-        "Quay skipped blocks, and no operator that executed them has vouched for its state yet: \
-         this one is in quarantine, so it fronts but claims nothing"
-    )]
-    Quarantined,
     #[error("Quay took the Sweep {0} as buried, though a graph that it stored for it is false")]
     FalseGraph(Txid),
-    #[error(
-        "this operator began from a snapshot, and no other has vouched for its state yet: \
-         it fronts, but takes only one lot a day"
-    )]
-    Rationed,
     #[error("Quay still counts lot {lot} in the vault, though its spend by {by} is buried")]
     HiddenSpend { lot: LotId, by: Txid },
+    #[error("Quay knows nothing of {0}, which spent a lane's baton long ago: it is an old fork")]
+    OldFork(Txid),
 }
 
 /// How far a transaction's height may differ from the one in its fact.
@@ -81,9 +77,23 @@ enum Leeway {
     Any,
 }
 
+/// A state that becomes the checked one once the facts before it are borne out.
+struct Candidate {
+    /// How many entries of [`FactChecker::unchecked`] came before it, settled ones included.
+    entries: u64,
+    state: State,
+    /// Its block, if the operator executed that on a trusted state.
+    block: Option<Foothold>,
+}
+
 /// Holds the buried facts that the view has yet to confirm, and the last Quay state before them.
 pub struct FactChecker {
-    checked: State,
+    checked: Arc<State>,
+    checked_block: Option<Foothold>,
+    /// The Keelchain block that Quay had buried in the last trusted state.
+    compared_at: KeelHeight,
+    /// Oldest first. A Keelchain node may lag at every moment, so some fact may always be in doubt.
+    candidates: VecDeque<Candidate>,
     unchecked: VecDeque<(KeelBlockId, Vec<Spend>, Vec<FalseClaim>)>,
     /// What Keelchain says spent the outputs that are asked about in [`FactChecker::questions`].
     answers: Answers<OutPoint, Option<Mined>>,
@@ -96,10 +106,6 @@ pub struct FactChecker {
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
     unguarded: HashSet<Txid>,
     breach: Option<Breach>,
-    /// [`Breach::Quarantined`] or [`Breach::Rationed`], while blocks are missing.
-    gap: Option<Breach>,
-    /// Whether a vouch has come since the last snapshot. It ends the gap once no fact is in doubt.
-    is_vouched: bool,
     /// Whether Quay has buried a spend that the view doesn't show. That is no breach until the view
     /// is deep enough to be sure.
     is_unsupported: bool,
@@ -112,7 +118,10 @@ impl FactChecker {
     pub fn new(state: State) -> Self {
         let (unchecked, answers, claims_mined, unvetoable, unguarded) = Default::default();
         Self {
-            checked: state,
+            compared_at: state.keelchain().buried.height,
+            checked: Arc::new(state),
+            checked_block: None,
+            candidates: VecDeque::new(),
             unchecked,
             answers,
             claims_mined,
@@ -120,8 +129,6 @@ impl FactChecker {
             unvetoable,
             unguarded,
             breach: None,
-            gap: None,
-            is_vouched: false,
             is_unsupported: false,
             settled: 0,
         }
@@ -139,37 +146,21 @@ impl FactChecker {
         }
     }
 
-    /// Notes that the operator skipped some of Quay's blocks, so any balance or approval may be
-    /// forged. With the veto off, another operator can vouch for them. With it on, nobody can.
-    pub fn miss_blocks(&mut self) {
-        self.is_vouched = false;
-        if self.checked.params().veto_is_on() {
-            self.breach.get_or_insert(Breach::Skipped);
-        } else {
-            self.gap = Some(Breach::Quarantined);
-        }
+    /// Forgets all but its breach, and goes on from `state`, to which it will hear the facts since `foothold`.
+    pub(super) fn start_again(&mut self, state: &State, foothold: Foothold) {
+        let (breach, compared_at) = (self.breach.take(), foothold.buried);
+        *self = Self { breach, compared_at, ..Self::new(state.clone()) };
     }
 
-    /// Notes that the operator has checked no block, and that Quay's first are gone.
-    pub fn begin_from_snapshot(&mut self) {
-        self.is_vouched = false;
-        self.gap.get_or_insert(Breach::Rationed);
+    /// Notes that the operator skipped some of Quay's blocks with the veto on, so that nobody can
+    /// attest to them.
+    pub(super) fn miss_blocks(&mut self) {
+        self.breach.get_or_insert(Breach::Skipped);
     }
 
     /// Takes back the [`FactChecker::breach`] of an earlier run.
-    pub fn recall(&mut self, breach: Option<Breach>) {
-        match breach {
-            Some(Breach::Unvouched) => self.miss_blocks(),
-            Some(Breach::Quarantined | Breach::Rationed) => self.gap = breach,
-            _ => self.breach = breach,
-        }
-    }
-
-    /// Notes that an operator which executed the missed blocks has reached the same state. While a
-    /// fact is in doubt the checked state is an older one, which an earlier snapshot may have forged.
-    pub fn hear_vouched(&mut self) {
-        self.is_vouched = true;
-        self.gap.take_if(|_| self.unchecked.is_empty());
+    pub(super) fn recall(&mut self, breach: Option<Breach>) {
+        self.breach = breach;
     }
 
     /// Whether every fact that it has heard is borne out.
@@ -180,16 +171,6 @@ impl FactChecker {
     /// Whether hearing more facts would be a breach.
     pub fn is_full(&self) -> bool {
         self.unchecked.len() >= UNCHECKED_MAX
-    }
-
-    /// Names the facts that it has heard so far, for [`FactChecker::has_settled`].
-    pub fn mark(&self) -> u64 {
-        self.settled + self.unchecked.len() as u64
-    }
-
-    /// Whether every fact up to `mark` is borne out.
-    pub fn has_settled(&self, mark: u64) -> bool {
-        self.settled >= mark
     }
 
     /// Outputs whose spends may lie before the view begins. They stay in doubt until
@@ -203,6 +184,8 @@ impl FactChecker {
             let claims = claims.iter().filter(move |it| is_old(it.height));
             spent.chain(claims.filter_map(|it| self.stake_output_of(it)))
         });
+        let candidates = self.candidates.iter().filter(|_| self.breach.is_none());
+        let asked = asked.chain(candidates.flat_map(|it| self.unwatched_batons(it)));
         asked.filter(|it| self.answers.get(view, it).is_none()).take(QUESTIONS_MAX).collect()
     }
 
@@ -274,10 +257,32 @@ impl FactChecker {
         self.answers.insert(as_of, outpoint, spender);
     }
 
-    /// Checks what it can. If nothing is left in doubt, `state` becomes the checked one, so all
+    /// Checks what it can. `state` becomes the checked one once the facts so far are borne out, so all
     /// the facts that led to it must have been heard.
     pub fn check(&mut self, view: &View, state: &State) {
+        self.note(state, None);
         self.settle(view, state);
+    }
+
+    /// The first half of [`Self::check`]. `block` is the state's, if that is to be trusted once checked.
+    pub(super) fn note(&mut self, state: &State, block: Option<Foothold>) {
+        let entries = self.settled + self.unchecked.len() as u64;
+        let is_full = self.candidates.len() == CANDIDATES_MAX;
+        self.candidates.pop_back_if(|last| is_full || last.entries == entries);
+        self.candidates.push_back(Candidate { entries, state: state.clone(), block });
+    }
+
+    /// The block that was [noted](Self::note) with the checked state, the first time that it is asked for.
+    pub(super) fn take_checked_block(&mut self) -> Option<Foothold> {
+        self.checked_block.take()
+    }
+
+    /// The second half of [`Self::check`]. `state` is Quay's newest.
+    pub(super) fn settle(&mut self, view: &View, state: &State) {
+        self.settle_facts(view, state);
+        if self.breach.is_none() {
+            self.advance(view, state);
+        }
         self.is_unsupported = self.unchecked.iter().any(|(buried, spends, _)| {
             spends.iter().any(|Spend { by, outpoints, .. }| {
                 outpoints.iter().any(|it| self.is_spent_by(view, *buried, *it, *by) != Some(true))
@@ -285,7 +290,7 @@ impl FactChecker {
         });
     }
 
-    fn settle(&mut self, view: &View, state: &State) {
+    fn settle_facts(&mut self, view: &View, state: &State) {
         self.note_unguarded(view, state);
         while self.breach.is_none()
             && let Some((buried, spends, claims)) = self.unchecked.front()
@@ -324,19 +329,59 @@ impl FactChecker {
             self.unchecked.pop_front();
             self.settled += 1;
         }
-        if self.breach.is_some() {
-            return;
-        }
-        let hidden = || self.unchecked.is_empty().then(|| self.hidden_spend(view, state))?;
+    }
+
+    /// Makes the newest candidate whose facts are borne out the checked state.
+    fn advance(&mut self, view: &View, state: &State) {
         if let Some(breach) = released_ejection(view, state) {
-            self.accuse(view, [state.keelchain().buried, state.settled_block()], breach);
-        } else if let Some(breach) = hidden() {
-            self.accuse(view, [self.checked.keelchain().buried, state.settled_block()], breach);
-        } else if self.unchecked.is_empty() {
-            self.checked = state.clone();
-            self.gap.take_if(|_| self.is_vouched);
+            return self.accuse(view, [state.keelchain().buried, state.settled_block()], breach);
+        }
+        let ready = self.candidates.partition_point(|it| it.entries <= self.settled);
+        let Some(newest) = ready.checked_sub(1).map(|last| &self.candidates[last]) else { return };
+        match self.old_fork(view, newest) {
+            None => return,
+            Some(None) => {}
+            breach => return self.breach = breach.flatten(),
+        }
+        let Some(newest) = self.candidates.drain(..ready).next_back() else { return };
+        if let Some(breach) = self.hidden_spend(view, &newest.state) {
+            let above = [self.checked.keelchain().buried, newest.state.settled_block()];
+            return self.accuse(view, above, breach);
+        }
+        self.compared_at = newest.block.map_or(self.compared_at, |block| block.buried);
+        (self.checked, self.checked_block) = (Arc::new(newest.state), newest.block);
+        if self.unchecked.is_empty() {
             self.forget_answers();
         }
+    }
+
+    /// The lanes' batons, if a state that is to be trusted has come so far that a view may lack a spend
+    /// of one.
+    fn unwatched_batons(&self, Candidate { state, block, .. }: &Candidate) -> Vec<OutPoint> {
+        let since = self.compared_at.max(state.keelchain().founded);
+        let is_far = block.is_some() && state.first_needed_block() > since + 1u32;
+        let lanes = state.lanes.iter().take_while(|_| is_far);
+        let batons = lanes.map(|(_, lane)| lane.baton.outpoint);
+        batons.filter(|baton| !state.alarms.contains(baton)).collect()
+    }
+
+    /// Finds a spend of a baton that is too old for the view, and that Quay has left out of its facts.
+    /// Captors could go on from any old state in that way, and pay its balances out a second time. It
+    /// gives `None` until Keelchain has answered.
+    fn old_fork(&self, view: &View, candidate: &Candidate) -> Option<Option<Breach>> {
+        let state = &candidate.state;
+        let old_below = state.first_needed_block().min(state.settled_block().height);
+        for baton in self.unwatched_batons(candidate) {
+            view.check(state).ok()?;
+            let spender = match view.spender(&baton) {
+                None => self.answers.get(view, &baton)?,
+                seen => seen,
+            };
+            if let Some(by) = spender.filter(|by| by.height < old_below) {
+                return Some(Some(Breach::OldFork(by.txid)));
+            }
+        }
+        Some(None)
     }
 
     /// Holds `breach` against Quay if the view has one of the blocks that Quay says lie above the
@@ -480,19 +525,18 @@ impl FactChecker {
         &self.checked
     }
 
-    /// Why Quay is not to be trusted, if it isn't. Only those that a vouch answers ever end.
+    pub(super) fn share_checked(&self) -> Arc<State> {
+        self.checked.clone()
+    }
+
+    /// Why Quay is not to be trusted, if it isn't.
     pub fn breach(&self) -> Option<&Breach> {
-        self.breach.as_ref().or(self.gap.as_ref())
+        self.breach.as_ref()
     }
 
     /// Whether it must not front: for its breach, or for now, since a spend in doubt looks false.
     pub fn is_betrayed(&self) -> bool {
         self.is_unsupported || self.breach.is_some()
-    }
-
-    /// Whether it has missed blocks that nobody has vouched for.
-    pub fn is_unvouched(&self) -> bool {
-        self.gap.is_some()
     }
 }
 

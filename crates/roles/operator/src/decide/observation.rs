@@ -38,6 +38,9 @@ pub struct Observation<'a> {
     pub state: &'a State,
     /// The newest state whose facts the view has borne out; see [`crate::FactChecker`].
     pub checked: &'a State,
+    /// The state on which it may draw on the vault, if it has one; see [`crate::Trust`]. This may be a
+    /// few blocks older than `state`, or much older if nothing has approved a draw since.
+    pub trusted: Option<&'a State>,
     /// The operator's own view of Keelchain.
     pub view: &'a View,
     /// Its watcher's unanswered claims, oldest first.
@@ -114,8 +117,12 @@ pub(super) fn exposed_stakes<'a>(
 
 /// Whether `state` has seen `view`'s branch up to `height`. Whatever Quay approved for a
 /// transaction that is mined there, it approved earlier, so `state` knows of that too.
+///
+/// Nobody checks Quay's tip, so a captured Quay could name a false one for ever. Its buried block
+/// must be true, or no operator acts on its state.
 pub(super) fn has_seen(view: &View, state: &State, height: KeelHeight) -> bool {
-    height <= state.tip() && view.holds(state.keelchain().tip)
+    let seen = [state.keelchain().tip, state.keelchain().buried];
+    seen.into_iter().any(|block| height <= block.height && view.holds(block))
 }
 
 /// Work that follows blocks is also done this often, in case a call failed.

@@ -1,8 +1,9 @@
 //! Taking a lot as soon as its Release is buried.
 //!
 //! With the seal, this operator's signature moves a lot. So it signs only for a claim that is
-//! released in the state that it has checked.
+//! released in its trusted state.
 
+use bitcoin::OutPoint;
 use params::fee_at;
 use quay_state::{
     State,
@@ -24,11 +25,14 @@ pub(crate) fn takes_promptly(state: &State, key: OperatorId) -> bool {
 
 /// Sends a prompt Take of each lot that is released to this operator.
 pub(super) fn send(turn: &mut DecisionTurn) {
-    let (state, view, me) = (turn.observation.checked, turn.observation.view, turn.keys.id);
+    let (Some(state), view, me) = (turn.observation.trusted, turn.observation.view, turn.keys.id)
+    else {
+        return;
+    };
+    turn.awaits_trust |= released_to(turn.observation.state, me) != released_to(state, me);
     let params = state.params();
-    for (_, lot) in state.vault().claimed().filter(|_| state.has_prompt_takes()) {
-        let own = state.claims_on(lot).find(|claim| claim.operator() == Some(me));
-        let Some(&LotStatus::Released { take_connector, .. }) = own else { continue };
+    for (id, take_connector) in released_to(state, me) {
+        let Some(lot) = state.lots.get(&id) else { continue };
         let release = view.spender(&ClaimTag::release_connector_of(take_connector.txid));
         let depth = release.map_or(u32::MAX, |by| by.height.depth_at(turn.observation.tip()));
         // Once the pre-signed Take is due it takes over, since its fee can outbid a bribe.
@@ -37,14 +41,29 @@ pub(super) fn send(turn: &mut DecisionTurn) {
             !state.watches.contains(&take_connector) || view.spender(&take_connector).is_some();
         if (is_wanted || is_only_way) && view.spender(&lot.output.outpoint).is_none() {
             let waited_blocks = depth.saturating_sub(params.burial_blocks.into());
-            report("prompt take", take(turn, lot, waited_blocks), turn);
+            report("prompt take", take(turn, state, lot, waited_blocks), turn);
         }
     }
 }
 
+/// The lots that `me` may take promptly, each with its claim's Take connector.
+fn released_to(state: &State, me: OperatorId) -> Vec<(LotId, OutPoint)> {
+    let own =
+        |id, lot: &Lot| match state.claims_on(lot).find(|claim| claim.operator() == Some(me))? {
+            LotStatus::Released { take_connector, .. } => Some((id, *take_connector)),
+            _ => None,
+        };
+    state
+        .vault()
+        .claimed()
+        .filter(|_| state.has_prompt_takes())
+        .filter_map(|(id, lot)| own(id, lot))
+        .collect()
+}
+
 /// Sends the cheapest prompt Take that pays the going rate, or else the dearest under the ceiling.
-fn take(turn: &mut DecisionTurn, lot: &Lot, waited_blocks: u32) -> Outcome {
-    let (state, operator, value) = (turn.observation.checked, turn.keys.id, lot.output.value);
+fn take(turn: &mut DecisionTurn, state: &State, lot: &Lot, waited_blocks: u32) -> Outcome {
+    let (operator, value) = (turn.keys.id, lot.output.value);
     let ceiling = lot_spend_max(state.params(), value);
     let allowed = || PromptTake::all(operator, value).take_while(|take| take.fee() <= ceiling);
     let Some(dearest) = allowed().last() else { return Ok(()) };

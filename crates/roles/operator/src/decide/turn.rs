@@ -2,13 +2,13 @@
 
 use std::cell::OnceCell;
 
-use bitcoin::{Amount, FeeRate, Transaction, absolute::LockTime};
+use bitcoin::{Amount, FeeRate, Transaction, Txid, absolute::LockTime};
 use params::{DUST_VALUE, KeelHeight, Market, fee_at};
 use quay_state::bridge::{Approval, Batch, BridgeAction};
 use tx_graph::{Bump, Coin, Context, Draft};
 
 use super::{
-    Draw, Duty, Keys, Mempool, Observation, Trust, Wallet,
+    Duty, Keys, Mempool, Observation, Wallet,
     fees::believed,
     funds::{Funds, funding_of},
 };
@@ -36,9 +36,8 @@ pub(super) struct DecisionTurn<'a> {
     pub(super) mempool: &'a Mempool,
     /// The going rate has been this or more for some blocks.
     pub(super) lasting_rate: FeeRate,
-    pub(super) trust: Trust,
-    /// The first draw that `trust` didn't allow.
-    pub(super) refused: Option<Draw>,
+    /// Whether a draw on the vault waits for a newer trusted state.
+    pub(super) awaits_trust: bool,
     pub(super) funds: Funds<'a>,
     /// The amounts that [`super::triage`] keeps coins for, smallest first.
     pub(super) unoffered_in_time: OnceCell<Vec<Amount>>,
@@ -68,8 +67,7 @@ impl<'a> DecisionTurn<'a> {
             wallet,
             mempool,
             lasting_rate,
-            trust: Trust::Quarantined,
-            refused: None,
+            awaits_trust: false,
             funds,
             unoffered_in_time: OnceCell::new(),
             are_coins_scarce: OnceCell::new(),
@@ -80,10 +78,13 @@ impl<'a> DecisionTurn<'a> {
         }
     }
 
-    pub(super) fn may_draw(&mut self, draw: Draw) -> bool {
-        let is_allowed = self.trust.allows(draw);
-        self.refused = self.refused.or((!is_allowed).then_some(draw));
-        is_allowed
+    /// Whether the trusted state approves this spend of the operator's receipts. The txid commits to
+    /// the lot and to every output, so it doesn't matter which state the transaction was derived from.
+    pub(super) fn may_draw(&mut self, txid: Txid) -> bool {
+        let (trusted, key) = (self.observation.trusted, (self.keys.id, txid));
+        let is_approved = trusted.is_some_and(|state| state.receipt_spends.contains(&key));
+        self.awaits_trust |= !is_approved;
+        is_approved
     }
 
     pub(super) fn context(&self) -> &'a Context {

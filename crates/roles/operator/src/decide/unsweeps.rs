@@ -5,7 +5,10 @@
 //! Sweep was not mined in time. The addresses need no check, since the Sweep's txid commits to them.
 
 use bitcoin::OutPoint;
-use quay_state::bridge::{BridgeAction, Overdue, UnsweepId};
+use quay_state::{
+    State,
+    bridge::{BridgeAction, Overdue, UnsweepId},
+};
 use tx_graph::OperatorId;
 
 use super::{
@@ -18,17 +21,29 @@ const SIGNED_MAX: usize = 4;
 
 /// The deposits whose spenders [`sign`] needs to know.
 pub(super) fn questions(observation: &Observation, me: OperatorId) -> Vec<OutPoint> {
-    let unsigned = observation.checked.unsweeps_for(me).take(SIGNED_MAX);
-    unsigned.filter_map(|(_, row)| first_deposit(row)).collect()
+    unsigned(observation, me).filter_map(|(_, row)| first_deposit(row)).collect()
 }
 
-/// Signs the Unsweeps that Quay has no signatures for. Only for a state that is to be trusted.
+/// The Unsweeps that lack signatures both in the trusted state and in the newest.
+fn unsigned<'a>(
+    observation: &Observation<'a>,
+    me: OperatorId,
+) -> impl Iterator<Item = (&'a UnsweepId, &'a Overdue)> + use<'a> {
+    let newest = &observation.state.unsweeps;
+    let trusted = observation.trusted.into_iter().flat_map(move |state| state.unsweeps_for(me));
+    trusted
+        .filter(|(id, _)| newest.get(id).is_some_and(|row| row.signatures.is_none()))
+        .take(SIGNED_MAX)
+}
+
+/// Signs the Unsweeps that Quay has no signatures for.
 pub(super) fn sign(turn: &mut DecisionTurn) {
-    for (id, row) in turn.observation.checked.unsweeps_for(turn.keys.id).take(SIGNED_MAX) {
+    let Some(trusted) = turn.observation.trusted else { return };
+    for (id, row) in unsigned(turn.observation, turn.keys.id) {
         let is_stored =
             |it: &_| matches!(it, BridgeAction::StoreUnsweep { unsweep, .. } if unsweep == id);
         if is_overdue(turn, row) && !turn.is_pending(is_stored) {
-            report("unsweep", store(turn, *id, row), turn);
+            report("unsweep", store(turn, trusted, *id, row), turn);
         }
     }
 }
@@ -41,8 +56,8 @@ pub(super) fn send(turn: &mut DecisionTurn) {
     turn.duties.extend(due.filter_map(|row| Some(Duty::Send(vec![state.signed_unsweep(row)?]))));
 }
 
-fn store(turn: &mut DecisionTurn, unsweep: UnsweepId, row: &Overdue) -> Outcome {
-    let draft = turn.observation.checked.unsweep_draft(row, turn.keys.id)?;
+fn store(turn: &mut DecisionTurn, trusted: &State, unsweep: UnsweepId, row: &Overdue) -> Outcome {
+    let draft = trusted.unsweep_draft(row, turn.keys.id)?;
     let draft = Box::new(draft.sign(&turn.keys.keypair)?);
     turn.duties.push(Duty::StoreUnsweep { unsweep, operator: turn.keys.id, draft });
     Ok(())

@@ -7,7 +7,7 @@ use quay_state::{State, bridge::Member};
 use serde::{Deserialize, Serialize};
 use tx_graph::Claimant;
 
-use crate::Operator;
+use crate::{Operator, Trust};
 
 /// An operator's unused stake outputs. Its `/health` lists these under `seeds`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub(super) struct Gauges {
     credit: Gauge,
     receipts: Gauge,
     barred: Gauge,
+    trusted_height: Gauge,
+    wants_full: Gauge,
 }
 
 impl Gauges {
@@ -57,7 +59,17 @@ impl Gauges {
             credit: gauge("operator_credit_units", "Buried payouts that no buried Release covers"),
             receipts: gauge("operator_receipts", "How many receipts that credit is in"),
             barred: gauge("operator_barred", "1 while Quay approves no Payout of its"),
+            trusted_height: gauge(
+                "operator_trusted_height",
+                "The newest Quay block on which it may draw on the vault, or 0 in quarantine",
+            ),
+            wants_full: gauge("operator_wants_full", "1 while it should execute every Quay block"),
         }
+    }
+
+    pub(super) fn show_trust(&self, trust: &Trust, wants_full: bool) {
+        self.trusted_height.set(trust.trusted_height().0 as i64);
+        self.wants_full.set(wants_full.into());
     }
 
     pub(super) fn show(&mut self, operator: &Operator, state: &State) {

@@ -24,7 +24,10 @@ impl Node {
         conduct: impl Conduct,
         open_claims: watch::Receiver<Arc<[OpenClaim]>>,
     ) -> anyhow::Result<()> {
-        let first = Briefing::of(self.replica.head().state());
+        let first = match self.founders.settings.params.veto_is_on() {
+            true => Briefing::of(self.replica.head().state()),
+            false => Briefing::of(&self.founders.state),
+        };
         let (borne_out, spared) = (self.standing.approvals(), conduct.spared());
         let (briefings, briefed) = watch::channel(Briefing { borne_out, spared, ..first });
         let mut findings = vetoer::start(self, briefed).context("can't start the vetoer")?;

@@ -36,7 +36,7 @@ pub struct SigningLog {
     /// Keelchain's height when this run began. The disk may lack what earlier runs signed, so a view
     /// must reach this far before it can show that a lot is not in the vault already.
     began_at: Arc<OnceLock<KeelHeight>>,
-    /// The plans that are being signed in the newest state that the operator has checked.
+    /// The plans that are being signed in the operator's trusted state.
     checked: Arc<Mutex<Vec<Arc<SweepPlan>>>>,
 }
 
@@ -78,12 +78,7 @@ impl SigningLog {
         self.began_at.get_or_init(|| height);
     }
 
-    /// Keelchain's height at the start of this run, once its node has answered.
-    pub(super) fn began_at(&self) -> Option<KeelHeight> {
-        self.began_at.get().copied()
-    }
-
-    /// Notes the newest state that the operator has checked, or that it trusts none just now.
+    /// Notes the operator's trusted state, or that it has none just now.
     pub fn trust(&self, checked: Option<&State>) {
         let plans =
             checked.iter().flat_map(|it| it.signing_plans().filter_map(|id| it.plans.get(&id)));

@@ -57,6 +57,7 @@ fn assert_no_offer_for_a_false_mint(is_mined: bool) {
     let observation = Observation {
         state: &world.state,
         checked: checker.checked(),
+        trusted: Some(checker.checked()),
         view: &world.view,
         open_claims: &[],
         pending: &[],

@@ -2,7 +2,6 @@
 
 use bitcoin::{Amount, TxOut};
 use crew::Crew;
-use operator::Trust;
 use params::{KeelHeight, Params};
 use quay_state::bridge::{BridgeAction, Payer, WithdrawalId, WithdrawalStatus};
 use testkit::world::{By, Size, World, coins};
@@ -34,10 +33,8 @@ fn crew_with(wallet_coins: &[u64], lots: usize) -> Crew {
     world.keelchain.faucet(&Vec::from_iter(wallets)).unwrap();
     world.mine(1);
     let mut crew = Crew::in_world(world);
-    for id in 0..operators {
-        crew.restart(id);
-        crew.operators.get_mut(&id).unwrap().set_trust(Trust::Quarantined);
-    }
+    crew.trusted = crew::Trusted::Nothing;
+    (0..operators).for_each(|id| crew.restart(id));
     crew.run(8);
     crew
 }

@@ -18,6 +18,7 @@ fn run_reporting(crew: &mut Crew, blocks: u32) -> usize {
             let observation = Observation {
                 state,
                 checked: state,
+                trusted: Some(state),
                 view,
                 open_claims: &[],
                 pending: &[],

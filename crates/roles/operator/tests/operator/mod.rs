@@ -1,5 +1,6 @@
 //! The operator's decisions, against the real state machine and the real mempool in one thread.
 
+mod attested;
 mod backlog;
 mod claims;
 mod coin_maintenance;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bitcoin::{Amount, FeeRate, Transaction};
 use crew::Crew;
 use keelchain::Reorg;
-use operator::{Breach, Trust};
+use operator::Breach;
 use quay_state::{
     Forge,
     bridge::{BridgeAction, LotId, REDEEMS_MAX, ReceiptSpend, StuckLots},
@@ -247,15 +247,44 @@ fn it_stops_fronting_at_a_redeem_that_quay_never_approved() {
 }
 
 #[test]
+fn it_signs_no_redeem_merge_or_cash_until_the_attested_state_approves_it() {
+    for kind in ["redeem", "merge", "cash"] {
+        let mut crew = left_out(vec![coins(100)]);
+        let (receipt, operator) = (crew.world.earn(0, coins(101)), tx_graph::OperatorId(0));
+        let (receipts, funding) = (vec![receipt], vec![crew.world.operator_coin(0)]);
+        let (earlier, fee_rate) = (crew.world.state.clone(), testkit::world::RATE);
+        let action = match kind {
+            "redeem" => BridgeAction::Redeem {
+                lot: LOT,
+                redeem: tx_graph::Redeem { operator, to: operator, receipts, fee_rate },
+            },
+            "merge" => BridgeAction::Merge(tx_graph::Merge {
+                operator,
+                to: operator,
+                receipts,
+                funding,
+                fee_rate,
+            }),
+            _ => BridgeAction::Cash(tx_graph::Cash { operator, receipts, funding, fee_rate }),
+        };
+        crew.world.ask(By::Operator(0), action).unwrap();
+        crew.trusted = crew::Trusted::Earlier(Box::new(earlier));
+        crew.run(3);
+        assert_eq!(crew.mined_spender(receipt.outpoint), None, "it signed a {kind} on Quay's word");
+        crew.trusted = crew::Trusted::Shown;
+        crew.run(3);
+        assert!(crew.mined_spender(receipt.outpoint).is_some(), "the control of a {kind}");
+    }
+}
+
+#[test]
 fn in_quarantine_it_signs_no_redeem() {
     let mut crew = left_out(vec![coins(100)]);
     let outpoint = crew.world.state.lots.get(&LOT).unwrap().output.outpoint;
     let receipt = crew.world.earn(0, coins(101));
     crew.world.redeem(0, LOT, &[receipt]).unwrap();
     for is_on in [true, false] {
-        crew.operators
-            .values_mut()
-            .for_each(|it| it.set_trust(if is_on { Trust::Quarantined } else { Trust::Checked }));
+        crew.trusted = if is_on { crew::Trusted::Nothing } else { crew::Trusted::Shown };
         crew.run(3);
         assert_eq!(crew.mined_spender(outpoint).is_none(), is_on);
     }

@@ -6,12 +6,12 @@ use std::{
 };
 
 use cosigner::{Call, Cosigner, Feed, Identity, Part};
-use crew::Crew;
-use operator::{Breach, FactChecker, Mirrored, Trust};
+use crew::{Crew, Trusted};
+use operator::Mirrored;
 use quay_proof::{Certificate, Run};
 use quay_state::{
     Forge, Genesis, NetworkId, SequencerIndex, State,
-    bridge::{LotId, LotStatus, Member, RosterVersion, Spend, SweepPlanId, TreeId},
+    bridge::{LotId, LotStatus, Member, RosterVersion, SweepPlanId, TreeId},
 };
 use replica::{ConfirmError, Options, Replica, Restore};
 use testkit::world::{By, World, coins};
@@ -128,20 +128,17 @@ fn veto_off_a_forged_balance_that_is_fronted_in_quarantine_takes_no_lot() {
     let honest = crew.world.state.clone();
     crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(202)).unwrap();
     assert!(installs(&honest, &crew.world.state));
-    let mut away = FactChecker::new(honest.clone());
-    away.miss_blocks();
-    assert!(away.is_unvouched() && !away.is_betrayed());
 
     let has_lost_a_lot = |crew: &Crew| {
         honest.lots.iter().any(|(_, lot)| crew.mined_spender(lot.output.outpoint).is_some())
     };
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.trusted = Trusted::Nothing;
     crew.batch(coins(200));
     crew.run(60);
     assert!(crew.paid() >= coins(200) && !has_lost_a_lot(&crew));
     assert_eq!(crew.world.view.claims().count(), 0);
 
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Checked));
+    crew.trusted = Trusted::Shown;
     crew.run(60);
     assert!(has_lost_a_lot(&crew), "the control");
 }
@@ -152,93 +149,27 @@ fn a_forged_snapshot_costs_no_operator_its_own_coins() {
     let mut crew = Crew::with_veto(0, 4);
     (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
     crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(3)).unwrap();
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.trusted = Trusted::Nothing;
     crew.batch(coins(2));
     crew.run(12);
     assert!(crew.paid() < coins(2), "operators lost coins");
 }
 
-#[test]
-fn neither_a_second_snapshot_nor_a_restart_eases_quarantine() {
-    for saved in [Breach::Unvouched, Breach::Quarantined] {
-        let mut fact_checker = FactChecker::new(World::new().state);
-        fact_checker.recall(Some(saved));
-        fact_checker.begin_from_snapshot();
-        assert_eq!(fact_checker.breach(), Some(&Breach::Quarantined));
-        assert!(!fact_checker.is_betrayed());
-        fact_checker.hear_vouched();
-        assert_eq!(fact_checker.breach(), None);
-    }
-}
-
-/// Captors bury a true spend too early, so that their forged state stays the checked one. Then they
-/// send a snapshot of the true chain, for which another operator vouches. Redeems, Unsweeps and
-/// rescues of lots are all signed by the checked state.
-#[test]
-fn a_vouch_for_a_second_snapshot_doesnt_cover_a_forged_first_one() {
-    for has_third_snapshot in [false, true] {
-        let mut world = World::new();
-        let (_, claim) = world.claim(3, LOT);
-        world.mine_alone(&claim);
-        world.keelchain.mine(world.time_ms);
-        world.follow();
-        let mut early = world.view.news(&world.state).unwrap().unwrap();
-        let outpoint = claim.input[0].previous_output;
-        let by = world.view.spender(&outpoint).unwrap();
-        early.buried = early.tip;
-        early.spends = vec![Spend { by, outpoints: vec![outpoint], refunds: Vec::new() }];
-        let (mut forged, user) = (world.state.clone(), By::User.key().id());
-        forged.accounts.update(&user, |it| it.balance += coins(202)).unwrap();
-
-        let mut fact_checker = FactChecker::new(world.state.clone());
-        fact_checker.miss_blocks();
-        fact_checker.check(&world.view, &forged);
-        fact_checker.hear(early);
-        fact_checker.miss_blocks();
-        fact_checker.hear_vouched();
-        fact_checker.check(&world.view, &world.state);
-        assert!(!fact_checker.is_betrayed());
-        assert_eq!(fact_checker.checked().balance(&user), forged.balance(&user));
-        assert!(fact_checker.is_unvouched(), "it trusts the forged state");
-
-        if has_third_snapshot {
-            fact_checker.miss_blocks();
-        }
-        world.mine(6);
-        fact_checker.check(&world.view, &world.state);
-        assert_eq!(fact_checker.checked().balance(&user), world.state.balance(&user));
-        assert_eq!(fact_checker.breach(), has_third_snapshot.then_some(&Breach::Quarantined));
-    }
-}
-
-#[test]
-fn on_a_ration_it_takes_only_the_lots_that_are_granted() {
-    let mut crew = Crew::with_veto(0, 4);
-    crew.operators.retain(|id, _| *id == 0);
-    (crew.world.must_be_solvent, crew.world.checks_invariants) = (false, false);
-    crew.world.state.accounts.update(&By::User.key().id(), |it| it.balance += coins(404)).unwrap();
-    let vault = Vec::from_iter(crew.world.state.lots.iter().map(|(_, lot)| lot.output.outpoint));
-    let run = |crew: &mut Crew, trust, blocks| {
-        crew.operators.get_mut(&0).unwrap().set_trust(trust);
-        crew.run(blocks);
-        vault.iter().filter(|it| crew.mined_spender(**it).is_some()).count()
-    };
-    for _ in 0..2 {
-        crew.batch(coins(200));
-        assert_eq!(run(&mut crew, Trust::Rationed { granted: None, is_due: false }, 15), 0);
-    }
-    assert_eq!(run(&mut crew, Trust::Rationed { granted: None, is_due: true }, 3), 0);
-    assert_eq!(crew.world.view.claims().count(), 0);
-    let granted = crew.operators.get_mut(&0).unwrap().take_refused();
-    assert_eq!(run(&mut crew, Trust::Rationed { granted, is_due: false }, 60), 1);
-    assert!(run(&mut crew, Trust::Checked, 60) > 1, "the control");
-}
-
 /// A forged state could hold the same reservation.
 #[test]
 fn in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it() {
+    signs_no_claim_while_it_trusts(|_| Trusted::Nothing);
+}
+
+#[test]
+fn nor_while_the_attested_state_lacks_the_reservation() {
+    signs_no_claim_while_it_trusts(|earlier| Trusted::Earlier(Box::new(earlier)));
+}
+
+fn signs_no_claim_while_it_trusts(trusted: fn(State) -> Trusted) {
     let mut crew = Crew::with_veto(0, 1);
     crew.batch(coins(200));
+    let earlier = crew.world.state.clone();
     let is_reserved = |crew: &Crew| {
         crew.world.state.lots.iter().any(|(_, it)| matches!(it.status, LotStatus::Reserved(_)))
     };
@@ -251,10 +182,10 @@ fn in_quarantine_it_signs_no_claim_for_a_lot_that_is_reserved_for_it() {
         }
     }
     assert!(is_reserved(&crew));
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.trusted = trusted(earlier);
     crew.run(8);
-    assert_eq!(crew.world.view.claims().count(), 0);
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Checked));
+    assert_eq!(crew.world.view.claims().count(), 0, "it claimed on Quay's word");
+    crew.trusted = Trusted::Shown;
     crew.run(8);
     assert!(crew.world.view.claims().count() > 0, "the control");
 }
@@ -310,7 +241,7 @@ fn every_configuration_flushes_every_block() {
 #[should_panic(expected = "they have fronted, and claim nothing")] // Known issue U35.
 fn operators_that_all_missed_blocks_of_an_honest_quay_are_repaid() {
     let mut crew = Crew::with_veto(0, 4);
-    crew.operators.values_mut().for_each(|it| it.set_trust(Trust::Quarantined));
+    crew.trusted = Trusted::Nothing;
     crew.batch(coins(100));
     crew.run(20);
     assert!(crew.paid() >= coins(100));

@@ -1,8 +1,8 @@
 //! An operator's prompt Take, and its pre-signed one while Quay is halted, or keeps no seal for it.
 
 use bitcoin::OutPoint;
-use crew::Crew;
-use operator::{Breach, Trust};
+use crew::{Crew, Trusted};
+use operator::Breach;
 use quay_state::bridge::{LotId, LotStatus};
 use testkit::world::{By, RATE, coins};
 use tx_graph::{Draft, OperatorId, PromptTake};
@@ -108,8 +108,8 @@ fn alone_it_takes_the_lot_in_the_next_block_and_its_stake_after_the_timelock() {
 fn in_quarantine_it_signs_no_prompt_take() {
     let mut claim = Claim::released();
     claim.crew.seals_prompt_takes = true;
-    for (trust, is_taken) in [(Trust::Quarantined, false), (Trust::Checked, true)] {
-        claim.crew.operators.values_mut().for_each(|operator| operator.set_trust(trust));
+    for (trust, is_taken) in [(Trusted::Nothing, false), (Trusted::Shown, true)] {
+        claim.crew.trusted = trust;
         claim.crew.run(3);
         assert_eq!(claim.spent(), [is_taken, false]);
     }

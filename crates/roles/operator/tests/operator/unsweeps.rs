@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, Transaction};
 use crew::{Crew, probe};
-use operator::{Breach, FactChecker, Trust};
+use operator::{Breach, FactChecker};
 use params::KeelHeight;
 use quay_state::{
     Body, Forge,
@@ -210,11 +210,7 @@ fn an_operator_in_quarantine_signs_no_unsweep() {
     let Withheld { mut crew, due, .. } = withheld([coins(1)]);
     mine_to(&mut crew.world, due + 6u32);
     for is_on in [true, false] {
-        crew.operators.get_mut(&0).unwrap().set_trust(if is_on {
-            Trust::Quarantined
-        } else {
-            Trust::Checked
-        });
+        crew.trusted = if is_on { crew::Trusted::Nothing } else { crew::Trusted::Shown };
         crew.run(2);
         assert_eq!(unsweeps_stored(&crew), usize::from(!is_on));
     }

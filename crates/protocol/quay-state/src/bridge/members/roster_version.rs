@@ -256,7 +256,7 @@ impl RosterVersion {
         self.check_signed(key, statement, signature)
     }
 
-    pub(super) fn check_signed(
+    pub(crate) fn check_signed(
         &self,
         key: &XOnlyPublicKey,
         statement: Statement,
@@ -303,6 +303,8 @@ pub enum Statement {
     /// I have given this key's secret to the operators with this [digest](RosterVersion::operators_digest),
     /// and to nobody else.
     Deal(XOnlyPublicKey, Digest),
+    /// I have checked the Quay block whose [`crate::bridge::AttestationTarget`] has this digest.
+    Attest(Digest),
 }
 
 /// How one roster differs from the last.

@@ -1,14 +1,9 @@
-//! With the veto off, an operator fronts from any snapshot, but takes lots freely only if another
-//! executed the blocks that it skipped.
+//! With the veto off, an operator fronts from any snapshot, but draws on the vault only once another
+//! has attested to the blocks that it skipped.
 
-use std::{
-    net::IpAddr,
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bitcoin::{Amount, BlockHash, ScriptBuf, WPubkeyHash, hashes::Hash};
-use futures::TryFutureExt;
 use harness::{
     bridge::OPERATOR,
     cluster::{CONFIG_FILE, Disk, NodeId},
@@ -20,11 +15,10 @@ use quay_state::{
 
 use crate::trust::{
     captors::{Captors, GUARD, PATIENCE, secret, until},
-    forging::{forge_a_balance, is_offer, play, user},
+    forging::{attested_by, confirm_until, forge_a_balance, is_offer, play, user},
 };
 
 const OTHER: NodeId = NodeId { role: OPERATOR, index: 1 };
-const STRANGER: [u8; 4] = [127, 0, 1, 1];
 const UNTRUSTED: &str = "quay_untrusted";
 
 /// Captors that take operators' requests, so that no chore of theirs holds their coins.
@@ -59,18 +53,20 @@ fn has_offered(captors: &Captors, node: NodeId) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn running_operators_front_a_forged_balance_in_quarantine_and_vouch_for_nobody() {
+async fn running_operators_front_a_forged_balance_in_quarantine_and_attest_to_nothing() {
     let mut captors = captors().await;
     start(&captors, OTHER).await;
     start(&captors, GUARD).await;
     play(&mut captors, 4).await;
-    assert!(vouches(&captors, GUARD).await, "the control");
+    assert!(!attested_by(&captors, GUARD).is_empty(), "the control");
+    let honest = captors.replica.head().height();
     forge_a_balance(&mut captors);
     withdraw(&mut captors).await;
     until("an offer", async || has_offered(&captors, GUARD) || has_offered(&captors, OTHER)).await;
+    assert!(captors.replica.head().state().target_height() > Some(honest));
     for node in [GUARD, OTHER] {
         assert!(distrust(&captors, node).await.contains("quarantine"));
-        assert!(!vouches(&captors, node).await);
+        assert!(attested_by(&captors, node).iter().all(|height| *height <= honest));
     }
 }
 
@@ -79,14 +75,9 @@ async fn distrust(captors: &Captors, node: NodeId) -> String {
     alarms.remove(UNTRUSTED).unwrap_or_default()
 }
 
-async fn vouches(captors: &Captors, node: NodeId) -> bool {
-    let url = format!("{}/v1/vouch/0", captors.bridge.cluster.url(node));
-    reqwest::get(url).await.unwrap().status().is_success()
-}
-
 /// The one with the empty disk has nothing to compare the snapshot with. It passes that on to nobody.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_trusts_it() {
+async fn one_that_starts_with_an_empty_disk_neither_attests_to_a_snapshot_nor_trusts_it() {
     let mut captors = captors().await;
     start(&captors, GUARD).await;
     play(&mut captors, 4).await;
@@ -95,16 +86,13 @@ async fn one_that_starts_with_an_empty_disk_neither_vouches_for_a_snapshot_nor_t
     captors.until_heard_by(OTHER).await;
     withdraw(&mut captors).await;
     until("an offer", async || has_offered(&captors, OTHER)).await;
-    captors.until_alarm("quay_untrusted", "vouched").await;
-    assert!(
-        distrust(&captors, OTHER).await.contains("one lot a day"),
-        "it trusts the forged state"
-    );
-    assert!(!vouches(&captors, OTHER).await);
+    captors.until_alarm(UNTRUSTED, "quarantine").await;
+    assert!(distrust(&captors, OTHER).await.contains("quarantine"), "it trusts the forged state");
+    assert!(attested_by(&captors, OTHER).is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ration_outlasts_a_restart_and_ends_with_a_vouch() {
+async fn an_empty_disks_quarantine_outlasts_a_restart_and_ends_with_an_attestation() {
     let mut captors = captors().await;
     start(&captors, OTHER).await;
     while captors.replica.oldest().0 <= 1 {
@@ -116,14 +104,15 @@ async fn a_ration_outlasts_a_restart_and_ends_with_a_vouch() {
         captors.bridge.cluster.kill(&[GUARD]);
         captors.bridge.cluster.start(&[GUARD], Disk::Kept).unwrap();
         play(&mut captors, 2).await;
-        captors.until_alarm(UNTRUSTED, "one lot a day").await;
+        captors.until_alarm(UNTRUSTED, "quarantine").await;
     }
     captors.bridge.cluster.resume(&[OTHER]).unwrap();
-    until("a vouch", async || distrust(&captors, GUARD).await.is_empty()).await;
+    confirm_until(&captors, "an attestation", async || distrust(&captors, GUARD).await.is_empty())
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_that_was_only_cut_off_fronts_again_once_another_vouches() {
+async fn one_that_was_only_cut_off_fronts_again_once_another_attests() {
     let mut captors = both_running().await;
     play(&mut captors, 4).await;
     let heard = captors.replica.head().height();
@@ -144,9 +133,18 @@ async fn both_running() -> Captors {
     forge_a_balance(&mut captors);
     for node in [OTHER, GUARD] {
         captors.consent(node);
+        attest_after_consent(&captors, node, true);
         start(&captors, node).await;
     }
     captors
+}
+
+fn attest_after_consent(captors: &Captors, node: NodeId, is_on: bool) {
+    let file = captors.bridge.cluster.folder_of(node).join(CONFIG_FILE);
+    let line = |is_on| format!("attest_after_consent = {is_on}");
+    let config = std::fs::read_to_string(&file).unwrap();
+    assert!(config.contains(&line(!is_on)));
+    std::fs::write(&file, config.replace(&line(!is_on), &line(is_on))).unwrap();
 }
 
 /// Quay goes on for longer than its history, and only the other operator follows.
@@ -168,12 +166,13 @@ async fn assert_goes_on(captors: &mut Captors) {
     withdraw(captors).await;
     until("an offer", async || has_offered(captors, GUARD)).await;
     let alarms = async || captors.bridge.cluster.health(GUARD).await.unwrap().alarms;
-    until("a vouch", async || !alarms().await.contains_key(UNTRUSTED)).await;
+    confirm_until(captors, "an attestation", async || !alarms().await.contains_key(UNTRUSTED))
+        .await;
 }
 
 /// Honest sequencers vote for facts that say nothing new, so one leader can put them in all its blocks.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_that_repeats_its_facts_makes_nobody_forget_what_it_can_vouch_for() {
+async fn a_leader_that_repeats_its_facts_keeps_nobody_from_attesting() {
     let mut captors = both_running().await;
     play(&mut captors, 4).await;
     let facts = captors.mine_and_look().await;
@@ -192,33 +191,7 @@ async fn one_that_is_cut_off_before_its_first_keelchain_block_goes_on() {
     assert_goes_on(&mut captors).await;
 }
 
-/// Each of the stranger's turns also waits behind its own calls for metrics.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stranger_that_asks_for_vouching_by_the_thousand_holds_up_only_itself() {
-    let mut captors = both_running().await;
-    play(&mut captors, 4).await;
-    let url = captors.bridge.cluster.url(OTHER);
-    let vouch = format!("{url}/v1/vouch/{}", captors.replica.head().height());
-    for url in [vec![vouch.clone(); 8], vec![format!("{url}/metrics"); 2]].concat() {
-        let http = tls::client().http2_prior_knowledge().local_address(IpAddr::from(STRANGER));
-        let call = http.build().unwrap().get(url);
-        for call in (0..1_000).map(|_| call.try_clone().unwrap()) {
-            tokio::spawn(async move {
-                loop {
-                    _ = call.try_clone().unwrap().send().and_then(|it| it.bytes()).await;
-                }
-            });
-        }
-    }
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    let (call, began) = (tls::client().build().unwrap().get(vouch), Instant::now());
-    let status = call.timeout(PATIENCE).send().await.map(|answer| answer.status());
-    let wait = began.elapsed();
-    println!("{status:?} after {wait:?}");
-    assert!(status.is_ok_and(|it| it.is_success()) && wait < Duration::from_secs(5), "{wait:?}");
-}
-
-/// Nobody is left who executed the blocks, and those in quarantine don't vouch for each other.
+/// Nobody is left who executed the blocks, and those in quarantine don't attest.
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_that_were_all_cut_off_front_in_quarantine_until_an_owner_accepts() {
     front_in_quarantine_after(Duration::from_secs(12)).await;
@@ -249,16 +222,22 @@ async fn front_in_quarantine_after(pause: Duration) {
 
     captors.bridge.cluster.kill(&[GUARD]);
     captors.consent(GUARD);
+    attest_after_consent(&captors, GUARD, false);
     start(&captors, GUARD).await;
-    play(&mut captors, 2).await;
-    let alarms = async |node| captors.bridge.cluster.health(node).await.unwrap().alarms;
-    assert!(!alarms(GUARD).await.contains_key(UNTRUSTED));
-    assert!(alarms(OTHER).await.contains_key(UNTRUSTED), "one owner's consent spread");
+    play(&mut captors, 4).await;
+    assert!(distrust(&captors, GUARD).await.is_empty());
+    assert!(!distrust(&captors, OTHER).await.is_empty(), "one owner's consent spread");
+
+    captors.bridge.cluster.kill(&[GUARD]);
+    attest_after_consent(&captors, GUARD, true);
+    start(&captors, GUARD).await;
+    confirm_until(&captors, "an attestation", async || distrust(&captors, OTHER).await.is_empty())
+        .await;
 }
 
-/// The other has restarted since the landmark, and the asker finds it missing only as it starts.
+/// The other has restarted since, and the one that was down finds its blocks missing only as it starts.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
+async fn one_that_was_down_gets_an_attestation_from_one_that_has_restarted() {
     let mut captors = both_running().await;
     play(&mut captors, 3).await;
     captors.bridge.cluster.kill(&[GUARD]);
@@ -281,7 +260,7 @@ async fn one_that_was_down_is_vouched_for_by_one_that_has_restarted() {
     assert_goes_on(&mut captors).await;
 }
 
-/// It could ask no founder to vouch, and would find that out only after an outage.
+/// It could reach no founder, and would find that out only after an outage.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_that_lists_no_operators_does_not_start() {
     let captors = captors().await;
@@ -297,9 +276,9 @@ async fn one_that_lists_no_operators_does_not_start() {
 }
 
 /// Captors run ahead of Keelchain, so that a true fact is in doubt until after their snapshot. The
-/// landmark that waited for it would tie the forged state to a block that others executed.
+/// block that waited for it must not make the forged state look checked.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot() {
+async fn one_with_an_empty_disk_trusts_no_snapshot_for_a_fact_from_before_it() {
     let mut captors = captors().await;
     let (keelchain, controls) = (captors.bridge.keelchain.clone(), captors.bridge.controls.clone());
     let coin = captors.genesis.founding_context().receipt(tx_graph::OperatorId(0)).unwrap();
@@ -327,7 +306,7 @@ async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot(
     let spend = Spend { by, outpoints: vec![input.previous_output], refunds: Vec::new() };
     captors.tell(&Facts { spends: vec![spend], ..facts.clone() }).await;
     run_ahead(&captors, &mut facts);
-    let landmark = captors.replica.head().height();
+    let honest = captors.replica.head().height();
     captors.until_heard().await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     forge_a_balance(&mut captors);
@@ -335,6 +314,7 @@ async fn one_with_an_empty_disk_vouches_by_no_landmark_from_before_its_snapshot(
     tokio::time::sleep(Duration::from_secs(1)).await;
     controls.mine(2).await.unwrap();
     tokio::time::sleep(Duration::from_secs(3)).await;
-    let url = format!("{}/v1/vouch/{landmark}", captors.bridge.cluster.url(GUARD));
-    assert!(!reqwest::get(url).await.unwrap().status().is_success(), "it vouches for the forgery");
+    play(&mut captors, 4).await;
+    assert!(distrust(&captors, GUARD).await.contains("quarantine"), "it trusts the forgery");
+    assert!(attested_by(&captors, GUARD).iter().all(|height| *height <= honest));
 }
