@@ -1,5 +1,7 @@
 # Benching signers
 
+**Replaced by [the sequencers' lists](signer-availability.md).** This is the rule up to release 0.3.0, whose example and code are gone.
+
 ## The problem
 
 A graph needs every one of its signers, so one that is dead, slow or hostile stops all deposits. Leaving it out is safe, because 9

@@ -1,10 +1,10 @@
 # One rule for going on without a signer
 
-**Status: designed, and not built.** It would replace [benching](benching.md).
+It replaced [benching](benching.md) in rules 5.
 
 ## The problem
 
-Quay's state holds accusations, suspensions, returns, doublings, recalls and shortenings. A missed heartbeat counts as much as a spoilt plan, and strikes never decay while they keep coming.
+Quay's state held accusations, suspensions, returns, doublings, recalls and shortenings. A missed heartbeat counted as much as a spoilt plan, and strikes never decayed while they kept coming.
 An independent test stalled one operator for 3 seconds a day, and on the eighth day it was suspended for 505 blocks. The documented rolling restart suspended 7 operators of 8.
 
 Backoff can't simply go. In benching's table, suspensions that never grow let ten cheats stop all deposits at 2-second blocks.
@@ -13,44 +13,94 @@ Backoff can't simply go. In benching's table, suspensions that never grow let te
 
 | rule | a daily blip costs | ten cheats that spoil in turn | verdict |
 | --- | --- | --- | --- |
-| Today's | Days | p99 of 14 blocks | The problem |
+| Benching | Days | p99 of 14 blocks | The problem |
 | Leave out only who fails heartbeats | One block | Nothing is swept | Cheats answer heartbeats |
-| Today's, with decay and no strike for a heartbeat | One block | About the same | Six mechanisms stay in the rules, where every change takes a halt |
-| **Each sequencer publishes a list, by its own judgement** | One block | To be measured | Chosen |
+| Benching, with decay and no strike for a heartbeat | One block | About the same | Six mechanisms stay in the rules, where every change takes a halt |
+| **Each sequencer publishes a list, by its own judgement** | One plan | p99 of 5 blocks | Chosen |
 
-## The design
+Only the first and last rows were measured.
 
-Quay keeps one row for each sequencer: the members that it now **lists** as unavailable. A request replaces the row. The one rule is:
+## The rule
 
-> A plan leaves out a member that its coordinator lists, or that more sequencers list than can cheat. A plan for deposits that have missed a block leaves out, as far as it can, a member that any sequencer lists or has struck in the last 72 blocks.
+It is in `quay-state`'s `members/availability.rs`. Quay keeps one row for each sequencer, and a request replaces the row. The row says whom that sequencer **lists**, as silent, stopping or a spoiler, and whom it has **struck** lately.
 
-A row that isn't empty expires after two Keelchain blocks unless it is renewed, and goes when its seat is replaced. The second sentence is today's rule, and stays off with the veto on.
-Assigning batches passes over only a member that four sequencers list. A replacement of a sequencer counts a key as live only by a fresh row or request of its own, and never because nobody lists it.
+> A plan leaves out a member that its coordinator lists, or that more sequencers list than can cheat. A plan for deposits that have missed a block leaves out, as far as it can, a member that any sequencer lists and, while anyone is listed as a spoiler, a member that any has struck.
 
-Everything else is one sequencer's memory, and no part of the rules. It lists a member:
+The second sentence is off with the veto on. A row expires two Keelchain blocks after it was last sent, and goes when its seat is replaced.
+A plan that is being signed ends only when its own coordinator lists one of its signers as silent or a spoiler, or when four list the coordinator as silent.
 
-- **while** that member misses heartbeats, is behind, or has said that it is stopping. One good heartbeat ends that, and nothing is remembered. A node that gets SIGTERM says so, and finishes its open sessions first.
-- **after** that member spoils one of its plans. The first time lasts until the next Keelchain block. Each further strike lasts four times as long, up to 256 blocks. Plans that fail together are one strike, and each 72 blocks after a listing has ended take one away.
+Quay also notes the first block at which four sequencers found a member silent or stopping, until that member reports its presence. A replacement of a sequencer doesn't count on such a key, and [retiring a seat](retiring-a-seat.md) goes by that date.
 
-If its list leaves it no plan at all, it lists only who is unreachable, but keeps the strikes. A deposit to an old address that needs a listed member gets one plan that ignores the lists, once in 36 blocks.
+## The judgement
+
+Everything else is one sequencer's memory (`cosigner`'s `attendance/lister.rs`), which does no I/O. The node, the simulation and the table below all run it. It lists a member:
+
+- **while** that member misses heartbeats or says that it is stopping. One good heartbeat ends that, and nothing is remembered. The first sequencer to notice a change alerts the others, so all agree within a second.
+- **after** that member spoils one of its plans: until the next Keelchain block, and on further strikes for 4, 16 and 64 blocks. Plans that fail together are one strike, and each 72 blocks after a listing has ended take one away.
+
+If its list leaves it no plan at all, its spoilers' listings end with the block, and their strikes stay. While a deposit to an old address waits, they last an eighth of a deposit's timeout at most.
+A restarted sequencer goes on listing the silent of its own row, and forgets its strikes.
+
+A node that gets SIGTERM answers heartbeats with `Stopping`. It goes on signing until four sequencers list it and no plan awaits it, for 2 and 5 seconds at most.
 
 ## What cheats gain
 
-A cheating coordinator leaves whom it likes out of its own plans, as today. It no longer adds to an honest member's strikes, since no other sequencer reads its reasons.
-A lot that lacks an operator has nine substitutes, and that operator can redeem it. A spoiler gets one cheap strike more than today at each coordinator, but the later ones grow twice as fast.
+A cheating coordinator leaves whom it likes out of its own plans, and any cheating sequencer out of late ones, both as before. It no longer adds to an honest member's strikes, since no other sequencer reads its reasons.
+A lot that lacks an operator has nine substitutes, and that operator can redeem it.
 
-A restarted sequencer forgets its strikes, and starts from its own row. The simulation must run the same listing code as the node, so that code does no I/O.
+## Measuring it
 
-## What its tests must show
+`cargo run --release -p cosigner --example spoilers` is benching's experiment, with the real listing code. It has one more tactic, which the attack on paper found. A **sparing** cheat spoils a plan only where it has no strike, so no listing of it lasts over a block.
 
-Benching's table again, with no row worse. `blips` and `rolling` leave nobody out for over a block after it wakes. `bad-week` passes ten times in a row.
+Each cell is the wait's p50 and p99 in blocks, and the plans spoilt. With 2-second blocks and a plan for each deposit, as in benching's table:
 
-## What an attack on paper found
+| cheats | how | benching | lists |
+| ---: | --- | --- | --- |
+| 1, 10 or 39 | silent together | 1, 1, 72 | 1, 1, 72 |
+| 10 | bad shares in turn | 1, 3, 1,080 | 1, 2, 804 |
+| 39 | bad shares in turn | 1, 18, 8,736 | 1, 6, 4,032 |
+| 10 | silent in turn | 1, 14, 2,088 | 1, 5, 924 |
+| 39 | silent in turn | 3, 36, 10,428, and **768 refunded** | 2, 22, 4,092 |
+| 10 | silent, rationed | 1, 2, 324 | 1, 2, 180 |
+| 39 | silent, rationed | 1, 14, 2,888 | 1, 5, 914 |
+| 10 | silent, sparing | | 1, 5, 804 |
+| 39 | silent, sparing | | 1, 22, 3,996 |
 
-An independent review stalled deposits under the first draft, in three ways. The design above has its mends, which nobody has attacked yet.
+Nothing is refunded any more. With 10-minute blocks every wait is 1.
+
+We also ran both rules with each block's deposits in one plan, which benching's table lacks. The p99 is again no worse in any row: 23 for 39 silent cheats, where benching had 36 and refunded 624.
+But the p50 is 2 and was 1 in two rows, ten silent cheats and 39 with bad shares, and most rows spoil more plans. The lead changes every 100 ms there, so a cheat meets a coordinator that hasn't struck it, and the deposit misses one block.
+
+The example had rotted: its genesis gave Quay no stake outputs, so it planned nothing and printed zeros. Mended, the old rule gave benching's table again to the digit.
+
+| longest listing | plans spoilt by cheats that are silent together | by ten with bad shares |
+| --- | ---: | ---: |
+| 32 blocks, and no rule for old addresses | 108 | 1,200 |
+| **64** | 72 | 804 |
+| 256 | 60 | 672 |
+
+The waits were the same in all three. We took the shortest that leaves no figure worse, since a machine that was broken and is mended serves it too.
+
+## What attacks on paper found
+
+An independent review stalled deposits under the first draft, in three ways.
 
 | first draft | attack |
 | --- | --- |
-| Strikes were dropped whenever a deposit needed a struck member | Cheats keep a least deposit waiting at an old address, and no strike ever lasts. Today's code names this attack. |
+| Strikes were dropped whenever a deposit needed a struck member | Cheats keep a least deposit waiting at an old address, and no strike ever lasts. |
 | Rows never expired, but those of listed sequencers were ignored | An honest sequencer lists everyone and dies. Its row and three cheats' then leave all the others out. |
-| Late plans avoided only the listed | Each cheat spoils each coordinator once in 72 blocks, for free. Eleven would fill every 2-second block. Add that tactic to the table. |
+| Late plans avoided only the listed | Each cheat spoils each coordinator once in 72 blocks, for free. Eleven would fill every 2-second block. |
+
+Going through the mended draft against the code found more.
+
+| second draft | flaw | what was built |
+| --- | --- | --- |
+| Late plans avoided anyone struck in the last 72 blocks | One blip a day kept an honest operator out of late plans for half of its life. | Strikes count only while someone is listed as a spoiler. |
+| A missed heartbeat was never a strike | A cheat goes quiet during each plan, and answers again at once. | It is a strike if it ends one of the lister's plans. |
+| Four lists ended every plan in progress | A cheat misses the heartbeats of four sequencers that have no plan, and nobody strikes it. It also made a planned stop end plans. | Only a plan's coordinator ends it. |
+| Late plans fell back on all operators if none was clear | One cheating sequencer doubts all 40, and the sparing tactic works again. | The fallback still avoids those that the coordinator, or four sequencers, doubt. |
+| An exiting operator helped only if nobody listed it | An accusation ended when the member returned, but a cheat's list need never end. | It goes by the coordinator's list. |
+| A first strike ended with the block | A member that had died was let back before heartbeats had found it dead, and earned a second strike. | A spoiler stays listed until it has answered a heartbeat. |
+| A replacement counted a key as live only by a fresh row of its own | All twelve would have to send a request in every block, for ever. | Quay's note that a member was away outlasts the lists. |
+| A spoiler could not coordinate, or count towards an old seal | A lossy network lists all honest sequencers, and only cheats coordinate. Benching had two rules for that. | Only silence or stopping counts there. A cheat could always keep its turn by spoiling nothing. |
+| An old address got one plan that ignored the lists | Quay would have to tell that plan from others, or end it at once. | The sequencer shortens its own listings. |

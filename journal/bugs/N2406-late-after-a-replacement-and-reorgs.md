@@ -2,9 +2,10 @@
 
 Component: Operator
 Status: open
-Tests: `seed_1008941_a_withdrawal_is_paid_in_time_while_sequencers_are_replaced` and `seed_1009070_and_by_operators_that_are_short_of_coins` (each expected to fail); the control is `control_seeds_1008941_and_1009398_pass_with_a_lane_for_each_unburied_batch`
+Tests: `seed_1009070_and_by_operators_that_are_short_of_coins` (expected to fail); the control is `control_seeds_1008941_and_1009398_pass_with_a_lane_for_each_unburied_batch`
 
 Three of 1,200 new seeds of `--replacing` failed so: 1008941, 1009070 and 1009398. The last drew unsealed Takes, and has passed since [that setting was deleted](../one-kind-of-take.md).
+The first has passed, under 16 runs of luck, since [lists replaced suspensions](../signer-availability.md). We did not trace why.
 
 We read only the ends of two traces. Both have reorgs of 4 or 5 blocks, after which the undone batches are paid one a block, oldest first. That is what happens when they share a lane.
 So we guess that few lanes could be used while the others left the earlier seal. It was not confirmed, and no fix was tried.

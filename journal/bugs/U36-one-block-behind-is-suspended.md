@@ -1,8 +1,8 @@
-# U36: One block behind is suspended
+# U36: One block behind is listed as a spoiler
 
 Component: signing
 Status: open
-Tests: `a_signer_that_is_one_block_behind_is_never_accused` (expected to fail)
+Tests: `a_signer_that_is_one_block_behind_is_never_listed` (expected to fail)
 
 ## How it shows
 
@@ -19,4 +19,5 @@ Both together might do, with one free omission for each coordinator in a block. 
 
 ## Where it stands
 
-No fix has been tried.
+[The sequencers' lists](../signer-availability.md) made it milder: a first strike lasts only until the next block, and strikes decay. A node that lags in every block still earns 4, 16 and 64 blocks.
+The cheat that answers after 39 s is as before. No fix has been tried.

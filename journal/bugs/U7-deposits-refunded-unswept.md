@@ -2,7 +2,7 @@
 
 Component: rules
 Status: open
-Tests: `a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored` (expected to fail), `an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions`
+Tests: `a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored` (expected to fail), `an_older_address_does_not_time_out_while_its_operators_serve_the_longest_listing`
 
 ## How it showed
 

@@ -84,7 +84,7 @@ async fn blocks_to_mint(crew: &Crew, name: u8) -> Option<u32> {
         if matches!(row.status, DepositStatus::Minted { .. }) {
             return Some(age);
         } else if age >= state.params().refund_blocks.into() {
-            let suspended = Vec::from_iter(state.members().filter(|it| state.is_suspended(*it)));
+            let suspended = Vec::from_iter(state.members().filter(|it| state.is_unavailable(*it)));
             println!(
                 "it had {plans} plans, and Quay keeps {}; {suspended:?} are suspended",
                 state.plans.len()

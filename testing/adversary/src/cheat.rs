@@ -83,7 +83,7 @@ pub enum Cheat {
     FishForNonces,
     /// Says that a signed Sweep is sent, and sends it only after Quay has planned again.
     WithholdSweep,
-    /// Accuses members at random, and reports absurd fee rates.
+    /// Lists members as silent at random, and reports absurd fee rates.
     Slander,
     /// Seals no operator's Payout, so that withdrawals time out. It takes a quorum to have effect,
     /// which is outside the trust assumptions, so no seed draws it.

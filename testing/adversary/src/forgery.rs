@@ -131,7 +131,8 @@ impl Flaw {
             (Self::Junk, Answer::Seal(shares)) => {
                 shares.iter_mut().flat_map(|it| &mut it.signatures).for_each(spoil);
             }
-            (Self::LastBit, Answer::Seal(_)) | (_, Answer::Heartbeat | Answer::Nonces(_)) => {
+            (Self::LastBit, Answer::Seal(_))
+            | (_, Answer::Heartbeat | Answer::Stopping | Answer::Nonces(_)) => {
                 return false;
             }
         }

@@ -176,6 +176,13 @@ impl Crew {
 
     /// One block's worth of time, with no block.
     pub fn work(&mut self) {
+        // Live operators answer heartbeats, so those that were listed in an earlier block are back.
+        for id in self.operators.keys() {
+            let member = quay_state::bridge::Member::Operator(OperatorId(*id));
+            if self.world.state.away_since.contains(&member) {
+                self.world.unlist(member);
+            }
+        }
         if self.is_sealing {
             self.world.store_take_seals();
         }

@@ -49,14 +49,13 @@ pub(crate) fn deposits(world: &mut World) {
     world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
     world.ask(By::Sequencer(1), BridgeAction::ReportFeeRate(RATE)).unwrap();
     world.mine(6);
-    let members = vec![Member::Operator(OperatorId(3)), Member::Sequencer(SequencerIndex(3))];
-    world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+    world.list(0, &[Member::Operator(OperatorId(3)), Member::Sequencer(SequencerIndex(3))]);
     let [large, lost] = world.deposit([coins(600), coins(1)]);
     world.reorg(Reorg { depth: 1, drop: vec![lost.outpoint.txid], ..Reorg::default() });
     world.mine(1);
     world.sweep(large);
     world.mine(6);
-    world.ask(By::Operator(3), BridgeAction::Return).unwrap();
+    world.unlist(Member::Operator(OperatorId(3)));
 }
 
 fn repayment(world: &mut World) {

@@ -51,7 +51,7 @@ impl Game {
             let cheats = CHEATS.map(|id| Member::Operator(OperatorId(id)));
             let refuser = plan.awaits().find(|it| plan.migration.is_some() && cheats.contains(it));
             if let Some(cheat) = refuser.filter(|_| self.rules.refuses_migrations) {
-                world.ask(coordinator, BridgeAction::Accuse { members: vec![cheat] }).unwrap();
+                world.strike(plan.coordinator.0, &[cheat]);
                 self.hoard.keep("a migration that a cheat kept", sweep);
                 continue;
             }

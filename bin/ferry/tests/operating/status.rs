@@ -105,7 +105,7 @@ async fn status_is_content_with_a_healthy_bridge_and_says_what_has_failed() {
 
     cluster.kill(&[first(OPERATOR)]);
     until_concern(&site, "status", "doesn't answer").await;
-    until_concern(&site, "status", "operator 0 is suspended").await;
+    until_concern(&site, "status", "operator 0 is unavailable").await;
     until_concern(&site, "status --keelchain http://127.0.0.1:9", "can't read Keelchain").await;
     crate::operating::site::reorg_past_the_founding(bridge).await;
     until_concern(&site, "status", "operator 1 raises deep_reorg").await;

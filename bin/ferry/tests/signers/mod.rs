@@ -4,6 +4,7 @@ mod no_estimate;
 mod own_nodes;
 mod production_timers;
 mod spoiler;
+mod stops;
 mod yard;
 
 use std::time::Duration;
@@ -31,7 +32,7 @@ async fn assert_goes_on_without(yard: &Yard, culprit: NodeId) {
     let plan = yard.cross().await;
     assert!(matches!(plan.sweep.deposits[0].path, SweepPath::Rescue(_)));
     assert_eq!((plan.signers.operators.len(), plan.signers.substitutes.len()), (3, 3));
-    assert_eq!(yard.ever_accused().await, [culprit].into());
+    assert_eq!(yard.ever_listed(), [culprit].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -42,7 +43,7 @@ async fn many_deposits_share_a_sweep_of_several_lots_and_nobody_is_accused() {
     assert!(is_by_covenant(&plan));
     assert_eq!((plan.sweep.deposits.len(), plan.lots.len()), (40, 3));
     yard.bury(deposits[39]).await;
-    assert_eq!(yard.ever_accused().await, [].into());
+    assert_eq!(yard.ever_listed(), [].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -94,21 +95,19 @@ async fn a_sequencer_that_was_cut_off_or_paused_accuses_nobody() {
     let yard = Yard::start().await;
     let (cluster, victim) = (&yard.bridge.cluster, sequencer(2));
     let others: Vec<_> = cluster.nodes().into_iter().filter(|node| *node != victim).collect();
-    let is_suspended = async || {
-        (yard.read(keys::absences(&member(victim))).await?.accusers.len() > 1).then_some(())
-    };
+    let is_unavailable = async || (yard.listers_of(victim).await > 1).then_some(());
     let cut = cluster.links().unwrap().cut(&[victim], &others, false);
     yard.cross().await;
-    until("the bench", is_suspended).await;
+    until("two listings", is_unavailable).await;
     cluster.links().unwrap().undo(cut);
     yard.until_returned(victim).await;
 
     cluster.pause(&[victim]).unwrap();
-    until("the bench", is_suspended).await;
+    until("two listings", is_unavailable).await;
     cluster.resume(&[victim]).unwrap();
     yard.until_returned(victim).await;
     assert!(is_by_covenant(&*yard.cross().await));
-    assert_eq!(yard.ever_accused().await, [victim].into());
+    assert_eq!(yard.ever_listed(), [victim].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,7 +117,7 @@ async fn a_sequencer_that_lost_its_disk_seals_and_stands_in_again() {
     cluster.kill(&[sequencer(0)]);
     yard.cross().await;
     yard.mine(60).await;
-    until("an accusation", async || yard.read(keys::absences(&member(sequencer(0)))).await).await;
+    until("a listing", async || (yard.listers_of(sequencer(0)).await > 0).then_some(())).await;
     cluster.start(&[sequencer(0)], Disk::Empty).unwrap();
     yard.until_returned(sequencer(0)).await;
     cluster.kill(&[sequencer(1), operator(0)]);

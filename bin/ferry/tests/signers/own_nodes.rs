@@ -22,12 +22,12 @@ impl Yard {
         NodeFault::impose(faults, &self.bridge.cluster, node, Duration::ZERO).await.unwrap();
     }
 
-    /// Mines a deposit, and waits until its coordinator would have accused a signer but for its lag.
+    /// Mines a deposit, and waits until its coordinator would have listed a signer but for its lag.
     async fn held_up_deposit(&self) -> OutPoint {
         let deposit = self.deposit(&[2]).await[0];
         let logs = || (0..4).map(|index| self.bridge.cluster.log(sequencer(index)));
         until("a wait for lag", async || {
-            assert_eq!(self.ever_accused().await, [].into());
+            assert_eq!(self.ever_listed(), [].into());
             logs().any(|log| log.contains("waiting for signers whose Keelchain")).then_some(())
         })
         .await;
@@ -56,7 +56,7 @@ async fn members_that_stay_a_block_behind_cost_a_deposit_that_block_and_nobody_i
     yard.mine(1).await;
     assert_eq!(yard.swept(deposit).await.signers.operators.len(), 4);
     assert_eq!(yard.read(keys::deposits(&deposit)).await.unwrap().plans, first_plans);
-    assert_eq!(yard.ever_accused().await, [].into());
+    assert_eq!(yard.ever_listed(), [].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -67,7 +67,7 @@ async fn an_operator_that_pretends_to_lag_is_left_out_after_two_blocks() {
     let deposit = yard.held_up_deposit().await;
     yard.mine(3).await;
     assert_eq!(yard.swept(deposit).await.signers.operators.len(), 3);
-    assert_eq!(yard.ever_accused().await, [operator(1)].into());
+    assert_eq!(yard.ever_listed(), [operator(1)].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -100,7 +100,7 @@ async fn members_with_a_second_node_lose_nothing_when_their_own_sticks_or_dies()
     yard.bridge.cluster.kill(&[yard.bridge.blueprint.keelchain_nodes.node_of(operator(1))]);
     let deposit = yard.deposit(&[2]).await[0];
     assert_eq!(yard.swept(deposit).await.signers.operators.len(), 4);
-    assert_eq!(yard.ever_accused().await, [].into());
+    assert_eq!(yard.ever_listed(), [].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -120,23 +120,39 @@ impl Yard {
         plan
     }
 
-    /// Mines a block at a time until `node` is no longer suspended.
+    /// How many sequencers list `node` now.
+    pub async fn listers_of(&self, node: NodeId) -> usize {
+        let mut listers = 0;
+        for seat in (0..4).map(SequencerIndex) {
+            let row = self.read(keys::lists(&seat)).await;
+            listers += usize::from(row.is_some_and(|row| row.list.names(member(node))));
+        }
+        listers
+    }
+
+    /// Mines a block at a time until no sequencer lists `node`.
     pub async fn until_returned(&self, node: NodeId) {
         self.bridge.cluster.wait_ready(&[node], PATIENCE).await.unwrap();
         until("a return", async || {
             self.mine(1).await;
             tokio::time::sleep(Duration::from_millis(400)).await;
-            self.read(keys::absences(&member(node))).await?.accusers.is_empty().then_some(())
+            (self.listers_of(node).await == 0).then_some(())
         })
         .await;
     }
 
-    /// Everyone who has been accused by anyone.
-    pub async fn ever_accused(&self) -> BTreeSet<NodeId> {
-        let mut accused = BTreeSet::new();
-        for node in (0..4).flat_map(|index| [operator(index), sequencer(index)]) {
-            accused.extend(self.read(keys::absences(&member(node))).await.map(|_| node));
-        }
-        accused
+    /// Everyone that any sequencer has ever listed as silent or as a spoiler, by their logs.
+    pub fn ever_listed(&self) -> BTreeSet<NodeId> {
+        self.named_in_logs("listing a member")
+    }
+
+    /// The members that the sequencers' logs name in lines with these `words`.
+    pub fn named_in_logs(&self, words: &str) -> BTreeSet<NodeId> {
+        let logs = String::from_iter((0..4).map(|seat| self.bridge.cluster.log(sequencer(seat))));
+        let is_named = |node: &NodeId| {
+            let name = member(*node).to_string();
+            logs.lines().any(|line| line.contains(words) && line.contains(&name))
+        };
+        (0..4).flat_map(|index| [operator(index), sequencer(index)]).filter(is_named).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use quay_client::{Client, Options};
-use quay_state::bridge::{Keelchain, LANES, LaneId, Member, RULES_VERSION};
+use quay_state::bridge::{Keelchain, LANES, LaneId, RULES_VERSION};
 use quay_state::{Blob, Header, Network, State, keys};
 use tx_graph::{OperatorId, RosterId};
 
@@ -54,10 +54,9 @@ impl BridgeSummary {
         bridge_summary.copy(quay, &Vec::from_iter(rosters.chain(singles))).await?;
         let operators =
             (0..bridge_summary.state.latest_roster_version().next_operator().0).map(OperatorId);
-        let members = (operators.clone().map(Member::Operator))
-            .chain(bridge_summary.state.sequencers().map(Member::Sequencer));
-        let rows = (operators.map(|id| keys::operators(&id).bytes().clone()))
-            .chain(members.map(|member| keys::absences(&member).bytes().clone()));
+        let lists =
+            bridge_summary.state.sequencers().map(|seat| keys::lists(&seat).bytes().clone());
+        let rows = (operators.map(|id| keys::operators(&id).bytes().clone())).chain(lists);
         bridge_summary.copy(quay, &Vec::from_iter(rows)).await?;
         let accounts =
             bridge_summary.state.members().filter_map(|it| bridge_summary.state.account_of(it));

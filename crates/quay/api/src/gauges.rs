@@ -10,7 +10,7 @@ type Reading = fn(&State) -> u64;
 /// that grows with the number of users.
 const OF_THE_BRIDGE: [(&str, &str, Reading); 12] = [
     ("quay_keelchain_height", "Keelchain's height, as Quay knows it", |it| it.tip().0.into()),
-    ("members_benched", "Operators and sequencers left out of new plans", suspended),
+    ("members_benched", "Operators and sequencers left out of new plans", unavailable),
     ("operators_sitting", "Operators with a seat", |it| it.sitting_operators().count() as u64),
     ("breaches_recorded", "Stolen lots and rogue seals", |state| {
         state.alarms.len() as u64 - rosters_with_lost_deposits(state)
@@ -42,8 +42,8 @@ pub(crate) fn register(replica: &Replica, metrics: &Metrics) {
     }
 }
 
-fn suspended(state: &State) -> u64 {
-    state.members().filter(|member| state.is_suspended(*member)).count() as u64
+fn unavailable(state: &State) -> u64 {
+    state.members().filter(|member| state.is_unavailable(*member)).count() as u64
 }
 
 fn blocks_unread(state: &State) -> u64 {

@@ -41,7 +41,7 @@ pub(crate) struct Service {
     rows_read: Counter,
     slow_jobs: Arc<Semaphore>,
     /// Reads of blocks have their own queue. A signer that got its blocks only after users' proofs
-    /// would fall behind, and be suspended.
+    /// would fall behind, and be left out of plans.
     block_jobs: Arc<Semaphore>,
 }
 

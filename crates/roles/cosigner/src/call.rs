@@ -34,7 +34,7 @@ pub enum Call {
     Rescue { plan: SweepPlanId },
     /// From any member, to a sequencer: seal what Quay approved.
     Seal(Approval),
-    /// From a sequencer, to another: a member is late with a heartbeat, so call the roll yourself.
+    /// From a sequencer, to another: a member is late, back or stopping, so call the roll yourself.
     Alert,
 }
 
@@ -64,4 +64,6 @@ pub enum Answer {
     Rescue(Vec<Signature>),
     /// One share of the seal for each approved transaction.
     Seal(Vec<SealShare>),
+    /// As `Heartbeat`, but it is about to stop, and wants no new plans.
+    Stopping,
 }

@@ -40,7 +40,7 @@ pub fn view_has_reached(state: &State, view: &View, plan: &SweepPlan) -> Result<
 }
 
 /// Checks that a new lot has enough signers. Either every seat's operator signs, or a quorum of
-/// sequencers substitutes for those who are suspended or ejected. With the veto on, those left out
+/// sequencers substitutes for those who are left out or ejected. With the veto on, those left out
 /// must also be too few to veto, not counting the ejections that Quay takes as proven. The caller
 /// checks those: see [`crate::Ejections`].
 pub fn signers_suffice(state: &State, signers: &Signers) -> Result<(), Refusal> {

@@ -97,9 +97,9 @@ pub fn block_duties_due_at(state: &State) -> (KeelBlockId, usize) {
 /// Quay's own transactions that `me` should send in this Keelchain block.
 ///
 /// One more sequencer sends than can cheat, and the turn moves with each block, so those that are
-/// down but not yet suspended cost one block at most.
+/// down but not yet listed cost one block at most.
 pub fn own_to_send(state: &State, view: &View, me: SequencerIndex) -> Vec<Approval> {
-    let is_present = |index: &_| !state.is_suspended(Member::Sequencer(*index));
+    let is_present = |index: &_| !state.is_unavailable(Member::Sequencer(*index));
     let present: Vec<_> = state.sequencers().filter(is_present).collect();
     let senders = state.cheats_max() + 1;
     let first = (state.tip().0 as usize * senders).checked_rem(present.len()).unwrap_or(0);

@@ -31,6 +31,7 @@ mod seals;
 mod session;
 mod signer_service;
 mod signing_store;
+pub mod stopping;
 pub mod takes;
 pub mod twins;
 mod work;

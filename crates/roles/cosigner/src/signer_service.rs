@@ -50,8 +50,7 @@ impl Respond for SignerService {
 }
 
 impl SignerService {
-    /// The newest confirmed block, if this node could sign on it now. A suspended member asks to
-    /// return only then.
+    /// The newest confirmed block, if this node could sign on it now. It answers heartbeats only then.
     pub fn fit_head(&self) -> Result<Head, Refusal> {
         let head = self.replica.head();
         // A signer that can't save what it signs would stall each Sweep plan that it joined.
@@ -103,6 +102,9 @@ impl SignerService {
         };
         let (answer, unseen) =
             if is_slight { answer() } else { self.workers.run(place, answer).await }?;
+        if is_slight && self.monitor.is_stopping() {
+            return Ok(Answer::Stopping);
+        }
         if !unseen.is_empty() {
             let outpoints = Vec::from_iter(unseen.iter().map(|(coin, _)| coin.outpoint));
             let found =

@@ -11,7 +11,7 @@ use tx_graph::Draft;
 /// The lots are shared out anew with each block, so a sequencer that shirks costs one block. A Take
 /// is sealed even if a prompt Take is mined: a reorg could undo that one while Quay is halted.
 pub fn to_seal(state: &State, view: &View, me: SequencerIndex) -> Vec<LotId> {
-    let is_present = |index: &_| *index == me || !state.is_suspended(Member::Sequencer(*index));
+    let is_present = |index: &_| *index == me || !state.is_unavailable(Member::Sequencer(*index));
     let present: Vec<_> = state.sequencers().filter(is_present).collect();
     let is_mine = |id: &LotId| {
         let turn = (id.0 + u64::from(state.tip().0)).checked_rem(present.len() as u64);

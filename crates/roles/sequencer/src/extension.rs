@@ -16,7 +16,7 @@ pub struct Node<'a> {
     pub sequencer: &'a Sequencer<Context>,
     /// Its links to the other sequencers.
     pub taps: &'a Taps,
-    /// Fires when the process is told to stop.
+    /// Fires when the process stops serving, soon after it is told to.
     pub shutdown: &'a Shutdown,
 }
 

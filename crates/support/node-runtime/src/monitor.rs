@@ -15,6 +15,7 @@ use crate::failures::{Failures, OUTAGES};
 use crate::{Alarm, Gauge, Gauges, Metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const STOPPING: &str = "stopping";
 const WIRE_VERSION: &str = "wire_version";
 /// The name of the condition that a follower's own copy of Quay is up to date.
 pub const QUAY_CAUGHT_UP: &str = "quay_caught_up";
@@ -154,6 +155,16 @@ impl Monitor {
     /// Whether every condition is met.
     pub fn is_ready(&self) -> bool {
         self.ready.get() == 1
+    }
+
+    /// Notes that the node has been told to stop, and is finishing its work.
+    pub fn begin_stopping(&self) {
+        self.show(STOPPING, true);
+    }
+
+    /// Whether the node is finishing its work before it stops.
+    pub fn is_stopping(&self) -> bool {
+        self.health.lock().details.contains_key(STOPPING)
     }
 
     /// What `/health` would say now.

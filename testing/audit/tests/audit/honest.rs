@@ -44,8 +44,7 @@ fn a_crossing_each_way_gives_every_number_of_the_report() {
 fn a_pooled_rescue_sweep_survives_a_reorg_that_moves_it() {
     let mut world = recorded(|settings| settings.deposits_per_sweep = 100);
     for accuser in 0..2 {
-        let members = vec![Member::Operator(OperatorId(0))];
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        world.list(accuser, &[Member::Operator(OperatorId(0))]);
     }
     let deposits = world.deposit([coins(2), coins(3), coins(700)]);
     world.sweep(deposits[0]);

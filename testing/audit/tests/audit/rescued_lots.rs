@@ -2,8 +2,8 @@
 
 use audit::Promise::{self, Backed, Earned, Final, MintedOnce};
 use bitcoin::{Amount, Transaction};
-use quay_state::bridge::{BridgeAction, Member};
-use testkit::world::{By, World};
+use quay_state::bridge::Member;
+use testkit::world::World;
 use tx_graph::{Coin, Covenant, Draft, OperatorId};
 
 use crate::plays::{SMALL_LOT, begin};
@@ -15,10 +15,7 @@ const RESCUER: u16 = 0;
 fn planned() -> (World, Coin) {
     let mut world = begin();
     world.leave(2).unwrap();
-    for accuser in (0..2).map(By::Sequencer) {
-        let members = vec![Member::Operator(OperatorId(3))];
-        world.ask(accuser, BridgeAction::Accuse { members }).unwrap();
-    }
+    world.make_unavailable(&[Member::Operator(OperatorId(3))]);
     let migration_fee = world.migration_fee(RESCUER);
     let plan = world.state.plans.get(&world.plan_of(migration_fee)).unwrap();
     assert_eq!(plan.sweep.rescuer_of_lots(), Some(OperatorId(RESCUER)));

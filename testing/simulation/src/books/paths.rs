@@ -129,8 +129,8 @@ fn of_action(action: &BridgeAction) -> Option<&'static str> {
         BridgeAction::WithdrawWithoutDeadline { .. } => "quay: takes a withdrawal with no deadline",
         BridgeAction::Split { .. } => "quay: a batch is split",
         BridgeAction::AddStakeOutputs(_) => "quay: stake outputs are added",
-        BridgeAction::Accuse { .. } => "quay: an accusation",
-        BridgeAction::Return => "quay: a return from suspension",
+        BridgeAction::PublishList(list) if !list.spoilers.is_empty() => "quay: a spoiler is listed",
+        BridgeAction::ReportPresence => "quay: a member that was away is back",
         BridgeAction::ReportClaim { .. } => "quay: a false claim is reported",
         _ => return None,
     })

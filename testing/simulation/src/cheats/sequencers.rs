@@ -1,5 +1,7 @@
-//! A dishonest sequencer's attacks: false facts, false accusations and attempts to make a signer
+//! A dishonest sequencer's attacks: false facts, false lists and attempts to make a signer
 //! reuse a nonce.
+
+use std::collections::BTreeSet;
 
 use adversary::FalseFact;
 use bitcoin::FeeRate;
@@ -23,11 +25,11 @@ pub(crate) fn falsify(stage: &mut SimulationStage, state: &State, true_facts: Fa
     facts
 }
 
-/// Made once a Keelchain block.
-pub(crate) fn slander(stage: &mut SimulationStage, state: &State, me: Member) {
+/// Made once a Keelchain block. Returns the members to list falsely until the next.
+pub(crate) fn slander(stage: &mut SimulationStage, state: &State, me: Member) -> BTreeSet<Member> {
+    let mut slandered = BTreeSet::new();
     if stage.node(me).does(Cheat::Slander) {
-        let members = state.members().filter(|it| *it != me && stage.dice.bool()).collect();
-        stage.request(me, BridgeAction::Accuse { members });
+        slandered.extend(state.members().filter(|member| *member != me && stage.dice.bool()));
         let rate = if stage.dice.bool() { FeeRate::MAX } else { FeeRate::ZERO };
         stage.request(me, BridgeAction::ReportFeeRate(rate));
         if let Member::Sequencer(seat) = me
@@ -37,6 +39,7 @@ pub(crate) fn slander(stage: &mut SimulationStage, state: &State, me: Member) {
         }
         stage.coverage.reach("cheat: slanders");
     }
+    slandered
 }
 
 /// Goes through both rounds again with another sum of nonces. The books hear every answer.

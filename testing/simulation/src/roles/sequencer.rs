@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Transaction, Txid};
 use cosigner::{
     Call,
-    attendance::{Attendance, is_in_touch},
+    attendance::{Attendance, Lister, is_in_touch, is_published},
     checks, duties, takes,
 };
 use quay_state::{
     SequencerIndex, State,
-    bridge::{Approval, BridgeAction, KeelBlockId, Member, SweepPlanId},
+    bridge::{Approval, BridgeAction, KeelBlockId, Member, SignerList, SweepPlanId},
 };
 use sequencer::bridge::lateness::LagGrace;
 use tx_graph::Draft;
@@ -28,6 +28,12 @@ pub(crate) struct SequencerRole {
     index: SequencerIndex,
     life: u32,
     attendance: Attendance,
+    /// Made at first use, when the node has caught up.
+    lister: Option<Lister>,
+    /// The list that it last sent and Quay may lack, and the tick at which it is sent again.
+    offered: Option<(SignerList, u32)>,
+    /// Whom a cheat lists falsely in this Keelchain block.
+    slandered: BTreeSet<Member>,
     lag_grace: LagGrace,
     block_duties_done_for: Option<(KeelBlockId, usize)>,
     /// The Quay commitments that it has sent since the last Keelchain block.
@@ -44,6 +50,9 @@ impl SequencerRole {
             index,
             life,
             attendance,
+            lister: None,
+            offered: None,
+            slandered: BTreeSet::new(),
             lag_grace,
             block_duties_done_for: None,
             commitments_sent,
@@ -80,8 +89,9 @@ impl SequencerRole {
         if self.block_duties_done_for.replace(due_at) != Some(due_at) {
             self.commitments_sent.clear();
             self.do_block_duties(stage, &state);
-            cheats::slander(stage, &state, self.me());
+            self.slandered = cheats::slander(stage, &state, self.me());
         }
+        self.publish_list(stage, &state);
     }
 
     fn send_commitments(&mut self, stage: &mut SimulationStage, state: &State) {
@@ -167,8 +177,8 @@ impl SequencerRole {
         }
     }
 
-    /// Accuses them, unless this node is cut off or would have refused the plan itself.
-    fn blame(&self, stage: &mut SimulationStage, signing: &Signing, culprits: Vec<Member>) {
+    /// Lists them, unless this node is cut off or would have refused the plan itself.
+    fn blame(&mut self, stage: &mut SimulationStage, signing: &Signing, culprits: Vec<Member>) {
         let Some(state) = stage.fit_state(self.me()).filter(|_| !culprits.is_empty()) else {
             return;
         };
@@ -177,19 +187,20 @@ impl SequencerRole {
         if is_in_touch(&answered, state.quorum())
             && checks::plan_fits_chain(&state, &feed.view(), &signing.plan, &signing.sweep).is_ok()
         {
-            self.accuse(stage, &state, culprits);
+            for member in culprits {
+                self.lister(&state).note_spoiler(&state, &signing.plan, member);
+            }
         }
     }
 
     fn call_roll(&mut self, stage: &mut SimulationStage, state: &State) {
-        let index = self.index;
-        let is_expected = |member: &Member| !state.is_suspended_by(*member, index);
-        let asked =
-            state.members().filter(|it| matches!(it, Member::Sequencer(_)) || is_expected(it));
-        let answered = self.who_answers(stage, asked);
-        let expected = state.members().filter(is_expected);
-        let absent = self.attendance.record(expected, &answered, state.quorum());
-        self.accuse(stage, state, absent);
+        let answered = self.who_answers(stage, state.members());
+        let lister = self.lister(state);
+        let expected = Vec::from_iter(state.members().filter(|member| !lister.is_silent(*member)));
+        answered.iter().for_each(|member| _ = lister.note_answer(*member, false));
+        for member in self.attendance.record(expected, &answered, state.quorum()) {
+            self.lister(state).note_silence(state, member);
+        }
     }
 
     fn who_answers(
@@ -200,10 +211,19 @@ impl SequencerRole {
         asked.filter(|member| stage.call(self.me(), *member, &Call::Heartbeat).is_some()).collect()
     }
 
-    fn accuse(&self, stage: &mut SimulationStage, state: &State, mut members: Vec<Member>) {
-        members.retain(|member| !state.is_suspended_by(*member, self.index));
-        if !members.is_empty() {
-            stage.request(self.me(), BridgeAction::Accuse { members });
+    fn lister(&mut self, state: &State) -> &mut Lister {
+        self.lister.get_or_insert_with(|| Lister::new(self.index, state))
+    }
+
+    fn publish_list(&mut self, stage: &mut SimulationStage, state: &State) {
+        let mut list = self.lister(state).list(state);
+        list.silent.extend(&self.slandered);
+        let is_offered = |(offered, due): &(SignerList, u32)| *offered == list && stage.tick < *due;
+        if is_published(state, self.index, &list) {
+            self.offered = None;
+        } else if !self.offered.as_ref().is_some_and(is_offered) {
+            self.offered = Some((list.clone(), stage.tick + PATIENCE_TICKS));
+            stage.request(self.me(), BridgeAction::PublishList(Box::new(list)));
         }
     }
 
@@ -222,8 +242,8 @@ impl SequencerRole {
 
     fn do_block_duties(&self, stage: &mut SimulationStage, state: &State) {
         let (me, seen) = (self.me(), stage.going_rate_of(self.me()));
-        if state.may_return(me) {
-            stage.request(me, BridgeAction::Return);
+        if state.should_report_presence(me) {
+            stage.request(me, BridgeAction::ReportPresence);
         }
         if stage.node(me).does(Cheat::Lazy) {
             return;

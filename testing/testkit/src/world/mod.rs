@@ -10,6 +10,7 @@
 mod committing;
 mod electing;
 mod lending;
+mod listing;
 mod moves;
 mod seating;
 mod taking;
@@ -94,6 +95,8 @@ pub struct World {
     pub must_be_solvent: bool,
     /// Turned off where a test times blocks of a huge state, or forges rows.
     pub checks_invariants: bool,
+    /// Turned off where a test lets the sequencers' lists expire.
+    pub renews_lists: bool,
     /// The choices in the terms of the address that the user opens and pays.
     pub fast: bool,
     pub fee_cap: tx_graph::FeeCap,
@@ -153,6 +156,7 @@ impl World {
             time_ms: START_MS,
             must_be_solvent: true,
             checks_invariants: true,
+            renews_lists: true,
             fast: false,
             fee_cap: Default::default(),
             genesis,
@@ -239,7 +243,8 @@ impl World {
     pub fn learn(&mut self) {
         while let Ok(Some(facts)) = self.view.news(&self.state) {
             assert_eq!(self.view.agrees(&self.state, &facts), Ok(true));
-            self.execute(Body { facts: Some(codec::encode(&facts).into()), requests: Vec::new() });
+            let requests = self.renewals();
+            self.execute(Body { facts: Some(codec::encode(&facts).into()), requests });
         }
     }
 
@@ -256,7 +261,8 @@ impl World {
     /// Makes a Quay block of whatever facts there are, even if none.
     pub fn pass(&mut self) {
         let facts = self.view.news(&self.state).unwrap().map(|it| codec::encode(&it).into());
-        self.execute(Body { facts, requests: Vec::new() });
+        let requests = if facts.is_some() { self.renewals() } else { Vec::new() };
+        self.execute(Body { facts, requests });
     }
 
     /// Brings the view, but not Quay, up to date.

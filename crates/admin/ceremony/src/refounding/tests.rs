@@ -457,9 +457,7 @@ async fn a_lot_that_another_side_made_is_charged_for_whether_or_not_it_still_lis
         let mut world = world();
         let other = on_another_side(&mut world, |world| {
             if has_absentee {
-                let accuse =
-                    BridgeAction::Accuse { members: vec![Member::Operator(OperatorId(3))] };
-                (0..4).for_each(|seat| _ = world.ask(By::Sequencer(seat), accuse.clone()));
+                (0..4).for_each(|seat| world.list(seat, &[Member::Operator(OperatorId(3))]));
             }
             let [deposit] = world.deposit([coins(8)]);
             world.sweep(deposit);

@@ -54,7 +54,7 @@ pub(super) async fn check(
         Member::Operator(id) => state.operators.get(&id),
         Member::Sequencer(_) => None,
     };
-    findings.add("seat", seat(&name, operator, state.is_suspended(member), state));
+    findings.add("seat", seat(&name, operator, state.is_unavailable(member), state));
     let Some(operator) = operator.filter(|operator| operator.is_sitting()) else { return };
     findings.add("bond", bond(operator, state, source));
     // If Keelchain doesn't answer, its own check has said so.
@@ -69,7 +69,7 @@ pub(super) async fn check(
     }
 }
 
-fn seat(name: &str, operator: Option<&Operator>, is_suspended: bool, state: &State) -> Finding {
+fn seat(name: &str, operator: Option<&Operator>, is_unavailable: bool, state: &State) -> Finding {
     let see = |section| format!("See {section} in docs/operating/runbook.md.");
     match operator {
         Some(it) if it.ejected => {
@@ -90,8 +90,8 @@ fn seat(name: &str, operator: Option<&Operator>, is_suspended: bool, state: &Sta
             format!("{name} is barred until block {}", it.barred_until),
             see("OperatorBarred"),
         ),
-        _ if is_suspended => {
-            Finding::warning(format!("{name} is suspended"), see("OperatorBenched"))
+        _ if is_unavailable => {
+            Finding::warning(format!("{name} is listed as unavailable"), see("OperatorBenched"))
         }
         _ => Finding::fine(format!("this key is {name}")),
     }

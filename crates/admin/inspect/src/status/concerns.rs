@@ -51,8 +51,8 @@ pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
         let late = |member| format!("{member} is not ready for the rules of Keelchain block {at}");
         concerns.extend(rules.unprepared.iter().map(late));
     }
-    let suspended = report.suspended_sequencers.iter();
-    concerns.extend(suspended.map(|index| format!("sequencer {} is suspended", index.0)));
+    let unavailable = report.unavailable_sequencers.iter();
+    concerns.extend(unavailable.map(|index| format!("sequencer {} is unavailable", index.0)));
     concerns.extend(report.nodes.iter().flat_map(of_node));
     concerns.extend(twins(&report.nodes));
     concerns

@@ -29,7 +29,7 @@ pub(super) struct Report {
     pub claims: Option<Claims>,
     pub operators: Vec<Seat>,
     #[serde(rename = "benched_sequencers")]
-    pub suspended_sequencers: Vec<SequencerIndex>,
+    pub unavailable_sequencers: Vec<SequencerIndex>,
     pub nodes: Vec<Node>,
     pub concerns: Vec<String>,
 }
@@ -116,8 +116,8 @@ impl Report {
         let (members, unprepared) = (state.members().count(), state.unprepared().collect());
         self.rules = Some(Rules { upgrades: state.upgrades(), members, unprepared });
         self.operators = state.operators.iter().map(|(id, it)| Seat::new(state, *id, it)).collect();
-        self.suspended_sequencers =
-            state.sequencers().filter(|it| state.is_suspended(Member::Sequencer(*it))).collect();
+        self.unavailable_sequencers =
+            state.sequencers().filter(|it| state.is_unavailable(Member::Sequencer(*it))).collect();
     }
 
     pub fn add_nodes(&mut self, nodes: Vec<Node>) {
@@ -136,7 +136,7 @@ impl Seat {
             ("gone", operator.operator_status == OperatorStatus::Gone),
             ("suspected", operator.suspicion.is_some()),
             ("barred", operator.barred_until > state.tip()),
-            ("suspended", operator.is_serving() && state.is_suspended(Member::Operator(id))),
+            ("unavailable", operator.is_serving() && state.is_unavailable(Member::Operator(id))),
         ];
         let marks = marks.into_iter().filter_map(|(mark, holds)| holds.then_some(mark)).collect();
         Self { id, bond: operator.bond, is_sitting: operator.is_sitting(), marks }

@@ -56,7 +56,9 @@ impl State {
             PayPart { batch, .. } => {
                 WRITE * self.batches.get(batch).map_or(0, |it| it.withdrawals.len())
             }
-            Accuse { members } => READ * members.len(),
+            PublishList(list) => {
+                READ * (list.mentioned().count() + self.operators.len() * self.lists.len())
+            }
             Redeem { redeem, .. } => DERIVE + WRITE * redeem.receipts.len(),
             StoreUnsweep { unsweep, .. } => {
                 let unsigned = self.unsweeps.get(unsweep).filter(|it| it.signatures.is_none());

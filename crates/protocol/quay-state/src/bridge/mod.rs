@@ -15,7 +15,7 @@
 //! | `withdrawal` | a withdrawal, from escrow to its payout or its timeout |
 //! | `repayment` | an operator's credit, and the lot that repays it |
 //! | `stakes` | the stake outputs that Claims spend |
-//! | `members` | operators and sequencers: joining, suspension and leaving |
+//! | `members` | operators and sequencers: joining, availability and leaving |
 //! | `migration` | the coins that must move when keys change |
 //! | `commitment` | a Keelchain transaction that names a Quay block, so that its loss would show |
 //! | `attestation` | an operator's word that it has checked a Quay block |

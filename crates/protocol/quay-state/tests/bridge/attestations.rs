@@ -165,9 +165,9 @@ fn three_are_on_duty_for_a_week_each_and_an_unavailable_one_is_skipped() {
         Vec::from_iter((0..8).filter(|id| world.state.is_on_attestation_duty(OperatorId(*id))))
     };
     assert_eq!(on_duty(&world), [0, 1, 2]);
-    let absent = vec![quay_state::bridge::Member::Operator(OperatorId(1))];
+    let absent = [quay_state::bridge::Member::Operator(OperatorId(1))];
     for seat in 0..2 {
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members: absent.clone() }).unwrap();
+        world.list(seat, &absent);
     }
     assert_eq!(on_duty(&world), [0, 2, 3]);
     world.state.keelchain.update(&(), |row| row.tip.height = params::KeelHeight(2 * 1_008));

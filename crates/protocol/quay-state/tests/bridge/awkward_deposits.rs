@@ -44,8 +44,7 @@ fn is_planned_without_an_absent_operator(veto_operators: u16) -> bool {
     let mut world = World::of(Cast::new(4, 4, veto_operators).unwrap(), |_| {});
     world.open().unwrap();
     for seat in 0..4 {
-        let members = vec![Member::Operator(OperatorId(3))];
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+        world.list(seat, &[Member::Operator(OperatorId(3))]);
     }
     let [deposit] = world.deposit([coins(1)]);
     world.mine(12);

@@ -172,10 +172,11 @@ fn users_whom_the_vault_cant_serve_all_go_back_to_quay_over_several_blocks() {
 #[test]
 fn dear_requests_fill_a_blocks_budget_and_keep_no_transfer_out() {
     let world = World::new();
-    let members = vec![Member::Operator(OperatorId(0)); 2_500];
-    let accuse = |_| BridgeAction::Accuse { members: members.clone() };
+    let silent = (0..1_600).map(|id| Member::Operator(OperatorId(id))).collect();
+    let list = Box::new(quay_state::bridge::SignerList { silent, ..Default::default() });
+    let publish = |_| BridgeAction::PublishList(list.clone());
     let mut block = next_block(&world);
-    let requests = many(&world, By::Sequencer(0), 500, accuse);
+    let requests = many(&world, By::Sequencer(0), 500, publish);
     assert_eq!(requests.iter().try_for_each(|it| block.apply(it)), Err(InvalidBody::OverBudget));
 
     let transfer = quay_state::Action::transfer(By::Stranger.key().id(), coins(1));

@@ -244,8 +244,7 @@ fn a_spoiled_plans_seeds_count_for_the_next_plan_of_its_deposit() {
     let spoiled = world.plan_of(burst);
     let members = Vec::from_iter((1..4).map(|id| Member::Operator(OperatorId(id))));
     for sequencer in 0..2 {
-        let accusation = BridgeAction::Accuse { members: members.clone() };
-        world.ask(By::Sequencer(sequencer), accusation).unwrap();
+        world.list(sequencer, &members);
     }
     world.mine(1);
     assert!(world.row(burst).plans.iter().any(|plan| *plan != spoiled), "it has no new plan");

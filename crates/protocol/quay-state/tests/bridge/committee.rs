@@ -172,9 +172,7 @@ fn a_live_sequencer_is_not_replaced_while_the_old_seal_would_need_a_silent_one()
     let mut world = World::new();
     let members = vec![Member::Sequencer(SequencerIndex(3))];
     for accuser in 0..2 {
-        world
-            .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: members.clone() })
-            .unwrap();
+        world.list(accuser, &members);
     }
     let candidacy = world.candidacy(0);
     let outcomes = [0, 1, 2, 3].map(|seat| world.endorse(By::Sequencer(seat), Some(&candidacy)));
@@ -278,30 +276,25 @@ fn the_last_open_lane_is_not_voided_ahead_of_a_queued_withdrawal() {
     let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
     world.replace(0).unwrap();
     for accuser in 1..3 {
-        let members = vec![Member::Sequencer(SequencerIndex(3))];
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        world.list(accuser, &[Member::Sequencer(SequencerIndex(3))]);
     }
     let withdrawal = world.withdraw(coins(5));
     world.mine_with_sequencers(1);
     world.mine(3);
-    world.ask(By::Sequencer(3), BridgeAction::Return).unwrap();
+    world.unlist(Member::Sequencer(SequencerIndex(3)));
     world.mine(1);
     assert!(matches!(world.status(withdrawal), WithdrawalStatus::Batched(_)));
 }
 
 /// The cause of a late withdrawal in a simulated run.
 #[test]
-fn a_sequencer_that_every_lanes_old_seal_needs_may_leave_the_bench_after_one_block() {
+fn a_sequencer_that_every_lanes_old_seal_needs_counts_though_it_has_spoilt_plans() {
     let (mut world, member) = (World::new(), Member::Sequencer(SequencerIndex(3)));
     world.replace(0).unwrap();
-    for accuser in 1..3 {
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members: vec![member] }).unwrap();
-    }
-    world.state.absences.update(&member, |it| it.until = it.since + 100u32);
+    (1..3).for_each(|seat| world.strike(seat, &[member]));
     world.mine(1);
-    assert!(!world.state.may_return(member));
+    assert!(world.state.is_unavailable(member));
     let withdrawal = world.withdraw(coins(5));
-    world.ask(By::Sequencer(3), BridgeAction::Return).unwrap();
     world.mine(1);
     assert!(matches!(world.status(withdrawal), WithdrawalStatus::Batched(_)));
 }
@@ -311,8 +304,7 @@ fn a_withdrawal_stays_queued_while_the_old_seal_cant_move_a_baton() {
     let mut world = World::new();
     world.replace(0).unwrap();
     for accuser in 1..3 {
-        let members = vec![Member::Sequencer(SequencerIndex(3))];
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        world.list(accuser, &[Member::Sequencer(SequencerIndex(3))]);
     }
     let withdrawal = world.withdraw(coins(5));
     world.mine(18);

@@ -3,7 +3,7 @@
 
 use quay_state::{
     Forge, SequencerIndex,
-    bridge::{Absence, BridgeAction, Member, Settings},
+    bridge::{Member, Settings},
 };
 use testkit::Cast;
 use testkit::world::{By, World, coins};
@@ -22,12 +22,11 @@ fn coordinator(world: &World, deposit: Coin) -> SequencerIndex {
     world.state.plans.get(&world.plan_of(deposit)).unwrap().coordinator
 }
 
-fn accuse(world: &mut World, by: SequencerIndex, operator: u16) {
-    let members = vec![Member::Operator(OperatorId(operator))];
-    world.ask(By::Sequencer(by.0), BridgeAction::Accuse { members }).unwrap();
+fn list(world: &mut World, by: SequencerIndex, operator: u16) {
+    world.list(by.0, &[Member::Operator(OperatorId(operator))]);
 }
 
-/// The cheat waits out the honest leaders' turns, and then ends its plan by an accusation.
+/// The cheat waits out the honest leaders' turns, and then ends its plan by listing a signer.
 fn sit_until_a_cheat_leads(world: &mut World, scapegoat: u16) {
     for honest in 1..4 {
         world.proposer = SequencerIndex(honest);
@@ -35,7 +34,7 @@ fn sit_until_a_cheat_leads(world: &mut World, scapegoat: u16) {
         world.pass();
     }
     world.proposer = CHEAT;
-    accuse(world, CHEAT, scapegoat);
+    list(world, CHEAT, scapegoat);
 }
 
 #[test]
@@ -73,7 +72,7 @@ fn a_coordinator_that_names_a_spoiler_promptly_keeps_the_deposit() {
     let [deposit] = world.deposit([coins(2)]);
     for spoiler in 0..3 {
         world.time_ms += 4_000;
-        accuse(&mut world, SequencerIndex(1), spoiler);
+        list(&mut world, SequencerIndex(1), spoiler);
         assert_eq!(coordinator(&world, deposit), SequencerIndex(1));
     }
 }
@@ -128,24 +127,23 @@ fn while_every_plan_lapses_the_window_narrows_to_the_oldest_deposits() {
     assert_eq!(deposits.map(|it| world.row(it).plans.len()), [1, 1, 1, 0, 0, 0, 0, 0]);
 }
 
-/// Twelve sequencers, so that it takes four to suspend a member. Operator 0 is suspended, so plans have
+/// Twelve sequencers, so that it takes four to make a member unavailable. Operator 0 is, so plans have
 /// substitutes, and the last three sequencers have failed before.
 fn with_twelve() -> World {
     let mut world = World::of(Cast::new(4, 12, 0).unwrap().with_frost().unwrap(), |_| {});
     let twelve = (0..12).map(|seat| By::Sequencer(seat).key().id()).collect();
     world.state.rules.update(&(), |rules| rules.sequencers = twelve);
     for spare in (9..12).map(SequencerIndex).map(Member::Sequencer) {
-        let (past_accusers, until) = ((0..4).map(SequencerIndex).collect(), world.state.tip());
-        world.state.absences.insert(spare, Absence { past_accusers, until, ..Absence::default() });
+        (0..4).for_each(|seat| world.amend_list(seat, |list| _ = list.struck.insert(spare)));
     }
     world.open().unwrap();
-    (0..4).for_each(|seat| accuse(&mut world, SequencerIndex(seat), 0));
+    (0..4).for_each(|seat| list(&mut world, SequencerIndex(seat), 0));
     world
 }
 
 /// Three signers are absent. In each round, a plan that needs none of them is signed, and the
-/// coordinator of any other accuses one. The lead moves on with each accusation. Some sequencers
-/// have accused one already, so a newer deposit may begin with a better coordinator.
+/// coordinator of any other lists one. The lead moves on with each listing. Some sequencers
+/// list one already, so a newer deposit may begin with a better coordinator.
 #[test]
 fn an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_different_signers() {
     let operator = |id| Member::Operator(OperatorId(id));
@@ -153,10 +151,9 @@ fn an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_dif
     for (first_leader, stride) in (1..8).flat_map(|first| [(first, 1), (first, 3)]) {
         let mut world = with_twelve();
         let [older] = world.deposit([coins(2)]);
-        for (member, accusers) in absent.into_iter().zip([[1, 2], [1, 3], [2, 3]]) {
-            for seat in accusers {
-                let members = vec![member];
-                world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+        for (member, listers) in absent.into_iter().zip([[1, 2], [1, 3], [2, 3]]) {
+            for seat in listers {
+                world.list(seat, &[member]);
             }
         }
         world.proposer = SequencerIndex(first_leader);
@@ -168,8 +165,7 @@ fn an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_dif
                 match plan.awaits().find(|it| absent.contains(it)) {
                     Some(member) if signed_in.is_none() => {
                         world.proposer = SequencerIndex((world.proposer.0 + stride) % 8);
-                        let accusation = BridgeAction::Accuse { members: vec![member] };
-                        world.ask(By::Sequencer(plan.coordinator.0), accusation).unwrap();
+                        world.list(plan.coordinator.0, &[member]);
                     }
                     _ => _ = signed_in.get_or_insert(round),
                 }
@@ -180,7 +176,7 @@ fn an_older_deposit_falls_one_plan_behind_at_most_though_coordinators_accuse_dif
     }
 }
 
-/// Each coordinator accuses `absent` if its plan needs that, and then the next sequencer leads. Returns
+/// Each coordinator lists `absent` if its plan needs that, and then the next sequencer leads. Returns
 /// how many plans a deposit that has missed a block loses, and whether a new deposit's plan still asks
 /// `absent`.
 fn plans_lost_to(absent: Member) -> (u8, bool) {
@@ -192,10 +188,10 @@ fn plans_lost_to(absent: Member) -> (u8, bool) {
     };
     let mut lost = 0;
     while needs_it(&world, older) {
-        let by = By::Sequencer(coordinator(&world, older).0);
+        let by = coordinator(&world, older);
         lost += 1;
         world.proposer = SequencerIndex(lost);
-        world.ask(by, BridgeAction::Accuse { members: vec![absent] }).unwrap();
+        world.list(by.0, &[absent]);
     }
     let [newer] = world.deposit([coins(2)]);
     let is_asked = needs_it(&world, newer);
@@ -216,15 +212,15 @@ fn so_does_an_absent_substitute_whose_spares_have_worse_records() {
 #[test]
 fn a_plan_whose_graphs_are_stored_outlives_an_operator_that_its_sweep_does_not_need() {
     let mut world = opened();
-    accuse(&mut world, CHEAT, 0);
+    list(&mut world, CHEAT, 0);
     let [deposit] = world.deposit([coins(2)]);
     let plan = world.plan_of(deposit);
     let path = world.state.plans.get(&plan).unwrap().sweep.deposits[0].path;
     assert_eq!(path, tx_graph::SweepPath::Rescue(OperatorId(1)));
     world.sign_plan(plan);
-    accuse(&mut world, CHEAT, 3);
+    list(&mut world, CHEAT, 3);
     assert!(world.plan_of(deposit) == plan, "its graph is signed again");
-    accuse(&mut world, CHEAT, 1);
+    list(&mut world, CHEAT, 1);
     assert_ne!(world.plan_of(deposit), plan, "it waits for its rescuer");
 }
 
@@ -234,7 +230,7 @@ fn a_stored_plan_that_every_operator_must_sign_ends_with_any_of_them() {
     let [deposit] = world.deposit([coins(2)]);
     let plan = world.plan_of(deposit);
     world.sign_plan(plan);
-    accuse(&mut world, CHEAT, 3);
+    list(&mut world, CHEAT, 3);
     assert_ne!(world.plan_of(deposit), plan);
 }
 
@@ -243,8 +239,7 @@ fn a_stored_plan_that_every_operator_must_sign_ends_with_any_of_them() {
 fn a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored() {
     let mut world = with_twelve();
     let [deposit] = world.deposit([coins(2)]);
-    let (plan, by) = (world.plan_of(deposit), By::Sequencer(coordinator(&world, deposit).0));
-    let members = vec![Member::Sequencer(SequencerIndex(8))];
-    world.ask(by, BridgeAction::Accuse { members }).unwrap();
+    let (plan, by) = (world.plan_of(deposit), coordinator(&world, deposit));
+    world.list(by.0, &[Member::Sequencer(SequencerIndex(8))]);
     assert!(world.plan_of(deposit) == plan, "its graph is begun again");
 }

@@ -346,13 +346,12 @@ fn a_voter_refuses_facts_that_its_own_view_does_not_give() {
 }
 
 #[test]
-fn an_accused_signer_is_left_out_only_by_its_accuser_until_enough_agree() {
+fn a_listed_signer_is_left_out_only_by_its_lister_until_enough_agree() {
     let mut world = opened();
     let dead = Member::Operator(OperatorId(0));
     let [deposit] = world.deposit([coins(2)]);
-    let accuse = || BridgeAction::Accuse { members: vec![dead] };
-    world.ask(By::Sequencer(0), accuse()).unwrap();
-    assert!(!world.state.is_suspended_by(dead, SequencerIndex(1)));
+    world.list(0, &[dead]);
+    assert!(!world.state.is_left_out_by(dead, SequencerIndex(1)));
 
     let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap();
     assert_eq!((plan.signers.operators.len(), plan.signers.substitutes.len()), (3, 3));
@@ -364,53 +363,21 @@ fn an_accused_signer_is_left_out_only_by_its_accuser_until_enough_agree() {
     );
     world.sweep(deposit);
 
-    world.ask(By::Sequencer(1), accuse()).unwrap();
-    assert!(world.state.is_suspended(dead));
-    assert!(matches!(
-        world.ask(By::Operator(0), BridgeAction::Return),
-        Err(BridgeRefusal::TooEarly { .. })
-    ));
+    world.list(1, &[dead]);
+    assert!(world.state.is_unavailable(dead));
     world.mine(6);
     minted(&world, deposit);
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
-    world.ask(By::Sequencer(0), accuse()).unwrap();
-    assert!(
-        world.state.absences.get(&dead).unwrap().until >= world.state.tip() + 4u32,
-        "it stays longer"
-    );
-}
-
-/// The cause of simulated seed 3821. A lossy network gets every operator accused in every block.
-#[test]
-fn stays_that_are_cut_short_do_not_lengthen_the_next() {
-    let mut world = opened();
-    let accuse = |world: &mut World, count| {
-        let members = Vec::from_iter((0..count).map(|id| Member::Operator(OperatorId(id))));
-        for sequencer in 0..2 {
-            let accusation = BridgeAction::Accuse { members: members.clone() };
-            world.ask(By::Sequencer(sequencer), accusation).unwrap();
-        }
-    };
-    for _ in 0..10 {
-        accuse(&mut world, 4);
-        world.mine(1);
-        (0..4).for_each(|id| _ = world.ask(By::Operator(id), BridgeAction::Return).unwrap());
-    }
-    accuse(&mut world, 1);
-    world.mine(3);
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
 }
 
 #[test]
 fn a_sequencer_that_has_failed_stands_in_last_even_behind_those_that_it_slanders() {
     let mut world = opened();
     let sequencer = |index| Member::Sequencer(SequencerIndex(index));
-    let mut accuse = |by, members| world.ask(By::Sequencer(by), BridgeAction::Accuse { members });
-    accuse(0, vec![sequencer(1), Member::Operator(OperatorId(0))]).unwrap();
-    accuse(1, [0, 2, 3].map(sequencer).to_vec()).unwrap();
+    world.strike(0, &[sequencer(1), Member::Operator(OperatorId(0))]);
+    world.strike(1, &[0, 2, 3].map(sequencer));
     world.mine(4);
     for index in 0..4 {
-        world.ask(By::Sequencer(index), BridgeAction::Return).unwrap();
+        world.unlist(Member::Sequencer(SequencerIndex(index)));
     }
     let [deposit] = world.deposit([coins(2)]);
     let plan = world.state.plans.get(&world.plan_of(deposit)).unwrap();
@@ -424,26 +391,24 @@ fn nothing_is_planned_without_an_operator_or_without_enough_stand_ins() {
     for members in [operators(4).collect::<Vec<_>>(), operators(1).chain(sequencers).collect()] {
         let mut world = opened();
         for accuser in 0..2 {
-            world
-                .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: members.clone() })
-                .unwrap();
+            world.list(accuser, &members);
         }
         world.deposit([coins(2)]);
         assert!(world.state.plans.is_empty());
     }
 }
 
-/// Eight deposits, a Sweep each, that queued while every operator was suspended; then one returned.
+/// Eight deposits, a Sweep each, that queued while every operator was unavailable; then one returned.
 fn after_a_standstill() -> World {
     let mut world = World::with(|settings| settings.deposits_per_sweep = 1);
     world.donate(12);
     world.open().unwrap();
     for accuser in 0..2 {
-        let members = (0..4).map(|id| Member::Operator(OperatorId(id))).collect();
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        let members = [0, 1, 2, 3].map(|id| Member::Operator(OperatorId(id)));
+        world.list(accuser, &members);
     }
     world.deposit([coins(2); 8]);
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+    world.unlist(Member::Operator(OperatorId(0)));
     world
 }
 

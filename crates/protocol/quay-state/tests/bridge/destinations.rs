@@ -57,8 +57,7 @@ fn so_is_a_lot_with_substitutes_from_when_its_sweep_is_sent_or_else_buried() {
     for is_reported in [true, false] {
         let mut world = World::new();
         world.open().unwrap();
-        let members = vec![Member::Operator(OperatorId(3))];
-        world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+        world.list(0, &[Member::Operator(OperatorId(3))]);
         let [deposit] = world.deposit([coins(2)]);
         let plan = world.plan_of(deposit);
         let sweep = world.sign_plan(plan);

@@ -126,7 +126,8 @@ fn nor_do_a_hundred_thousand_of_them() {
 /// The ledger checks no signatures.
 fn flood(world: &mut World, round: u64, actions: impl Iterator<Item = BridgeAction>) {
     let fee = world.state.rules().fee;
-    let model = By::User.key().sign(NetworkId([0; 32]), Nonce(0), fee, BridgeAction::Return.into());
+    let model =
+        By::User.key().sign(NetworkId([0; 32]), Nonce(0), fee, BridgeAction::ReportPresence.into());
     let request = |(nth, action): (u64, BridgeAction)| Request {
         nonce: Nonce(round << 32 | nth),
         action: action.into(),

@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use quay_state::bridge::{BridgeAction, BridgeRefusal, DepositStatus, Member};
-use testkit::world::{By, World, coins};
+use testkit::world::{World, coins};
 use tx_graph::{Coin, FeeCap, OperatorId, SweepPath};
 
 use crate::bridge::{deposits::refund, stuck_sweeps::report_fees};
@@ -98,7 +98,7 @@ fn each_cap_holds_a_deposit_back_just_when_its_quote_says_so() {
 fn an_address_with_any_terms_is_swept_with_an_operator_away_and_can_be_refunded() {
     for terms in World::new().terms().variants() {
         let (mut world, members) = (World::new(), vec![Member::Operator(OperatorId(3))]);
-        world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+        world.list(0, &members);
         world.fast = terms.fast;
         let swept = deposit_with(&mut world, terms.fee_cap, coins(1));
         let plan = world.state.plans.get(&world.plan_of(swept)).unwrap();

@@ -339,8 +339,7 @@ impl Fork {
         let mut world = world();
         let kept = LOT_VALUE + coins(1);
         world.endow(HONEST, world.balance(By::User) - kept);
-        let members = vec![Member::Operator(OperatorId(HONEST))];
-        world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+        world.list(0, &[Member::Operator(OperatorId(HONEST))]);
         let deposit = |world: &mut World| {
             world.open().unwrap();
             world.deposit([kept])[0]
@@ -560,10 +559,7 @@ fn a_side_that_ejects_the_honest_operators_takes_no_lot_by_the_recovery_leaf() {
 #[test]
 fn nor_does_a_side_that_has_two_thirds_of_the_operators() {
     let mut fork = Fork::of(world());
-    for accuser in (0..2).map(By::Sequencer) {
-        let members = vec![Member::Operator(OperatorId(0))];
-        fork.world.ask(accuser, BridgeAction::Accuse { members }).unwrap();
-    }
+    fork.world.make_unavailable(&[Member::Operator(OperatorId(0))]);
     let is_taken = is_taken_by_the_recovery_leaf(fork, &[1, 2]);
     assert!(!is_taken, "a fork and two thirds of the operators took a lot");
 }

@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use keelchain::Reorg;
-use quay_state::bridge::{BridgeAction, BridgeRefusal, DepositStatus, LotId, LotStatus, Member};
+use quay_state::bridge::{BridgeRefusal, DepositStatus, LotId, LotStatus, Member};
 use testkit::Cast;
 use testkit::world::{By, MIGRATION_FEE, Size, World, coins};
 use tx_graph::{Claimant, OperatorId};
@@ -155,8 +155,7 @@ fn one_coordinator_that_has_suspended_an_old_signer_hides_no_migration() {
             }
             let due = world.state.migrations_due(false);
             assert!(due > 0);
-            let members = vec![Member::Operator(OperatorId(3))];
-            world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+            world.list(accuser, &[Member::Operator(OperatorId(3))]);
             assert_eq!(world.state.migrations_due(false), due, "one accuser hides the migration");
         }
     }

@@ -5,6 +5,7 @@ mod advances;
 mod archive;
 mod attacks;
 mod attestations;
+mod availability;
 mod awkward_deposits;
 mod batons;
 mod budgets;

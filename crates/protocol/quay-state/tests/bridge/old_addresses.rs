@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::{SignedAmount, Transaction};
-use quay_state::bridge::{Absence, BridgeAction, DepositStatus, Member, SweepPlan, SweepPlanId};
-use quay_state::{Forge, SequencerIndex};
+use quay_state::SequencerIndex;
+use quay_state::bridge::{BridgeAction, DepositStatus, Member, SweepPlan, SweepPlanId};
 use testkit::world::{By, OPENING_BALANCE, RATE, World, coins};
 use tx_graph::{Coin, GraphSignatures, OperatorId, RosterId, SweepPath, output::DepositOutput};
 
@@ -195,7 +195,7 @@ fn an_address_is_still_watched_once_its_twin_under_an_earlier_roster_has_been_cl
 }
 
 /// Seat 3 has a new holder, whose share of the founders' key is never repaired, as when a helper
-/// cheats. Another sequencer and an operator are then suspended.
+/// cheats. Another sequencer and an operator are then unavailable.
 fn is_planned_by_a_bare_quorum(is_address_old: bool) -> bool {
     let mut world = World::of(testkit::Cast::new(4, 4, 0).unwrap().with_frost().unwrap(), |_| {});
     world.open().unwrap();
@@ -204,7 +204,7 @@ fn is_planned_by_a_bare_quorum(is_address_old: bool) -> bool {
     world.ask(By::User, BridgeAction::OpenAddress { roster, refund_key, fast: false }).unwrap();
     let away = [Member::Sequencer(SequencerIndex(2)), Member::Operator(tx_graph::OperatorId(1))];
     for seat in 0..2 {
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members: away.to_vec() }).unwrap();
+        world.list(seat, &away);
     }
     let context = match is_address_old {
         true => world.state.founding_context(),
@@ -225,30 +225,6 @@ fn control_a_quorum_and_an_operator_sweep_a_new_address_after_a_replacement() {
 #[should_panic(expected = "the deposit gets no plan")] // Known issue LD4.
 fn a_quorum_and_an_operator_sweep_an_older_address_though_a_share_was_not_repaired() {
     assert!(is_planned_by_a_bare_quorum(true), "the deposit gets no plan");
-}
-
-/// The newcomer can sign every other plan, so no suspension is cut short for their sake.
-#[test]
-fn an_older_address_does_not_time_out_while_its_operators_serve_long_suspensions() {
-    let mut world = World::new();
-    world.open().unwrap();
-    world.join();
-    let founders = Vec::from_iter((0..4).map(|id| Member::Operator(OperatorId(id))));
-    for member in &founders {
-        world.state.absences.insert(*member, Absence { strikes: 6, ..Absence::default() });
-    }
-    for seat in 0..2 {
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members: founders.clone() }).unwrap();
-    }
-    world.mine(10);
-    assert!(!world.state.may_return(founders[0]), "nothing needs it yet");
-    let address = DepositOutput::new(world.state.founding_context(), &world.terms());
-    let deposit = world.fund(address.script_pubkey().into(), coins(5));
-    assert!(world.row(deposit).plans.is_empty());
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
-    world.sweep(deposit);
-    world.mine(6);
-    assert!(matches!(world.row(deposit).status, DepositStatus::Minted { .. }));
 }
 
 /// Three seats of four have changed hands, and every lot has left the old seal.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quay_state::bridge::{BridgeAction, LotId, LotStatus, Member, SweepPlan};
 use testkit::Cast;
-use testkit::world::{By, MIGRATION_FEE, Size, World, coins};
+use testkit::world::{MIGRATION_FEE, Size, World, coins};
 use tx_graph::{Coin, OperatorId};
 
 fn plan(world: &World, migration_fee: Coin) -> Arc<SweepPlan> {
@@ -17,8 +17,7 @@ fn rescuer(world: &World, migration_fee: Coin) -> Option<u16> {
 
 fn suspend(world: &mut World, operator: u16) {
     for accuser in 0..=world.state.cheats_max() as u8 {
-        let members = vec![Member::Operator(OperatorId(operator))];
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        world.list(accuser, &[Member::Operator(OperatorId(operator))]);
     }
 }
 
@@ -71,9 +70,9 @@ fn a_key_that_has_rotated_hands_its_lots_to_the_new_one_alone() {
 fn a_rescuer_that_has_failed_before_is_asked_last() {
     let mut world = World::new();
     world.join();
-    suspend(&mut world, 0);
+    (0..2).for_each(|seat| world.strike(seat, &[Member::Operator(OperatorId(0))]));
     world.mine(4);
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
+    world.unlist(Member::Operator(OperatorId(0)));
     suspend(&mut world, 3);
     let migration_fee = world.migration_fee(0);
     assert_eq!(rescuer(&world, migration_fee), Some(1));

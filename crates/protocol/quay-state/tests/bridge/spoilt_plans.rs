@@ -35,8 +35,7 @@ fn thirty_nine_signers_that_are_silent_in_turn_cost_a_deposit_no_block() {
         let Some(cheat) = plan.signers.operators.get(1) else { break };
         world.time_ms += SILENCE_MS;
         world.proposer.0 = (world.time_ms / TURN_MS % 4) as u8;
-        let members = vec![Member::Operator(*cheat)];
-        world.ask(world.holder(plan.coordinator), BridgeAction::Accuse { members }).unwrap();
+        world.list(plan.coordinator.0, &[Member::Operator(*cheat)]);
         assert!(world.time_ms < mined_ms + BLOCK_MS, "the next block has no Sweep");
     }
     world.sweep(deposit);

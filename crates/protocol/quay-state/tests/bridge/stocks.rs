@@ -134,8 +134,7 @@ fn the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit() {
     let (owner, stake_size) = (Claimant::Operator(OperatorId(2)), world.state.stake_size());
     let tree = StakeTree { owner, root: OutPoint::null(), stake_size, count: 12 };
     for accuser in 0..4 {
-        let members = vec![Member::Operator(OperatorId(2))];
-        world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+        world.list(accuser, &[Member::Operator(OperatorId(2))]);
     }
     world.ask(By::Operator(2), BridgeAction::AddStakeOutputs(tree)).unwrap();
     world.mine(1);
@@ -143,7 +142,7 @@ fn the_suspension_of_an_operator_with_stake_outputs_holds_up_no_deposit() {
     let tree = StakeTree { owner: Claimant::Operator(OperatorId(1)), ..tree };
     world.ask(By::Operator(1), BridgeAction::AddStakeOutputs(tree)).unwrap();
     world.mine(1);
-    assert!(world.state.is_suspended(Member::Operator(OperatorId(2))));
+    assert!(world.state.is_unavailable(Member::Operator(OperatorId(2))));
     world.sweep(deposit);
 }
 

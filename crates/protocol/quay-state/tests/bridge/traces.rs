@@ -113,8 +113,7 @@ fn with_frost() -> World {
 
 fn suspend_an_operator(world: &mut World) {
     for seat in 0..2 {
-        let members = vec![Member::Operator(OperatorId(3))];
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+        world.list(seat, &[Member::Operator(OperatorId(3))]);
     }
 }
 

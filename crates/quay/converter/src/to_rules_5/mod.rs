@@ -3,6 +3,7 @@
 //! Each change of a row has a file here, and a line in [`STEPS`]. A step reads old rows as tuples or
 //! as its own copies of the old types. A new table that can start empty needs no step.
 
+mod absences;
 mod bridge_scripts;
 mod deposit_terms;
 mod payment_counts;
@@ -14,7 +15,7 @@ use crate::{Error, Rows, halt::Halt};
 type Step = fn(&mut Rows, Halt) -> Result<(), Error>;
 
 /// They run in this order.
-const STEPS: &[Step] = &[deposit_terms::convert, payment_counts::convert];
+const STEPS: &[Step] = &[deposit_terms::convert, payment_counts::convert, absences::convert];
 
 pub(crate) fn convert(rows: &mut Rows, halt: Halt) -> Result<(), Error> {
     STEPS.iter().try_for_each(|step| step(rows, halt))?;

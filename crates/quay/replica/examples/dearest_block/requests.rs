@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Txid};
-use quay_state::bridge::{BridgeAction, Member, Offer, SeatAction, Statement};
+use quay_state::bridge::{BridgeAction, Member, Offer, SeatAction, SignerList, Statement};
 use quay_state::{AccountId, Action, Digest, Nonce, Request, Signature, State};
 use testkit::world::{By, RATE, World, coins};
 use tx_graph::{Claimant, Coin, OperatorId, StakeTree};
@@ -20,7 +20,7 @@ pub enum Kind {
     Payouts,
     StakeTrees,
     Consents,
-    Accusations,
+    Lists,
     CoinsAside,
 }
 
@@ -35,7 +35,7 @@ pub const KINDS: [Kind; 10] = {
         Payouts,
         StakeTrees,
         Consents,
-        Accusations,
+        Lists,
         CoinsAside,
     ]
 };
@@ -104,9 +104,11 @@ impl Kind {
                 let consent = world.said(0, Statement::Admit(key));
                 (By::Operator(0), BridgeAction::Seat(SeatAction::Admit { key, consent }))
             }
-            Self::Accusations => {
-                let members = (0..2_500).map(|nth| Member::Operator(OperatorId(nth % OPERATORS)));
-                (By::Sequencer(0), BridgeAction::Accuse { members: members.collect() })
+            Self::Lists => {
+                let all = || (0..OPERATORS).map(OperatorId).map(Member::Operator).collect();
+                let list =
+                    SignerList { silent: all(), stopping: all(), spoilers: all(), struck: all() };
+                (By::Sequencer(0), BridgeAction::PublishList(Box::new(list)))
             }
             Self::CoinsAside => {
                 let coins = (0..140).map(|vout| coin(vout).outpoint);

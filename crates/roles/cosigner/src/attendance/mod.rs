@@ -1,18 +1,21 @@
-//! When to send heartbeats, and whom to accuse for missing them. No I/O.
+//! When to send heartbeats, and whom to list as unavailable. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quay_state::bridge::Member;
 
+pub use lister::{Lister, is_published};
+
+mod lister;
 #[cfg(test)]
 mod tests;
 
-/// A member is accused after this many missed heartbeats in a row. One miss may be a connection
+/// A member is listed after this many missed heartbeats in a row. One miss may be a connection
 /// that was being replaced.
 const MISSES_MAX: u32 = 2;
 /// The same for a member that has never answered, since nodes that start together don't come up
-/// together. A Sweep plan that needs such a member still accuses it at once.
+/// together. A Sweep plan that needs such a member still lists it at once.
 const MISSES_AT_START_MAX: u32 = 12;
 
 /// Each member's run of missed heartbeats.
@@ -36,10 +39,10 @@ pub fn is_in_touch(answered: &BTreeSet<Member>, quorum: usize) -> bool {
     answered.iter().filter(|member| matches!(member, Member::Sequencer(_))).count() >= quorum
 }
 
-/// Whether a roll call can be judged, with the calls to `pending` unsuspended members still open.
+/// Whether a roll call can be judged, with the calls to `pending` unlisted members still open.
 ///
-/// A suspended sequencer is waited for only to make up a quorum. One that is cut off or catching up
-/// would otherwise delay each accusation of a dead signer by a whole timeout.
+/// A listed sequencer is waited for only to make up a quorum. One that is cut off or catching up
+/// would otherwise delay each listing of a dead signer by a whole timeout.
 pub fn is_roll_call_over(
     pending: usize,
     answered: &BTreeMap<Member, Duration>,
@@ -48,10 +51,10 @@ pub fn is_roll_call_over(
     pending == 0 && is_in_touch(&answered.keys().copied().collect(), quorum)
 }
 
-/// The members of `needed`, whom Sweep plans are waiting for, to accuse after only one missed
+/// The members of `needed`, whom Sweep plans are waiting for, to list after only one missed
 /// heartbeat. `answered` has how long each answer took.
 ///
-/// Waiting for a second miss would cost those plans a Keelchain block or two. But nobody is accused
+/// Waiting for a second miss would cost those plans a Keelchain block or two. But nobody is listed
 /// unless all the answers were prompt: where some were slow, the silent may only be slower.
 pub fn holding_up(
     needed: impl IntoIterator<Item = Member>,

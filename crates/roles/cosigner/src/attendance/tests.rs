@@ -42,14 +42,14 @@ fn a_member_that_is_still_starting_gets_longer_but_not_for_ever() {
 
 #[test]
 fn one_miss_is_enough_for_a_needed_member_only_if_a_quorum_and_all_others_were_prompt() {
-    let accused = |took_ms: &[u64]| {
+    let listed = |took_ms: &[u64]| {
         let sequencers = (0..).map(SequencerIndex).map(Member::Sequencer);
         let answered = sequencers.zip(took_ms.iter().copied().map(Duration::from_millis)).collect();
         holding_up([OPERATOR], &answered, QUORUM, Duration::from_secs(1))
     };
-    assert_eq!(accused(&[5, 10, 400]), [OPERATOR]);
-    assert_eq!(accused(&[5, 10]), []);
-    assert_eq!(accused(&[5, 10, 20, 600]), []);
+    assert_eq!(listed(&[5, 10, 400]), [OPERATOR]);
+    assert_eq!(listed(&[5, 10]), []);
+    assert_eq!(listed(&[5, 10, 20, 600]), []);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn sequencers_spread_their_roll_calls_evenly_whenever_each_asks() {
 }
 
 #[test]
-fn a_roll_call_waits_for_a_suspended_sequencer_only_to_make_up_a_quorum() {
+fn a_roll_call_waits_for_a_listed_sequencer_only_to_make_up_a_quorum() {
     let heard = |count: u8| {
         let answer = |index| (Member::Sequencer(SequencerIndex(index)), Duration::ZERO);
         BTreeMap::from_iter((0..count).map(answer))

@@ -4,8 +4,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{OutPoint, TxOut};
 use cosigner::{Answer, Call};
-use quay_state::bridge::BridgeAction;
-use testkit::world::{By, World, coins};
+use testkit::world::{World, coins};
 use tx_graph::Coin;
 
 use crate::cosigner::table::{Table, feed_of, operator};
@@ -16,7 +15,7 @@ use crate::cosigner::table::{Table, feed_of, operator};
 fn a_coordinator_cant_have_a_rescue_signed_again_and_again() {
     let mut world = World::new();
     world.open().unwrap();
-    world.ask(By::Sequencer(0), BridgeAction::Accuse { members: vec![operator(0)] }).unwrap();
+    world.list(0, &[operator(0)]);
     let address = tx_graph::output::DepositOutput::new(&world.cast.context, &world.terms());
     let outputs: Vec<TxOut> = vec![address.holding(coins(1) / 100); 500];
     let outpoint: OutPoint = world.keelchain.faucet(&outputs).unwrap()[0];

@@ -3,7 +3,7 @@
 use cosigner::{Answer, Call, Part, Refusal, by_key, duties};
 use quay_state::{
     Forge, SequencerIndex,
-    bridge::{BridgeAction, BridgeRefusal, Change, DepositStatus, Member},
+    bridge::{BridgeRefusal, Change, DepositStatus, Member},
 };
 use testkit::Cast;
 use testkit::world::{By, World, coins};
@@ -118,15 +118,13 @@ fn with_the_setting_off_no_key_is_made() {
 #[test]
 fn a_sealer_that_is_accused_is_replaced_in_the_next_plan() {
     let mut table = Table::around(with_frost(), &[operator(0)]);
-    let members = vec![Member::Sequencer(SequencerIndex(2))];
-    table.world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+    table.world.list(0, &[Member::Sequencer(SequencerIndex(2))]);
     table.id = table.world.plan_of(table.deposit);
     assert_eq!(table.plan().sealings[0].sequencers, [0, 1, 3].map(SequencerIndex));
 }
 
 fn accuse_a_sealer(table: &mut Table) {
-    let members = vec![sequencer(2)];
-    table.world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+    table.world.list(0, &[sequencer(2)]);
 }
 
 #[test]
@@ -191,8 +189,7 @@ fn a_quorum_and_an_operator_sweep_an_address_from_before_a_replacement() {
     world.replace(3).unwrap();
     repair(&mut world, &[0, 1, 2, 3]);
     for seat in 0..2 {
-        let members = vec![sequencer(2), operator(0)];
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members }).unwrap();
+        world.list(seat, &[sequencer(2), operator(0)]);
     }
     let deposit = world.fund(script, coins(5));
     assert!(!world.row(deposit).plans.is_empty(), "the deposit gets no plan");

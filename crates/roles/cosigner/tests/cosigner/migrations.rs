@@ -5,9 +5,9 @@ use std::sync::Arc;
 use cosigner::{Call, Part, Refusal};
 use quay_state::{
     Forge,
-    bridge::{BridgeAction, Change, Member, RosterVersion},
+    bridge::{Change, Member, RosterVersion},
 };
-use testkit::world::{By, World};
+use testkit::world::World;
 use tx_graph::{OperatorId, RosterId, SweptDeposit};
 
 use crate::cosigner::table::{Table, operator};
@@ -38,12 +38,10 @@ fn old_lots_are_signed_away_only_once_the_new_graph_is_stored_and_valid() {
 
 #[test]
 fn an_operator_that_quay_left_out_keeps_its_old_lots() {
-    // A suspended newcomer gives the plan the substitutes that it would need after an ejection.
+    // An unavailable newcomer gives the plan the substitutes that it would need after an ejection.
     let mut world = World::new();
-    let members = vec![Member::Operator(OperatorId(world.join()))];
-    for accuser in (0..2).map(By::Sequencer) {
-        world.ask(accuser, BridgeAction::Accuse { members: members.clone() }).unwrap();
-    }
+    let newcomer = Member::Operator(OperatorId(world.join()));
+    world.make_unavailable(&[newcomer]);
     world.leave(3).unwrap();
     let migration_fee = world.migration_fee(0);
     let mut table = Table::at(world, migration_fee);

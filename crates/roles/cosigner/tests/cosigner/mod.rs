@@ -7,6 +7,7 @@ mod fee_caps;
 mod floods;
 mod frost;
 mod lag;
+mod listing;
 mod migrations;
 mod over_http;
 mod payout_relay;

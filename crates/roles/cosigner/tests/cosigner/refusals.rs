@@ -5,10 +5,10 @@ use cosigner::{Answer, Call, Part, Refusal, checks};
 use keelchain::{Rejection, Reorg};
 use quay_state::{
     Forge, SequencerIndex,
-    bridge::{Approval, BridgeAction, DepositStatus, Member, Signers},
+    bridge::{Approval, DepositStatus, Signers},
 };
 use testkit::Cast;
-use testkit::world::{By, RATE, World, coins};
+use testkit::world::{RATE, World, coins};
 use tx_graph::{GraphSignatures, OperatorId, RosterId};
 
 use crate::cosigner::table::{SWEEP, Table, feed_of, operator, sequencer};
@@ -219,26 +219,6 @@ fn a_rescue_waits_for_the_stand_ins_graph_with_the_veto_on_or_off() {
         let seal = state.latest_context().sealer().combine(shares).unwrap();
         assert_mints(table, sweep.attach_seal(&seal).unwrap());
     }
-}
-
-#[test]
-fn a_stay_on_the_bench_is_cut_short_when_it_stops_every_plan() {
-    let mut world = World::new();
-    let accuse = |world: &mut World, members: &[Member]| {
-        for accuser in 0..2 {
-            let action = BridgeAction::Accuse { members: members.to_vec() };
-            world.ask(By::Sequencer(accuser), action).unwrap();
-        }
-    };
-    accuse(&mut world, &[operator(0), operator(1), operator(2)]);
-    world.mine(1);
-    assert!(!world.state.may_return(operator(0)));
-    accuse(&mut world, &[operator(3)]);
-    assert!(world.state.may_return(operator(0)) && !world.state.may_return(operator(3)));
-    world.ask(By::Operator(0), BridgeAction::Return).unwrap();
-    // The first one back may be a cheat, so its return must not keep the others from returning.
-    world.ask(By::Operator(1), BridgeAction::Return).unwrap();
-    assert!(world.ask(By::Operator(3), BridgeAction::Return).is_err(), "it has served no block");
 }
 
 /// The deposit is to an address that is older than the one honest operator, so only the seal guards

@@ -8,7 +8,7 @@ use quay_state::{
     bridge::{BridgeAction, LotId, Member, SweepPlan, SweepPlanId},
 };
 use signing::{AggregatedNonces, NONCE_BYTES, Signature};
-use testkit::world::{By, World, coins};
+use testkit::world::{World, coins};
 use tx_graph::{Coin, GraphSignatures, OperatorId, RosterId};
 
 pub const COORDINATOR: Member = sequencer(0);
@@ -47,9 +47,9 @@ impl Table {
         Self::around(World::new(), &[])
     }
 
-    pub fn around(mut world: World, suspended: &[Member]) -> Self {
+    pub fn around(mut world: World, listed: &[Member]) -> Self {
         world.open().unwrap();
-        world.ask(By::Sequencer(0), BridgeAction::Accuse { members: suspended.to_vec() }).unwrap();
+        world.list(0, listed);
         let [deposit] = world.deposit([coins(2)]);
         Self::at(world, deposit)
     }

@@ -152,6 +152,7 @@ impl CoinMaintenance {
             let has = |coin: &Coin| turn.funds.has(&[*coin]);
             it.payment.funding.iter().all(has) || !it.payment.funding.iter().any(has)
         });
+        end_outlasting_locks(turn);
         let mut payment = None;
         self.unfunded.clear();
         if !self.is_busy(turn) {
@@ -247,6 +248,21 @@ fn send(turn: &mut DecisionTurn, payment: &Payment) -> Outcome {
         turn.request(BridgeAction::SetAside(unnoted));
     }
     Ok(())
+}
+
+/// Sets aside again the coins that kept a funding lock the first time, because their race was open just
+/// then. Otherwise they could fund neither a Payout nor a payment until that race's winner was buried.
+fn end_outlasting_locks(turn: &mut DecisionTurn) {
+    let (state, me) = (turn.observation.state, turn.keys.id);
+    let is_stuck = |coin: &Coin| {
+        let funding_lock = state.funding_locks.get(&(me, coin.outpoint));
+        funding_lock.is_some_and(|lock| state.is_race_over(lock)) && turn.funds.is_aside(coin)
+    };
+    let stuck = turn.wallet.coins().filter(is_stuck).map(|coin| coin.outpoint);
+    let stuck = Vec::from_iter(stuck.take(*SMALL_COINS.end()));
+    if !stuck.is_empty() && !turn.is_pending(|action| matches!(action, BridgeAction::SetAside(_))) {
+        turn.request(BridgeAction::SetAside(stuck));
+    }
 }
 
 /// A payment to the wallet itself of the coins that were set aside before a restart, since Payouts

@@ -215,7 +215,7 @@ fn first_takeable<'a>(turn: &DecisionTurn, choices: &mut [Choice<'a>]) -> Option
 fn claimants(turn: &DecisionTurn) -> Vec<(OperatorId, Amount)> {
     let (state, me) = (turn.observation.state, turn.keys.id);
     let is_backed = |id: &OperatorId| {
-        turn.policy.retired_keys.contains(id) && !state.is_suspended(Member::Operator(*id))
+        turn.policy.retired_keys.contains(id) && !state.is_unavailable(Member::Operator(*id))
     };
     let is_sent = |receipt: &Receipt, id| {
         let mut spends = receipt.spends.iter().map(|it| state.receipt_spends.get(&(me, *it)));
@@ -270,7 +270,7 @@ fn may_be_redeemed_away(state: &State, lot: &Lot) -> bool {
 }
 
 /// Whether a claim on the lot could succeed: its graph's signatures are valid, and the lot and the
-/// stake output are unspent. The signatures need checking because an operator that was suspended
+/// stake output are unspent. The signatures need checking because an operator that was left out
 /// never saw them. The stake output is checked only for this key, since the wallet knows no
 /// other's. A Redeem needs only the lot.
 fn can_take(

@@ -104,7 +104,7 @@ fn rank(
     let state = observation.state;
     let is_able = |id: &OperatorId| {
         Some(*id) != open.batch.assigned
-            && !state.is_suspended(Member::Operator(*id))
+            && !state.is_unavailable(Member::Operator(*id))
             && observation.may_pay(*id, open.batch)
     };
     let line: Vec<_> = line.filter(is_able).collect();

@@ -109,7 +109,7 @@ fn send_refund(
 /// waits for the migrations.
 fn is_my_turn(turn: &DecisionTurn) -> bool {
     let state: &State = turn.observation.state;
-    let is_present = |id: &_| !state.is_suspended(Member::Operator(*id));
+    let is_present = |id: &_| !state.is_unavailable(Member::Operator(*id));
     let payers: Vec<_> = state.serving_operators().filter(is_present).collect();
     let nth = ((state.tip().0 / TURN_BLOCKS) as usize).checked_rem(payers.len());
     nth.is_some_and(|nth| payers[nth] == turn.keys.id)

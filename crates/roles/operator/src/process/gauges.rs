@@ -29,7 +29,7 @@ pub(super) struct Gauges {
     bond: Gauge,
     bond_wanted: Gauge,
     batch_max: Gauge,
-    suspended: Gauge,
+    unavailable: Gauge,
     sitting: Gauge,
     balance: Gauge,
     coins: Gauge,
@@ -52,7 +52,7 @@ impl Gauges {
             bond: gauge("operator_bond_units", "Its bond"),
             bond_wanted: gauge("operator_bond_wanted_units", "The bond that it needs to front"),
             batch_max: gauge("operator_batch_max_units", "The most that one Payout takes"),
-            suspended: gauge("operator_benched", "1 while it is left out of new plans"),
+            unavailable: gauge("operator_benched", "1 while it is left out of new plans"),
             sitting: gauge("operator_sitting", "0 once it is ejected or has given up its seat"),
             balance: gauge("operator_balance_units", "What its confirmed coins hold"),
             coins: gauge("operator_coins", "How many confirmed coins it has"),
@@ -79,7 +79,7 @@ impl Gauges {
         self.coins.set(wallet.coins().count() as i64);
         self.credit.set(credit.to_sat() as i64);
         self.receipts.set(state.receipts_of(id).count() as i64);
-        self.suspended.set(state.is_suspended(Member::Operator(id)).into());
+        self.unavailable.set(state.is_unavailable(Member::Operator(id)).into());
         self.bond_wanted.set(state.settings().bond.to_sat() as i64);
         self.batch_max.set(state.settings().batch_max.to_sat() as i64);
         if let Some(row) = state.operators.get(&id) {

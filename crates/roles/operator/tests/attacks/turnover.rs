@@ -28,8 +28,7 @@ fn rotate_honestly(world: &mut World) -> u16 {
 
 /// The cheat leads Quay, and pays a migration fee. Returns whether that moved any lot.
 fn migrate_without(world: &mut World, slandered: u16) -> bool {
-    let members = vec![Member::Operator(OperatorId(slandered))];
-    world.ask(world.holder(SLANDERER), BridgeAction::Accuse { members }).unwrap();
+    world.list(SLANDERER.0, &[Member::Operator(OperatorId(slandered))]);
     world.proposer = SLANDERER;
     let migration_fee = world.migration_fee(CHEAT);
     let is_planned = !world.row(migration_fee).plans.is_empty();

@@ -169,8 +169,7 @@ fn unpaid_after_an_outage(away_blocks: u32) -> [Amount; 2] {
     crew.keep_only(|_| away_blocks == 0);
     let members = vec![Member::Operator(OperatorId(0))];
     for sequencer in (0..2).filter(|_| away_blocks > 0) {
-        let accusation = BridgeAction::Accuse { members: members.clone() };
-        crew.world.ask(By::Sequencer(sequencer), accusation).unwrap();
+        crew.world.list(sequencer, &members);
     }
     stranger_deposits(&mut crew.world, coins(500 * (stock + 6)));
     run(&mut crew, away_blocks);
@@ -317,8 +316,7 @@ fn with_a_veto_by_most_operators_fewer_that_are_away_hold_up_no_deposit() {
         imagine_stake_outputs(&mut crew.world, 0..2);
         let members = [2, 3].map(|id| Member::Operator(OperatorId(id))).to_vec();
         for sequencer in (0..4).filter(|_| are_away) {
-            let accusation = BridgeAction::Accuse { members: members.clone() };
-            crew.world.ask(By::Sequencer(sequencer), accusation).unwrap();
+            crew.world.list(sequencer, &members);
         }
         stranger_deposits(&mut crew.world, coins(500 * 100));
         run(&mut crew, 30);

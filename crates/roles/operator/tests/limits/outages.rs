@@ -92,7 +92,7 @@ fn unpaid_offers_never_narrow_the_timeout_path() {
 fn accuse(world: &mut World, sequencers: Range<u8>, operators: Range<u16>) {
     let members = Vec::from_iter(operators.map(OperatorId).map(Member::Operator));
     for seat in sequencers {
-        world.ask(By::Sequencer(seat), BridgeAction::Accuse { members: members.clone() }).unwrap();
+        world.list(seat, &members);
     }
 }
 

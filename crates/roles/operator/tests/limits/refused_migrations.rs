@@ -1,5 +1,5 @@
 //! Operators 1 to 3 sign deposits, but take turns to spoil every migration that needs one of them.
-//! Each returns from its suspension as soon as it may.
+//! Each is let back after one block.
 
 use bitcoin::Amount;
 use crew::Crew;
@@ -13,26 +13,22 @@ const CHEATS: [u16; 3] = [1, 2, 3];
 
 fn sign_against_the_cheats(world: &mut World) {
     let member = |id| Member::Operator(OperatorId(id));
-    for cheat in CHEATS {
-        if world.state.may_return(member(cheat)) {
-            world.ask(By::Operator(cheat), BridgeAction::Return).unwrap();
-        }
-    }
+    CHEATS.into_iter().for_each(|cheat| world.unlist(member(cheat)));
     while let Some(id) = { world.state.signing_plans().next() } {
         let plan = world.state.plans.get(&id).unwrap().clone();
         let is_needed =
             |cheat: &_| plan.migration.is_some() && plan.awaits().any(|it| it == *cheat);
         // The last round is the dearest to spoil, since the plan is then kept and must be outbid.
         let sweep = world.sign_plan(id);
-        let report = match CHEATS.map(member).into_iter().find(is_needed) {
-            Some(cheat) => BridgeAction::Accuse { members: vec![cheat] },
-            None => {
-                let _may_be_outbid = world.keelchain.submit(sweep);
-                BridgeAction::SweepSent { plan: id }
-            }
-        };
         world.proposer.0 = (world.proposer.0 + 1) % 4;
-        world.ask(world.holder(plan.coordinator), report).unwrap();
+        if let Some(cheat) = CHEATS.map(member).into_iter().find(is_needed) {
+            world.strike(plan.coordinator.0, &[cheat]);
+        } else {
+            let _may_be_outbid = world.keelchain.submit(sweep);
+            world
+                .ask(world.holder(plan.coordinator), BridgeAction::SweepSent { plan: id })
+                .unwrap();
+        }
     }
 }
 
@@ -107,7 +103,7 @@ fn tiny_lots_are_gathered_so_operators_do_not_give_without_end() {
     }
     let state = &crew.world.state;
     assert!(state.next_numbers().lots > 200, "the deposits were held back");
-    // Lots that were made while the cheats were suspended need no rescue.
+    // Lots that were made while the cheats were listed need no rescue.
     let mut by_all = state.lots.iter().filter(|(_, lot)| lot.signers.substitutes.is_empty());
     let oldest = by_all.find(|(_, lot)| lot.output.value < coins(1) / 100);
     assert!(oldest.is_none_or(|(id, _)| id.0 >= 12 + 16), "the first tiny lots are still there");

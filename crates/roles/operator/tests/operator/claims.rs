@@ -240,16 +240,13 @@ fn seeds_are_topped_up_before_they_run_out_even_across_restarts() {
 }
 
 #[test]
-fn a_benched_operator_returns_when_its_time_is_served() {
+fn an_operator_that_was_away_reports_its_presence() {
     let (mut crew, member) = (Crew::small(), Member::Operator(OperatorId(1)));
-    for accuser in 0..2 {
-        crew.world
-            .ask(By::Sequencer(accuser), BridgeAction::Accuse { members: vec![member] })
-            .unwrap();
-    }
-    assert!(crew.world.state.is_suspended(member));
-    crew.run(5);
-    assert!(!crew.world.state.is_suspended(member));
+    crew.world.make_unavailable(&[member]);
+    crew.world.mine(1);
+    assert!(crew.world.state.away_since.contains(&member));
+    crew.run(2);
+    assert!(!crew.world.state.away_since.contains(&member));
     assert!(crew.requests.iter().all(|(_, _, answer)| answer.is_ok()));
 }
 
@@ -269,8 +266,7 @@ fn a_lot_that_is_left_under_an_old_seal_is_claimed_though_it_is_small() {
         let mut crew = Crew::new(4, 2, vec![coins(2), coins(400)], coins(1_000));
         crew.keep_only(|id| id == 0);
         for accuser in 0..2 {
-            let members = vec![Member::Operator(OperatorId(3))];
-            crew.world.ask(By::Sequencer(accuser), BridgeAction::Accuse { members }).unwrap();
+            crew.world.list(accuser, &[Member::Operator(OperatorId(3))]);
         }
         if is_replaced {
             crew.world.replace(0).unwrap();

@@ -6,9 +6,9 @@ use cosigner::{Answer, Call, Cosigner, Feed, Identity, Refusal};
 use operator::{Breach, FactChecker, SigningLog};
 use quay_state::{
     Forge, NetworkId, State,
-    bridge::{BridgeAction, LotId, Member, RosterVersion, SweepPlanId},
+    bridge::{LotId, Member, RosterVersion, SweepPlanId},
 };
-use testkit::world::{By, World};
+use testkit::world::World;
 use tx_graph::{OperatorId, RosterId, SweepPath};
 use watcher::Mirror;
 
@@ -21,10 +21,7 @@ fn due_for_a_rescue() -> World {
 }
 
 fn suspend_a_founder(world: &mut World) {
-    for accuser in (0..2).map(By::Sequencer) {
-        let members = vec![Member::Operator(OperatorId(3))];
-        world.ask(accuser, BridgeAction::Accuse { members }).unwrap();
-    }
+    world.make_unavailable(&[Member::Operator(OperatorId(3))]);
 }
 
 /// Operator 0's answer in `state`, when asked for its own signatures on a plan's Sweep.

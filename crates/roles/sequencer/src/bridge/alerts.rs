@@ -1,4 +1,4 @@
-//! Hearing from another sequencer that a member is late.
+//! Hearing from another sequencer that a member is late, back or stopping.
 
 use std::sync::Arc;
 

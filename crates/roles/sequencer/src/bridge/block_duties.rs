@@ -19,8 +19,8 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     let mut tips = Tips::new(&bridge);
     loop {
         let head = tips.next().await;
-        if head.state().may_return(bridge.me.member) {
-            bridge.offer(bridge.request(BridgeAction::Return));
+        if head.state().should_report_presence(bridge.me.member) {
+            bridge.offer(bridge.request(BridgeAction::ReportPresence));
         }
         let version = bridge.signer_service.replica.voted_rules();
         if head.state().may_signal(bridge.signer.id(), version).is_ok() {

@@ -27,7 +27,7 @@ pub struct Config {
 pub struct Tuning {
     /// Threads for signing and for adding up shares.
     pub threads: NonZeroUsize,
-    /// How far a signer may fall behind the others before it is accused. Keep it under a tenth of
+    /// How far a signer may fall behind the others before it is listed. Keep it under a tenth of
     /// the genesis' `signing_ms`.
     pub patience_ms: NonZeroU64,
 }

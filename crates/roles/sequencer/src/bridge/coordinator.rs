@@ -71,7 +71,7 @@ async fn coordinate(
     let started = Instant::now();
     let signed = behind_its_commitment(&bridge, signing).await;
     // A plan is tried once, so only the next one shows whether the failure lasts. A signer's fault
-    // is none of this node's: it ends in an accusation, and never gets here.
+    // is none of this node's: it ends in a listing, and never gets here.
     bridge.signer_service.monitor.note_round("signing a plan", signed.as_ref());
     match signed {
         Ok(sweep) => {

@@ -1,7 +1,7 @@
 //! Finding out who is down between Sweep plans, so that a deposit doesn't have to wait to find out.
 //!
-//! While all is well the sequencers take turns to call the roll. One that finds a member late alerts
-//! the others, who then call it too: each accuses only on what it has seen for itself.
+//! While all is well the sequencers take turns to call the roll. One that finds a member late, back
+//! or stopping alerts the others, who then call it too: each lists only what it has seen for itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -11,8 +11,8 @@ use std::time::Duration;
 use cosigner::{Answer, Call, CallError};
 use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
-use quay_state::QuayHeight;
 use quay_state::bridge::Member;
+use quay_state::{QuayHeight, State};
 use replica::Head;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -62,7 +62,8 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         };
         let head = bridge.signer_service.replica.head();
         let state = head.state();
-        let expected = asked.into_iter().filter(|it| !state.is_suspended_by(*it, bridge.index));
+        let expected = bridge.expected(state, asked.into_iter());
+        let expected = expected.iter().copied();
         if roll_calls.is_empty() && expected.clone().all(|member| answered.contains_key(&member)) {
             let now_ms = bridge.block_time.now_ms();
             due = due.max(Instant::now() + until_roll_call(seat, seats, now_ms, patience));
@@ -71,14 +72,15 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let needed = expected.clone().filter(|member| awaited.contains(member));
         let late = holding_up(needed, &answered, state.quorum(), bridge.patience);
         if bridge.stretch() == 1 {
-            bridge.accuse(late, "missed a heartbeat while a plan waited");
+            bridge.list_as_silent(state, late, "missed a heartbeat while a plan waited");
         }
         // One stall spoils every roll call that overlaps it, so count only roll calls that don't
         // overlap.
         if began >= counted_until {
             counted_until = Instant::now();
             let answered = answered.into_keys().collect();
-            bridge.accuse(
+            bridge.list_as_silent(
+                state,
                 attendance.record(expected, &answered, state.quorum()),
                 "missed heartbeats",
             );
@@ -109,36 +111,43 @@ impl Bridge {
         1 << self.status.borrow().backoff
     }
 
-    async fn call_roll(&self, head: Head) -> RollCall {
+    /// Those of `members` that this sequencer doesn't list as silent already.
+    fn expected(&self, state: &State, members: impl Iterator<Item = Member>) -> Vec<Member> {
+        self.with_lister(state, |lister| {
+            members.filter(|member| !lister.is_silent(*member)).collect()
+        })
+    }
+
+    async fn call_roll(self: &Arc<Self>, head: Head) -> RollCall {
         let (state, began) = (head.state(), Instant::now());
         self.peers.learn(state);
-        // A suspended operator isn't called: it asks to return by itself. A suspended sequencer is,
-        // since its answer still counts towards a quorum.
-        let is_asked = |member: &Member| {
-            matches!(member, Member::Sequencer(_)) || !state.is_suspended_by(*member, self.index)
-        };
-        let asked: Vec<_> = state.members().filter(is_asked).collect();
+        // A member that was listed at the start was right to be silent, even if it is back now.
+        let expected = self.expected(state, state.members());
         let alert = Once::new();
         let call = async |member: Member| {
+            if !expected.contains(&member) {
+                // The roll call may end first, and an answer must still end the member's listing.
+                let (bridge, head) = (self.clone(), head.clone());
+                let heartbeat =
+                    node_runtime::spawn(async move { bridge.heartbeat(&head, member).await });
+                return (member, heartbeat.await.ok().flatten());
+            }
             let mut heartbeat = pin!(self.heartbeat(&head, member));
             let early = timeout(self.patience * self.stretch() / 3, &mut heartbeat).await;
-            if !matches!(early, Ok(Some(_))) && !state.is_suspended_by(member, self.index) {
+            if !matches!(early, Ok(Some(_))) {
                 alert.call_once(|| self.alert_the_others(&head));
             }
             (member, if let Ok(answer) = early { answer } else { heartbeat.await })
         };
-        let calls = asked.iter().map(|member| call(*member));
-        let (mut calls, mut answered) = (FuturesUnordered::from_iter(calls), BTreeMap::new());
-        // A member that was suspended at the start was right to be silent, even if it is back now.
-        let is_expected = |member: &Member| !state.is_suspended_by(*member, self.index);
-        let expected = Vec::from_iter(asked.iter().copied().filter(is_expected));
-        let mut pending = expected.len();
+        let mut calls = FuturesUnordered::from_iter(state.members().map(call));
+        let (mut pending, mut answered) = (expected.len(), BTreeMap::new());
         while !is_roll_call_over(pending, &answered, state.quorum())
             && let Some((member, answer)) = calls.next().await
         {
-            pending -= usize::from(is_expected(&member));
+            pending -= usize::from(expected.contains(&member));
             answered.extend(answer);
         }
+        drop(calls);
         RollCall { began, asked: expected, answered }
     }
 
@@ -162,7 +171,12 @@ impl Bridge {
             call().await
         };
         match timeout(self.patience * self.stretch(), call_twice).await {
-            Ok(Ok(Answer::Heartbeat)) => Some((member, began.elapsed())),
+            Ok(Ok(answer @ (Answer::Heartbeat | Answer::Stopping))) => {
+                if self.note_answer(head.state(), member, answer == Answer::Stopping) {
+                    self.alert_the_others(head);
+                }
+                Some((member, began.elapsed()))
+            }
             answer => {
                 tracing::debug!(%member, ?answer, "a heartbeat was missed");
                 None

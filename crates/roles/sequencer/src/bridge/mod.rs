@@ -5,10 +5,10 @@
 //! | decides | does | what |
 //! | --- | --- | --- |
 //! | `quay_state::bridge::View` | `fact_source` | proposes Keelchain's facts, and votes on others' |
-//! | `cosigner::Cosigner` | `cosigner::SignerService` | seals, and substitutes for suspended operators |
+//! | `cosigner::Cosigner` | `cosigner::SignerService` | seals, and substitutes for unavailable operators |
 //! | [`duties`], [`lateness`] | `coordinator`, `plan`, `round` | gets its plans signed and mined |
-//! | [`attendance`] | `heartbeats` | accuses members that are down before a plan needs them |
-//! | [`duties`] | `block_duties` | reports fees, ends its suspension, sends Quay's own transactions |
+//! | [`attendance`] | `heartbeats`, `listing` | lists members that are down before a plan needs them |
+//! | [`duties`] | `block_duties` | reports fees, reports its presence, sends Quay's own transactions |
 //! | `quay_state::State::unmined_commitments` | `commitments`, `restart` | seals and sends Quay commitments, and reports its own start |
 //! | `cosigner::payout_relay` | `payout_relay` | sends approved Payouts that their operators haven't |
 
@@ -24,6 +24,7 @@ pub mod going_rate;
 mod heartbeats;
 mod heights;
 pub mod lateness;
+mod listing;
 mod payout_relay;
 mod plan;
 mod restart;
@@ -68,8 +69,12 @@ pub struct Bridge {
     pub me: Identity,
     index: SequencerIndex,
     patience: Duration,
-    /// Notified when another sequencer has found a member late with a heartbeat.
+    /// Notified when another sequencer has found a member late, back or stopping.
     alerts: Arc<tokio::sync::Notify>,
+    /// Made at first use, when the replica has caught up and has this sequencer's last list.
+    lister: Mutex<Option<attendance::Lister>>,
+    /// Notified when the lister's list may have changed.
+    list_changes: tokio::sync::Notify,
     block_time: BlockTime,
     strain: Mutex<Strain>,
     status: watch::Receiver<consensus::Status>,
@@ -145,6 +150,8 @@ impl Bridge {
             index,
             patience: Duration::from_millis(config.tuning.patience_ms.get()),
             alerts: Arc::default(),
+            lister: Mutex::default(),
+            list_changes: Default::default(),
             block_time: node.sequencer.block_time.clone(),
             strain: Mutex::default(),
             status: node.sequencer.chain.status(),
@@ -175,21 +182,5 @@ impl Bridge {
             *request = self.signer.sign(request.fee, request.action.clone());
         }
         self.offer(request.clone());
-    }
-
-    fn accuse(&self, members: Vec<Member>, reason: &str) {
-        let head = self.signer_service.replica.head();
-        let is_new = |member: &Member| !head.state().is_suspended_by(*member, self.index);
-        let members: Vec<_> = members.into_iter().filter(is_new).collect();
-        if !members.is_empty() {
-            tracing::warn!(?members, reason, "accusing signers");
-            let help = "Members that this sequencer has accused of failing to sign";
-            self.signer_service
-                .monitor
-                .metrics()
-                .counter("accusations", help)
-                .inc_by(members.len() as u64);
-            self.offer(self.request(BridgeAction::Accuse { members }));
-        }
     }
 }

@@ -60,7 +60,7 @@ struct Begun {
 /// Signatures on the Sweep's inputs that name one key.
 type Signed = (XOnlyPublicKey, Vec<Signature>);
 
-/// The plan's Sweep, ready to send. If a signer fails, this accuses it and never returns.
+/// The plan's Sweep, ready to send. If a signer fails, this lists it and never returns.
 pub(super) async fn sign(
     bridge: Arc<Bridge>,
     lag_grace: Arc<Mutex<LagGrace>>,
@@ -252,7 +252,7 @@ impl Signing {
         }
     }
 
-    /// Accuses `culprits`, unless this node is cut off or would have refused the plan itself.
+    /// Lists `culprits`, unless this node is cut off or would have refused the plan itself.
     pub(super) async fn blame(&self, culprits: Vec<Member>, reason: &str) {
         let Self { bridge, plan, sweep, .. } = self;
         let Ok(head) = bridge.signer_service.fit_head() else { return };
@@ -265,7 +265,7 @@ impl Signing {
             )
             .is_ok()
         {
-            bridge.accuse(culprits, reason);
+            bridge.strike(head.state(), plan, culprits, reason);
         }
     }
 }

@@ -15,13 +15,13 @@ use super::plan::Signing;
 const TICK: Duration = Duration::from_millis(20);
 /// The pause before a call is repeated grows by this much each time.
 const RETRY_STEP: Duration = Duration::from_millis(40);
-/// After this many calls that fail outright, as to a closed port, a signer is accused without
+/// After this many calls that fail outright, as to a closed port, a signer is blamed without
 /// waiting. Refusals don't count, since the signer may only be a block behind.
 const BROKEN_CALLS_MAX: u32 = 3;
 
 impl Signing {
-    /// Sends `call` to all `members` until each has answered, and accuses those who are late. It
-    /// never gives up: once a signer is accused, Quay drops the plan, and that ends the task.
+    /// Sends `call` to all `members` until each has answered, and blames those who are late. It
+    /// never gives up: once a signer is listed, Quay drops the plan, and that ends the task.
     pub(super) async fn ask_all(&self, members: &[Member], call: Call) -> Vec<(Member, Answer)> {
         self.ask(members, members, call).await
     }

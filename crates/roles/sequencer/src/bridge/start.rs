@@ -6,7 +6,7 @@ use cosigner::SignerService;
 
 use super::{
     Bridge, block_duties, commitments, config::Config, coordinator, deep_reorg, gauges, heartbeats,
-    heights, payout_relay, restart, stall, takes, work_budget,
+    heights, listing, payout_relay, restart, stall, takes, work_budget,
 };
 use crate::Node;
 
@@ -23,6 +23,7 @@ impl Bridge {
         monitor.spawn("looking for a twin", twins);
         monitor.spawn("comparing heights", heights::run(bridge.clone()));
         monitor.spawn("heartbeats", heartbeats::run(bridge.clone()));
+        monitor.spawn("publishing its list", listing::run(bridge.clone()));
         monitor.spawn("chores", block_duties::run(bridge.clone()));
         monitor.spawn("reporting a deep reorg", deep_reorg::run(bridge.clone()));
         monitor.spawn("reporting a stall", stall::run(bridge.clone()));

@@ -41,7 +41,7 @@ impl Turns {
 pub(super) struct SequencerHealth {
     index: SequencerIndex,
     #[serde(rename = "is_benched")]
-    is_suspended: bool,
+    is_unavailable: bool,
 }
 
 #[derive(Serialize)]
@@ -61,14 +61,14 @@ enum OperatorStanding {
     Suspected,
     Barred,
     #[serde(rename = "benched")]
-    Suspended,
+    Unavailable,
     Active,
 }
 
 pub(super) fn sequencers(state: &State) -> Vec<SequencerHealth> {
     let indices = (0..=u8::MAX).map(SequencerIndex).take(state.rules().sequencers.len());
-    let is_suspended = |index| state.is_suspended(Member::Sequencer(index));
-    indices.map(|index| SequencerHealth { index, is_suspended: is_suspended(index) }).collect()
+    let is_unavailable = |index| state.is_unavailable(Member::Sequencer(index));
+    indices.map(|index| SequencerHealth { index, is_unavailable: is_unavailable(index) }).collect()
 }
 
 pub(super) fn operators(state: &State) -> Vec<OperatorHealth> {
@@ -89,8 +89,8 @@ fn standing(state: &State, id: OperatorId, operator: &Operator) -> OperatorStand
         OperatorStanding::Suspected
     } else if operator.barred_until > state.keelchain().tip.height {
         OperatorStanding::Barred
-    } else if state.is_suspended(Member::Operator(id)) {
-        OperatorStanding::Suspended
+    } else if state.is_unavailable(Member::Operator(id)) {
+        OperatorStanding::Unavailable
     } else {
         OperatorStanding::Active
     }

@@ -46,7 +46,7 @@ struct Turn {
 struct SequencerHealth {
     index: u8,
     #[schema(rename = "is_benched")]
-    is_suspended: bool,
+    is_unavailable: bool,
 }
 
 #[derive(ToSchema)]

@@ -52,7 +52,7 @@ impl State {
         let turn = (self.tip().0 / TURN_BLOCKS) as usize;
         let first = (turn * GROUP_OPERATORS).checked_rem(seated.len())?;
         let in_turn = seated.clone().skip(first).chain(seated.take(first));
-        let mut available = in_turn.filter(|id| !self.is_suspended(Member::Operator(**id)));
+        let mut available = in_turn.filter(|id| !self.is_unavailable(Member::Operator(**id)));
         Some(available.position(|id| *id == operator)? / GROUP_OPERATORS)
     }
 

@@ -19,7 +19,7 @@ impl State {
     }
 
     /// Everyone whose refusal would end the plan now.
-    pub(super) fn still_awaited(&self, plan: &SweepPlan) -> Vec<Member> {
+    pub fn still_awaited(&self, plan: &SweepPlan) -> Vec<Member> {
         match self.is_stored(plan).then(|| self.sole_rescuers(plan)).flatten() {
             Some(rescuers) => rescuers.into_iter().chain(plan.sealers()).collect(),
             None => plan.awaits().collect(),
@@ -39,7 +39,7 @@ impl State {
 }
 
 impl Step<'_> {
-    /// Replaces the suspended sealers of a plan that is being signed. Late in its time the plan is
+    /// Replaces the listed sealers of a plan that is being signed. Late in its time the plan is
     /// left to end, or cheats could make it lapse in an honest coordinator's hands.
     pub(super) fn replace_lost_sealers(&mut self, id: SweepPlanId) {
         let latest_ms = self.slot.time_ms.saturating_add(self.settings().signing_ms / 2);
@@ -51,9 +51,9 @@ impl Step<'_> {
         }
     }
 
-    /// The plan with other sealers for those that are suspended, if it can go on with them.
+    /// The plan with other sealers for those that its coordinator lists, if it can go on with them.
     fn with_other_sealers(&self, plan: &SweepPlan) -> Option<SweepPlan> {
-        let is_away = |seat: &_| self.is_suspended_by(Member::Sequencer(*seat), plan.coordinator);
+        let is_away = |seat: &_| self.is_given_up_by(Member::Sequencer(*seat), plan.coordinator);
         let is_lost = |sealing: &Sealing| sealing.sequencers.iter().any(is_away);
         (plan.sealings.iter().any(is_lost) && self.is_stored(plan)).then_some(())?;
         let (mut next, mut fresh) = (plan.clone(), Vec::new());

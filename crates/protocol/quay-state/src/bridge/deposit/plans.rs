@@ -270,13 +270,13 @@ impl Step<'_> {
 
     pub(crate) fn lacks_signer(&self, plan: &SweepPlan) -> bool {
         let sealers = plan.sealings.iter().flat_map(|it| &it.sequencers);
-        self.is_suspended(Member::Sequencer(plan.coordinator))
+        self.is_silent(Member::Sequencer(plan.coordinator))
             || self.has_replaced_any(
                 plan.signers.substitutes.iter().chain(sealers),
                 plan.signers.roster,
             )
             || plan.old_covenant().is_some_and(|signers| self.has_lost_a_substitute(signers))
-            || self.still_awaited(plan).iter().any(|it| self.is_suspended_by(*it, plan.coordinator))
+            || self.still_awaited(plan).iter().any(|it| self.is_given_up_by(*it, plan.coordinator))
     }
 
     /// Whether one of a plan's deposits is spent, or no longer mined. No honest signer would sign

@@ -231,7 +231,7 @@ pub struct Cooldown {
 pub struct Sealing {
     /// The key.
     pub key: XOnlyPublicKey,
-    /// Who signs. Each must answer both rounds, or be suspended like any other signer.
+    /// Who signs. Each must answer both rounds, or be listed like any other signer.
     pub sequencers: Vec<SequencerIndex>,
     /// How many of the Sweep's inputs name the key.
     pub inputs: u16,

@@ -173,7 +173,7 @@ impl Step<'_> {
         }
     }
 
-    /// Shrinks the window to one plan, once suspensions have stopped all signing. The signers that
+    /// Shrinks the window to one plan, once the sequencers' lists have stopped all signing. The signers that
     /// are let back may be the cheats that stopped it, and everyone would sign the whole queue in
     /// vain.
     pub(crate) fn close_signing_window(&mut self) {

@@ -3,12 +3,12 @@
 use serde::Serialize;
 use tx_graph::{Claimant, OperatorId, RosterId};
 
-use crate::State;
 use crate::bridge::{
     BridgeEvent, Hold, Lot, MIGRATING_BLOCKS, Member, OperatorStatus, ReceiptSpend, Row, Signers,
     Step, Task,
 };
 use crate::budget::READ;
+use crate::{SequencerIndex, State};
 
 /// What an exiting operator waits for before it gets its bond back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -88,7 +88,7 @@ impl State {
     pub(crate) fn exiting_operators_needed(
         &self,
         roster: RosterId,
-        signers: &Signers,
+        (coordinator, signers): (SequencerIndex, &Signers),
     ) -> Vec<OperatorId> {
         let Ok(roster_version) = self.roster_version(roster) else { return Vec::new() };
         let owners = &roster_version.roster().operators;
@@ -96,7 +96,7 @@ impl State {
         let lacking = self.params().assisting_operators(owners.len()).saturating_sub(present);
         let can_help = |id: &OperatorId| {
             self.operators.get(id).is_some_and(|it| it.is_serving() && !it.is_sitting())
-                && self.absences.get(&Member::Operator(*id)).is_none_or(|it| it.accusers.is_empty())
+                && !self.is_left_out_by(Member::Operator(*id), coordinator)
         };
         owners.keys().copied().filter(can_help).take(lacking).collect()
     }
@@ -136,7 +136,7 @@ impl Step<'_> {
         });
         let Some((account, bond)) = paid else { return self.miss(Row::Operator(id)) };
         self.credit(account, bond);
-        self.absences.remove(&Member::Operator(id));
+        self.away_since.remove(&Member::Operator(id));
         self.coins_aside.remove(&id);
         self.floats.remove(&id);
         self.emit(BridgeEvent::Retired { operator: id, bond });

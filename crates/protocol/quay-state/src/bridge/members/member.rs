@@ -1,5 +1,7 @@
 //! Operators and sequencers alike: who they are, and how many sequencers make a quorum.
 
+use bitcoin::XOnlyPublicKey;
+
 use crate::bridge::{BridgeRefusal, Member};
 use crate::{AccountId, SequencerIndex, State};
 
@@ -25,6 +27,11 @@ impl State {
     pub fn member(&self, account: AccountId) -> Result<Member, BridgeRefusal> {
         let sequencer = self.sequencer_of(account).map(Member::Sequencer);
         sequencer.or_else(|_| self.operator_of(account).map(Member::Operator))
+    }
+
+    /// The key with which `member` signs on Keelchain.
+    pub fn key_of(&self, member: Member) -> Option<XOnlyPublicKey> {
+        self.latest_roster_version().key_of(member)
     }
 
     /// How many sequencers make a seal, or are substitutes for a missing operator.

@@ -12,15 +12,8 @@
 //! Each change of keys is a [`Change`], which makes the next roster version (`roster_version`,
 //! `rosters`, `roster_chain`). The sequencers' FROST key is one too (`seal_keys`).
 //!
-//! A member that fails to sign is suspended (`suspension`), which keeps it out of new plans.
-//!
-//! ```text
-//! present --- one sequencer accuses it ---> left out of that sequencer's plans
-//!    ^                                         |        | more accuse it than can cheat
-//!    |                                         |        v
-//!    |                                         |    left out of all plans
-//!    +--- its time is served, and it asks -----+--------+
-//! ```
+//! Each sequencer publishes a list of the members that it finds unavailable, and new plans leave those
+//! out (`availability`).
 //!
 //! Members also agree on when new rules start (`upgrades`).
 //!
@@ -31,8 +24,9 @@
 //! - An operator's id names one key for good, and a key is seated once at most.
 //! - A key is seated or leaves only by operators' signatures. Only an ejection, and the sequencers'
 //!   own keys, rest on Quay's word.
-//! - A bond is lost only for a buried false claim. A suspension takes no coins.
+//! - A bond is lost only for a buried false claim. Being listed costs no coins.
 
+mod availability;
 mod exits;
 mod member;
 mod membership;
@@ -43,7 +37,6 @@ mod rosters;
 mod rows;
 mod seal_keys;
 mod seal_repairs;
-mod suspension;
 mod turnover;
 mod upgrades;
 
@@ -52,6 +45,6 @@ pub use requests::{Newcomer, SeatAction};
 pub use roster_chain::RosterChain;
 pub use roster_version::{Change, RosterVersion, Statement};
 pub use rows::{
-    Absence, Member, Nominee, Operator, OperatorStatus, RULES_VERSION, Schedule, Signers,
-    Suspicion, UnknownRules, Upgrades,
+    Member, Nominee, Operator, OperatorStatus, PublishedList, RULES_VERSION, Schedule, SignerList,
+    Signers, Suspicion, UnknownRules, Upgrades,
 };

@@ -12,9 +12,6 @@ use crate::{AccountId, SequencerIndex, bridge::LotId};
 /// The one version of the rules that this build executes.
 pub const RULES_VERSION: u32 = 5;
 
-/// The length of a first suspension: longer than a restart, shorter than a deposit's wait.
-const FIRST_SUSPENSION_BLOCKS: u32 = 2;
-
 /// An operator's standing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operator {
@@ -99,25 +96,43 @@ pub enum OperatorStatus {
     Gone,
 }
 
-/// The sequencers' accusations against one member, and its suspension.
+/// The members that one sequencer finds unavailable, by reason.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Absence {
-    /// Who has accused it since it last returned. While there are any, it should ask to return.
-    pub accusers: BTreeSet<SequencerIndex>,
-    /// Who has accused it since it was last forgiven.
-    pub past_accusers: BTreeSet<SequencerIndex>,
-    /// How often its suspension has been doubled.
-    pub strikes: u8,
-    /// When its suspension began.
-    pub since: KeelHeight,
-    /// When it may return.
-    pub until: KeelHeight,
+pub struct SignerList {
+    /// Those that miss its heartbeats: they are down, cut off or behind.
+    pub silent: BTreeSet<Member>,
+    /// Those that say that they are stopping. They still finish their open plans.
+    pub stopping: BTreeSet<Member>,
+    /// Those that it leaves out for having spoilt its plans.
+    pub spoilers: BTreeSet<Member>,
+    /// Those that have spoilt its plans lately, whether or not it still leaves them out.
+    pub struck: BTreeSet<Member>,
 }
 
-impl Absence {
-    pub(super) fn suspension_blocks(&self) -> u32 {
-        FIRST_SUSPENSION_BLOCKS << self.strikes
+impl SignerList {
+    /// Whether it lists `member` as unavailable, for any reason.
+    pub fn names(&self, member: Member) -> bool {
+        [&self.silent, &self.stopping, &self.spoilers].iter().any(|set| set.contains(&member))
     }
+
+    /// Every entry of it, strikes included.
+    pub fn mentioned(&self) -> impl Iterator<Item = &Member> {
+        [&self.silent, &self.stopping, &self.spoilers, &self.struck].into_iter().flatten()
+    }
+
+    /// Whether it holds nothing against anyone.
+    pub fn is_empty(&self) -> bool {
+        self.mentioned().next().is_none()
+    }
+}
+
+/// A sequencer's list as Quay keeps it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedList {
+    /// The list, which is not empty.
+    pub list: SignerList,
+    /// Keelchain's height when its sequencer last sent it.
+    pub published: KeelHeight,
 }
 
 /// The rules in force, and when the next start.
@@ -194,9 +209,9 @@ impl fmt::Display for Member {
 pub struct Signers {
     /// The roster that they are from.
     pub roster: RosterId,
-    /// All of its operators, less the suspended ones.
+    /// All of its operators, less those that its plan left out.
     pub operators: Vec<OperatorId>,
-    /// A quorum of sequencers if any operator is suspended or was ejected, and otherwise nobody.
+    /// A quorum of sequencers if any operator is left out or was ejected, and otherwise nobody.
     pub substitutes: Vec<SequencerIndex>,
 }
 

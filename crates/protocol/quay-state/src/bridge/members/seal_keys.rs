@@ -68,7 +68,7 @@ impl State {
     ) -> Option<Vec<SequencerIndex>> {
         let group = self.seal_groups.get(&key)?;
         let has_share = |index: &SequencerIndex| self.is_share_held((key, *index));
-        self.least_accused(self.sequencers().filter(has_share), group.threshold(), coordinator)
+        self.most_reliable(self.sequencers().filter(has_share), group.threshold(), coordinator)
     }
 
     /// Keeps the group behind the newest roster's `seal_key`, if it is one that fits the roster.

@@ -41,7 +41,7 @@ impl State {
         })
     }
 
-    /// A repair begins again whenever its helpers change, as they do if one is accused of silence.
+    /// A repair begins again whenever its helpers change, as they do if one is listed as silent.
     fn repair_due(&self, share @ (key, seat): Share) -> Option<Repair> {
         // Any heir may be a cheat, and keeps its share once it is replaced. With the cheats among
         // the key's makers, heirs must never have a quorum's.
@@ -69,7 +69,7 @@ impl State {
         }
         let mut drawn = Vec::from_iter(self.sequencers().filter(|other| {
             self.is_share_held((key, *other))
-                && !self.is_suspended_by(Member::Sequencer(*other), seat)
+                && !self.is_left_out_by(Member::Sequencer(*other), seat)
         }));
         drawn.sort_by_cached_key(|other| Digest::of("bridge/helpers", &(share, tries, other)).0);
         drawn.truncate(sealers.len());

@@ -2,7 +2,7 @@
 //!
 //! Each new key starts a roster version, which every node keeps for good and every wallet replays,
 //! and which lists all the keys before it. It also changes every deposit address, and starts with
-//! no record of suspensions. Asking costs nothing, so without a limit one operator could fill every
+//! no strikes. Asking costs nothing, so without a limit one operator could fill every
 //! node's memory.
 
 use bitcoin::XOnlyPublicKey;

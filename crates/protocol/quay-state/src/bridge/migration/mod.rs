@@ -27,7 +27,7 @@
 //!   seated keys to seal it.
 //! - A migration mints only its fee deposit, less the fee.
 //! - With the veto off, its new lots have an Escape. With it on, they leave out no operator that
-//!   isn't suspended.
+//!   is available.
 //! - Quay has verified the new graphs of any lots that are moved without their own signers.
 
 mod migrations;

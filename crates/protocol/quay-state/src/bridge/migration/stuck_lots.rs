@@ -24,7 +24,7 @@ pub struct StuckLots<'a> {
     long_resealed: RosterId,
     /// The exiting operators, and whether each has waited longer than migrations take.
     exiting_operators: Vec<(OperatorId, bool)>,
-    /// The operators that can't sign a migration now: gone, ejected or suspended.
+    /// The operators that can't sign a migration now: gone, ejected or unavailable.
     away: Vec<OperatorId>,
 }
 
@@ -36,7 +36,7 @@ impl<'a> StuckLots<'a> {
             .filter(|(_, it)| it.is_serving())
             .filter_map(|(id, it)| Some((*id, state.tip().since(it.left_at?) > MIGRATING_BLOCKS)));
         let away = operators()
-            .filter(|(id, it)| !it.is_serving() || state.is_suspended(Member::Operator(**id)));
+            .filter(|(id, it)| !it.is_serving() || state.is_unavailable(Member::Operator(**id)));
         let mut replacements = state.tree_rosters.iter().rev().map(|(_, it)| *it);
         let long_ago = replacements.find(|(_, at)| state.tip().since(*at) > MIGRATING_BLOCKS);
         Self {
@@ -61,7 +61,7 @@ impl<'a> StuckLots<'a> {
     }
 
     /// Whether `lot` can't be migrated now: it can't be rescued, and one of its signers is gone,
-    /// ejected, suspended or replaced.
+    /// ejected, unavailable or replaced.
     pub fn lacks_a_signer(&self, lot: &Lot) -> bool {
         (self.away.iter().any(|id| lot.signers.operators.contains(id))
             || self.state.has_lost_a_substitute(&lot.signers))

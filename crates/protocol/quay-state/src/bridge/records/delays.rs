@@ -1,7 +1,7 @@
 //! Whether deposits and withdrawals are moving, so that a quote can warn of a bridge that has
 //! stopped.
 //!
-//! Nothing here moves money, though a lasting lag has withdrawals refused. Sequencers suspend an
+//! Nothing here moves money, though a lasting lag has withdrawals refused. Sequencers list an
 //! operator that misses their heartbeats, so even an idle Quay knows when all are down. That one
 //! which answers doesn't pay, it learns only when a user has had to wait.
 
@@ -69,7 +69,7 @@ impl State {
     /// operators may refuse one, and still sign for deposits.
     pub fn awaits_a_sweep(&self) -> bool {
         let can_coordinate =
-            |seat| !self.is_suspended(Member::Sequencer(seat)) && self.signers_for(seat).is_some();
+            |seat| !self.is_away(Member::Sequencer(seat)) && self.signers_for(seat).is_some();
         self.open_sweeps().any(|plan| plan.migration.is_none() && self.mined_sweep(plan).is_none())
             || (!self.unplanned.is_empty() && !self.sequencers().any(can_coordinate))
     }
@@ -108,14 +108,9 @@ impl State {
         self.keelchain_height().since(self.tip())
     }
 
-    /// For how many Keelchain blocks every sitting operator has been suspended, if all are. Any of
-    /// them that is at work may then return after one.
-    fn absent_blocks(&self) -> Option<u32> {
-        let blocks = self.sitting_operators().map(Member::Operator).map(|member| {
-            let absence = self.absences.get(&member).filter(|_| self.is_suspended(member));
-            absence.map(|it| self.tip().since(it.since))
-        });
-        blocks.min().flatten()
+    fn are_all_operators_unavailable(&self) -> bool {
+        let mut operators = self.sitting_operators().peekable();
+        operators.peek().is_some() && operators.all(|id| self.is_unavailable(Member::Operator(id)))
     }
 
     /// Whether Quay has stayed far behind Keelchain. It then frees lanes and cuts batches late,
@@ -131,21 +126,21 @@ impl Step<'_> {
     /// Updates the delays when Keelchain's tip rises.
     pub(crate) fn note_delays(&mut self) {
         let (mut delays, tip, now_ms) = (self.delays(), self.tip(), self.slot.time_ms);
-        let (absent_blocks, risen) = (self.absent_blocks(), self.stride().last);
-        delays.absent_blocks = absent_blocks.unwrap_or(0);
+        let (is_absent, risen) = (self.are_all_operators_unavailable(), self.stride().last);
+        delays.absent_blocks =
+            if is_absent { delays.absent_blocks.saturating_add(risen) } else { 0 };
         // A return takes back only the wait that the absence explains, and only once nobody waits.
         // An operator that was there and did nothing gains nothing by going and coming.
-        let count = |(blocks, in_absence): (u32, u32), has_moved: bool, is_awaited: bool| {
-            let is_absent = absent_blocks.is_some();
-            match (has_moved, is_awaited) {
-                (true, _) => (0, 0),
-                (_, true) => (
-                    blocks.saturating_add(risen),
-                    in_absence.saturating_add(risen * u32::from(is_absent)),
-                ),
-                _ if is_absent => (blocks, in_absence),
-                _ => (blocks.saturating_sub(in_absence), 0),
-            }
+        let count = |(blocks, in_absence): (u32, u32), has_moved: bool, is_awaited: bool| match (
+            has_moved, is_awaited,
+        ) {
+            (true, _) => (0, 0),
+            (_, true) => (
+                blocks.saturating_add(risen),
+                in_absence.saturating_add(risen * u32::from(is_absent)),
+            ),
+            _ if is_absent => (blocks, in_absence),
+            _ => (blocks.saturating_sub(in_absence), 0),
         };
 
         let is_paid = self.batches.iter().any(|(id, batch)| {

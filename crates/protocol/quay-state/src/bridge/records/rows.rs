@@ -108,11 +108,11 @@ pub struct Delays {
     pub unpaid_blocks: u32,
     /// Keelchain blocks that deposits have waited since a Sweep was last mined.
     pub unswept_blocks: u32,
-    /// Of `unpaid_blocks`, those in which every operator was suspended.
+    /// Of `unpaid_blocks`, those in which every operator was unavailable.
     pub(super) unpaid_in_absence: u32,
     /// The same of `unswept_blocks`.
     pub(super) unswept_in_absence: u32,
-    /// Keelchain blocks for which every operator has been suspended.
+    /// Keelchain blocks for which every operator has been unavailable.
     pub(super) absent_blocks: u32,
     /// When Quay last learnt of a higher Keelchain block.
     pub(super) tip_ms: Option<u64>,

@@ -65,7 +65,7 @@ impl State {
 
     pub(super) fn likely_payers(&self) -> impl Iterator<Item = OperatorId> {
         self.sitting_operators().filter(|id| {
-            !self.is_suspended(Member::Operator(*id))
+            !self.is_unavailable(Member::Operator(*id))
                 && self.operators.get(id).is_some_and(|it| {
                     it.barred_until <= self.tip() && it.bond >= self.settings().bond
                 })

@@ -90,7 +90,7 @@ impl LagGrace {
     }
 }
 
-/// Whether no plan could do without this operator, and its node may truly lack a deposit. Accusing
+/// Whether no plan could do without this operator, and its node may truly lack a deposit. Listing
 /// it would speed nothing up, and would end its plans for the deposits that it does see.
 fn must_await(state: &State, plan: &SweepPlan, member: Member) -> bool {
     let (operators, needed) = (&plan.signers.operators, state.signers_needed(plan.signers.roster));
@@ -125,8 +125,7 @@ mod tests {
         let end_ms = first.ordered_ms + world.state.settings().signing_ms / 3;
 
         world.time_ms += 1_000;
-        let members = vec![Member::Operator(OperatorId(0))];
-        world.ask(By::Sequencer(first.coordinator.0), BridgeAction::Accuse { members }).unwrap();
+        world.strike(first.coordinator.0, &[Member::Operator(OperatorId(0))]);
         let second = noted_plan(&mut grace, &world, deposit);
         assert!(second.ordered_ms > first.ordered_ms);
         for plan in [first, second] {
@@ -144,13 +143,13 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is accused within the deposit's own block")] // Known issue U36.
-    fn a_signer_that_is_one_block_behind_is_never_accused() {
+    #[should_panic(expected = "it is listed within the deposit's own block")] // Known issue U36.
+    fn a_signer_that_is_one_block_behind_is_never_listed() {
         let (mut world, mut grace) = (World::new(), LagGrace::default());
         world.open().unwrap();
         let [deposit] = world.deposit([coins(2)]);
         let is_excused = is_excused(&mut grace, &world, deposit, &Refusal::Lagging);
-        assert!(is_excused, "it is accused within the deposit's own block");
+        assert!(is_excused, "it is listed within the deposit's own block");
     }
 
     #[test]
@@ -159,7 +158,7 @@ mod tests {
             let (mut world, mut grace) = (World::new(), LagGrace::default());
             world.open().unwrap();
             let members = Vec::from_iter((0..away).map(|id| Member::Operator(OperatorId(id))));
-            world.ask(By::Sequencer(0), BridgeAction::Accuse { members }).unwrap();
+            world.list(0, &members);
             let [deposit] = world.deposit([coins(2)]);
             for expected in [away == 3, away == 3, false] {
                 assert_eq!(is_excused(&mut grace, &world, deposit, &Refusal::Lagging), expected);

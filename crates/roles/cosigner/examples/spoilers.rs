@@ -1,12 +1,13 @@
 //! How long hostile signers can hold deposits up, under the ledger's real rules for planning and
-//! suspension. Signing is only a delay here, and Keelchain only its facts. See
-//! `journal/benching.md`.
+//! the sequencers' real listing code. Signing is only a delay here, and Keelchain only its facts. See
+//! `journal/signer-availability.md`.
 //!
-//! `cargo run --release -p quay-state --example suspension`
+//! `cargo run --release -p cosigner --example spoilers`
 
 use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bitcoin::{Amount, BlockHash, OutPoint, Txid, hashes::Hash};
+use cosigner::attendance::{Lister, is_published};
 use params::KeelHeight;
 use quay_state::{
     AccountKey, Body, Execution, Genesis, GenesisBuilder, NetworkId, Nonce, Rules, SequencerIndex,
@@ -28,7 +29,7 @@ const DRAIN_BLOCKS: u32 = 40;
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
-/// Cheats answer heartbeats, and ask to return as soon as they may.
+/// Cheats answer heartbeats.
 #[derive(Debug, Clone, Copy)]
 struct Attack {
     cheats: u16,
@@ -39,17 +40,23 @@ struct Attack {
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Tactic {
     Together,
-    /// Only one spoils each plan, so that only one is accused.
+    /// Only one spoils each plan, so that only one is struck.
     InTurn,
-    /// In turn, and each for three coordinators only, which is too few to earn a longer suspension.
+    /// In turn, and each for three coordinators only, which is too few to be left out of all plans.
     Rationed,
+    /// In turn, and only where the cheat has no strike, so that no listing lasts over a block.
+    Sparing,
 }
 
 impl Attack {
-    fn spoilers(self, plan: &SweepPlan) -> Vec<Member> {
+    fn spoilers(self, state: &State, plan: &SweepPlan) -> Vec<Member> {
         let is_its_job = |id: &OperatorId| id.0 % 4 == u16::from(plan.coordinator.0 % 4);
         let cheats = plan.signers.operators.iter().filter(|id| id.0 < self.cheats);
         let cheats = cheats.filter(|id| self.tactic != Tactic::Rationed || is_its_job(id));
+        let struck = state.list_of(plan.coordinator).map(|list| &list.struck);
+        let is_struck =
+            |id: &OperatorId| struck.is_some_and(|all| all.contains(&Member::Operator(*id)));
+        let cheats = cheats.filter(|id| self.tactic != Tactic::Sparing || !is_struck(id));
         let count = if self.tactic == Tactic::Together { usize::MAX } else { 1 };
         cheats.take(count).copied().map(Member::Operator).collect()
     }
@@ -57,6 +64,7 @@ impl Attack {
 
 struct Run {
     state: State,
+    listers: Vec<Lister>,
     time_ms: u64,
     height: u64,
     /// When each plan that is being signed was first seen.
@@ -81,15 +89,18 @@ fn outpoint(name: impl std::fmt::Debug) -> OutPoint {
     OutPoint::new(Txid::hash(format!("{name:?}").as_bytes()), 0)
 }
 
-fn found(cast: &Cast) -> Outcome<State> {
-    let settings = Settings::new(cast.context.params().clone());
+fn found(cast: &Cast, deposits_per_sweep: u32) -> Outcome<State> {
+    let settings = Settings { deposits_per_sweep, ..Settings::new(cast.context.params().clone()) };
     let ids = || (0..OPERATORS).map(OperatorId);
-    let stake_size = settings.params.default_stake_size();
-    let tree = |id| StakeTree {
-        owner: Claimant::Operator(id),
-        root: outpoint(id),
-        stake_size,
-        count: 1 << 20,
+    let stake_size = |owner| match owner {
+        Claimant::Quay => settings.params.quay_stake_size(),
+        Claimant::Operator(_) => settings.params.default_stake_size(),
+    };
+    let tree = |owner| StakeTree {
+        owner,
+        root: outpoint(owner),
+        stake_size: stake_size(owner),
+        count: 12_288,
     };
     let baton = |lane| Coin { outpoint: outpoint(lane), value: settings.baton_value };
     let mut builder = GenesisBuilder::default();
@@ -102,7 +113,7 @@ fn found(cast: &Cast) -> Outcome<State> {
         tip: block(6),
         buried: block(1),
         batons: vec![baton(0), baton(1)],
-        stake_trees: ids().map(tree).collect(),
+        stake_trees: ids().map(Claimant::Operator).chain([Claimant::Quay]).map(tree).collect(),
         lots: Vec::new(),
         settings: settings.clone(),
     })?;
@@ -177,8 +188,18 @@ impl Run {
             time_s: u32::MAX,
         };
         self.execute(Some(facts), Vec::new())?;
-        let returning = self.state.members().filter(|member| self.state.may_return(*member));
-        self.execute(None, returning.map(|member| (member, BridgeAction::Return)).collect())
+        let lists = self.lists_to_publish();
+        self.execute(None, lists)
+    }
+
+    fn lists_to_publish(&mut self) -> Vec<(Member, BridgeAction)> {
+        let state = &self.state;
+        let publish = |(seat, lister): (SequencerIndex, &mut Lister)| {
+            let list = Box::new(lister.list(state));
+            let is_due = !is_published(state, seat, &list);
+            is_due.then_some((Member::Sequencer(seat), BridgeAction::PublishList(list)))
+        };
+        state.sequencers().zip(&mut self.listers).filter_map(publish).collect()
     }
 
     /// Lets one step pass for the coordinators. Returns whether any plan was being signed.
@@ -189,7 +210,7 @@ impl Run {
         for (&id, plan) in signing.filter_map(|(id, _)| Some((id, self.state.plans.get(id)?))) {
             is_busy = true;
             let age_ms = self.time_ms - *self.begun_ms.entry(id).or_insert(self.time_ms);
-            let members = attack.spoilers(plan);
+            let members = attack.spoilers(&self.state, plan);
             let by = Member::Sequencer(plan.coordinator);
             if members.is_empty() && age_ms >= SIGNING_MS {
                 let signatures =
@@ -198,20 +219,27 @@ impl Run {
                 actions.push((by, BridgeAction::SweepSent { plan: id }));
                 self.sent.push(plan.clone());
             } else if !members.is_empty() && age_ms >= attack.noticed_after_ms {
-                actions.push((by, BridgeAction::Accuse { members }));
+                let lister = &mut self.listers[usize::from(plan.coordinator.0)];
+                for member in members {
+                    lister.note_spoiler(&self.state, plan, member);
+                    lister.note_answer(member, false);
+                }
                 self.spoiled += 1;
             }
         }
+        actions.extend(self.lists_to_publish());
         self.execute(None, actions)?;
         self.time_ms += STEP_MS;
         Ok(is_busy)
     }
 }
 
-fn play(cast: &Cast, attack: Attack, block_ms: u64) -> Outcome<String> {
+fn play(cast: &Cast, attack: Attack, (block_ms, per_plan): (u64, u32)) -> Outcome<String> {
     let (begun_ms, sent, waits_blocks) = Default::default();
+    let state = found(cast, per_plan)?;
     let mut run = Run {
-        state: found(cast)?,
+        listers: state.sequencers().map(|seat| Lister::new(seat, &state)).collect(),
+        state,
         time_ms: 0,
         height: 0,
         begun_ms,
@@ -231,6 +259,9 @@ fn play(cast: &Cast, attack: Attack, block_ms: u64) -> Outcome<String> {
         while run.time_ms < next_block_ms && run.coordinate(attack)? {}
         run.time_ms = next_block_ms;
     }
+    if run.waits_blocks.is_empty() && run.spoiled == 0 {
+        return Err("Quay planned no Sweep, so this bridge's genesis lacks something".into());
+    }
     let waits = &mut run.waits_blocks;
     waits.sort_unstable();
     let at =
@@ -241,19 +272,24 @@ fn play(cast: &Cast, attack: Attack, block_ms: u64) -> Outcome<String> {
 
 fn main() -> Outcome<()> {
     let cast = Cast::new(OPERATORS, SEQUENCERS.into(), 0)?;
-    println!("| block | cheats | how | wait p50 | p99 | max | left to refund | plans spoiled |");
-    println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
+    println!(
+        "| block | deposits a plan | cheats | how | wait p50 | p99 | max | left to refund | plans spoiled |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- | --- | --- | --- |");
     let ways = [
         ("silent", Tactic::Together, PATIENCE_MS),
         ("bad shares in turn", Tactic::InTurn, SIGNING_MS),
         ("silent in turn", Tactic::InTurn, PATIENCE_MS),
         ("silent, rationed", Tactic::Rationed, PATIENCE_MS),
+        ("silent, sparing", Tactic::Sparing, PATIENCE_MS),
     ];
-    for block_ms in [2_000, 600_000] {
+    for pace @ (block_ms, per_plan) in
+        [(2_000, 1), (2_000, DEPOSITS_A_BLOCK), (600_000, DEPOSITS_A_BLOCK)]
+    {
         for (how, tactic, noticed_after_ms) in ways {
             for cheats in [1, 10, 39] {
-                let figures = play(&cast, Attack { cheats, tactic, noticed_after_ms }, block_ms)?;
-                println!("| {} s | {cheats} | {how} | {figures} |", block_ms / 1_000);
+                let figures = play(&cast, Attack { cheats, tactic, noticed_after_ms }, pace)?;
+                println!("| {} s | {per_plan} | {cheats} | {how} | {figures} |", block_ms / 1_000);
             }
         }
     }
