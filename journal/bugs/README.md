@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 147
+[Operator](#operator) | 26 | 149
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 63
 [Signing](#signing) | 3 | 13
@@ -19,7 +19,7 @@ component | open | in all
 [Tests](#tests) | 11 | 20
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 0 | 78
-[Wallet service](#wallet-service) | 0 | 70
+[Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
 
@@ -261,7 +261,7 @@ component | open | in all
 - [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
 - [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
 - [K29](K29-small-credit-waits.md): An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
-- [K45](K45-empty-disk-trusts.md): With the veto off, 9 sequencers can take operators' own coins by a forged snapshot, and a lot a day through each operator that starts with an empty disk
+- [K45](K45-empty-disk-trusts.md): With the veto off, 9 sequencers can take operators' own coins by a forged state
 - [K46](K46-nine-and-an-operator.md): Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
 - [K48](K48-decoys-and-forged-rows.md): Nine dishonest sequencers can exhaust an operator's memory with forged rows, and have it pay for the Vetoes of made-up lots
 - [K50](K50-false-mint-fronted.md): Nine dishonest sequencers can have running operators front a mint whose Sweep is mined, but is then lost in a reorg
@@ -283,7 +283,7 @@ component | open | in all
 
 **No fix possible**
 
-- [U35](U35-nobody-to-vouch.md): Nobody to vouch
+- [U35](U35-nobody-to-vouch.md): Nobody has executed the blocks that are gone
 
 **A limit**
 
@@ -312,6 +312,8 @@ component | open | in all
 - [H6](H6-a-bribe-against-a-payout.md): A bribe far under the operator's ceiling keeps a withdrawal unpaid
 - [H7](H7-vanished-sweep-blocks-replacement.md): A signed Sweep whose deposit a reorg removed blocks the fourth replacement of a sequencer for good
 - [H8](H8-forged-roster.md): A forged roster in an operator's mirror keeps it from vetoing a theft
+- [HP1](HP1-coin-set-aside-and-locked.md): A reorg can leave an operator's coin both set aside and locked, and so unusable for six blocks
+- [HT1](HT1-false-tip-hides-rogue-seals.md): Nine sequencers can hide a fork from operators, by naming a false tip or by going on from an old state
 - [K10](K10-voids-in-turn.md): A lane's unmined batches were voided one after another, so a later one's reclaim took over 18 blocks
 - [K21](K21-stake-lost-with-its-release.md): An honest stake is lost if its Claim is mined alone and its Release is kept out of blocks
 - [K23](K23-deposit-delayed.md): A deposit can be delayed, or left to its Refund, by sharing a Sweep with a cheat's or by signers that are silent in turn
@@ -592,7 +594,7 @@ component | open | in all
 
 - [A1](A1-crypto-bigints-advisory.md): The seal's arithmetic uses a library that has a timing advisory
 - [LD4](LD4-old-address-needs-more-than-a-quorum.md): After a sequencer is replaced, older deposit addresses need more than a quorum
-- [U36](U36-one-block-behind-is-suspended.md): One block behind is suspended
+- [U36](U36-one-block-behind-is-suspended.md): One block behind is listed as a spoiler
 
 **Not a bug**
 
@@ -866,6 +868,7 @@ component | open | in all
 - [GB3](GB3-a-failure-comes-late.md): A payout that Quay rejects sometimes fails 4 s late
 - [GB4](GB4-small-payment-is-never-listed.md): The service never shows a payment that is too small to sweep
 - [GB5](GB5-a-stop-leaves-the-file-incomplete.md): A clean stop during a backup leaves SQLite's file incomplete
+- [HW1](HW1-an-indexer-shifts-the-numbers.md): A lying indexer shifts the feed's numbers
 - [LD7](LD7-statement-fails-after-replacements.md): After sequencers are replaced, a new statement fails `verify`
 - [N101](N101-paid-in-part.md): `pay-csv` prints "paid" for a row of which only the first part was paid
 - [N1600](N1600-old-transfer-of-nothing-renumbers.md): A rebuilt feed is renumbered if b1c5baa3 numbered a transfer of nothing
