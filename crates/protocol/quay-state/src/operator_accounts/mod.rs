@@ -1,21 +1,13 @@
 //! What operators need to know of their own accounts and addresses, copied to a table that light
 //! replicas hold.
 
-use bitcoin::Amount;
-use serde::{Deserialize, Serialize};
+mod rows;
+
+pub use rows::OperatorAccount;
 use tx_graph::{DepositTerms, OperatorId};
 
 use crate::State;
 use crate::bridge::{AddressId, Member};
-
-/// An operator's part of the tables that have a row for each wallet, as the last block left it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OperatorAccount {
-    /// What its account on Quay holds.
-    pub balance: Amount,
-    /// The address at which it pays for migrations under the present roster, if that is open.
-    pub fee_address: Option<AddressId>,
-}
 
 impl State {
     /// One operator's row. It is the default until a block has ended with the operator in the state.
