@@ -11,14 +11,19 @@ import { quorum } from "./quay/committees.ts";
 import { row } from "./quay/rows.ts";
 import type { DepositKeys, Hex, Params, Roster } from "./types.ts";
 
+type Admission = { key: Hex; consents: Record<string, Hex> };
+/** A seated operator's request to retire a seat that has been silent for weeks. */
+type Retirement = { asker: number; signature: Hex };
+
 export type Change =
   | { ejected: number[] }
-  | { admitted: { key: Hex; consents: Record<string, Hex> } }
+  | { admitted: Admission }
   | { left: { operator: number; signature: Hex } }
   | { rotated: { operator: number; key: Hex; signature: Hex } }
   | { committee: Hex[] }
   | { seal_key: Hex }
-  | { deposit_keys: { keys: DepositKeys; dealer: number; signature: Hex } };
+  | { deposit_keys: { keys: DepositKeys; dealer: number; signature: Hex } }
+  | { admitted_without: Admission & { retired: Record<string, Retirement> } };
 
 const [GROUP_SEATS, GROUP_PAIRS] = [4, 6];
 
@@ -46,7 +51,7 @@ export const origin = row(21, [varint(0)], readOrigin);
 export function decodeChange(from: Reader): Change | null {
   const [key, id] = [() => from.raw32(), () => from.number()];
   const signature = () => hex.encode(from.blob());
-  const byOperator = (read: () => Hex) => Object.fromEntries(from.list(() => [id(), read()]));
+  const byOperator = <T>(read: () => T) => Object.fromEntries(from.list(() => [id(), read()]));
   readOrigin(from);
   return from.option(() =>
     from.variant<Change>(
@@ -59,6 +64,11 @@ export function decodeChange(from: Reader): Change | null {
       () => {
         const keys = { pairs: from.list(key), operators: key() };
         return { deposit_keys: { keys, dealer: id(), signature: signature() } };
+      },
+      () => {
+        const admission = { key: key(), consents: byOperator(signature) };
+        const retired = byOperator(() => ({ asker: id(), signature: signature() }));
+        return { admitted_without: { ...admission, retired } };
       },
     ),
   );
@@ -103,11 +113,21 @@ export class RosterChain {
     if ("ejected" in change) {
       change.ejected.forEach((operator) => delete next.operators[operator]);
     } else if ("admitted" in change) {
-      const { key, consents } = change.admitted;
-      const signed = Object.entries(consents);
-      demand(signed.length >= this.#consentsNeeded(next), "too few operators admit a newcomer");
-      signed.forEach(([id, consent]) => this.#check(next, id, join(byte(0), raw32(key)), consent));
-      this.#seat(next, key);
+      this.#admit(next, change.admitted, 0);
+    } else if ("admitted_without" in change) {
+      const { consents, retired } = change.admitted_without;
+      demand(
+        this.params.veto_operators === 0,
+        "with the veto on no seat is retired; don't deposit",
+      );
+      for (const [id, { asker, signature }] of Object.entries(retired)) {
+        demand(
+          id in next.operators && !(id in consents),
+          `seat ${id} is not retired; don't deposit`,
+        );
+        this.#check(next, asker, join(byte(6), varint(Number(id))), signature);
+      }
+      this.#admit(next, change.admitted_without, Object.keys(retired).length);
     } else if ("left" in change) {
       this.#check(next, change.left.operator, byte(1), change.left.signature);
       delete next.operators[change.left.operator];
@@ -144,9 +164,17 @@ export class RosterChain {
     );
   }
 
-  #consentsNeeded({ operators }: Roster): number {
+  #admit(roster: Roster, { key, consents }: Admission, retired: number): void {
+    const signed = Object.entries(consents);
+    const needed = this.#consentsNeeded(roster, retired);
+    demand(signed.length >= needed, "too few operators admit a newcomer");
+    signed.forEach(([id, consent]) => this.#check(roster, id, join(byte(0), raw32(key)), consent));
+    this.#seat(roster, key);
+  }
+
+  #consentsNeeded({ operators }: Roster, retired: number): number {
     const veto = this.params.veto_operators;
-    const sitting = Object.keys(operators).length;
+    const sitting = Object.keys(operators).length - retired;
     const tooManyToVeto = veto === 0 ? 1 : Math.max(0, sitting - veto) + 1;
     return Math.max(quorum(sitting), tooManyToVeto, veto);
   }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use quay_state::bridge::Member;
 use tx_graph::OperatorId;
 
 use crate::pauses::Pauses;
@@ -47,6 +48,15 @@ impl Faults {
     /// Whether it was running, in reach and honest for the whole span.
     pub fn is_sound(&self, operator: OperatorId, span_ms: RangeInclusive<u64>) -> bool {
         !self.during(OPERATOR, span_ms).any(|fault| fault.victims.contains(&operator.0.into()))
+    }
+
+    /// Whether it was running, in reach and honest at that moment.
+    pub fn is_member_sound(&self, member: Member, at_ms: u64) -> bool {
+        let (role, index) = match member {
+            Member::Operator(id) => (OPERATOR, id.0.into()),
+            Member::Sequencer(seat) => (SEQUENCER, seat.0.into()),
+        };
+        !self.during(role, at_ms..=at_ms).any(|fault| fault.victims.contains(&index))
     }
 
     /// When each fault of operators that touches the span began.

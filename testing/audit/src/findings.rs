@@ -32,6 +32,8 @@ pub const NUMBERS: &[&str] = &[
     "withdrawals_per_block",
     "crossings_per_second",
     "signing_backlog_max",
+    "left_out_blocks_max",
+    "signers_struck",
     "deposit_wait_blocks_p50",
     "deposit_wait_blocks_p99",
     "deposit_wait_blocks_max",

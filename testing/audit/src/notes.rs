@@ -54,6 +54,10 @@ pub struct Notes {
     pub withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     /// Whether each advance in a block was accepted.
     pub advances: HashMap<RequestId, bool>,
+    /// Each list of unavailable members, with when it was confirmed and who sent it, in order.
+    pub lists: Vec<(u64, AccountId, quay_state::bridge::SignerList)>,
+    /// When each Keelchain block was mined, in order.
+    pub mined_ms: Vec<u64>,
     /// Whether a client saw a fork. The record then follows one branch, and may end early.
     pub is_forked: bool,
     /// For each Quay height, the first moment at which any client knew it to be confirmed.
@@ -81,6 +85,7 @@ struct Draft {
     withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     advances: HashMap<RequestId, bool>,
     advances_landed: Vec<RequestId>,
+    lists: Vec<(u64, AccountId, quay_state::bridge::SignerList)>,
     is_forked: bool,
     blocks: usize,
     seen_ms: BTreeMap<QuayHeight, u64>,
@@ -170,6 +175,9 @@ impl Draft {
             }
             match request.action {
                 Action::Bridge(BridgeAction::Advance(_)) => self.advances_landed.push(request.id()),
+                Action::Bridge(BridgeAction::PublishList(ref list)) => {
+                    self.lists.push((at_ms, request.account, (**list).clone()));
+                }
                 Action::Bridge(ref action) => {
                     self.addresses.extend(action.opening(request.account))
                 }
@@ -255,6 +263,7 @@ impl Draft {
             ))
         };
         let start = self.start.context("the record has no start")?;
+        self.mined_ms.sort_unstable();
         // With the veto on a lot has no path for an Unsweep, so no Sweep has a deadline.
         let has_deadlines = params.veto_operators == 0;
         Ok(Notes {
@@ -277,6 +286,8 @@ impl Draft {
             stalls: self.stalls,
             withdrawers: self.withdrawers,
             advances: self.advances,
+            lists: self.lists,
+            mined_ms: self.mined_ms,
             is_forked: self.is_forked,
             confirmed_ms,
         })

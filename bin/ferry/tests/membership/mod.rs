@@ -3,6 +3,7 @@
 pub(crate) mod crew;
 mod old_key;
 mod rescue;
+mod retirement;
 mod twin;
 mod upgrade;
 

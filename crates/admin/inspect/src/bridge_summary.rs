@@ -56,7 +56,10 @@ impl BridgeSummary {
             (0..bridge_summary.state.latest_roster_version().next_operator().0).map(OperatorId);
         let lists =
             bridge_summary.state.sequencers().map(|seat| keys::lists(&seat).bytes().clone());
-        let rows = (operators.map(|id| keys::operators(&id).bytes().clone())).chain(lists);
+        let rows = (operators.flat_map(|id| {
+            [keys::operators(&id).bytes().clone(), keys::retired_seats(&id).bytes().clone()]
+        }))
+        .chain(lists);
         bridge_summary.copy(quay, &Vec::from_iter(rows)).await?;
         let accounts =
             bridge_summary.state.members().filter_map(|it| bridge_summary.state.account_of(it));

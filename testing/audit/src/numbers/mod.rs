@@ -4,6 +4,7 @@ mod advances;
 mod claims;
 mod crossings;
 mod deposits;
+mod listings;
 mod take_connectors;
 mod withdrawals;
 
@@ -26,6 +27,7 @@ impl Numbers {
         let mut numbers = Self::default();
         numbers.add_crossings(books, &answers);
         numbers.add_advances(books);
+        numbers.add_listings(books.notes);
         numbers.add_claims(books, vault, &answers.closing);
         numbers.set_count("unfinished", numbers.unfinished_count);
         numbers.set_count("honest_requests_refused", answers.refused);

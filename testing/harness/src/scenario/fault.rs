@@ -25,6 +25,8 @@ pub struct Fault {
     pub victims: Victims,
     /// The region that they are in, if not any.
     pub region: Option<String>,
+    /// The index of the one node that it falls on, if not any.
+    pub index: Option<usize>,
 }
 
 /// What a fault does.
@@ -33,6 +35,8 @@ pub struct Fault {
 pub enum Effect {
     /// SIGKILL, and when undone a start on this disk.
     Kill(Disk),
+    /// One victim after another gets SIGTERM, is down for this long, and starts again until it is ready.
+    Restart(Duration),
     /// SIGSTOP, and when undone SIGCONT.
     Pause,
     /// The victims can't reach the rest, or only not Keelchain. If `one_way`, they still hear.

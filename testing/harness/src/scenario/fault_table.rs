@@ -34,6 +34,7 @@ impl Table {
             every_blocks: self.optional("every_blocks")?,
             victims: self.victims(&effect)?,
             region: self.optional("region")?,
+            index: self.optional("index")?,
             effect,
         };
         if let Some(key) = self.0.keys().next() {
@@ -47,6 +48,9 @@ impl Table {
     fn effect(&mut self, verb: &str) -> anyhow::Result<Effect> {
         Ok(match verb {
             "kill" => Effect::Kill(self.optional("disk")?.unwrap_or_default()),
+            "restart" => Effect::Restart(Duration::from_millis(
+                self.optional::<u32>("down_ms")?.unwrap_or(0).into(),
+            )),
             "replace" => Effect::Replace,
             "pause" => Effect::Pause,
             "cut" => Effect::Cut {
@@ -77,7 +81,7 @@ impl Table {
             }
             _ => bail!(
                 "`{verb}` is not kill, pause, cut, slow, slow_syncs, lag, stick, split, \
-                 lose_mempool, cheat, replace, reorg or fees"
+                 lose_mempool, cheat, restart, replace, reorg or fees"
             ),
         })
     }
@@ -195,6 +199,7 @@ impl Fault {
                     "this fault's `role` is that of the members whose Keelchain nodes it falls on"
                 )
             }
+            (Effect::Restart(_), Some(Role::Keelchain)) => bail!("Keelchain can only be killed"),
             (Effect::Replace, _) => {
                 let is_one = self.victims == Victims::Drawn(Role::Sequencer, 1);
                 ensure!(

@@ -331,6 +331,14 @@ impl Scenario {
             nodes.retain(|id| self.region_of(*id) == Some(region));
             ensure!(!nodes.is_empty(), "the region `{name}` has no node for a fault to fall on");
         }
+        if let Some(index) = fault.index {
+            ensure!(
+                matches!(fault.victims, Victims::Drawn(_, 1)),
+                "`index` names one node of a `role`"
+            );
+            nodes.retain(|id| id.index == index);
+            ensure!(!nodes.is_empty(), "there is no such node with `index` {index}");
+        }
         Ok(nodes)
     }
 

@@ -72,6 +72,13 @@ impl World {
         self.about_seat(operator, SeatAction::Leave(self.said(operator, Statement::Leave)))
     }
 
+    /// `asker` asks Quay to retire the seat of `silent`.
+    pub fn retire(&mut self, asker: u16, silent: u16) -> Answer {
+        let operator = OperatorId(silent);
+        let signature = self.said(asker, Statement::Retire(operator));
+        self.about_seat(asker, SeatAction::Retire { operator, signature })
+    }
+
     /// Returns the rotated-to key, which has stake outputs.
     pub fn rotate(&mut self, operator: u16) -> u16 {
         let (id, rotated_to) = self.rotated_to(operator);

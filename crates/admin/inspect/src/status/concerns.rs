@@ -35,7 +35,7 @@ pub(super) fn of(report: &Report, settings: &Settings) -> Vec<String> {
         let (open, left) = (claims.open, claims.blocks_left);
         concerns.push(format!("unanswered claims: {open}, with {left} blocks left to challenge"));
     }
-    for seat in report.operators.iter().filter(|seat| seat.is_sitting) {
+    for seat in report.operators.iter().filter(|seat| seat.is_sitting && !seat.is_retired()) {
         if seat.bond < settings.bond {
             let short = coins(settings.bond - seat.bond);
             concerns.push(format!("the bond of operator {} is short by {short}", seat.id));

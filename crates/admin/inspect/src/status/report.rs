@@ -128,7 +128,14 @@ impl Report {
     }
 }
 
+const RETIRED: &str = "retired";
+
 impl Seat {
+    /// Whether the others have given up on it, so that its absence is no longer news.
+    pub fn is_retired(&self) -> bool {
+        self.marks.contains(&RETIRED)
+    }
+
     fn new(state: &State, id: OperatorId, operator: &Operator) -> Self {
         let marks = [
             ("ejected", operator.ejected),
@@ -137,6 +144,7 @@ impl Seat {
             ("suspected", operator.suspicion.is_some()),
             ("barred", operator.barred_until > state.tip()),
             ("unavailable", operator.is_serving() && state.is_unavailable(Member::Operator(id))),
+            (RETIRED, state.is_retired(id)),
         ];
         let marks = marks.into_iter().filter_map(|(mark, holds)| holds.then_some(mark)).collect();
         Self { id, bond: operator.bond, is_sitting: operator.is_sitting(), marks }

@@ -97,6 +97,10 @@ pub enum BridgeRefusal {
         coins(*most)
     )]
     UnsweepableDeposit { least: Amount, most: Amount },
+    #[error("names an operator that the sequencers don't list as away")]
+    NotAway,
+    #[error("would retire a seat, and with the veto on every seat counts")]
+    VetoNeedsEverySeat,
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

@@ -38,6 +38,7 @@ mod parts;
 mod prompt_takes;
 mod redeems;
 mod rescued_lots;
+mod retirement;
 mod retried_migrations;
 mod seats;
 mod splits;

@@ -219,6 +219,21 @@ fn roster_chain(veto_operators: u16) -> Value {
             (Change::SealKey(key("another seal")), forgeries)
         }
     };
+    // Operator 0 alone consents, when the others that sit are 4 and 5.
+    let without = |retired: &[(u16, u16)]| {
+        let retirement = |&(id, signed_id): &(u16, u16)| {
+            let signature = said(0, Statement::Retire(OperatorId(signed_id)));
+            (OperatorId(id), quay_state::bridge::Retirement { asker: OperatorId(0), signature })
+        };
+        let consents = [(OperatorId(0), said(0, Statement::Admit(key("last"))))].into();
+        Change::AdmittedWithout {
+            key: key("last"),
+            consents,
+            retired: retired.iter().map(retirement).collect(),
+        }
+    };
+    let false_retirements =
+        [&[(4, 4)][..], &[(4, 4), (5, 4)], &[(4, 4), (3, 3)], &[(4, 4), (0, 0)]];
     let story = [
         (Change::SealKey(key("first seal")), vec![first_dealing.clone()]),
         if_no_veto(first_dealing, Vec::new()),
@@ -229,6 +244,7 @@ fn roster_chain(veto_operators: u16) -> Value {
         (Change::Ejected(vec![OperatorId(3)]), Vec::new()),
         (Change::SealKey(key("seal")), Vec::new()),
         (Change::Committee(["a", "b", "c", "d"].map(key).into()), Vec::new()),
+        if_no_veto(without(&[(4, 4), (5, 5)]), false_retirements.map(without).into()),
     ];
     let (mut last, mut steps) = (None::<RosterVersion>, Vec::new());
     for (change, forgeries) in story {

@@ -54,6 +54,15 @@ pub enum Command {
         /// Where they reach this operator from now on.
         url: String,
     },
+    /// Retire seats that have been silent for four weeks, so that newcomers need no consent of theirs.
+    ///
+    /// Ask their owners first, over another channel. They keep their bonds and credit, and count again as
+    /// soon as their nodes run.
+    Retire {
+        /// The silent operators' numbers, which `seats` shows.
+        #[arg(required = true)]
+        operators: Vec<u16>,
+    },
     /// Give up the seat. Keep the node running until `seats` shows it gone with its bond.
     Leave,
     /// Hand seat, bond and credit to a new key. Keep both nodes running until the old one is gone.
@@ -123,6 +132,7 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
         Command::Join { url } => open().await?.join(url).await,
         Command::Bond => open().await?.fill_bond().await,
         Command::Announce { url } => open().await?.announce(url).await,
+        Command::Retire { operators } => open().await?.retire(&operators).await,
         Command::Leave => open().await?.leave().await,
         Command::Rotate { to, url, stolen } => {
             open().await?.rotate(&OperatorClient::open(&to).await?, url, stolen).await

@@ -1,12 +1,15 @@
 //! Taking a seat, and giving one up.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Amount, XOnlyPublicKey};
 use quay_state::{
-    AccountId,
-    bridge::{BridgeAction, BridgeRefusal, Change, Newcomer, Nominee, SeatAction, Statement},
+    AccountId, Outcome, Refusal,
+    bridge::{
+        BridgeAction, BridgeRefusal, Change, Member, Newcomer, Nominee, Retirement, RosterVersion,
+        SeatAction, Statement,
+    },
     keys,
 };
 use tx_graph::OperatorId;
@@ -18,11 +21,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl OperatorClient {
     pub(super) async fn show_seats(&self) -> anyhow::Result<()> {
-        let own = self.roster_version().await?.operator_with(self.key());
+        let roster_version = self.roster_version().await?;
+        let (own, retired) =
+            (roster_version.operator_with(self.key()), self.retired(&roster_version).await?);
         for (id, operator) in self.operators().await? {
             let mark = if Some(id) == own { " (this key)" } else { "" };
-            let (standing, bond) = (standing(&operator), coins(operator.bond));
-            println!("operator {id}{mark}: {standing}, with a bond of {bond}");
+            let standing =
+                if retired.contains_key(&id) { "retired".to_owned() } else { standing(&operator) };
+            let since = self.quay.read(&keys::away_since(&Member::Operator(id))).await?.value;
+            let away = since
+                .filter(|_| operator.is_serving())
+                .map(|at| format!(", away since block {at}"));
+            let (away, bond) = (away.unwrap_or_default(), coins(operator.bond));
+            println!("operator {id}{mark}: {standing}{away}, with a bond of {bond}");
         }
         println!("This key's account {} holds {}.", self.address(), coins(self.balance().await?));
         Ok(())
@@ -67,6 +78,30 @@ impl OperatorClient {
         check_public(&url)?;
         self.ask_free(SeatAction::Announce(url.clone())).await?;
         println!("The other members now call {url}.");
+        Ok(())
+    }
+
+    pub(super) async fn retire(&self, operators: &[u16]) -> anyhow::Result<()> {
+        for operator in operators.iter().copied().map(OperatorId) {
+            let signature = self.sign(Statement::Retire(operator));
+            let action = BridgeAction::Seat(SeatAction::Retire { operator, signature });
+            match self.quay.submit(self.signer.sign(Amount::ZERO, action.into())).await?.value {
+                Outcome::Accepted { .. }
+                | Outcome::Refused(Refusal::Bridge(BridgeRefusal::AlreadyDone)) => {
+                    println!("The seat of operator {operator} is retired.");
+                }
+                Outcome::Refused(Refusal::Bridge(BridgeRefusal::NotAway)) => {
+                    bail!("operator {operator} is not away, by the sequencers' lists")
+                }
+                Outcome::Refused(Refusal::Bridge(BridgeRefusal::Unknown)) => {
+                    bail!("operator {operator} has no seat")
+                }
+                Outcome::Refused(Refusal::Bridge(BridgeRefusal::TooEarly { until })) => bail!(
+                    "operator {operator} can be retired from Keelchain block {until}, if it stays away"
+                ),
+                Outcome::Refused(refusal) => bail!("Quay refused the request: it {refusal}"),
+            }
+        }
         Ok(())
     }
 
@@ -172,10 +207,30 @@ impl OperatorClient {
     /// How many sitting operators consent to `key`, and how many must.
     async fn consents_to(&self, key: XOnlyPublicKey) -> anyhow::Result<(usize, usize)> {
         let roster_version = self.roster_version().await?;
-        let rows: Vec<_> = roster_version.roster().operators.keys().map(keys::consents).collect();
-        let rows = self.quay.read_many(&rows).await?.value.into_iter().flatten();
-        let got = rows.filter(|consents| consents.iter().any(|(other, _)| *other == key)).count();
-        Ok((got, roster_version.consents_needed()))
+        let seated = roster_version.roster().operators.keys();
+        let rows =
+            self.quay.read_many(&Vec::from_iter(seated.clone().map(keys::consents))).await?.value;
+        let consents = seated.zip(rows).filter_map(|(id, consents)| {
+            Some((*id, consents?.into_iter().find(|(other, _)| *other == key)?.1))
+        });
+        let admission =
+            roster_version.admission(consents.collect(), self.retired(&roster_version).await?);
+        Ok((admission.consents.len(), admission.needed))
+    }
+
+    /// The seats of this roster that are retired.
+    async fn retired(
+        &self,
+        roster_version: &RosterVersion,
+    ) -> anyhow::Result<BTreeMap<OperatorId, Retirement>> {
+        let seated = roster_version.roster().operators.keys();
+        let rows = self
+            .quay
+            .read_many(&Vec::from_iter(seated.clone().map(keys::retired_seats)))
+            .await?
+            .value;
+        let retired = seated.zip(rows).filter_map(|(id, row)| Some((*id, row?)));
+        Ok(retired.filter(|(id, row)| roster_version.upholds(*id, row)).collect())
     }
 
     async fn wait_until_admissible(&self, price: Amount) -> anyhow::Result<()> {

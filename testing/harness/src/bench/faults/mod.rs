@@ -6,6 +6,7 @@ mod leader;
 mod plan;
 mod replacement;
 mod restarts;
+mod rolling;
 #[cfg(test)]
 mod tests;
 
@@ -156,7 +157,10 @@ impl Faults {
         self.injected.lock().insert(index);
         self.in_force.lock().active.entry(index).and_modify(|active| active.link = link);
         // These are over as soon as they have happened.
-        if let Effect::Reorg(_) | Effect::Replace | Effect::OwnNode(NodeFault::LoseMempool) = effect
+        if let Effect::Reorg(_)
+        | Effect::Replace
+        | Effect::Restart(_)
+        | Effect::OwnNode(NodeFault::LoseMempool) = effect
         {
             self.undo(index).await?;
         }
@@ -172,6 +176,7 @@ impl Faults {
         let cluster = &self.stage.bridge.cluster;
         match effect {
             Effect::Kill(_) => block_in_place(|| cluster.kill(victims)),
+            Effect::Restart(down) => self.roll(victims, *down).await?,
             Effect::Pause => block_in_place(|| cluster.pause(victims))?,
             Effect::Cut { keelchain_only, one_way } => {
                 let everyone = [cluster.nodes(), vec![USERS]].concat();
@@ -192,7 +197,9 @@ impl Faults {
     async fn undo(&self, index: usize) -> anyhow::Result<()> {
         let Some(active) = self.in_force.lock().active.remove(&index) else { return Ok(()) };
         let lifted = self.lift(&active).await;
-        self.record(&active, Some(now_ms()));
+        if !matches!(active.effect, Effect::Restart(_)) {
+            self.record(&active, Some(now_ms()));
+        }
         // A fault that was left half done is not the one that the file asked for.
         lifted.inspect_err(|_| _ = self.injected.lock().remove(&index))
     }
@@ -215,8 +222,25 @@ impl Faults {
             Effect::SlowSyncs(_) => self.publish_slow_syncs(victims),
             Effect::OwnNode(_) => self.impose_on_own_nodes(victims).await,
             Effect::Cheat(_) => self.publish_cheat_plan(),
-            Effect::Reorg(_) | Effect::Replace => Ok(()),
+            Effect::Reorg(_) | Effect::Replace | Effect::Restart(_) => Ok(()),
         }
+    }
+
+    /// Restarts each victim in turn, and records only its own time away.
+    async fn roll(&self, victims: &[NodeId], down: std::time::Duration) -> anyhow::Result<()> {
+        let cluster = &self.stage.bridge.cluster;
+        for &node in victims {
+            let (effect, from_ms) = (Effect::Restart(down), now_ms());
+            let restarted = rolling::stop_and_start(cluster, node, down).await;
+            self.record(
+                &Active { effect, from_ms, victims: vec![node], link: None },
+                Some(now_ms()),
+            );
+            restarted?;
+            self.restart_timer.time(self.stage.bridge.clone(), node, Disk::Kept);
+            rolling::wait_ready(cluster, node).await?;
+        }
+        Ok(())
     }
 
     /// Asks afresh for each node, since restarting many can take until the next fault strikes.
@@ -279,6 +303,7 @@ fn by_role(nodes: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
 fn kind(effect: &Effect) -> FaultKind {
     match effect {
         Effect::Kill(disk) => FaultKind::Kill { loses_disk: *disk != Disk::Kept },
+        Effect::Restart(_) => FaultKind::Kill { loses_disk: false },
         Effect::Replace => FaultKind::Kill { loses_disk: true },
         Effect::Pause => FaultKind::Pause,
         &Effect::Cut { keelchain_only, one_way } => FaultKind::Cut { keelchain_only, one_way },

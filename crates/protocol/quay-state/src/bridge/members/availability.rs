@@ -245,8 +245,12 @@ impl Step<'_> {
         self.away_since.remove(&Member::Sequencer(seat));
     }
 
-    /// Forgets that `member` was away.
+    /// Forgets that `member` was away, which also ends its seat's retirement.
     pub(crate) fn report_presence(&mut self, member: Member) -> Result<(), BridgeRefusal> {
-        self.away_since.remove(&member).map(drop).ok_or(BridgeRefusal::AlreadyDone)
+        self.away_since.remove(&member).ok_or(BridgeRefusal::AlreadyDone)?;
+        if let Member::Operator(id) = member {
+            self.retired_seats.remove(&id);
+        }
+        Ok(())
     }
 }

@@ -137,6 +137,7 @@ impl Step<'_> {
         let Some((account, bond)) = paid else { return self.miss(Row::Operator(id)) };
         self.credit(account, bond);
         self.away_since.remove(&Member::Operator(id));
+        self.retired_seats.remove(&id);
         self.coins_aside.remove(&id);
         self.floats.remove(&id);
         self.emit(BridgeEvent::Retired { operator: id, bond });

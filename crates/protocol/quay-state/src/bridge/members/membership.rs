@@ -63,8 +63,8 @@ impl State {
                 if self.latest_roster_version().operator_with(newcomer.key).is_some() {
                     return Err(BridgeRefusal::KeyUsed);
                 }
-                let got = self.consents_to(newcomer.key).count() as u32;
-                let needed = self.latest_roster_version().consents_needed() as u32;
+                let admission = self.admission_of(newcomer.key);
+                let (got, needed) = (admission.consents.len() as u32, admission.needed as u32);
                 let refusal = BridgeRefusal::TooFewConsents { got, needed };
                 if got < needed { Err(refusal) } else { Ok(self.rules().fee) }
             }
@@ -116,6 +116,9 @@ impl Step<'_> {
                 self.amend_roster(Change::Left { operator, signature: *signature })?;
                 self.begin_leaving(operator, None);
             }
+            SeatAction::Retire { operator, signature } => {
+                self.retire_seat(sender?, *operator, *signature)?;
+            }
             SeatAction::Bond(amount) => self.add_to_bond(sender?, *amount)?,
             SeatAction::Announce(url) => {
                 check_url(url)?;
@@ -156,9 +159,8 @@ impl Step<'_> {
         if balance < bond {
             return Err(Refusal::Overdraft { balance, amount: bond });
         }
-        let consents = self.consents_to(key).collect();
         let id = self.latest_roster_version().next_operator();
-        let next = self.latest_roster_version().amend(Change::Admitted { key, consents })?;
+        let next = self.latest_roster_version().amend(self.admission_of(key).into_change(key))?;
         self.debit(from, bond)?;
         self.begin_roster_version(next);
         self.note_seating();

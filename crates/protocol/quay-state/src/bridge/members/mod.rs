@@ -13,7 +13,7 @@
 //! `rosters`, `roster_chain`). The sequencers' FROST key is one too (`seal_keys`).
 //!
 //! Each sequencer publishes a list of the members that it finds unavailable, and new plans leave those
-//! out (`availability`).
+//! out (`availability`). A seat that has been away for weeks can lose its say in admissions (`retirement`).
 //!
 //! Members also agree on when new rules start (`upgrades`).
 //!
@@ -31,6 +31,7 @@ mod exits;
 mod member;
 mod membership;
 mod requests;
+mod retirement;
 mod roster_chain;
 mod roster_version;
 mod rosters;
@@ -43,7 +44,7 @@ mod upgrades;
 pub use exits::ExitBlockers;
 pub use requests::{Newcomer, SeatAction};
 pub use roster_chain::RosterChain;
-pub use roster_version::{Change, RosterVersion, Statement};
+pub use roster_version::{Admission, Change, Retirement, RosterVersion, Statement};
 pub use rows::{
     Member, Nominee, Operator, OperatorStatus, PublishedList, RULES_VERSION, Schedule, SignerList,
     Signers, Suspicion, UnknownRules, Upgrades,

@@ -56,4 +56,6 @@ pub enum SeatAction {
     Bond(Amount),
     /// An operator: the other members reach it here from now on.
     Announce(String),
+    /// A sitting operator: its [`super::Statement::Retire`] of an operator that has been away for weeks.
+    Retire { operator: tx_graph::OperatorId, signature: Signature },
 }

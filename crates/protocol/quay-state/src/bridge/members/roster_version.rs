@@ -77,8 +77,8 @@ impl RosterVersion {
         self.change.as_ref()
     }
 
-    /// How many operators it has, counting ejected ones. An ejection rests on Quay's word, which
-    /// the veto doesn't trust.
+    /// How many operators it has, counting ejected ones, since an ejection rests on Quay's word.
+    /// [`Change::AdmittedWithout`] leaves an empty seat too.
     pub fn seats(&self) -> usize {
         self.seats as usize
     }
@@ -183,10 +183,31 @@ impl RosterVersion {
     /// Ejected operators don't count. If Quay ejected them falsely, no number of newcomers makes up for
     /// them among a lot's signers: see [`crate::State::signers_needed`].
     pub fn consents_needed(&self) -> usize {
-        let (params, roster_version) = (self.params(), self.roster().operators.len());
+        self.consents_needed_without(0)
+    }
+
+    fn consents_needed_without(&self, retired: usize) -> usize {
+        let params = self.params();
+        let roster_version = self.roster().operators.len().saturating_sub(retired);
         params::quorum(roster_version)
             .max(params.assisting_operators(roster_version))
             .max(params.veto_operators.into())
+    }
+
+    /// Whether both the retired operator and the one that asked for that still have their seats.
+    pub fn upholds(&self, operator: OperatorId, retirement: &Retirement) -> bool {
+        [operator, retirement.asker].iter().all(|id| self.roster.operators.contains_key(id))
+    }
+
+    /// Counts these consents to a newcomer. It goes without `retired` seats only if it must.
+    pub fn admission(
+        &self,
+        consents: BTreeMap<OperatorId, Signature>,
+        mut retired: BTreeMap<OperatorId, Retirement>,
+    ) -> Admission {
+        let is_short = consents.len() < self.consents_needed();
+        retired.retain(|id, row| is_short && !consents.contains_key(id) && self.upholds(*id, row));
+        Admission { needed: self.consents_needed_without(retired.len()), consents, retired }
     }
 
     /// The id that the next new key gets.
@@ -205,15 +226,24 @@ impl RosterVersion {
                 return Ok(next);
             }
             Change::Admitted { key, consents } => {
-                let (got, needed) = (consents.len() as u32, self.consents_needed() as u32);
-                if got < needed {
-                    return Err(BridgeRefusal::TooFewConsents { got, needed });
-                }
-                for (operator, consent) in &consents {
-                    self.check_said(*operator, Statement::Admit(key), consent)?;
-                }
+                self.check_consents(key, &consents, 0)?;
                 next.seat(key)?;
                 next.seats += 1;
+            }
+            Change::AdmittedWithout { key, consents, retired } => {
+                if self.params.veto_is_on() {
+                    return Err(BridgeRefusal::VetoNeedsEverySeat);
+                }
+                for (operator, retirement) in &retired {
+                    if consents.contains_key(operator) || !self.upholds(*operator, retirement) {
+                        return Err(BridgeRefusal::NotSitting);
+                    }
+                    let Retirement { asker, signature } = retirement;
+                    self.check_said(*asker, Statement::Retire(*operator), signature)?;
+                }
+                self.check_consents(key, &consents, retired.len())?;
+                next.seat(key)?;
+                next.seats = (next.seats + 1).max(next.roster.operators.len() as u32 + 1);
             }
             Change::Left { operator, signature } => {
                 self.check_said(operator, Statement::Leave, &signature)?;
@@ -244,6 +274,21 @@ impl RosterVersion {
     pub fn follows(&self, last: &Self) -> bool {
         let next = self.change().and_then(|change| last.amend(change.clone()).ok());
         next.is_some_and(|next| crate::codec::encode(&next) == crate::codec::encode(self))
+    }
+
+    fn check_consents(
+        &self,
+        key: XOnlyPublicKey,
+        consents: &BTreeMap<OperatorId, Signature>,
+        retired: usize,
+    ) -> Result<(), BridgeRefusal> {
+        let (got, needed) = (consents.len() as u32, self.consents_needed_without(retired) as u32);
+        if got < needed {
+            return Err(BridgeRefusal::TooFewConsents { got, needed });
+        }
+        consents
+            .iter()
+            .try_for_each(|(id, consent)| self.check_said(*id, Statement::Admit(key), consent))
     }
 
     pub(super) fn check_said(
@@ -303,6 +348,8 @@ pub enum Statement {
     /// I have given this key's secret to the operators with this [digest](RosterVersion::operators_digest),
     /// and to nobody else.
     Deal(XOnlyPublicKey, Digest),
+    /// This operator has been silent for weeks, so newcomers may be admitted without it.
+    Retire(OperatorId),
     /// I have checked the Quay block whose [`crate::bridge::AttestationTarget`] has this digest.
     Attest(Digest),
 }
@@ -327,4 +374,42 @@ pub enum Change {
     /// Addresses have these keys on their key path. The pair keys rest on Quay's word. The operators'
     /// key doesn't, or a captured Quay could name one of its own: `dealer` signed [`Statement::Deal`].
     DepositKeys { keys: DepositKeys, dealer: OperatorId, signature: Signature },
+    /// As `Admitted`, by enough of the operators that are not `retired`. That they were silent rests on
+    /// Quay's word, so the roster has an empty seat from then on, as after an ejection.
+    AdmittedWithout {
+        key: XOnlyPublicKey,
+        consents: BTreeMap<OperatorId, Signature>,
+        retired: BTreeMap<OperatorId, Retirement>,
+    },
+}
+
+/// A seated operator's request to retire a silent seat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    /// Who asked.
+    pub asker: OperatorId,
+    /// Its [`Statement::Retire`].
+    pub signature: Signature,
+}
+
+/// How far a newcomer has got towards a seat.
+#[derive(Debug, Clone)]
+pub struct Admission {
+    /// The seated operators' [`Statement::Admit`].
+    pub consents: BTreeMap<OperatorId, Signature>,
+    /// How many of those it needs.
+    pub needed: usize,
+    /// The seats that it goes without.
+    retired: BTreeMap<OperatorId, Retirement>,
+}
+
+impl Admission {
+    /// The change that seats `key`.
+    pub(super) fn into_change(self, key: XOnlyPublicKey) -> Change {
+        let Self { consents, retired, .. } = self;
+        match retired.is_empty() {
+            true => Change::Admitted { key, consents },
+            false => Change::AdmittedWithout { key, consents, retired },
+        }
+    }
 }
