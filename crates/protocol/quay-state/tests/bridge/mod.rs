@@ -11,6 +11,7 @@ mod batons;
 mod budgets;
 mod bursts;
 mod cancels;
+mod claimants;
 mod claims;
 mod commitments;
 mod committee;

@@ -5,7 +5,7 @@ use books::{Due, Item, in_blocks, units};
 use params::coins;
 use quay_state::State;
 use quay_state::bridge::{Lot, LotStatus, Operator, OperatorStatus, Reservation, StuckLots};
-use tx_graph::{Claimant, OperatorId};
+use tx_graph::OperatorId;
 
 use super::journal::Journal;
 use crate::{
@@ -102,9 +102,10 @@ impl Outlook<'_> {
     }
 
     fn waiting(&self, credit: i64) -> Due {
-        let (state, me) = (self.state, Claimant::Operator(self.id));
+        let state = self.state;
         let dearer = Amount::from_sat(credit.max(0).cast_unsigned() + 1)..=Amount::MAX;
-        let larger = state.vault().free_worth(dearer).find(|(_, lot)| lot.is_free_for(me));
+        let larger =
+            state.vault().free_worth(dearer).find(|(_, lot)| state.is_open_to(lot, self.id));
         let larger = larger.map(|(_, lot)| lot.output.value);
         let mut when = "Claimed once it pays for a lot that is worth the fees".to_owned();
         when +=

@@ -61,8 +61,8 @@ pub(super) struct Choice<'a> {
     pub(super) cost: Amount,
     /// Whether the key can't claim it, and must redeem it.
     pub(super) is_redeem: bool,
+    pub(super) is_stuck_lot: bool,
     merit: Merit,
-    is_stuck_lot: bool,
 }
 
 /// The least that a lot must hold to have each merit, if it can have it at all.
@@ -240,7 +240,10 @@ fn rank(turn: &DecisionTurn, equals: &mut [Choice]) {
         let value = it.lot.output.value;
         let class = if (best - best / NEAR_ENOUGH..=best).contains(&value) { best } else { value };
         let stake_output = it.lot.stake_outputs.get(&Claimant::Operator(it.claimant)).copied();
-        let run = stake_output.map_or(0, |stake_output| stake_output.index / RUN_STAKE_OUTPUTS);
+        // A Redeem needs no Branches, so each lot is a run of its own.
+        let run = stake_output.map_or(it.lot.output.number as u32 % operators, |stake_output| {
+            stake_output.index / RUN_STAKE_OUTPUTS
+        });
         let distance = (run + operators - u32::from(turn.keys.id.0) % operators) % operators;
         (
             Reverse(class),

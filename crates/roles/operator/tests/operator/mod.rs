@@ -9,6 +9,7 @@ mod deadlines;
 mod decoys;
 mod deep_reorgs;
 mod faulty_nodes;
+mod few_claimants;
 mod floats;
 mod going_on;
 mod guarding;

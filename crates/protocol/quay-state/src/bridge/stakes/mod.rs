@@ -1,4 +1,4 @@
-//! The stake outputs that Claims spend: one from each claimant for each lot.
+//! The stake outputs that Claims spend: one from each of a lot's claimants (`claimants`).
 //!
 //! Operators register whole trees of them (`stake_outputs`), and anyone can pay for Quay's
 //! (`donations`). With the veto on, a plan waits for an operator that has too few (`shortages`).
@@ -22,10 +22,12 @@
 //! - With the veto off, every planned lot has one of Quay's, and so an Escape.
 //! - With the veto on, a new lot leaves out a seated operator only if that had time to buy more.
 
+mod claimants;
 mod donations;
 mod rows;
 mod shortages;
 mod stake_outputs;
 
+pub use claimants::LOT_CLAIMANTS;
 pub use rows::{StakeAssignment, StakeOutput, StakeShortage, StakeStock, StakeTerms};
 pub use stake_outputs::{LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED};
