@@ -1,6 +1,6 @@
 # A few claimants for each lot
 
-**Status: designed, and not built.** Figures marked *prototype* are from an independent review's throwaway build of 2212981f. The others are derived.
+Figures marked *prototype* are from an independent review's throwaway build of 2212981f. The others in the table are derived.
 
 ## The problem
 
@@ -10,24 +10,25 @@ A lot's graph has a Take and a Challenge for each of 40 operators: 126 signature
 
 | claimants | signatures | saves, ms a crossing | repayments by Redeem | verdict |
 | --- | ---: | ---: | --- | --- |
-| All 40 | 126 | | None | Today |
+| All 40 | 126 | | None | As it was |
 | None | 6 | 2.2 | All | The brief asks for claims that can be challenged |
 | Four, in rotation | 18 | 2.0 (prototype) | 21 of 43 (prototype) | Too many Redeems |
 | Eight, five of them those with the most credit | 30 | 1.8 | Not run | Picks the wrong five |
-| **Eight in rotation for a lot that is at least half full, and all for a smaller one** | 30 or 126 | Up to 1.8 | To be measured; the aim is under a tenth of the coins | Chosen |
+| **Eight in rotation for a lot that is at least an eighth full, and all for a smaller one** | 30 or 126 | Up to 1.8 | The aim is under a tenth of the coins | Chosen |
 
 Rotation probably failed on small lots. Each operator had hundreds of full ones, but its credit seldom fits a full lot. The few lots that it does fit are new, and it was a claimant of one in ten.
 
 ## The design
 
-Every present operator still signs every graph, and every operator of the roster still has its Redeem leaf. A lot that is at least half full has eight claimants, in rotation among the present operators that have stake outputs. A smaller one has them all.
+Every present operator still signs every graph, and every operator of the roster still has its Redeem leaf. A lot that is at least an eighth full has eight claimants, in rotation among the sitting operators that have stake outputs. A smaller one has them all.
+An absent operator keeps its turn, so that no accusation can take it away. The first design drew the line at half a lot, but the peak's Sweeps make many lots below that.
 A deposit keeps its claimants when its plan is retried, since retries share stake outputs. The harness founds its vault by the same rule, or the peak would hardly test it.
 
 An operator takes the best lot that it can claim. It redeems only if it is short of coins, or its credit has fitted no such lot for 6 blocks. A bridge with eight operators or fewer, or with the veto on, is unchanged.
 
 Cheats can hold all eight Claims of a lot, by paying withdrawals. They gain nothing: the honest operator redeems it, and a false Claim meets the same Challenge.
 
-The report gains `claimed_coins_share`, since `claims_reimbursed` counts Redeems too. If the saving is small, cut deposits into full lots and one remainder, in place of equal lots.
+The report has `claimed_coins_share`, since `claims_reimbursed` counts Redeems too.
 
 ## What an attack on paper found
 
