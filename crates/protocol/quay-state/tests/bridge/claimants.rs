@@ -75,10 +75,11 @@ fn one_with_no_stake_outputs_gives_its_turn_to_the_next() {
 
 /// Otherwise cheats could spoil plans until every operator's stake outputs were tied up.
 #[test]
-fn a_plan_that_is_made_again_keeps_its_claimants_and_their_stake_outputs() {
+fn the_rival_of_a_signed_plan_keeps_its_claimants_and_their_stake_outputs() {
     let mut world = world(OPERATORS, 0, vec![FULL]);
     let (deposit, first) = planned(&mut world, coins(300));
     let first = world.state.lots.get(&first).unwrap().clone();
+    world.sign_plan(world.plan_of(deposit));
     world.time_ms += 2 * world.state.settings().signing_ms;
     world.mine(1);
     let second = world.state.plans.get(&world.plan_of(deposit)).unwrap().lots[0];

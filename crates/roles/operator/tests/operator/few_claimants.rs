@@ -42,7 +42,8 @@ fn one_honest_operator_alone_is_repaid_for_all_that_it_fronts() {
 fn it_waits_six_blocks_for_a_lot_to_claim_unless_it_needs_the_coins() {
     for (wallet, waits) in [(coins(25_000), true), (coins(1_000), false)] {
         let mut crew = alone(vec![coins(300), coins(500), coins(500)], wallet);
-        crew.world.earn(HONEST, coins(301));
+        crew.world.earn(HONEST, coins(250));
+        crew.world.earn(HONEST, coins(51));
         crew.run(6);
         assert_eq!(asked(&crew), [0, usize::from(!waits)]);
         crew.run(1);
@@ -53,7 +54,8 @@ fn it_waits_six_blocks_for_a_lot_to_claim_unless_it_needs_the_coins() {
 #[test]
 fn it_claims_a_smaller_lot_before_it_redeems_a_larger() {
     let mut crew = alone(vec![coins(400), coins(500), coins(260)], coins(25_000));
-    crew.world.earn(HONEST, coins(401));
+    crew.world.earn(HONEST, coins(250));
+    crew.world.earn(HONEST, coins(151));
     crew.run(20);
     assert_eq!(asked(&crew), [1, 0]);
 }
