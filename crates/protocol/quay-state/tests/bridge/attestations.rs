@@ -106,7 +106,8 @@ fn an_attestation_of_another_hash_or_by_another_key_is_refused() {
         attestation(&world, 2, |_| {}),
     ];
     for action in false_ones {
-        assert_eq!(world.ask(By::Operator(1), action), Err(BridgeRefusal::BadStatement));
+        let answer = world.ask(By::Operator(1), action);
+        assert_eq!(answer, Err(BridgeRefusal::BadStatement), "Quay kept a false attestation");
     }
     let true_one = attestation(&world, 1, |_| {});
     assert_eq!(world.ask(By::Sequencer(0), true_one), Err(BridgeRefusal::NotAnOperator));
@@ -169,6 +170,9 @@ fn three_are_on_duty_for_a_week_each_and_an_unavailable_one_is_skipped() {
     for seat in 0..2 {
         world.list(seat, &absent);
     }
+    world.mine(1);
+    assert_eq!(on_duty(&world), [0, 1, 2], "a restart would take it off duty");
+    world.mine(1);
     assert_eq!(on_duty(&world), [0, 2, 3]);
     world.state.keelchain.update(&(), |row| row.tip.height = params::KeelHeight(2 * 1_008));
     assert_eq!(on_duty(&world), [0, 6, 7]);

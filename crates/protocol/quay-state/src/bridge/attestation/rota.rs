@@ -46,13 +46,18 @@ impl State {
             || voters.count() > self.cheats_max()
     }
 
-    /// The operator's group in this turn, from 0. One that isn't sitting, or is unavailable, has none.
+    /// The operator's group in this turn, from 0. One that isn't sitting has none, nor has one that has
+    /// been unavailable for a whole block. A shorter absence would have the next download the state in vain.
     fn rota_group(&self, operator: OperatorId) -> Option<usize> {
         let seated = self.latest_roster_version().roster().operators.keys();
         let turn = (self.tip().0 / TURN_BLOCKS) as usize;
         let first = (turn * GROUP_OPERATORS).checked_rem(seated.len())?;
         let in_turn = seated.clone().skip(first).chain(seated.take(first));
-        let mut available = in_turn.filter(|id| !self.is_unavailable(Member::Operator(**id)));
+        let is_absent = |member| {
+            self.away_since.get(&member).is_some_and(|since| *since < self.tip())
+                && self.is_unavailable(member)
+        };
+        let mut available = in_turn.filter(|id| !is_absent(Member::Operator(**id)));
         Some(available.position(|id| *id == operator)? / GROUP_OPERATORS)
     }
 
