@@ -1,6 +1,6 @@
 # Light operators
 
-**Status: designed, and not built.** Figures marked *prototype* are from an independent review's throwaway build of 2212981f, in which nothing committed to the changes and nobody attested. The others are derived.
+**Most operators apply only the certified changes to the bridge's own tables. Three execute everything, and attest.** Figures marked *prototype* are from an independent review's throwaway build of 2212981f, in which nothing committed to the changes and nobody attested.
 
 ## The problem
 
@@ -26,33 +26,26 @@ And for what authenticates the changed rows:
 
 ## The design
 
-**The bridge log.** A block that has facts or writes a bridge table makes an entry: its height and time, the facts, and those writes. Execution folds the entry's digest into one row. Accounts, policies, keys, addresses and tallies are no bridge tables.
-Deposits, plans, graphs, withdrawals and the archive's leaves are. The row also has the log's total bytes. A light operator proves that row under a certified header, fetches entries backwards from its hash, and then applies them. Sequencers keep entries as long as old blocks.
-Reading a table that it doesn't hold is a defect, never an empty answer. It reads its own account with a proof, as a wallet does.
+**The bridge log.** A block that has facts or writes a `bridge` table makes an entry: its height, the facts, the events about operators' money, and those writes. Execution folds the entry into one row. Accounts, policies, keys and addresses are `full` tables.
+Reading a table that a light state doesn't hold is a defect that panics, never an empty answer. The few things that an operator needs of its own account are copied to a bridge table.
 
-**Attestations.** A full operator signs the network, a height, that block's digest and the log's hash there, with its Keelchain key. It does so only for a state that it reached by executing from the genesis or from an attested state, with every signature and that block's root checked, every fact borne out by its own node, and no rogue seal.
-It attests when a block approves a draw on the vault, and otherwise once a Keelchain block or 256 MiB of blocks, unless nothing has happened since. Quay keeps a ring of recent heights, digests and log hashes, refuses an attestation that differs from it, and keeps the highest.
-A light operator checks the signature against the roster chain, the block's certificate, and the hash against its own. **With the veto on, attestations count for nothing.**
+**A light block** is a header and its entry. The last of a run has a Merkle proof of the log's row, so each run is checked as it comes, and no junk waits in memory. Every node's log holds both forms, so serving a light follower reads no request.
+A light replica takes every header, and checks each entry as it would a snapshot: no row that graphs are derived from may change.
 
-**Trust is one state machine**, with no I/O, which the simulation runs:
+**Attestations** say which state may be drawn on, and who is full. They have [their own entry](trust-in-quay.md).
 
-| state | fronts, signs graphs and Sweeps of deposits, and challenges | signs Claims, Releases, Takes, Redeems, Merges, Cashes, Unsweeps, migrations, exits and attestations |
+**Becoming full** (`follower/kinds.rs`). Sequencers keep a second checkpoint, at or below the attested block, and every block since, within the bound of 16 GiB. A light operator downloads it, and executes up to its own head while it goes on following, fronting and signing. It holds the light stream back only for the last 8 blocks.
+It takes no checkpoint above the block that it trusts, and each block must be of its own chain of headers. So a forgery that no entry shows is found then.
+It turns light only once a quorum of sequencers offer such a checkpoint.
+
+Beyond that bound it is quarantined until its owner consents. At 140,000 transfers a second the bound is 14 minutes, which is why stepping in counts bytes too.
+
+An empty disk downloads an attested checkpoint, checks each piece, and keeps only the bridge's rows.
+
+| first design | built | why |
 | --- | --- | --- |
-| Attested, or executed by itself | Yes | If both that state and the newest approve it |
-| Nothing attested follows from its state | Yes | No. It tries to become full. |
-| A fact or a block was false | As after a breach today | No, until its owner consents |
-
-Its vetoer reads only attested state, and its own Keelchain node.
-
-An empty disk downloads the state at an attested block, checks each piece, and keeps only the bridge's rows. So the ration, landmarks, vouching, inherited vouches, hedging and today's attestations of signatures all go.
-
-**Becoming full.** Three operators are full in turn, for a week each, skipping those that are [listed](signer-availability.md). Any owner may choose to be, and with the veto on all are.
-The next three step in once Quay has seen 3 Keelchain blocks, or made 1 GiB of blocks, since something unattested happened. Everyone does at 6 blocks, or 4 GiB. A stall or an idle Quay counts towards neither.
-One that has stepped in stands down after ten attestations by others.
-
-It needs a state to execute from. Sequencers keep the newest checkpoint at or below the newest attestation, the headers from there to the attested block, and every block since, within today's bound of 16 GiB.
-They prune nothing under a seated operator's download. The operator executes up to the attested block and compares the root, before it trusts the checkpoint.
-Beyond that bound it is quarantined until its owner consents, as today. At 140,000 transfers a second the bound is 14 minutes, which is why the triggers count bytes too.
+| Entries are fetched backwards from one proof at the head | Forwards, with a proof in each run | One stream then serves both kinds, with its checks for slow, stale and forking sources. |
+| A light operator reads no headers but the newest | It takes all | An attestation names a block, and only headers link that to the snapshot that the operator began from. |
 
 ## Under each trust row
 
@@ -71,7 +64,7 @@ Fewer nodes hold whole blocks, so recovery from old disk images needs a full nod
 
 ## What an attack on paper found
 
-An independent review finished no theft from the vault, but found that the first draft weakened two trust rows. The design above has its mends, which nobody has attacked yet.
+An independent review finished no theft from the vault, but found that the first draft weakened two trust rows. The design above has its mends.
 
 | first draft | attack |
 | --- | --- |
@@ -80,4 +73,13 @@ An independent review finished no theft from the vault, but found that the first
 | Quay kept the newest attestation of a true block | One cheat attests with a false log hash, and all forty become full. |
 | One proof at the head checked the backlog afterwards | A sequencer feeds junk until memory runs out. |
 | A draw that waited one block made more operators full, for a day | Ordinary stalls would have undone the saving. |
-| Deposits' rows were left out | The archive and the signers read them. One upkeep rule still reads addresses, and must change. |
+| Deposits' rows were left out | The archive and the signers read them. |
+
+A second reading, of the code, found one more. A light operator kept recent states by the height that they gave for their own target, and compared only the log's hash. A forged snapshot can give any height and any hash, so one that came just after a true attestation could pose as the attested state, and reach the vetoer. The block's digest is now compared too.
+
+## On real processes
+
+`light::` kills seven of eight operators, or has them withhold or falsify attestations. The last pays within the 2 hours, becomes full and takes a lot, also after an absence in which the sequencers restarted.
+
+`forged_entries::` gives all 12 sequencers' keys to a test. It forges a balance, writes attestations into the state, seals whatever follows, and offers no checkpoint. Light operators front the forged withdrawals, and Quay approves their draws, but none signs one. Its control signs the same attestations with one operator's key, and then they do.
+It is no scenario file, because the audit keeps Quay's books itself, and rightly fails any run with a forged balance.

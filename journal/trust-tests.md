@@ -45,6 +45,8 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | They raise an alarm, and take no lot | operator: `snapshots::veto_off_a_forged_balance_`, `snapshots::in_quarantine_`; `quarantine::operators_that_were_all_cut_off_` |
 | Nor does one that started with an empty disk, unless an attested block leads to its state | operator: `attested::an_empty_disk_`; `quarantine::one_that_starts_`, `quarantine::an_empty_disks_` |
 | Nor by forging an attestation, or by using an old one | operator: `attested::` |
+| Nor through light operators, by forging their rows and attestations. One with an empty wallet still vetoes every Escape | `bin/ferry/tests`: `forged_entries::` |
+| A light operator alone still pays in time and is repaid, with the others dead, lying or withholding | `bin/ferry/tests`: `light::` |
 | A restart clears no alarm, and skips no fact | `bin/ferry/tests`: `snapshots::a_restart_`; `going_on::` |
 | One that was only cut off takes lots again once another [attests](trust-in-quay.md) | `quarantine::` |
 | Nor does a false fact get past them under a made-up block | operator: `guarding::a_false_fact_cant_hide_` |

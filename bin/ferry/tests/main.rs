@@ -10,6 +10,7 @@ mod closed_output;
 mod committee;
 mod hosts;
 mod keelchain;
+mod light;
 mod links;
 mod machines;
 mod membership;

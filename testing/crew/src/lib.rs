@@ -212,7 +212,8 @@ impl Crew {
         let mut view = Cow::Borrowed(&self.world.view);
         (0..self.lag_blocks).for_each(|_| view.to_mut().disconnect());
         let (keelchain, view) = (&self.world.keelchain, &*view);
-        let state = self.stale.as_ref().unwrap_or(&self.world.state);
+        // Most operators are light, so no decision may read any other table.
+        let state = &self.stale.as_ref().unwrap_or(&self.world.state).to_light();
         let observation = Observation {
             state,
             checked: state,

@@ -5,7 +5,7 @@ mod own_nodes;
 mod production_timers;
 mod spoiler;
 mod stops;
-mod yard;
+pub mod yard;
 
 use std::time::Duration;
 

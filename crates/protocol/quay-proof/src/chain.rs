@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quay_state::{Block, Entry, Header, MAX_BLOCK_BYTES, codec};
-use serde::{Deserialize, Serialize};
+use quay_state::{Block, Digest, Entry, Header, MAX_BLOCK_BYTES, codec};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Certificate, CertificateError, Committees, ProofError};
 
@@ -59,6 +59,47 @@ impl Run {
             Some(block) => Err(ProofError::WrongBody(block.header.height)),
             None => Ok(CertifiedHeader { header, certificate: self.certificate.clone() }),
         }
+    }
+}
+
+/// A [`Run`] or a [`LightRun`](crate::LightRun), for code that streams either.
+pub trait AnyRun: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// As [`Run::verify_links`].
+    fn verify_links(&self) -> Result<CertifiedHeader, ProofError>;
+
+    /// Checks its entries of the bridge log, whose hash was `previous` before them, and returns the hash
+    /// after them. Whole blocks come with no entries.
+    fn verify_entries(&self, previous: Digest) -> Result<Digest, ProofError>;
+
+    /// The header of its first block.
+    fn first_header(&self) -> Option<&Header>;
+
+    /// Its size without its certificate.
+    fn blocks_bytes(&self) -> usize;
+
+    /// The same blocks, with other votes for the last.
+    fn with_certificate(self, certificate: Certificate) -> Self;
+}
+
+impl AnyRun for Run {
+    fn verify_links(&self) -> Result<CertifiedHeader, ProofError> {
+        Run::verify_links(self)
+    }
+
+    fn verify_entries(&self, previous: Digest) -> Result<Digest, ProofError> {
+        Ok(previous)
+    }
+
+    fn first_header(&self) -> Option<&Header> {
+        self.blocks.first().map(|block| &block.header)
+    }
+
+    fn blocks_bytes(&self) -> usize {
+        self.blocks.iter().map(codec::encoded_bytes).sum()
+    }
+
+    fn with_certificate(self, certificate: Certificate) -> Self {
+        Self { certificate, ..self }
     }
 }
 

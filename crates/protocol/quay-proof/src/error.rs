@@ -16,6 +16,8 @@ pub enum ProofError {
     Unlinked(QuayHeight),
     #[error("the body at height {0} is not the one that its header names")]
     WrongBody(QuayHeight),
+    #[error("the bridge log's entries up to height {0} are not those under its state root")]
+    WrongEntries(QuayHeight),
     #[error("{answered} values came back for {asked} keys")]
     WrongCount { asked: usize, answered: usize },
     #[error("the value given for key {0:?} is not under the state root")]

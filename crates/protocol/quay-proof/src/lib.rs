@@ -10,6 +10,7 @@ mod chain;
 mod committees;
 mod error;
 mod invoice;
+mod light;
 mod piece;
 mod succession;
 mod trie;
@@ -17,11 +18,12 @@ mod trie;
 pub use answers::{MAX_KEYS, ProvenOutcome, ProvenOutcomes, ProvenRead, ProvenValue};
 pub use certificate::{Certificate, CertificateError, quorum, vote_namespace};
 pub use chain::{
-    CertifiedHeader, MAX_CHUNK_BYTES, MAX_CHUNK_ENTRIES, MAX_RUN_BYTES, Run, SnapshotChunk,
+    AnyRun, CertifiedHeader, MAX_CHUNK_BYTES, MAX_CHUNK_ENTRIES, MAX_RUN_BYTES, Run, SnapshotChunk,
 };
 pub use committees::Committees;
 pub use error::ProofError;
 pub use invoice::{BadInvoiceProof, InvoiceProof};
+pub use light::{LightBlock, LightRun};
 pub use piece::SnapshotPiece;
 pub use succession::{MAX_HANDOVERS, Succession};
 pub use trie::{Hasher, Leaf, Proof};

@@ -335,8 +335,10 @@ impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
         self.is_absent
     }
 
-    fn make_absent(&mut self) {
-        *self = Self { is_absent: true, ..Self::default() };
+    fn set_absent(&mut self, is_absent: bool) {
+        if self.is_absent != is_absent {
+            *self = Self { is_absent, ..Self::default() };
+        }
     }
 
     fn entries(&self, prefix: u8) -> Entries<'_> {

@@ -117,6 +117,12 @@ impl<K: Ord + Clone, V: Clone, S: Holder<V>> Table<K, V, S> {
         &self.rows
     }
 
+    /// Whether it is a clone of `earlier` that nothing has written since. If not, the two may still
+    /// have the same rows.
+    pub(crate) fn is_clone_of(&self, earlier: &Self) -> bool {
+        self.rows().ptr_eq(earlier.rows())
+    }
+
     /// Whether the present block has written it.
     pub(crate) fn has_writes(&self) -> bool {
         !self.changed.is_empty()
@@ -232,8 +238,8 @@ pub(crate) trait Stored {
 
     fn is_absent(&self) -> bool;
 
-    /// Drops every row, and has later reads panic.
-    fn make_absent(&mut self);
+    /// An absent table has no rows, and reading it panics.
+    fn set_absent(&mut self, is_absent: bool);
 
     fn row_count(&self) -> usize;
 
@@ -271,8 +277,10 @@ where
         self.is_absent
     }
 
-    fn make_absent(&mut self) {
-        *self = Self { is_absent: true, ..Self::default() };
+    fn set_absent(&mut self, is_absent: bool) {
+        if self.is_absent != is_absent {
+            *self = Self { is_absent, ..Self::default() };
+        }
     }
 
     fn entries(&self, prefix: u8) -> Entries<'_> {

@@ -11,6 +11,7 @@ mod framing;
 mod gauges;
 mod invariants;
 mod json;
+mod light;
 mod readiness;
 mod schema;
 mod service;
@@ -101,8 +102,8 @@ fn routes_of(service: Service, more: OpenApiRouter) -> Router {
     let json = json::routes(replica.head().state().has_bridge(), service.index.is_some());
     gauges::register(replica, monitor.metrics());
     invariants::keep_checking(replica, monitor);
+    let ready = middleware::from_fn_with_state(Readiness::new(replica, monitor), readiness::check);
     let service = Arc::new(service);
-    let ready = middleware::from_fn_with_state(Readiness::new(monitor), readiness::check);
     let binary = binary::routes().with_state(service.clone()).layer(ready.clone());
     let (json, document) = json.with_state(service).layer(ready).merge(more).split_for_parts();
     let document = Arc::new(json::tightened(&document));

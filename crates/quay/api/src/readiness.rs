@@ -11,6 +11,8 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use node_runtime::{Caller, Counter, Gauge, Monitor};
 use quay_client::wire::{Call, Code, Newest, Piece, Snapshot};
+use replica::{Head, Replica};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::error::ApiError;
@@ -20,6 +22,7 @@ const UNREADY_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Readiness {
     monitor: Monitor,
+    heads: watch::Receiver<Head>,
     calls: Counter,
     errors: Counter,
     held_bytes: Gauge,
@@ -27,10 +30,11 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(monitor: &Monitor) -> Arc<Self> {
+    pub(crate) fn new(replica: &Replica, monitor: &Monitor) -> Arc<Self> {
         let metrics = monitor.metrics();
         Arc::new(Self {
             monitor: monitor.clone(),
+            heads: replica.watch(),
             calls: metrics.counter("api_calls", "Calls to the API"),
             errors: metrics.counter("api_errors", "Calls that were answered with an error"),
             held_bytes: metrics.gauge("api_memory_bytes", "Memory held by calls, at the last one"),
@@ -72,12 +76,13 @@ pub(crate) async fn check(
     response
 }
 
-/// Keep-alives from a node that has stopped following Quay would pass for a lack of news.
+/// Keep-alives from a node that has stopped following Quay, or has turned light, would pass for a lack of news.
 fn while_ready(node: Arc<Readiness>, events: Body) -> Body {
     let mut unready_since = None;
     Body::from_stream(events.into_data_stream().take_while(move |_| {
         unready_since =
             (!node.monitor.is_ready()).then(|| unready_since.unwrap_or_else(Instant::now));
-        std::future::ready(unready_since.is_none_or(|since| since.elapsed() < UNREADY_MAX))
+        let is_ready = unready_since.is_none_or(|since| since.elapsed() < UNREADY_MAX);
+        std::future::ready(is_ready && !node.heads.borrow().state().is_light())
     }))
 }

@@ -7,12 +7,12 @@ use node_runtime::{Caller, Counter, Gauge, Job, Monitor, Share};
 use quay_client::wire::{Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{Blob, QuayHeight, RequestId};
-use replica::{Head, Replica};
+use replica::{Form, Head, HistoryError, Replica};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::bridge::HistoryWorker;
 use crate::error::ApiError;
-use crate::{Sink, TurnedAway};
+use crate::{Sink, TurnedAway, light};
 
 /// A healthy node is a block or two behind the fastest. One that needs longer says so.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
@@ -43,6 +43,8 @@ pub(crate) struct Service {
     /// Reads of blocks have their own queue. A signer that got its blocks only after users' proofs
     /// would fall behind, and be left out of plans.
     block_jobs: Arc<Semaphore>,
+    /// Loading a checkpoint takes seconds, so it must not take the place of a slow job.
+    loading_jobs: Arc<Semaphore>,
 }
 
 impl Service {
@@ -66,6 +68,7 @@ impl Service {
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
             block_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
+            loading_jobs: Arc::new(Semaphore::new(1)),
         }
     }
 
@@ -79,6 +82,13 @@ impl Service {
             Ok(true) => Ok(()),
             _ => Err(self.behind(height)),
         }
+    }
+
+    /// As [`Service::reach`], for a call that a light node can't answer.
+    pub(crate) async fn full_head(&self, height: QuayHeight) -> Result<Head, ApiError> {
+        light::full(self.replica.head())?;
+        self.reach(height).await?;
+        light::full(self.replica.head())
     }
 
     pub(crate) fn behind(&self, wanted: QuayHeight) -> ApiError {
@@ -95,7 +105,7 @@ impl Service {
         self.rows_read.inc_by(keys.len() as u64);
         let is_quick = keys.len() <= MAX_QUICK_KEYS;
         let read = move |replica: &Replica| {
-            let head = replica.head();
+            let head = if keys.is_empty() { replica.head() } else { light::full(replica.head())? };
             check_size(&head, &keys).map(|()| head.read(&keys))
         };
         let read = if is_quick { read(&self.replica)? } else { self.slowly(read).await?? };
@@ -124,7 +134,7 @@ impl Service {
         min_height: QuayHeight,
         id: RequestId,
     ) -> Result<ProvenOutcomes, ApiError> {
-        self.reach(min_height).await?;
+        self.full_head(min_height).await?;
         let unknown = || ApiError::new(Code::NotFound, format!("no kept block holds request {id}"));
         self.outcomes(vec![id]).await?.pop().ok_or_else(unknown)
     }
@@ -134,7 +144,7 @@ impl Service {
     /// gives the caller the memory.
     pub(crate) async fn runs<T: Send + 'static>(
         &self,
-        after: QuayHeight,
+        (after, form): (QuayHeight, Form),
         caller: Option<&Caller>,
         shape: fn(Vec<Vec<u8>>) -> T,
     ) -> Result<(T, QuayHeight), ApiError> {
@@ -143,10 +153,17 @@ impl Service {
         let size_bytes = self.replica.bytes_after(after, PORTION_BYTES);
         let share = charge(caller, READING_BYTES_A_BYTE * size_bytes).await?;
         let read = move |replica: &Replica| {
-            let portion = replica.encoded_runs_after(after, PORTION_BYTES);
+            let portion = replica.encoded_runs_after(after, PORTION_BYTES, form);
             (portion.map(|(runs, reached)| (shape(runs), reached)), share)
         };
-        Ok(self.in_turn(&self.block_jobs, place, read).await?.0?)
+        let portion = self.in_turn(&self.block_jobs, place, read).await?.0;
+        // Most operators are light, and their word that blocks are gone would send a relay to a snapshot.
+        let is_light = form == Form::Whole && self.replica.is_light();
+        match portion {
+            Err(HistoryError::Pruned { .. }) if is_light => Err(light::refusal()),
+            Ok((_, reached)) if is_light && reached == after => Err(light::refusal()),
+            portion => Ok(portion?),
+        }
     }
 
     pub(crate) async fn slowly<T: Send + 'static>(
@@ -154,6 +171,13 @@ impl Service {
         job: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         self.in_turn(&self.slow_jobs, node_runtime::worker_place().await, job).await
+    }
+
+    pub(crate) async fn loading<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.in_turn(&self.loading_jobs, node_runtime::worker_place().await, job).await
     }
 
     async fn in_turn<T: Send + 'static>(

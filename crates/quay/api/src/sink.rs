@@ -1,7 +1,8 @@
 //! Where a node puts the requests that it is given.
 
 use futures::future::BoxFuture;
-use quay_state::{Rejection, Request};
+use quay_proof::ProvenRead;
+use quay_state::{Blob, QuayHeight, Rejection, Request};
 
 /// Why a node didn't take a request.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -30,6 +31,16 @@ pub trait Sink: Send + Sync {
     /// [`quay_state::Share::Repeats`].
     fn submit_again(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
         self.submit(requests)
+    }
+
+    /// A checked proof of some rows at `min_height` or above, from the nodes that it passes requests to.
+    /// Only a light operator asks, since it can make none.
+    fn prove(
+        &self,
+        _keys: Vec<Blob>,
+        _min_height: QuayHeight,
+    ) -> BoxFuture<'_, Option<ProvenRead>> {
+        Box::pin(std::future::ready(None))
     }
 
     /// Whether requests are being turned away here, so that heavy readers should be too.

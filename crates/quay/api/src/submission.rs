@@ -39,9 +39,8 @@ impl Submission {
         service: Arc<Service>,
         Submit { min_height, requests, is_repeat }: Submit,
     ) -> Result<Self, ApiError> {
-        service.reach(min_height).await?;
+        let head = service.full_head(min_height).await?;
         service.submitted.inc_by(requests.len() as u64);
-        let head = service.replica.head();
         let to_recheck = Vec::from_iter(requests.iter().map(move |request| {
             head.state().admit_to_pool(request).ok().map(|_| codec::encode(request).into())
         }));
@@ -100,7 +99,7 @@ impl Submission {
         let mut head = replica.watch();
         while !self.awaited.is_empty() {
             // Taken first, so that a request whose own block spent its nonce is found to have landed.
-            let newest = replica.head();
+            let newest = crate::light::full(replica.head())?;
             let landed = self.awaited.extract_if(.., |(_, id)| replica.height_of(id).is_some());
             let landed: Vec<_> = landed.map(|(_, id)| id).collect();
             if !landed.is_empty() {

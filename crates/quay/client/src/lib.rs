@@ -19,6 +19,7 @@
 mod archive;
 mod bandwidth;
 mod blocks;
+mod checkpoints;
 mod client;
 mod error;
 mod evidence;
@@ -44,6 +45,7 @@ pub mod wire;
 
 pub use archive::{Found, Lookup};
 pub use blocks::Blocks;
+pub use checkpoints::CheckpointOffer;
 pub use client::{Client, wall_clock_ms};
 pub use error::{Error, Fork};
 pub use evidence::{Evidence, Proven};

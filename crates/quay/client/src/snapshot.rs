@@ -76,7 +76,7 @@ impl SnapshotDownload {
 
     /// Hangs up, to fetch the same state from all of the client's nodes in pieces.
     pub fn into_sources(self) -> SnapshotSources {
-        SnapshotSources { client: self.client, evidence: self.evidence }
+        SnapshotSources { client: self.client, evidence: self.evidence, is_shared: true }
     }
 
     /// Says that the chunks were false, so that the next download goes to another node.
@@ -89,9 +89,21 @@ impl SnapshotDownload {
 pub struct SnapshotSources {
     client: Client,
     evidence: Evidence,
+    /// Whether other nodes than the one that offered it may hold the state.
+    is_shared: bool,
 }
 
 impl SnapshotSources {
+    pub(crate) fn of_one_node(client: Client, evidence: Evidence) -> Self {
+        Self { client, evidence, is_shared: false }
+    }
+
+    /// The nodes to ask, from the one that offered the state.
+    pub fn nodes(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+        let (offerer, count) = (self.evidence.node, if self.is_shared { self.count() } else { 0 });
+        std::iter::once(offerer).chain((0..count).filter(move |node| *node != offerer))
+    }
+
     /// The state's header, and the node that offered it.
     pub fn evidence(&self) -> &Evidence {
         &self.evidence

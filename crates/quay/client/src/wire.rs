@@ -6,7 +6,9 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use quay_proof::{CertifiedHeader, ProvenOutcomes, ProvenRead, Run, SnapshotChunk};
+use quay_proof::{
+    AnyRun, CertifiedHeader, LightRun, ProvenOutcomes, ProvenRead, Run, SnapshotChunk,
+};
 use quay_state::bridge::{Approval, Archive, Archived, CrossingId, Cursor, Finished, Stretch};
 use quay_state::{AccountId, Blob, QuayHeight, Rejection, Request, RequestId, codec, keys};
 use serde::de::DeserializeOwned;
@@ -115,6 +117,65 @@ impl Call for Follow {
     const PATH: &'static str = "/v1/binary/follow-rules-5";
     const MAX_FRAME_BYTES: usize = quay_proof::MAX_RUN_BYTES;
     type Frame = Run;
+}
+
+/// As [`Follow`], for a light replica.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FollowLight {
+    /// The last height that the caller has.
+    pub after: QuayHeight,
+}
+
+impl Call for FollowLight {
+    const PATH: &'static str = "/v1/binary/follow-light-rules-5";
+    const MAX_FRAME_BYTES: usize = quay_proof::MAX_RUN_BYTES;
+    type Frame = LightRun;
+}
+
+/// A kind of run, with the call that streams it.
+pub trait Followed: AnyRun {
+    /// That call.
+    type Call: Call<Frame = Self> + Sync;
+
+    /// The call for the blocks above `after`.
+    fn call(after: QuayHeight) -> Self::Call;
+}
+
+impl Followed for Run {
+    type Call = Follow;
+
+    fn call(after: QuayHeight) -> Follow {
+        Follow { after }
+    }
+}
+
+impl Followed for LightRun {
+    type Call = FollowLight;
+
+    fn call(after: QuayHeight) -> FollowLight {
+        FollowLight { after }
+    }
+}
+
+/// Asks a sequencer which state it keeps at or below the attested block, with every block since.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AttestedCheckpoint;
+
+impl Call for AttestedCheckpoint {
+    const PATH: &'static str = "/v1/binary/attested-checkpoint";
+    type Frame = Option<CertifiedHeader>;
+}
+
+/// Has a sequencer load its [`AttestedCheckpoint`]. Once it has answered, it serves each [`Piece`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HoldCheckpoint {
+    /// The height that it offered.
+    pub height: QuayHeight,
+}
+
+impl Call for HoldCheckpoint {
+    const PATH: &'static str = "/v1/binary/hold-checkpoint";
+    type Frame = ();
 }
 
 /// Streams the whole state at the node's newest height.

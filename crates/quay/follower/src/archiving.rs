@@ -60,7 +60,7 @@ pub fn keep_archive(
 ) -> impl Future<Output = ()> + Send + use<> {
     let waiting = Arc::new(Mutex::new(Waiting::default()));
     let seen = waiting.clone();
-    replica.observe_blocks(move |before, after| seen.lock().see(before, after));
+    replica.observe_blocks(move |before, after, _| seen.lock().see(before, after));
     // What was waiting when the last run ended is still in this state.
     let first_state = replica.head().state().clone();
     async move {

@@ -1,25 +1,28 @@
 //! Keeping a replica up to date from nodes that may be down, behind or lying.
 
 use std::sync::atomic::AtomicU32;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
 use indexer::Index;
 use node_runtime::{Alarm, Condition, Gauge, Monitor, QUAY_CAUGHT_UP};
 use parking_lot::Mutex;
-use quay_client::wire::Code;
-use quay_client::{Blocks, Client, Error, Fork};
-use quay_proof::Run;
-use quay_state::{Digest, QuayHeight};
-use replica::{ConfirmError, Replica, Snapshot};
+use quay_client::wire::Followed;
+use quay_client::{Blocks, Client, Error};
+use quay_proof::{LightRun, Run};
+use quay_state::{QuayHeight, State, keys};
+use replica::{Replica, Snapshot};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::feeder::Feeder;
 use crate::freshness::{Freshness, Lag, POLL_GAP, has_come_late};
 use crate::holders::{self, OtherNodes, SEARCH_MAX};
+use crate::kinds::{Kinds, Wanted};
 use crate::showing::show_while_stalled;
-use crate::syncing;
+use crate::trouble::{Stopped, Trouble, blocking};
 use crate::upkeep::{expect_blocks, heed_rules};
+use crate::{attested, syncing};
 
 /// The most runs that are confirmed with one write to the disk.
 const MAX_RUNS_AT_ONCE: usize = 64;
@@ -27,69 +30,6 @@ const MAX_RUNS_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The time between calls of [`Replica::flush`].
 const FLUSH_GAP: Duration = Duration::from_secs(5);
-
-/// Spares a follower the check of requests' signatures, where it has been made already.
-pub trait SignatureChecks: Send + Sync {
-    /// The digests of those bodies in `runs` whose requests are all signed, as far as it can tell
-    /// soon. The replica checks the rest.
-    fn signed_bodies<'a>(&'a self, runs: &'a Arc<Vec<Run>>) -> BoxFuture<'a, Vec<Digest>>;
-}
-
-/// Why a follower has stopped. Each is also raised as an alarm, and none mends itself.
-#[derive(Debug, thiserror::Error)]
-pub enum Stopped {
-    /// Two nodes showed certificates for rival blocks.
-    #[error(transparent)]
-    Fork(Arc<Fork>),
-    /// A certified block is invalid, contradicts an earlier one or has newer rules, or the disk failed.
-    #[error(transparent)]
-    Replica(ConfirmError),
-}
-
-impl Stopped {
-    /// Its alarm.
-    pub fn alarm(&self) -> Alarm {
-        match self {
-            Self::Fork(_) | Self::Replica(ConfirmError::Conflict { .. }) => Alarm::QuayForked,
-            Self::Replica(ConfirmError::Store(_)) => Alarm::DiskFailed,
-            Self::Replica(ConfirmError::UnknownRules(_)) => Alarm::UnknownRules,
-            Self::Replica(_) => Alarm::QuayInvalidBlock,
-        }
-    }
-}
-
-/// Why following was interrupted.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Trouble {
-    #[error(transparent)]
-    Fatal(Stopped),
-    #[error("the nodes no longer keep that height")]
-    Pruned,
-    #[error("retired keys could have signed those blocks")]
-    Forgeable,
-    #[error("{0}")]
-    Passing(String),
-}
-
-impl From<Error> for Trouble {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Fork(fork) => Self::Fatal(Stopped::Fork(fork)),
-            Error::Refused(problem) if problem.code == Code::Pruned => Self::Pruned,
-            other => Self::Passing(other.to_string()),
-        }
-    }
-}
-
-impl From<ConfirmError> for Trouble {
-    fn from(error: ConfirmError) -> Self {
-        if error.is_fatal() {
-            Self::Fatal(Stopped::Replica(error))
-        } else {
-            Self::Passing(error.to_string())
-        }
-    }
-}
 
 /// Keeps `replica` up to date from the nodes of `client`, by blocks where they still have them and
 /// by a snapshot where they don't. The future ends only if Quay or the disk can't be trusted, or at
@@ -117,22 +57,24 @@ pub fn follow_into(
     start(replica, index, (None, None), client, monitor)
 }
 
-/// As [`follow`], and asks `checks` about each block before the replica has it. Before it takes a
-/// snapshot, it asks each of `client`'s nodes and of `others` for the blocks. It is for operators,
-/// and executes even blocks that retired keys could have signed, once they lead to a believed one.
+/// As [`follow`], for an operator. It makes the replica the kind that is `wanted`, if that is given.
+///
+/// Before it takes a snapshot, it asks each of `client`'s nodes and of `others` for the blocks, and then
+/// for an attested checkpoint. It takes even blocks that retired keys could have signed, once they lead
+/// to a believed one.
 pub fn follow_sharing(
     replica: Replica,
-    checks: Option<Arc<dyn SignatureChecks>>,
+    wanted: Option<watch::Receiver<Wanted>>,
     (client, others): (Client, OtherNodes),
     monitor: &Monitor,
 ) -> impl Future<Output = Stopped> + Send + use<> {
-    start(replica, None, (checks, Some(others)), client, monitor)
+    start(replica, None, (wanted, Some(others)), client, monitor)
 }
 
 fn start(
     replica: Replica,
     index: Option<Index>,
-    (checks, others): (Option<Arc<dyn SignatureChecks>>, Option<OtherNodes>),
+    (wanted, others): (Option<watch::Receiver<Wanted>>, Option<OtherNodes>),
     client: Client,
     monitor: &Monitor,
 ) -> futures::future::BoxFuture<'static, Stopped> {
@@ -149,7 +91,8 @@ fn start(
         monitor: monitor.clone(),
         replica,
         index,
-        checks,
+        wanted,
+        light_turn: Default::default(),
         others,
         client,
     };
@@ -159,6 +102,7 @@ fn start(
     Box::pin(async move {
         tokio::select! {
             stopped = follower.run() => stopped,
+            stopped = follower.keep_kind() => follower.stop(stopped),
             unknown = heeding => follower.stop(Stopped::Replica(unknown)),
             () = expecting => unreachable!("it checks for ever"),
             () = showing => unreachable!("it shows for ever"),
@@ -169,7 +113,9 @@ fn start(
 struct Follower {
     replica: Replica,
     index: Option<Index>,
-    checks: Option<Arc<dyn SignatureChecks>>,
+    wanted: Option<watch::Receiver<Wanted>>,
+    /// See [`Kinds::light_turn`].
+    light_turn: tokio::sync::Mutex<()>,
     others: Option<OtherNodes>,
     client: Client,
     monitor: Monitor,
@@ -190,10 +136,13 @@ impl Follower {
                     let ends = search_ends.get_or_insert_with(|| Instant::now() + SEARCH_MAX);
                     self.search_or_jump((*ends, matches!(trouble, Trouble::Forgeable))).await
                 }
+                _ if self.wanted() == Some(Wanted::FullOnConsent) && self.replica.is_light() => {
+                    self.take_newest_snapshot(&State::default()).await
+                }
                 _ => self.follow_and_flush(&freshness).await,
             };
             match spell {
-                Ok(()) => {}
+                Ok(()) | Err(Trouble::OtherKind) => {}
                 Err(Trouble::Pruned | Trouble::Forgeable) => {
                     let is_same_search = |ends: &Instant| ends.elapsed() < SEARCH_MAX;
                     search_ends =
@@ -208,6 +157,16 @@ impl Follower {
                 Err(Trouble::Fatal(stopped)) => return self.stop(stopped),
             }
         }
+    }
+
+    fn wanted(&self) -> Option<Wanted> {
+        self.wanted.as_ref().map(|wanted| *wanted.borrow())
+    }
+
+    async fn keep_kind(&self) -> Stopped {
+        let Some(wanted) = &self.wanted else { return std::future::pending().await };
+        let (replica, sequencers, light_turn) = (&self.replica, &self.client, &self.light_turn);
+        Kinds { replica, sequencers, wanted, light_turn }.keep_as_wanted(&self.monitor).await
     }
 
     fn stop(&self, stopped: Stopped) -> Stopped {
@@ -249,32 +208,99 @@ impl Follower {
 
     async fn follow_blocks(&self, freshness: &Freshness) -> Result<(), Trouble> {
         freshness.hear(self.client.refresh().await?);
-        let mut blocks = self.client.blocks(self.replica.head().height());
         loop {
-            self.report(freshness);
-            let runs = Arc::new(arrived(&mut blocks).await?);
-            // A snapshot takes the place of such blocks, and an index gets them when it mends that gap.
-            // An operator first looks for a node that can prove them, since it checks blocks against
-            // Keelchain, which it can't do for a snapshot.
-            if self.replica.head().height().next() < self.client.succession().believed_from() {
-                return Err(Trouble::Forgeable);
-            }
-            let signed = match &self.checks {
-                Some(checks) => checks.signed_bodies(&runs).await,
-                None => Vec::new(),
+            let ended = match self.replica.is_light() {
+                true => self.follow_light(freshness).await,
+                false => self.follow_whole(freshness).await,
             };
-            let feeder = self.index.clone().map(|index| Feeder::new(index, &runs).keeping(&runs));
-            confirm(&self.replica, feeder, Arc::unwrap_or_clone(runs), signed).await?;
+            if !matches!(ended, Err(Trouble::OtherKind)) {
+                return ended;
+            }
         }
     }
 
+    async fn follow_whole(&self, freshness: &Freshness) -> Result<(), Trouble> {
+        let mut blocks = self.client.blocks(self.replica.head().height());
+        loop {
+            let runs = self.next_runs(&mut blocks, freshness).await?;
+            let feeder = self.index.clone().map(|index| Feeder::new(index, &runs).keeping(&runs));
+            confirm(&self.replica, feeder, runs).await?;
+        }
+    }
+
+    async fn follow_light(&self, freshness: &Freshness) -> Result<(), Trouble> {
+        let head = self.replica.head();
+        let mut blocks = self.client.light_blocks(head.height(), head.state().bridge_log());
+        drop(head);
+        loop {
+            let runs = self.next_runs(&mut blocks, freshness).await?;
+            let (replica, _turn) = (self.replica.clone(), self.light_turn.lock().await);
+            blocking(move || replica.confirm_light(runs)).await??;
+        }
+    }
+
+    async fn next_runs<R: Followed>(
+        &self,
+        blocks: &mut Blocks<R>,
+        freshness: &Freshness,
+    ) -> Result<Vec<R>, Trouble> {
+        self.report(freshness);
+        let runs = arrived(blocks).await?;
+        // A snapshot takes the place of such blocks, and an index gets them when it mends that gap.
+        // An operator first looks for a node that can prove them, since it checks blocks against
+        // Keelchain, which it can't do for a snapshot.
+        if self.replica.head().height().next() < self.client.succession().believed_from() {
+            return Err(Trouble::Forgeable);
+        }
+        Ok(runs)
+    }
+
     async fn search_or_jump(&self, search: (Instant, bool)) -> Result<(), Trouble> {
-        if let Some(others) = &self.others
-            && holders::fetch(&self.replica, (&self.client, others), search).await?
-        {
+        let Some(others) = &self.others else { return self.jump().await };
+        let sources = (&self.client, others);
+        let has_gained = match self.replica.is_light() {
+            true => holders::fetch::<LightRun>(&self.replica, sources, search).await?,
+            false => holders::fetch::<Run>(&self.replica, sources, search).await?,
+        };
+        if has_gained {
             return Ok(());
         }
-        self.jump().await
+        let is_light =
+            self.wanted().is_some_and(|wanted| wanted.takes_light_snapshot(&self.replica));
+        let own = match self.replica.head().state() {
+            own if is_light => own.to_light(),
+            own if own.is_light() => State::default(),
+            own => own.clone(),
+        };
+        if Instant::now() < search.0 && self.take_attested_checkpoint(&own).await? {
+            return Ok(());
+        }
+        self.take_newest_snapshot(&own).await
+    }
+
+    /// Returns false if no sequencer offers one above the head.
+    async fn take_attested_checkpoint(&self, own: &State) -> Result<bool, Trouble> {
+        let head = self.replica.head();
+        if !head.state().has_bridge() || head.state().params().veto_is_on() {
+            return Ok(false);
+        }
+        let lowest = head.height().next();
+        drop(head);
+        let mut offers = attested::offers(&self.client, lowest..=QuayHeight(u64::MAX)).await;
+        if !offers.is_empty() {
+            // It is read last, since an honest node may save a newer checkpoint at any time.
+            self.client.refresh().await?;
+            let attestation = self.client.read(&keys::attestation(&())).await?.value;
+            let attested = attestation.map(|row| row.target.height).unwrap_or_default();
+            offers.retain(|offer| offer.head().header.height <= attested);
+        }
+        if offers.is_empty() {
+            return Ok(false);
+        }
+        self.learn_handovers().await?;
+        let snapshot = attested::download(&self.client, offers, own, &self.slow_tries).await;
+        self.install(snapshot.ok_or(Trouble::passing("no attested checkpoint has come"))?).await?;
+        Ok(true)
     }
 
     /// Replaces the replica's state with a newer one: the index's if it has one, or else a single node's.
@@ -283,24 +309,36 @@ impl Follower {
         if let Some(index) = &self.index {
             let before = self.replica.head().height();
             let restored = crate::copy::restore(&self.replica, index, QuayHeight(u64::MAX)).await;
-            restored.map_err(|error| Trouble::Passing(error.to_string()))?;
+            restored.map_err(Trouble::passing)?;
             if self.replica.head().height() > before {
                 return Ok(());
             }
         }
+        self.take_newest_snapshot(self.replica.head().state()).await
+    }
+
+    /// The snapshot is light if `own` is, and shares `own`'s memory otherwise.
+    async fn take_newest_snapshot(&self, own: &State) -> Result<(), Trouble> {
         let download = self.client.snapshot(self.replica.head().height().next()).await?;
         let height = download.evidence().head.header.height;
         tracing::info!(%height, "too far behind for blocks: syncing the state");
-        let (replica, succession) = (self.replica.clone(), self.client.succession());
-        blocking(move || replica.learn(succession.since(0))).await??;
-        let (succession, own) = (self.replica.succession(), self.replica.head());
-        let snapshot = syncing::fetch(download, &succession, own.state(), &self.slow_tries).await;
-        let snapshot = snapshot.map_err(|error| Trouble::Passing(error.to_string()))?;
+        self.learn_handovers().await?;
+        let (sources, succession) = (download.into_sources(), self.replica.succession());
+        let snapshot = syncing::fetch(sources, &succession, own, &self.slow_tries).await;
+        let snapshot = snapshot.map_err(Trouble::passing)?;
         if let Some(index) = &self.index {
-            let saved = crate::copy::save_peaks(&self.replica, index, 0).await;
-            saved.map_err(|error| Trouble::Passing(error.to_string()))?;
-            index.skip_to(height).await.map_err(|error| Trouble::Passing(error.to_string()))?;
+            crate::copy::save_peaks(&self.replica, index, 0).await.map_err(Trouble::passing)?;
+            index.skip_to(height).await.map_err(Trouble::passing)?;
         }
+        self.install(snapshot).await
+    }
+
+    async fn learn_handovers(&self) -> Result<(), Trouble> {
+        let (replica, succession) = (self.replica.clone(), self.client.succession());
+        Ok(blocking(move || replica.learn(succession.since(0))).await??)
+    }
+
+    async fn install(&self, snapshot: Snapshot) -> Result<(), Trouble> {
         let replica = self.replica.clone();
         Ok(blocking(move || replica.install(snapshot)).await??)
     }
@@ -329,7 +367,7 @@ impl Follower {
 }
 
 /// Waits for the next blocks, and takes as many as have come.
-pub(crate) async fn arrived(blocks: &mut Blocks) -> Result<Vec<Run>, Error> {
+pub(crate) async fn arrived<R: Followed>(blocks: &mut Blocks<R>) -> Result<Vec<R>, Error> {
     let first = blocks.next().await;
     let arrived = std::iter::once(first).chain(std::iter::from_fn(|| blocks.next_ready()));
     arrived.take(MAX_RUNS_AT_ONCE).map(|run| Ok(run?.value)).collect()
@@ -339,14 +377,13 @@ pub(crate) async fn confirm(
     replica: &Replica,
     feeder: Option<Feeder>,
     runs: Vec<Run>,
-    signed: Vec<Digest>,
 ) -> Result<(), Trouble> {
     let replica = replica.clone();
     let confirm = move || {
         let Some(mut feeder) = feeder else {
-            return Ok(replica.confirm_showing(runs, &signed, &mut ())?);
+            return Ok(replica.confirm(runs)?);
         };
-        replica.confirm_showing(runs, &signed, &mut feeder)?;
+        replica.confirm_showing(runs, &mut feeder)?;
         feeder.failure.map_or(Ok(()), |error| Err(Trouble::Passing(error.to_string())))
     };
     blocking(confirm).await?
@@ -359,7 +396,13 @@ pub async fn download(client: &Client) -> anyhow::Result<Snapshot> {
     loop {
         let download = client.snapshot(QuayHeight::GENESIS).await?;
         let is_last = *slow_tries.get_mut() == replica::Restore::SLOW_TRIES_MAX;
-        match syncing::fetch(download, &client.succession(), &Default::default(), &slow_tries).await
+        match syncing::fetch(
+            download.into_sources(),
+            &client.succession(),
+            &Default::default(),
+            &slow_tries,
+        )
+        .await
         {
             Err(replica::SnapshotError::TooSlow) if !is_last => {}
             fetched => return Ok(fetched?),
@@ -381,13 +424,4 @@ pub async fn download_newest(client: &Client) -> anyhow::Result<(quay_state::Sta
         }
     }
     Ok((state, height))
-}
-
-async fn blocking<T: Send + 'static>(
-    job: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Trouble> {
-    tokio::task::spawn_blocking(job).await.map_err(|error| match error.try_into_panic() {
-        Ok(panic) => std::panic::resume_unwind(panic),
-        Err(cancelled) => Trouble::Passing(cancelled.to_string()),
-    })
 }

@@ -14,11 +14,12 @@ use node_runtime::retry;
 use parking_lot::Mutex;
 use quay_api::{Sink, TurnedAway};
 use quay_client::{Client, Error};
+use quay_proof::ProvenRead;
 use quay_state::bridge::WithdrawalId;
-use quay_state::{Rejection, Request, RequestId, Share, Urgent};
+use quay_state::{Blob, QuayHeight, Rejection, Request, RequestId, Share, Urgent};
 use replica::Replica;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// What a request on its way upstream costs besides its own size: a task, and its copies in the client.
 const OVERHEAD_BYTES: usize = 1024;
@@ -27,6 +28,9 @@ const SCREEN_EVERY: Duration = Duration::from_millis(500);
 /// A request that overloaded sequencers turn away is offered again for as long as its caller waits
 /// here, having been told that it was taken.
 const OFFERED_FOR: Duration = Duration::from_secs(10);
+
+/// A light node's caller has other nodes to ask, and other callers wait behind it.
+const PROOF_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Takes the requests that are sent to a node with no vote.
 pub struct Forwarder {
@@ -116,7 +120,11 @@ impl Forwarder {
     }
 
     fn forward(&self, request: Request) -> Result<(), TurnedAway> {
-        if let Err(rejection) = self.replica.head().state().screen(&request) {
+        let head = self.replica.head();
+        if head.state().is_light() {
+            return Err(TurnedAway::Busy);
+        }
+        if let Err(rejection) = head.state().screen(&request) {
             // A rejection tells the caller that this node has no copy that could still be
             // confirmed. So don't give one while it is forwarding such a copy.
             let is_held =
@@ -160,7 +168,8 @@ async fn pass_on(upstream: &Client, request: &Request) -> Result<(), Error> {
 async fn until_rejected(replica: &Replica, request: &Request) {
     loop {
         tokio::time::sleep(SCREEN_EVERY).await;
-        if replica.head().state().screen(request).is_err() {
+        let head = replica.head();
+        if !head.state().is_light() && head.state().screen(request).is_err() {
             return;
         }
     }
@@ -187,6 +196,11 @@ impl Sink for Forwarder {
             };
             requests.into_iter().zip(signed).map(verdict).collect()
         })
+    }
+
+    fn prove(&self, keys: Vec<Blob>, min_height: QuayHeight) -> BoxFuture<'_, Option<ProvenRead>> {
+        self.upstream.raise_floor(min_height);
+        Box::pin(async move { timeout(PROOF_PATIENCE, self.upstream.prove(keys)).await.ok()?.ok() })
     }
 }
 

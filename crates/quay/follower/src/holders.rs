@@ -11,7 +11,7 @@ use quay_state::{QuayHeight, State};
 use replica::{ConfirmError, Replica};
 use tokio::time::{Instant, timeout};
 
-use crate::lineage::{self, confirm};
+use crate::lineage::{self, Confirmed, confirm};
 
 /// How long one node may be waited on before the next has its turn.
 const TURN: Duration = Duration::from_secs(10);
@@ -24,7 +24,7 @@ pub type OtherNodes = Arc<dyn Fn(&State) -> Vec<String> + Send + Sync>;
 /// Gives a turn to each node that offers the replica's next block, until the replica has all that
 /// `sequencers` knows of or `deadline` has passed. Returns whether the replica gained any. It
 /// `is_only_for_retired_keys` if the sequencers do have the blocks, but their certificates are too old.
-pub(crate) async fn fetch(
+pub(crate) async fn fetch<R: Confirmed>(
     replica: &Replica,
     (sequencers, others): (&Client, &OtherNodes),
     (deadline, is_only_for_retired_keys): (Instant, bool),
@@ -40,7 +40,7 @@ pub(crate) async fn fetch(
         return Ok(false);
     }
     let others = Client::new(replica.network().clone(), others(before.state())).ok();
-    let asking = [sequencers].into_iter().chain(&others).map(|it| it.holders(before.height()));
+    let asking = [sequencers].into_iter().chain(&others).map(|it| it.holders::<R>(before.height()));
     let mut holders = join_all(asking).await.concat();
     fastrand::shuffle(&mut holders);
     for holder in holders {
@@ -59,8 +59,8 @@ pub(crate) async fn fetch(
     Ok(replica.head().height() > before.height())
 }
 
-async fn take_from(
-    holder: &Holder,
+async fn take_from<R: Confirmed>(
+    holder: &Holder<R>,
     replica: &Replica,
     goal: QuayHeight,
 ) -> Result<(), ConfirmError> {

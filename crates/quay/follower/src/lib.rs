@@ -1,4 +1,5 @@
-//! Following Quay with no vote: every certificate is checked, and every block executed.
+//! Following Quay with no vote: every certificate is checked, and every block executed, unless
+//! an operator has [wanted](Wanted) a light replica.
 //!
 //! A node [opens](open_replica) its replica, and [`follow()`] keeps that up to date. A [`Forwarder`]
 //! passes its callers' requests on to the sequencers. Relays, operators, lenders and sequencers that
@@ -6,26 +7,29 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod archiving;
+mod attested;
 mod copy;
 mod feeder;
 mod follow;
 mod forward;
 mod freshness;
 mod holders;
+mod kinds;
 mod lineage;
 mod mending;
 mod opening;
 mod showing;
 mod syncing;
+mod trouble;
 mod upkeep;
 
 pub use archiving::keep_archive;
-pub use follow::{
-    SignatureChecks, Stopped, download, download_newest, follow, follow_into, follow_sharing,
-};
+pub use follow::{download, download_newest, follow, follow_into, follow_sharing};
 pub use forward::Forwarder;
 pub use holders::OtherNodes;
 pub use indexer::LeafStore;
+pub use kinds::Wanted;
 pub use mending::{Sources, keep_whole};
 pub use opening::{open_replica, read_genesis};
+pub use trouble::Stopped;
 pub use upkeep::{expect_blocks, heed_rules, keelchain_known};

@@ -6,9 +6,9 @@
 use std::{pin::Pin, time::Duration};
 
 use futures::{Stream, StreamExt};
-use quay_client::Holder;
-use quay_proof::{CertifiedHeader, Run, Succession};
-use quay_state::{Digest, codec};
+use quay_client::{Holder, wire::Followed};
+use quay_proof::{AnyRun, CertifiedHeader, LightRun, Run, Succession};
+use quay_state::Digest;
 use replica::{ConfirmError, Replica};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
@@ -20,9 +20,36 @@ const ALLOWANCES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(
 /// Each byte earns this much more: a link of 0.1 Mbit/s keeps up.
 const EARNED_A_BYTE: Duration = Duration::from_micros(80);
 
+/// A kind of run that a replica takes.
+pub(crate) trait Confirmed: Followed {
+    fn confirm(replica: &Replica, runs: Vec<Self>) -> Result<(), ConfirmError>;
+}
+
+impl Confirmed for Run {
+    fn confirm(replica: &Replica, runs: Vec<Self>) -> Result<(), ConfirmError> {
+        replica.confirm(runs)
+    }
+}
+
+impl Confirmed for LightRun {
+    fn confirm(replica: &Replica, runs: Vec<Self>) -> Result<(), ConfirmError> {
+        replica.confirm_light(runs)
+    }
+}
+
+/// Whether the blocks of `holder` lead from `start` to one that `succession` believes.
+pub(crate) async fn leads_on(
+    holder: &Holder<LightRun>,
+    start: &CertifiedHeader,
+    succession: &Succession,
+) -> bool {
+    let reading = Reading::of(holder.runs_after(start.header.height));
+    trace(Reading { last: Some(start.clone()), ..reading }, succession).await.is_some()
+}
+
 /// Gives `replica` the blocks of `holder` up to one that `succession` believes, if they lead there.
-pub(crate) async fn cross(
-    holder: &Holder,
+pub(crate) async fn cross<R: Confirmed>(
+    holder: &Holder<R>,
     replica: &Replica,
     succession: &Succession,
 ) -> Result<(), ConfirmError> {
@@ -42,9 +69,12 @@ pub(crate) async fn cross(
     Ok(())
 }
 
-pub(crate) async fn confirm(replica: &Replica, runs: Vec<Run>) -> Result<(), ConfirmError> {
+pub(crate) async fn confirm<R: Confirmed>(
+    replica: &Replica,
+    runs: Vec<R>,
+) -> Result<(), ConfirmError> {
     let replica = replica.clone();
-    match spawn_blocking(move || replica.confirm(runs)).await {
+    match spawn_blocking(move || R::confirm(&replica, runs)).await {
         Ok(confirmed) => confirmed,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_cancelled) => Ok(()),
@@ -52,8 +82,8 @@ pub(crate) async fn confirm(replica: &Replica, runs: Vec<Run>) -> Result<(), Con
 }
 
 /// The last digest of each stretch, if the last of all is a believed block's.
-async fn trace(
-    mut reading: Reading<impl Stream<Item = Run>>,
+async fn trace<R: AnyRun>(
+    mut reading: Reading<impl Stream<Item = R>>,
     succession: &Succession,
 ) -> Option<Vec<Digest>> {
     let mut landmarks = Vec::new();
@@ -73,24 +103,24 @@ struct Reading<S> {
     allowance: Duration,
 }
 
-impl<S: Stream<Item = Run>> Reading<S> {
+impl<R: AnyRun, S: Stream<Item = R>> Reading<S> {
     fn of(runs: S) -> Self {
         Self { runs: Box::pin(runs), last: None, allowance: ALLOWANCES[0] }
     }
 
     /// The next runs and their last header. They end at [`STRETCH_BYTES`], or at a believed height. Only
     /// blocks are measured, since a block may have several certificates.
-    async fn stretch(&mut self, succession: &Succession) -> Option<(Vec<Run>, CertifiedHeader)> {
+    async fn stretch(&mut self, succession: &Succession) -> Option<(Vec<R>, CertifiedHeader)> {
         let (mut runs, mut size_bytes) = (Vec::new(), 0);
         loop {
             let began = Instant::now();
             let run = timeout(self.allowance, self.runs.next()).await.ok()??;
-            let run_bytes: usize = run.blocks.iter().map(codec::encoded_bytes).sum();
+            let run_bytes = run.blocks_bytes();
             let left = self.allowance.saturating_sub(began.elapsed());
             self.allowance = ALLOWANCES[1].min(left + EARNED_A_BYTE.mul_f64(run_bytes as f64));
             let head = run.verify_links().ok()?;
             let rises = |last: CertifiedHeader| {
-                run.blocks[0].header.parent == last.header.digest()
+                run.first_header().is_some_and(|first| first.parent == last.header.digest())
                     && head.header.height > last.header.height
             };
             self.last.replace(head.clone()).is_none_or(rises).then_some(())?;

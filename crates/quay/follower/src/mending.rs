@@ -250,7 +250,7 @@ impl Mender {
                 }
             }
             let feeder = Feeder::new(self.index.clone(), &runs);
-            confirm(&scratch, Some(feeder), runs, Vec::new()).await?;
+            confirm(&scratch, Some(feeder), runs).await?;
         }
         drop((scratch, digests));
         Ok(std::fs::remove_dir_all(folder)?)

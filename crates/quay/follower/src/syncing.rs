@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use quay_client::{SnapshotDownload, SnapshotSources};
+use quay_client::SnapshotSources;
 use quay_proof::{SnapshotPiece, Succession};
 use quay_state::{State, Subtrie};
 use replica::{Peers, Restore, Snapshot, SnapshotError};
@@ -16,20 +16,20 @@ const QUESTIONS_MAX: usize = 16;
 /// The pause after a node has given no piece. It may be a block behind.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// Fetches the state that `offer` names. Rows that are the same in `own` share its memory.
+/// Fetches the state that `sources` hold. It is light if `own` is. Otherwise the rows that are the same
+/// in `own` share its memory.
 pub(crate) async fn fetch(
-    offer: SnapshotDownload,
+    sources: SnapshotSources,
     succession: &Succession,
     own: &State,
     slow_tries: &AtomicU32,
 ) -> Result<Snapshot, SnapshotError> {
-    let nodes = Nodes { sources: offer.into_sources(), began: Instant::now() };
+    let nodes = Nodes { sources, began: Instant::now() };
     let evidence = nodes.sources.evidence();
     let fetching = async {
-        Restore::new(succession, (*evidence.head).clone())?
-            .sharing(own)
-            .fetch(&nodes, slow_tries)
-            .await
+        let restore = Restore::new(succession, (*evidence.head).clone())?;
+        let restore = if own.is_light() { restore.light() } else { restore.sharing(own) };
+        restore.fetch(&nodes, slow_tries).await
     };
     // Whoever offered the state holds it, so only that node is sure to be at fault.
     fetching.await.inspect_err(|_| nodes.sources.reject(evidence.node))
@@ -42,9 +42,10 @@ struct Nodes {
 
 impl Peers for Nodes {
     fn sources(&self) -> impl Iterator<Item = usize> {
-        let (count, offerer) = (self.sources.count(), self.sources.evidence().node);
-        let nodes = std::iter::once(offerer).chain((0..count).filter(move |node| *node != offerer));
-        nodes.cycle().take(QUESTIONS_MAX.min(QUESTIONS_A_NODE * count))
+        self.sources
+            .nodes()
+            .cycle()
+            .take(QUESTIONS_MAX.min(QUESTIONS_A_NODE * self.sources.count()))
     }
 
     async fn ask(&self, node: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {

@@ -29,9 +29,8 @@ fn main() -> Result<()> {
 
     let began = ProcessTime::now();
     for run in &runs {
-        let attested = Vec::from_iter(run.blocks.iter().map(|block| block.header.body));
         for replica in &replicas {
-            replica.confirm_showing(vec![run.clone()], &attested, &mut ())?;
+            replica.confirm(vec![run.clone()])?;
         }
     }
     println!("{} runs: {} ms of CPU a copy", runs.len(), (began.elapsed() / copies).as_millis());

@@ -76,7 +76,8 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_due(&self, head: &Head, options: &Options) -> bool {
-        let state_bytes = head.header().state_bytes;
+        // The header gives the size of the whole state, of which a light one is a small part.
+        let state_bytes = if head.state().is_light() { 0 } else { head.header().state_bytes };
         let left_bytes =
             options.checkpoint_bytes.saturating_sub(state_bytes / LOADED_A_REPLAYED_BYTE);
         let interval_bytes = left_bytes.max(state_bytes / STATE_FRACTION);

@@ -21,6 +21,8 @@ pub enum InvalidBlock {
     Body(#[from] InvalidBody),
     #[error("its header misstates the resulting state or outcomes")]
     WrongResult,
+    #[error("its entry in the bridge log can't be applied: {0}")]
+    BadEntry(#[from] EntryError),
 }
 
 /// Why the disk can't be used.
@@ -39,6 +41,10 @@ pub enum StoreError {
     TooNew(#[from] UnknownRules),
     #[error("its node is running: stop it, and run this again")]
     Running,
+    #[error(
+        "it is a light operator's, which has no accounts: use a sequencer's, a relay's or a full operator's"
+    )]
+    Light,
     #[error(transparent)]
     Io(std::sync::Arc<std::io::Error>),
     #[error("only a devnet's node may set `pretend_rules`")]
@@ -80,6 +86,8 @@ pub enum ConfirmError {
     Rewritten(QuayHeight),
     #[error("the state at height {0} is from a node that runs the earlier release")]
     EarlierRules(QuayHeight),
+    #[error("the blocks are for a full replica and this is a light one, or the reverse")]
+    OtherKind,
     #[error(transparent)]
     UnknownRules(#[from] UnknownRules),
     #[error(transparent)]
@@ -90,7 +98,10 @@ impl ConfirmError {
     /// Whether the replica has stopped, and an alarm is due. Otherwise the fault is the sender's,
     /// and another peer may do better.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self, Self::Unproven(_) | Self::Gap { .. } | Self::EarlierRules(_))
+        !matches!(
+            self,
+            Self::Unproven(_) | Self::Gap { .. } | Self::EarlierRules(_) | Self::OtherKind
+        )
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use quay_proof::{Certificate, CertifiedHeader, ProvenOutcome};
+use quay_proof::{Certificate, CertifiedHeader, LightBlock, ProvenOutcome};
 use quay_state::{
-    Blob, Block, Body, Digest, Effects, Event, Execution, Header, InvalidBody, NetworkId, Outcome,
-    QuayHeight, Rejection, Request, RequestId, SequencerIndex, Slot, State, Writes,
+    Blob, Block, Body, BridgeEntry, Digest, Effects, EntryError, Event, Execution, Header,
+    InvalidBody, NetworkId, Outcome, QuayHeight, Rejection, Request, RequestId, SequencerIndex,
+    Slot, State, Writes,
 };
 
 use crate::{
@@ -14,7 +15,8 @@ use crate::{
     tree::{Row, Tree},
 };
 
-/// A block and what it did. It holds no state, so it is cheap to keep.
+/// A block and what it did. It holds no state, so it is cheap to keep. A light replica's has the header
+/// and the facts, no request, and only the events that are about operators.
 pub struct Applied {
     /// The block.
     pub block: Block,
@@ -22,6 +24,8 @@ pub struct Applied {
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
     pub events: Vec<Event>,
+    /// Missing unless the block was executed here, and made one.
+    pub(crate) bridge_entry: Option<BridgeEntry>,
     outcome_tree: OnceLock<Tree>,
 }
 
@@ -35,7 +39,16 @@ impl Applied {
     ) -> Self {
         let ids = ids.unwrap_or_else(|| block.body.requests.iter().map(Request::id).collect());
         let outcomes = ids.into_iter().zip(outcomes).collect();
-        Self { block, outcomes, events: Vec::new(), outcome_tree: OnceLock::new() }
+        let (events, outcome_tree) = Default::default();
+        Self { block, outcomes, events, bridge_entry: None, outcome_tree }
+    }
+
+    pub(crate) fn of_light(light: &LightBlock) -> Result<Self, EntryError> {
+        let contents = light.entry.as_ref().map(BridgeEntry::facts_and_events).transpose()?;
+        let (facts, events) = contents.unwrap_or_default();
+        let body = Body { facts, requests: Vec::new() };
+        let block = Block { header: light.header.clone(), body };
+        Ok(Self { events, ..Self::from_log(block, None, Vec::new()) })
     }
 
     pub(crate) fn outcome_tree(&self) -> &Tree {
@@ -147,6 +160,7 @@ impl Executed {
     }
 
     pub(crate) fn tree(&self) -> &Tree {
+        assert!(!self.state.is_light(), "a light state has no trie");
         self.tree.get_or_init(|| Tree::of(&self.state))
     }
 
@@ -204,8 +218,15 @@ impl Executed {
 
     /// The result of a child block. Its body is slow to hash, so a caller that has the digest gives it.
     fn child(&self, slot: Slot, body: Body, body_digest: Option<Digest>, effects: Effects) -> Self {
-        let Effects { state, writes, outcomes, events, successor, has_spent_a_budget, .. } =
-            effects;
+        let Effects {
+            state,
+            writes,
+            outcomes,
+            events,
+            successor,
+            has_spent_a_budget,
+            bridge_entry,
+        } = effects;
         let rows = writes.iter().len() + outcomes.len();
         let parent_tree = self.tree();
         let state_tree = || match &Row::each(&mut Vec::from_iter(writes.iter()))[..] {
@@ -227,7 +248,8 @@ impl Executed {
             successor,
         };
         let block = Block { header: header.clone(), body };
-        let applied = Applied { block, outcomes, events, outcome_tree: outcome_tree.into() };
+        let applied =
+            Applied { block, outcomes, events, bridge_entry, outcome_tree: outcome_tree.into() };
         let applied = Some(Arc::new(applied));
         Self {
             digest: header.digest(),
@@ -266,9 +288,18 @@ impl Head {
         self.executed.state()
     }
 
-    /// Whether its header names its state's root: it is neither the genesis nor converted.
+    /// Whether its header names its state's root: it is not the genesis, converted or light.
     pub fn is_provable(&self) -> bool {
-        self.certificate.is_some() && !self.executed.is_converted
+        self.certificate.is_some() && !self.executed.is_converted && !self.state().is_light()
+    }
+
+    /// The same light head, with [`State::with_rows`].
+    pub fn with_rows<'a>(
+        &self,
+        rows: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Result<Self, EntryError> {
+        let executed = Executed::loaded(self.header().clone(), self.state().with_rows(rows)?, None);
+        Ok(Self { executed: Arc::new(executed), certificate: self.certificate.clone() })
     }
 
     /// The header with its certificate, unless this is the genesis.

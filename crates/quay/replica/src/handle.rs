@@ -13,6 +13,7 @@ use tokio::sync::{broadcast, watch};
 
 use crate::{
     Applied, Built, ConfirmError, Executed, Head, InvalidBlock, Options,
+    attested::AttestedCheckpoint,
     forks::{Executions, Forks},
     history::History,
     log::Log,
@@ -36,6 +37,8 @@ pub(crate) struct Shared {
     pub(crate) checkpoint: Arc<Store>,
     /// See [`Replica::open_with_copy`].
     pub(crate) checkpoint_copy: Option<Arc<Store>>,
+    /// See [`Options::keeps_attested_checkpoint`].
+    pub(crate) attested: Option<Arc<AttestedCheckpoint>>,
     pub(crate) writer: Mutex<Writer>,
     pub(crate) history: Mutex<History>,
     pub(crate) forks: Mutex<Forks>,
@@ -117,6 +120,11 @@ impl Replica {
     /// The height of the log's first block. It is above the head if the log has none.
     pub fn oldest(&self) -> QuayHeight {
         self.0.history.lock().oldest()
+    }
+
+    /// The digest of the confirmed block at `height`, if the log has that.
+    pub fn digest_of(&self, height: QuayHeight) -> Option<Digest> {
+        self.0.history.lock().digest(height)
     }
 
     /// Why the replica takes no more blocks, if it has stopped.

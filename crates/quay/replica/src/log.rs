@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use quay_proof::{Certificate, CertifiedHeader, Succession};
+use quay_proof::{Certificate, CertifiedHeader, LightBlock, Succession};
 use quay_state::{Block, Header, Network, Outcome, QuayHeight, RequestId, codec};
 use serde::Serialize;
 use store::{Batch, Fault, Store, Table};
@@ -16,15 +16,28 @@ const BLOCKS: Table = Table(1);
 const HANDOVERS: Table = Table(2);
 /// One row: the newest version of the rules that the log or the checkpoint may need.
 const RULES: Table = Table(3);
+/// Each block's certificate and light form. Light followers are served without reading any request.
+const LIGHT_BLOCKS: Table = Table(4);
+
+/// The form in which blocks are served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    /// In a [`quay_proof::Run`].
+    Whole,
+    /// In a [`quay_proof::LightRun`].
+    Light,
+}
 
 /// A confirmed block as the log keeps it.
 #[derive(Clone)]
 pub(crate) struct Record {
     pub(crate) applied: Arc<Applied>,
+    /// Missing if the block is an earlier release's, or if [`Log::get`] read it.
+    pub(crate) light: Option<Arc<LightBlock>>,
     /// Missing if the block is final only through a descendant.
     pub(crate) certificate: Option<Certificate>,
-    /// Whether it was carried over from an earlier release's log. It has then lost its requests,
-    /// and is never served or executed.
+    /// Whether it has lost its requests: it was carried over from an earlier release's log, or a light
+    /// replica took it. It is then never served whole, or executed.
     pub(crate) is_carried: bool,
 }
 
@@ -39,8 +52,29 @@ impl Record {
         &self.applied.block.header
     }
 
+    /// The size of both its forms.
     pub(crate) fn size_bytes(&self) -> u64 {
-        codec::encoded_bytes(&self.stored()) as u64
+        (codec::encoded_bytes(&self.stored()) + codec::encoded_bytes(&self.stored_light())) as u64
+    }
+
+    /// The size of the form that a restart replays.
+    pub(crate) fn replayed_bytes(&self) -> u64 {
+        match self.is_carried {
+            true => codec::encoded_bytes(&self.stored_light()) as u64,
+            false => codec::encoded_bytes(&self.stored()) as u64,
+        }
+    }
+
+    pub(crate) fn encoded(&self, form: Form) -> Option<Encoded> {
+        let block = match form {
+            Form::Whole => (!self.is_carried).then(|| codec::encode(&self.applied.block)),
+            Form::Light => self.light.as_deref().map(codec::encode),
+        };
+        Some((block?, self.certificate.clone()))
+    }
+
+    fn stored_light(&self) -> Option<(&Option<Certificate>, &LightBlock)> {
+        Some((&self.certificate, self.light.as_deref()?))
     }
 
     fn stored(&self) -> impl Serialize {
@@ -55,6 +89,7 @@ impl Record {
         let is_carried = ids.is_some();
         Ok(Self {
             applied: Arc::new(Applied::from_log(block, ids, outcomes)),
+            light: None,
             certificate,
             is_carried,
         })
@@ -77,7 +112,11 @@ impl Log {
             for record in records {
                 let height = record.header().height.0.to_be_bytes();
                 batch.insert(BLOCKS, &height, &codec::encode(&record.stored()))?;
+                if let Some(light) = record.stored_light() {
+                    batch.insert(LIGHT_BLOCKS, &height, &codec::encode(&light))?;
+                }
             }
+            batch.remove_below(LIGHT_BLOCKS, &oldest.0.to_be_bytes())?;
             batch.remove_below(BLOCKS, &oldest.0.to_be_bytes())
         })?)
     }
@@ -90,6 +129,7 @@ impl Log {
     pub(crate) fn start_again(&self, handovers: &[CertifiedHeader]) -> Result<(), StoreError> {
         Ok(self.0.write(|batch| {
             batch.clear(BLOCKS)?;
+            batch.clear(LIGHT_BLOCKS)?;
             batch.clear(HANDOVERS)?;
             add_handovers(batch, handovers)?;
             batch.mark_whole()
@@ -129,10 +169,26 @@ impl Log {
         self.0.get(BLOCKS, &height.0.to_be_bytes())?.map(|bytes| Record::decode(&bytes)).transpose()
     }
 
-    /// A block's encoding, and its certificate, unless it was carried.
-    pub(crate) fn get_encoded(&self, height: QuayHeight) -> Result<Option<Encoded>, StoreError> {
-        let Some(mut bytes) = self.0.get(BLOCKS, &height.0.to_be_bytes())? else { return Ok(None) };
-        let ((certificate, _, ids), block) = codec::decode_prefix::<Prefix>(&bytes)?;
+    pub(crate) fn get_light(&self, height: QuayHeight) -> Result<Option<LightBlock>, StoreError> {
+        let encoded = self.get_encoded(height, Form::Light)?;
+        Ok(encoded.map(|(block, _)| codec::decode(&block)).transpose()?)
+    }
+
+    /// A block's encoding and its certificate, if the log has it in that form.
+    pub(crate) fn get_encoded(
+        &self,
+        height: QuayHeight,
+        form: Form,
+    ) -> Result<Option<Encoded>, StoreError> {
+        let table = if form == Form::Whole { BLOCKS } else { LIGHT_BLOCKS };
+        let Some(mut bytes) = self.0.get(table, &height.0.to_be_bytes())? else { return Ok(None) };
+        let ((certificate, _, ids), block): (Prefix, _) = match form {
+            Form::Whole => codec::decode_prefix(&bytes)?,
+            Form::Light => {
+                let (certificate, block) = codec::decode_prefix(&bytes)?;
+                ((certificate, Vec::new(), None), block)
+            }
+        };
         bytes.drain(..bytes.len() - block.len());
         Ok(ids.is_none().then_some((bytes, certificate)))
     }
@@ -162,6 +218,10 @@ impl Log {
         mut visit: impl FnMut(Record) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut rows = self.0.rows(BLOCKS, &first.0.to_be_bytes());
-        rows.try_for_each(|row| visit(Record::decode(&row?.1)?))
+        rows.try_for_each(|row| {
+            let record = Record::decode(&row?.1)?;
+            let light = self.get_light(record.header().height)?.map(Arc::new);
+            visit(Record { light, ..record })
+        })
     }
 }

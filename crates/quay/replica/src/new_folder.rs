@@ -35,7 +35,7 @@ impl From<CarriedBlock> for Record {
     fn from(CarriedBlock { header, facts, ids, outcomes, certificate }: CarriedBlock) -> Self {
         let block = Block { header, body: Body { facts, requests: Vec::new() } };
         let applied = Arc::new(Applied::from_log(block, Some(ids), outcomes));
-        Self { applied, certificate, is_carried: true }
+        Self { applied, light: None, certificate, is_carried: true }
     }
 }
 

@@ -18,13 +18,49 @@ use parking_lot::Mutex;
 use quay_proof::Certificate;
 use quay_state::{Blob, Digest, QuayHeight, codec};
 
-use crate::{Options, log::Encoded};
+use crate::Options;
+use crate::log::{Encoded, Form};
 
 /// A bundle ends with the block that passes this size. It is read whole for any one of its blocks.
 const BUNDLE_BYTES: usize = 1 << 20;
 /// Bundles leave room on the disk for this many logs, since a node can do without them.
 const ROOM_LOGS: u64 = 4;
 const CHECKSUM: &str = "replica/old-blocks";
+
+/// A bundle's blocks with their certificates, and then the same blocks' light forms. A form that the
+/// log lacked is empty.
+#[derive(Default)]
+struct Contents {
+    whole: Vec<(Blob, Option<Certificate>)>,
+    light: Vec<Blob>,
+}
+
+impl Contents {
+    /// Adds the next block if it has either form, and returns its size.
+    fn push(&mut self, read: impl Fn(Form) -> Option<Encoded>) -> Option<usize> {
+        let (whole, light) = (read(Form::Whole), read(Form::Light));
+        let certificate = whole.as_ref().or(light.as_ref())?.1.clone();
+        let [whole, light] = [whole, light].map(|form| form.unwrap_or_default().0);
+        let size_bytes = whole.len() + light.len() + codec::encoded_bytes(&certificate);
+        self.whole.push((whole.into(), certificate));
+        self.light.push(light.into());
+        Some(size_bytes)
+    }
+
+    /// An earlier release's bundle ends before the light forms.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (whole, rest) = codec::decode_prefix(bytes).ok()?;
+        Some(Self { whole, light: codec::decode(rest).unwrap_or_default() })
+    }
+
+    /// The blocks after the first `skipped`, as far as they have this form.
+    fn into_encoded(self, skipped: usize, form: Form) -> Vec<Encoded> {
+        let (whole, certificates): (Vec<_>, Vec<_>) = self.whole.into_iter().unzip();
+        let blocks = if form == Form::Whole { whole } else { self.light };
+        let wanted = blocks.into_iter().map(|block| block.to_vec()).zip(certificates).skip(skipped);
+        wanted.take_while(|(block, _)| !block.is_empty()).collect()
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Bundle {
@@ -77,7 +113,7 @@ impl OldBlocks {
     pub(crate) fn keep(
         &self,
         leaving: Range<u64>,
-        read: impl Fn(QuayHeight) -> Option<Encoded>,
+        read: impl Fn(QuayHeight, Form) -> Option<Encoded>,
         options: &Options,
     ) {
         let Some(folder) = &self.folder else { return };
@@ -85,20 +121,19 @@ impl OldBlocks {
         let mut first =
             leaving.start.max(kept_after.max(self.bundled.load(Relaxed)).saturating_add(1));
         while first < leaving.end && options.old_blocks_bytes > 0 {
-            let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+            let (mut contents, mut size_bytes, mut next) = (Contents::default(), 0, first);
             while size_bytes < BUNDLE_BYTES
-                && let Some((block, certificate)) = read(QuayHeight(first + blocks.len() as u64))
+                && let Some(added_bytes) = contents.push(|form| read(QuayHeight(next), form))
             {
-                size_bytes += block.len() + codec::encoded_bytes(&certificate);
-                blocks.push((Blob::from(block), certificate));
+                (size_bytes, next) = (size_bytes + added_bytes, next + 1);
             }
-            match write(folder, first, &blocks) {
+            match write(folder, first, &contents) {
                 Ok(bundle) => self.bundles.lock().add(bundle),
                 // The log doesn't serve every block, such as those under an earlier release's rules.
-                Err(_) if blocks.is_empty() => {}
+                Err(_) if next == first => {}
                 Err(error) => tracing::warn!(%error, first, "can't keep old blocks"),
             }
-            first += blocks.len().max(1) as u64;
+            first = next.max(first + 1);
             self.bundled.store(first - 1, Relaxed);
         }
         while let Some((oldest, total_bytes)) = self.oldest() {
@@ -121,7 +156,7 @@ impl OldBlocks {
     pub(crate) fn keep_early(
         &self,
         heights: Range<u64>,
-        read: impl Fn(QuayHeight) -> Option<Encoded>,
+        read: impl Fn(QuayHeight, Form) -> Option<Encoded>,
         options: &Options,
     ) {
         if self.folder.as_deref().and_then(Path::parent).is_some_and(|it| has_room(it, options)) {
@@ -148,16 +183,14 @@ impl OldBlocks {
     }
 
     /// The block at `height` and those after it in its bundle, unless that is missing or damaged.
-    pub(crate) fn read_from(&self, height: QuayHeight) -> Option<Vec<Encoded>> {
+    pub(crate) fn read_from(&self, height: QuayHeight, form: Form) -> Option<Vec<Encoded>> {
         let bundle = self.holding(height)?;
         let bytes = fs::read(path_of(self.folder.as_ref()?, bundle)).ok()?;
         let (checksum, contents): (Digest, Blob) = codec::decode(&bytes).ok()?;
         if checksum != Digest::of(CHECKSUM, &(bundle.first, &contents)) {
             return None;
         }
-        let blocks: Vec<(Blob, Option<Certificate>)> = codec::decode(&contents).ok()?;
-        let wanted = blocks.into_iter().skip((height.0 - bundle.first) as usize);
-        Some(wanted.map(|(block, certificate)| (block.to_vec(), certificate)).collect())
+        Some(Contents::decode(&contents)?.into_encoded((height.0 - bundle.first) as usize, form))
     }
 }
 
@@ -173,9 +206,9 @@ fn parse(entry: &fs::DirEntry) -> Option<Bundle> {
 }
 
 /// The bundle is on the disk, whole and under its name, before the log drops any of its blocks.
-fn write(folder: &Path, first: u64, blocks: &[(Blob, Option<Certificate>)]) -> io::Result<Bundle> {
-    let last = first + blocks.len().checked_sub(1).ok_or(io::ErrorKind::NotFound)? as u64;
-    let contents = Blob::from(codec::encode(blocks));
+fn write(folder: &Path, first: u64, Contents { whole, light }: &Contents) -> io::Result<Bundle> {
+    let last = first + whole.len().checked_sub(1).ok_or(io::ErrorKind::NotFound)? as u64;
+    let contents = Blob::from(codec::encode(&(whole, light)));
     let bytes = codec::encode(&(Digest::of(CHECKSUM, &(first, &contents)), &contents));
     let (bundle, draft) =
         (Bundle { first, last, size_bytes: bytes.len() as u64 }, folder.join("draft"));

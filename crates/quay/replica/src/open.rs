@@ -4,7 +4,7 @@ use std::{borrow::Borrow, path::Path, sync::Arc, thread};
 
 use params::formats;
 use parking_lot::Mutex;
-use quay_proof::Certificate;
+use quay_proof::{Certificate, LightBlock};
 use quay_state::{Execution, Genesis, Header, Network, QuayHeight, State, bridge::Upgrades};
 use redb::StorageBackend;
 use store::Store;
@@ -12,6 +12,7 @@ use tokio::sync::{broadcast, watch};
 
 use crate::{
     Executed, Head, Options, Replica, StoreError,
+    attested::AttestedCheckpoint,
     checkpoints::{self, Checkpoints},
     handle::Shared,
     hash_pool,
@@ -31,6 +32,7 @@ struct Files {
     checkpoint: Arc<Store>,
     /// The checkpoint's copy.
     copy: Option<Arc<Store>>,
+    attested: Option<Arc<Store>>,
     /// What the genesis file hashes to.
     network: Network,
 }
@@ -38,13 +40,29 @@ struct Files {
 impl Files {
     /// Each file is read whole and checked, so that is done side by side. The log comes before the
     /// checkpoints, since it shows whether the folder is another process's or another release's.
-    fn open(folder: &Path, genesis: &Genesis, has_copy: bool) -> Result<Self, StoreError> {
+    fn open(
+        folder: &Path,
+        genesis: &Genesis,
+        options: &Options,
+        has_copy: bool,
+    ) -> Result<Self, StoreError> {
         let open = |name| Store::open_in(folder, name, formats::REPLICA).map(Arc::new);
-        let copy = || has_copy.then(|| open("checkpoint-copy")).transpose();
-        let stores = || open("blocks").map(|log| (log, side_by_side(|| open("checkpoint"), copy)));
+        let open_if = |is_kept: bool, name| is_kept.then(|| open(name)).transpose();
+        let others = || {
+            let attested = open_if(options.keeps_attested_checkpoint, "checkpoint-attested");
+            (open_if(has_copy, "checkpoint-copy"), attested)
+        };
+        let stores =
+            || open("blocks").map(|log| (log, side_by_side(|| open("checkpoint"), others)));
         let (stores, network) = side_by_side(stores, || genesis.network());
-        let (log, (checkpoint, copy)) = stores?;
-        Ok(Self { log: Log(log), checkpoint: checkpoint?, copy: copy?, network })
+        let (log, (checkpoint, (copy, attested))) = stores?;
+        Ok(Self {
+            log: Log(log),
+            checkpoint: checkpoint?,
+            copy: copy?,
+            attested: attested?,
+            network,
+        })
     }
 
     /// Puts the copy in the checkpoint's place, if that is damaged or too old for the log and the
@@ -69,16 +87,18 @@ impl Files {
 impl Replica {
     /// Opens the replica in `folder`, or starts one there from the genesis. If damage has taken
     /// blocks it goes back to its checkpoint, and failing that to the genesis. A genesis that it is
-    /// given to own is freed before the trie is built.
+    /// given to own is freed before the trie is built. It refuses a light operator's files.
     pub fn open(
         folder: &Path,
         genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        Self::open_files(Files::open(folder, genesis.borrow(), false)?, folder, genesis, options)
+        let files = Files::open(folder, genesis.borrow(), &options, false)?;
+        let replica = Self::open_files(files, folder, genesis, options)?;
+        if replica.is_light() { Err(StoreError::Light) } else { Ok(replica) }
     }
 
-    /// Like [`Replica::open`], for a node that can't take another's word for the state. It writes
+    /// Like [`Replica::open`], for an operator, whose replica may be light. It writes
     /// each checkpoint to a second file too, and goes on from that if the first is lost. It also
     /// keeps a copy of the blocks under each checkpoint that are above [`Options::old_blocks_after`].
     pub fn open_with_copy(
@@ -86,7 +106,7 @@ impl Replica {
         genesis: impl Borrow<Genesis>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let files = Files::open(folder, genesis.borrow(), true)?;
+        let files = Files::open(folder, genesis.borrow(), &options, true)?;
         let replica = Self::open_files(files, folder, genesis, options)?;
         // The copy follows the first file, so an owner who moves that and the log away starts afresh.
         let first = &replica.0.checkpoint;
@@ -134,12 +154,13 @@ impl Replica {
         options: Options,
     ) -> Result<Self, StoreError> {
         let (log, checkpoint) = (Log(Arc::new(Store::on(log)?)), Arc::new(Store::on(checkpoint)?));
-        let files = Files { log, checkpoint, copy: None, network: genesis.network() };
+        let files =
+            Files { log, checkpoint, copy: None, attested: None, network: genesis.network() };
         Self::load(files, None, genesis, options)?.checked()
     }
 
     fn load(
-        Files { log, checkpoint, copy, network }: Files,
+        Files { log, checkpoint, copy, attested, network }: Files,
         folder: Option<&Path>,
         genesis: &Genesis,
         options: Options,
@@ -163,7 +184,8 @@ impl Replica {
             let base = saved.map_or_else(|| Head::of_genesis(genesis, &network), Ok)?;
             log.write_handovers(succession.since(logged_epoch))?;
             let next = base.height().next();
-            if log.begins_above(next)? || log.get(next)?.is_some_and(|record| record.is_carried) {
+            let is_carried = log.get(next)?.is_some_and(|record| record.is_carried);
+            if log.begins_above(next)? || (is_carried && log.get_light(next)?.is_none()) {
                 tracing::warn!(
                     "the checkpoint is missing or old, so the state will be fetched again"
                 );
@@ -189,7 +211,9 @@ impl Replica {
             return Err(StoreError::damaged("a handover is missing from the log"));
         }
         let is_new = rows == 0 && !log.has_been_written()?;
+        let attested = attested.map(|store| AttestedCheckpoint::open(store, &head, is_new));
         Ok(Self(Arc::new(Shared {
+            attested: attested.transpose()?.map(Arc::new),
             network,
             folder: folder.map(Path::to_owned),
             succession: Mutex::new(Arc::new(succession)),
@@ -215,8 +239,8 @@ impl Replica {
     /// check, and its trie waits for block 1, since a node that takes a snapshot never needs it.
     fn checked(self) -> Result<Self, StoreError> {
         let head = self.head();
-        let (tree, header) =
-            ((head.height() > QuayHeight::GENESIS).then(|| head.executed.tree()), head.header());
+        let has_tree = head.height() > QuayHeight::GENESIS && !head.state().is_light();
+        let (tree, header) = (has_tree.then(|| head.executed.tree()), head.header());
         let is_named = tree.is_some_and(|it| {
             (it.root(), it.size_bytes()) == (header.state_root, header.state_bytes)
         });
@@ -256,11 +280,13 @@ fn unlinked(height: QuayHeight) -> StoreError {
 }
 
 /// The log's blocks were checked before they were written. So replay checks no signatures, and
-/// only the last state's trie is built.
+/// only the last state's trie is built. A state turns light at the first block that came light.
 struct Replay {
     header: Header,
     certificate: Option<Certificate>,
     state: State,
+    /// The last block, if its entry was applied.
+    light: Option<Arc<LightBlock>>,
     replayed_bytes: u64,
     is_converted: bool,
 }
@@ -272,6 +298,7 @@ impl Replay {
             state: base.state().clone(),
             is_converted: base.executed.is_converted(),
             certificate: base.certificate,
+            light: None,
             replayed_bytes: 0,
         }
     }
@@ -281,10 +308,18 @@ impl Replay {
         if block.header.parent != self.header.digest() {
             return Err(unlinked(block.header.height));
         }
-        let effects = Execution::run_without_writes(&self.state, block.header.slot(), &block.body);
-        (self.state, self.header) =
-            (effects.map_err(StoreError::damaged)?.state, block.header.clone());
-        self.replayed_bytes += record.size_bytes();
+        self.state = if self.state.is_light() || record.is_carried {
+            let missing = || StoreError::damaged("the log has lost an entry of the bridge log");
+            let light = self.light.insert(record.light.clone().ok_or_else(missing)?);
+            let state = self.state.after_entry(block.header.time_ms, light.entry.as_ref());
+            state.map_err(StoreError::damaged)?
+        } else {
+            let slot = block.header.slot();
+            let effects = Execution::run_without_writes(&self.state, slot, &block.body);
+            effects.map_err(StoreError::damaged)?.state
+        };
+        self.header = block.header.clone();
+        self.replayed_bytes += record.replayed_bytes();
         (self.certificate, self.is_converted) = (record.certificate, false);
         Ok(())
     }
@@ -292,6 +327,9 @@ impl Replay {
     fn finish(self) -> Result<Head, StoreError> {
         if self.replayed_bytes > 0 && self.certificate.is_none() {
             return Err(StoreError::damaged("the log's last block has no certificate"));
+        }
+        if let Some(last) = &self.light {
+            last.verify_bridge_log(self.state.bridge_log()).map_err(StoreError::damaged)?;
         }
         let executed =
             Arc::new(Executed::loaded(self.header, self.state, None).converted(self.is_converted));

@@ -32,6 +32,10 @@ pub struct Options {
     pub old_blocks_after: QuayHeight,
     /// The most that is kept of those. The oldest go first.
     pub old_blocks_bytes: u64,
+    /// Whether it keeps a state from which an operator can execute the blocks that nobody has attested.
+    /// The node's role sets it.
+    #[serde(skip)]
+    pub keeps_attested_checkpoint: bool,
     /// How much the log grows between checkpoints. A restart executes those blocks again. A sixteenth of
     /// the state's size is taken off, for the time that loading it takes, but a 64th of it always remains.
     pub checkpoint_bytes: u64,
@@ -65,6 +69,7 @@ impl Default for Options {
             history_bytes: 256 << 20,
             old_blocks_after: QuayHeight(u64::MAX),
             old_blocks_bytes: 16 << 30,
+            keeps_attested_checkpoint: false,
             checkpoint_bytes: 32 << 20,
             background_checkpoints: true,
             vote_for_rules: None,

@@ -65,6 +65,8 @@ pub(crate) struct Pins {
     shared: Vec<Pin>,
     /// A sequencer needs a recent state, so each has a pin that takes no other's place.
     by_seat: BTreeMap<SequencerIndex, Pin>,
+    /// The attested checkpoint, while it is being downloaded.
+    attested: Option<Pin>,
     /// Each with how many requests have come after it.
     recent: Vec<(Pin, usize)>,
 }
@@ -106,6 +108,19 @@ impl Pins {
         head.certified()
     }
 
+    /// Holds the attested checkpoint, which has just been loaded.
+    pub(crate) fn pin_attested(&mut self, checkpoint: &Head, head: &Head) {
+        self.attested = Pin::new(checkpoint);
+        if let Some(pin) = &mut self.attested {
+            pin.offer(head);
+        }
+    }
+
+    /// The header of the attested checkpoint that is held, and whether a download may be under way.
+    pub(crate) fn attested(&self, head: &Head) -> Option<(CertifiedHeader, bool)> {
+        self.attested.as_ref().map(|pin| (pin.head.clone(), pin.is_busy(head)))
+    }
+
     /// The state at `height`. A recent one is pinned now if it wasn't yet: for `seat`, or else if that
     /// cuts no download short.
     pub(crate) fn pieces(
@@ -114,6 +129,10 @@ impl Pins {
         seat: Option<SequencerIndex>,
         head: &Head,
     ) -> Option<Arc<Pieces>> {
+        if let Some(pin) = self.attested.as_mut().filter(|pin| pin.head.header.height == height) {
+            pin.used_at = head.height();
+            return Some(pin.pieces.clone());
+        }
         let (pins, mut found) = (self.shared.iter_mut().chain(self.by_seat.values_mut()), None);
         for pin in pins.filter(|pin| pin.head.header.height == height) {
             pin.used_at = head.height();
@@ -146,6 +165,7 @@ impl Pins {
             *requests < RECENT_REQUESTS && pin.used_at.0 + RECENT_BLOCKS > now.0 && is_kept(pin)
         });
         self.recent.extend(Pin::new(head).map(|pin| (pin, 0)));
+        self.attested.take_if(|pin| pin.used_at.0 + IDLE_BLOCKS <= now.0);
         self.shared.retain(is_kept);
         self.by_seat.retain(|_, pin| is_kept(pin));
     }

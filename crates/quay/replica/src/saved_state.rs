@@ -19,7 +19,9 @@ const HANDOVERS: Table = Table(2);
 /// One row: the header's block. The consensus engine starts only from a whole block, so without this
 /// a checkpoint that outlived every log couldn't resume Quay.
 const BLOCK: Table = Table(3);
-const TABLES: [Table; 3] = [PARTS, HANDOVERS, BLOCK];
+/// One empty row, if the state is light.
+const IS_LIGHT: Table = Table(4);
+const TABLES: [Table; 4] = [PARTS, HANDOVERS, BLOCK, IS_LIGHT];
 
 const HEADER: [u8; 8] = [0; 8];
 /// The name of the rows that are not wallets'. No account table has this prefix.
@@ -134,6 +136,10 @@ pub(crate) fn write(
         if let Some(block) = block {
             batch.insert(BLOCK, &[], &codec::encode(block))?;
         }
+        match state.is_light() {
+            true => batch.insert(IS_LIGHT, &[], &[])?,
+            false => batch.clear(IS_LIGHT)?,
+        }
         batch.insert(PARTS, &HEADER, &header)?;
         batch.mark_whole()?;
         Ok(Written { header: header.clone(), layers, turn })
@@ -177,7 +183,10 @@ pub(crate) fn load(
     let Some(head) = store.get(PARTS, &HEADER)? else { return Ok(None) };
     let head: CertifiedHeader = codec::decode(&head)?;
     head.verify(succession).map_err(StoreError::damaged)?;
-    let mut state = load_wallets(store, &head.header)?;
+    let mut state = match store.get(IS_LIGHT, &[])? {
+        Some(_) => State::default().to_light(),
+        None => load_wallets(store, &head.header)?,
+    };
     visit_other_rows(store, |rows| state.restore_more(rows).map_err(StoreError::damaged))?;
     if !store.is_whole()? {
         return Err(StoreError::damaged("the checkpoint has lost rows"));

@@ -10,7 +10,7 @@ use crate::{
     tree::{self, Tree},
 };
 
-/// A whole state that matches a certified header.
+/// A state that matches a certified header.
 pub struct Snapshot(pub(crate) Head);
 
 impl Snapshot {
@@ -54,6 +54,12 @@ impl Restore {
     /// them twice. Call it before the first piece. No row of `own` is taken on trust.
     pub fn sharing(self, own: &State) -> Self {
         Self { state: own.wallets_alone(), ..self }
+    }
+
+    /// Has it keep only the bridge's tables. Every piece is still fetched and checked, since a piece
+    /// mixes the rows of all tables. Call it before the first piece.
+    pub fn light(self) -> Self {
+        Self { state: State::default().to_light(), ..self }
     }
 
     /// The subtrie that [`Restore::add`] takes a piece of next.
@@ -102,14 +108,17 @@ impl Restore {
     }
 
     /// Builds the trie, and checks it against the header. It hashes the tables and not the pieces,
-    /// so no row can have been read in another way than it was hashed.
+    /// so no row can have been read in another way than it was hashed. A light state has only the checks
+    /// of its pieces.
     pub fn finish(self) -> Result<Snapshot, SnapshotError> {
         let CertifiedHeader { header, certificate } = self.head;
-        let tree = Tree::of(&self.state);
-        if tree.root() != header.state_root {
+        let tree = (!self.state.is_light()).then(|| Tree::of(&self.state));
+        if !self.wanted.is_empty() && tree.is_none()
+            || tree.as_ref().is_some_and(|tree| tree.root() != header.state_root)
+        {
             return Err(SnapshotError::WrongRoot);
         }
-        let executed = Arc::new(Executed::loaded(header, self.state, Some(tree)));
+        let executed = Arc::new(Executed::loaded(header, self.state, tree));
         Ok(Snapshot(Head { executed, certificate: Some(certificate) }))
     }
 }

@@ -99,5 +99,8 @@ pub fn head(folder: &Path, genesis: &Genesis) -> Result<(Head, Arc<Succession>),
     log.scan_from(replica.head().height().next(), |_| {
         Err(StoreError::damaged("it has blocks that no sound checkpoint leads to"))
     })?;
+    if replica.is_light() {
+        return Err(StoreError::Light);
+    }
     Ok((replica.head(), replica.succession()))
 }

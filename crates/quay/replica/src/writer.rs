@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use quay_state::State;
+use quay_state::{Header, State};
 
-use crate::{Flush, checkpoints::Checkpoints, log::Record};
+use crate::{Flush, attested::AttestedWriter, checkpoints::Checkpoints, log::Record};
 
 /// A lazy replica flushes when this much waits: some 80 blocks at rest, a few under full load.
 const MAX_UNFLUSHED_BYTES: u64 = 64 << 10;
 
 /// Takes the states before and after a certified block.
-pub(crate) type Observer = Arc<dyn Fn(&State, &State) + Send + Sync>;
+pub(crate) type Observer = Arc<dyn Fn(&State, &State, &Header) + Send + Sync>;
 
 pub(crate) struct Writer {
     /// See [`crate::Replica::observe_blocks`].
     pub(crate) observer: Observer,
     pub(crate) checkpoints: Checkpoints,
+    pub(crate) attested: AttestedWriter,
     pub(crate) unflushed: Vec<Record>,
     pub(crate) unflushed_bytes: u64,
     pub(crate) logged_rules: u32,
@@ -23,8 +24,9 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn new(checkpoints: Checkpoints, logged_rules: u32) -> Self {
-        let observer = Arc::new(|_: &State, _: &State| {});
-        Self { observer, checkpoints, unflushed: Vec::new(), unflushed_bytes: 0, logged_rules }
+        let observer = Arc::new(|_: &State, _: &State, _: &Header| {});
+        let (attested, unflushed) = Default::default();
+        Self { observer, checkpoints, attested, unflushed, unflushed_bytes: 0, logged_rules }
     }
 
     pub(crate) fn is_flush_due(&self, flush: Flush) -> bool {

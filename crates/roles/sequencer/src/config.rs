@@ -122,6 +122,7 @@ impl Tuning {
             flush: Flush::Lazily,
             old_blocks_after,
             old_blocks_bytes,
+            keeps_attested_checkpoint: true,
             vote_for_rules,
             pretend_rules,
             ..Options::default()

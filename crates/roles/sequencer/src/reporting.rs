@@ -129,7 +129,8 @@ pub(crate) async fn show_lack(
 ) -> Option<()> {
     let advice = |lack| match lack {
         Lack::Block => "another node has proved a block that no sequencer within reach holds. \
-             Start a sequencer that has it, or rebuild one from that node's copy"
+             Start a sequencer that has it, or rebuild one from that node's copy. If only light \
+             operators have it, see the runbook"
             .to_owned(),
         Lack::IntactPeers => format!(
             "its folder is new or a copy, and too few sequencers have kept theirs to rule out a \

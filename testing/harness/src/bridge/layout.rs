@@ -20,8 +20,8 @@ const VETO_KEY_FILE: &str = "veto-key";
 /// Beyond this many, watchers share out the mirroring of graphs and each knows only some of
 /// Quay's nodes: one machine has neither the disk nor the sockets for more.
 const FULL_WATCHERS_MAX: usize = 24;
-/// More sequencers than may fail at once, and a few operators to take reads off them.
-const SOURCES_OF_A_SHARING_WATCHER: (usize, usize) = (4, 6);
+/// More sequencers than may fail at once, and no operator, since most are light and prove no rows.
+const SOURCES_OF_A_SHARING_WATCHER: (usize, usize) = (4, 0);
 
 /// Where the nodes that serve Quay's API listen.
 pub(super) struct Layout<'a> {

@@ -106,8 +106,9 @@ impl Chain for Stretch<'_> {
         }]
     }
 
-    fn target_state(&self, height: QuayHeight) -> Option<State> {
+    fn target_state(&self, height: QuayHeight) -> Option<(quay_state::Digest, State)> {
         let place = self.quay.place_of(height);
-        (place > self.started_at.max(self.base)).then(|| self.quay.log[place].state.to_light())
+        let block = (place > self.started_at.max(self.base)).then(|| &self.quay.log[place])?;
+        Some((block.digest, block.state.to_light()))
     }
 }

@@ -121,10 +121,21 @@ impl Service {
             self.index()?;
         }
         self.reach(QuayHeight::GENESIS).await?;
-        let seat = self.history_worker.sit(&self.replica).await;
-        let is_whole = self.has_archive(&seat.head, &search).await?;
-        let (leaves, earlier) = self.archived(&seat.head, &search, Search::FOUND_MAX, true).await?;
-        let peaks = seat.work(move |head, _| head.read(&search.keys())).await?;
+        self.with_tries(|| self.search_once(&search)).await
+    }
+
+    async fn search_once(&self, search: &Search) -> Result<ProvenFinished, ApiError> {
+        let mut seat = self.history_worker.sit(&self.replica).await;
+        if let Search::OfAccount { account, .. } = search {
+            seat.head = self.with_lists_of(&seat.head, *account).await?;
+        }
+        let is_whole = self.has_archive(&seat.head, search).await?;
+        let (leaves, earlier) = self.archived(&seat.head, search, Search::FOUND_MAX, true).await?;
+        let keys = search.keys();
+        let peaks = match seat.head.state().is_light() {
+            true => Some(self.prove(&seat.head, keys).await?),
+            false => seat.work(move |head, _| head.read(&keys)).await?,
+        };
         Ok(ProvenFinished {
             peaks: peaks.ok_or_else(|| self.behind(QuayHeight::GENESIS))?,
             earlier,

@@ -6,6 +6,7 @@ mod archive;
 mod deposits;
 mod index;
 mod listing;
+mod upstream_proofs;
 mod withdrawals;
 
 use std::sync::Arc;

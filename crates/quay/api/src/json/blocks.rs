@@ -102,7 +102,8 @@ pub(super) async fn blocks(
     caller: Option<Extension<Caller>>,
     Query(Cursor { after }): Query<Cursor>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (runs, next_after) = service.runs(after, caller.as_deref(), |runs| runs).await?;
+    let (runs, next_after) =
+        service.runs((after, replica::Form::Whole), caller.as_deref(), |runs| runs).await?;
     let work_bytes = JSON_BYTES_A_BYTE * runs.iter().map(Vec::len).sum::<usize>();
     let share = charge(caller.as_deref(), work_bytes).await?;
     let write = move |_: &_| {
@@ -145,6 +146,7 @@ pub(super) async fn updates(
     service: Shared,
     caller: Option<Extension<Caller>>,
 ) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, ApiError> {
+    crate::light::full(service.replica.head())?;
     let place = service.history_worker.open_stream(caller.as_deref()).await?;
     let start = (service.replica.subscribe(), place, service.replica.head().height());
     let events = stream::unfold(start, async |(mut confirmed, place, last)| {

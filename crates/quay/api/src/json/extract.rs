@@ -59,10 +59,9 @@ pub(super) struct Floor {
     pub(super) min_height: QuayHeight,
 }
 
-/// The newest block, which is no lower than `min_height`.
+/// The newest block, which is no lower than `min_height`. A light node refuses the call.
 pub(super) async fn head_from(service: &Service, min_height: QuayHeight) -> Result<Head, ApiError> {
-    service.reach(min_height).await?;
-    Ok(service.replica.head())
+    service.full_head(min_height).await
 }
 
 pub(super) fn rejected(reason: impl std::fmt::Display) -> ApiError {

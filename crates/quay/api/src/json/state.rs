@@ -129,7 +129,7 @@ pub(super) async fn account_updates(
     _: Listening,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, ApiError> {
     let id = address.on(service.replica.network())?;
-    service.reach(floor.min_height).await?;
+    service.full_head(floor.min_height).await?;
     let (mut head, key) = (service.replica.watch(), keys::accounts(&id));
     let events = try_stream! {
         loop {
@@ -137,7 +137,7 @@ pub(super) async fn account_updates(
             let view = view.map_err(|error| axum::Error::new(error.0))?;
             let shown = view.proof.values.first().and_then(|row| row.value.clone());
             yield Event::default().event("account").json_data(view)?;
-            if head.wait_for(|head| head.state().read(key.bytes()) != shown).await.is_err() {
+            if head.wait_for(|head| head.state().is_light() || head.state().read(key.bytes()) != shown).await.is_err() {
                 break;
             }
         }

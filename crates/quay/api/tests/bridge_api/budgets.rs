@@ -24,14 +24,14 @@ use crate::served::Served;
 const KINDS: [Job; 3] = [Job::Ordinary, Job::Blocks, Job::Keelchain];
 
 /// The paths that a router has, which it shows only when it is printed.
-fn paths_of(router: &axum::Router) -> BTreeSet<String> {
+pub fn paths_of(router: &axum::Router) -> BTreeSet<String> {
     let printed = format!("{router:?}");
     let paths = printed.split('"').filter(|it| it.starts_with('/') && it.len() > 1);
     paths.filter(|it| !it.contains("fallback")).map(str::to_owned).collect()
 }
 
 /// A call that `path` takes: its target, and its body if it is a POST.
-async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
+pub async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
     let (user, network, min_height) =
         (address(By::User), served.replica.network().clone(), QuayHeight(1));
     let mut newest = async |kind, field: &str| {
@@ -51,7 +51,7 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
             min_height,
             id: serde_json::from_value(json!(id)).unwrap(),
         })),
-        Follow::PATH | "/v1/binary/follow-rules-4" => {
+        Follow::PATH | FollowLight::PATH | "/v1/binary/follow-rules-4" => {
             Some(codec::encode(&Follow { after: min_height }))
         }
         Snapshot::PATH => Some(codec::encode(&Snapshot { min_height })),
@@ -60,6 +60,8 @@ async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>) {
             Some(codec::encode(&Piece { height, subtrie: Default::default() }))
         }
         Handovers::PATH => Some(codec::encode(&Handovers { from: 0 })),
+        AttestedCheckpoint::PATH => Some(codec::encode(&AttestedCheckpoint)),
+        HoldCheckpoint::PATH => Some(codec::encode(&HoldCheckpoint { height: min_height })),
         Newest::PATH => Some(codec::encode(&Newest)),
         Demand::PATH => Some(codec::encode(&Demand {
             amount: bitcoin::Amount::ONE_BTC,

@@ -12,6 +12,7 @@ mod heads;
 mod history;
 mod indexers;
 mod invariants;
+mod light;
 mod news;
 mod operators;
 mod packs;

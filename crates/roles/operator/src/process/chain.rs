@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use quay_state::{Block, QuayHeight, State, codec};
+use quay_state::{Block, Digest, QuayHeight, State, codec};
 use replica::{Applied, Replica};
 
 use crate::{Chain, ChainBlock, Foothold};
@@ -31,9 +31,9 @@ impl Chain for ReplicaChain<'_> {
         }
     }
 
-    fn target_state(&self, height: QuayHeight) -> Option<State> {
+    fn target_state(&self, height: QuayHeight) -> Option<(Digest, State)> {
         let states = self.target_states.0.lock();
-        states.iter().find(|state| state.target_height() == Some(height)).cloned()
+        states.iter().find(|(_, state)| state.target_height() == Some(height)).cloned()
     }
 }
 
@@ -49,18 +49,18 @@ fn summary(block: &Block) -> ChainBlock {
 /// A light replica's states after the newest targets of attestation. Blocks come in runs, so such a
 /// state may never be the head.
 #[derive(Clone, Default)]
-pub(super) struct TargetStates(Arc<Mutex<VecDeque<State>>>);
+pub(super) struct TargetStates(Arc<Mutex<VecDeque<(Digest, State)>>>);
 
 impl TargetStates {
     pub(super) fn of(replica: &Replica) -> Self {
         let states = Self::default();
         let shared = states.0.clone();
-        replica.observe_blocks(move |_, after| {
+        replica.observe_blocks(move |_, after, header| {
             if after.is_light() && after.is_attestation_target() {
                 let mut states = shared.lock();
-                states.retain(|state| state.target_height() != after.target_height());
+                states.retain(|(_, state)| state.target_height() != after.target_height());
                 states.truncate(TARGET_STATES_MAX - 1);
-                states.push_front(after.clone());
+                states.push_front((header.digest(), after.clone()));
             }
         });
         states

@@ -3,8 +3,9 @@
 
 use anyhow::Context;
 use cosigner::{Identity, twins::Search};
+use follower::Wanted;
 use node_runtime::{Monitor, Secret, Shutdown};
-use quay_state::bridge::Member;
+use quay_state::{QuayHeight, bridge::Member};
 use replica::{Head, Replica};
 
 use crate::{Config, founders::Founders};
@@ -14,6 +15,14 @@ pub(super) struct Unseated {
     pub(super) secret: Secret,
     pub(super) replica: Replica,
     pub(super) founders: Founders,
+}
+
+/// The kind of replica to ask for until the operator has caught up, and knows whose turn it is.
+pub(super) fn first_kind(config: &Config, founders: &Founders) -> Wanted {
+    match config.policy.always_full || founders.settings.params.veto_is_on() {
+        true => Wanted::Full { trusted: QuayHeight::GENESIS },
+        false => Wanted::Undecided,
+    }
 }
 
 impl Unseated {
@@ -61,8 +70,10 @@ impl Unseated {
         let _unmet = monitor.condition("seated");
         let founders = self.config.operators.clone();
         let others: follower::OtherNodes = std::sync::Arc::new(move |_| founders.clone());
+        let (_wanted, wanted) =
+            tokio::sync::watch::channel(first_kind(&self.config, &self.founders));
         let following =
-            follower::follow_sharing(self.replica.clone(), None, (quay, others), &monitor);
+            follower::follow_sharing(self.replica.clone(), Some(wanted), (quay, others), &monitor);
         let listener = node_runtime::listen(self.config.api_listen)?;
         let certificate = node_runtime::Certificate::load(self.config.tls.as_ref(), &monitor)?;
         let waiting = async {

@@ -4,22 +4,22 @@ use axum::Json;
 use bitcoin::OutPoint;
 use quay_client::wire::{Code, Problem, Search};
 use quay_proof::ProvenRead;
-use quay_state::bridge::{Archived, CrossingId, Finished, WithdrawalId};
-use quay_state::{AccountAddress, Blob, QuayHeight, State, keys};
+use quay_state::bridge::{Archived, CrossingId, Cursor, Finished, WithdrawalId};
+use quay_state::{AccountAddress, AccountId, Blob, QuayHeight, State, keys};
 use replica::Head;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::bridge::{Crossing, DepositView, Page, WithdrawalView, text_of};
 use crate::error::ApiError;
-use crate::json::extract::{Answer, Path, Query, Shared, head_from};
+use crate::json::extract::{Answer, Path, Query, Shared};
 use crate::schema::{Hex, OutPointText};
 use crate::service::Service;
 
 pub(crate) const PAGE_MAX: usize = 100;
 const PAGE_DEFAULT: usize = 25;
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Copy, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Lookup {
@@ -104,6 +104,15 @@ impl AsOf {
             ProvenRows { read: head.read(&keys), keys, archived, earlier }
         });
         Self { height: head.height(), keelchain_height: head.state().tip(), proof }
+    }
+
+    /// Adds the proof that a light `head` couldn't give.
+    async fn complete(mut self, service: &Service, head: &Head) -> Result<Self, ApiError> {
+        if let Some(proof) = self.proof.as_mut().filter(|_| head.state().is_light()) {
+            let read = service.prove(head, proof.keys.clone()).await?;
+            (self.height, proof.read) = (read.head.header.height, Some(read));
+        }
+        Ok(self)
     }
 }
 
@@ -204,7 +213,16 @@ pub(super) async fn withdrawals(
 }
 
 async fn find<T: Crossing>(service: &Service, id: CrossingId, lookup: Lookup) -> Answer<Found<T>> {
-    let (mut head, mut _turn) = (head_from(service, lookup.min_height).await?, None);
+    service.reach(lookup.min_height).await?;
+    service.with_tries(|| find_once(service, id, lookup)).await
+}
+
+async fn find_once<T: Crossing>(
+    service: &Service,
+    id: CrossingId,
+    lookup: Lookup,
+) -> Answer<Found<T>> {
+    let (mut head, mut _turn) = (service.replica.head(), None);
     if T::current(head.state(), id).is_none() {
         // A call that waits must not keep an old state in memory.
         drop(head);
@@ -218,7 +236,8 @@ async fn find<T: Crossing>(service: &Service, id: CrossingId, lookup: Lookup) ->
         item = archived.0.first().and_then(|leaf| T::finished(state, &Finished::of(&leaf.entry)?));
     }
     let item = item.ok_or_else(|| absence(state, id))?;
-    Ok(Json(Found { as_of: AsOf::new(&head, lookup.proof, item.rows(state), archived), item }))
+    let as_of = AsOf::new(&head, lookup.proof, item.rows(state), archived);
+    Ok(Json(Found { as_of: as_of.complete(service, &head).await?, item }))
 }
 
 /// Why a node has no such crossing. Withdrawals are numbered, so the state shows which there have been.
@@ -250,11 +269,22 @@ async fn list<T: Crossing>(
     let (account, size) = (address.on(service.replica.network())?, page_size(paging.limit)?);
     let from = T::start(paging.cursor.as_deref())
         .ok_or_else(|| ApiError::new(Code::Rejected, "no page of this list gave that cursor"))?;
-    head_from(service, paging.min_height).await?;
-    let seat = service.history_worker.sit(&service.replica).await;
+    service.reach(paging.min_height).await?;
+    service.with_tries(|| list_once(service, (account, from), size, paging.proof)).await
+}
+
+async fn list_once<T: Crossing>(
+    service: &Service,
+    (account, from): (AccountId, Cursor),
+    size: usize,
+    proof: bool,
+) -> Answer<Listed<T>> {
+    let mut seat = service.history_worker.sit(&service.replica).await;
+    seat.head = service.with_lists_of(&seat.head, account).await?;
+    let head = seat.head.clone();
     let search = Search::OfAccount { account, from };
     let has_archive = service.has_archive(&seat.head, &search).await?;
-    let (archived, earlier) = service.archived(&seat.head, &search, size + 1, paging.proof).await?;
+    let (archived, earlier) = service.archived(&seat.head, &search, size + 1, proof).await?;
     let page = seat.work(move |head, index| {
         let state = head.state();
         let Page { items, archived, next } =
@@ -262,8 +292,9 @@ async fn list<T: Crossing>(
         let keys =
             items.iter().flat_map(|it| it.rows(state)).chain(T::anchor(state, account, from));
         let keys = keys.chain([quay_state::keys::finished_counts(&account).bytes().clone()]);
-        let as_of = AsOf::new(head, paging.proof, keys, (archived, earlier));
+        let as_of = AsOf::new(head, proof, keys, (archived, earlier));
         Listed { next_cursor: next.map(text_of), has_archive, items, as_of }
     });
-    page.await.map(Json)
+    let page = page.await?;
+    Ok(Json(Listed { as_of: page.as_of.complete(service, &head).await?, ..page }))
 }

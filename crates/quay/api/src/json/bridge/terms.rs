@@ -42,7 +42,8 @@ pub(super) struct Parameters {
     responses((status = 200, body = Parameters), (status = "default", body = Problem)),
 )]
 pub(super) async fn parameters(service: Shared) -> Answer<Parameters> {
-    let head = head_from(&service, QuayHeight::GENESIS).await?;
+    service.reach(QuayHeight::GENESIS).await?;
+    let head = service.replica.head();
     Ok(Json(Parameters {
         network: service.replica.network().clone(),
         settings: head.state().settings().clone(),

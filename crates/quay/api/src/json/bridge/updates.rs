@@ -150,9 +150,11 @@ pub(super) async fn updates(
         yield Event::default().comment("open");
         loop {
             let look = service.history_worker.sit(&service.replica).await.work(move |head, index| {
-                (head.clone(), newest(head.state(), index, account, size))
+                let head = crate::light::full(head.clone())?;
+                let now = newest(head.state(), index, account, size);
+                Ok((head, now))
             });
-            let (head, now) = look.await.map_err(|error| axum::Error::new(error.0))?;
+            let (head, now) = look.await.flatten().map_err(|error| axum::Error::new(error.0))?;
             let (height, mut events) = (head.height(), Vec::new());
             let lost = shown.iter().filter(|it| !it.has_ended() && !now.contains(it));
             let counts = head.state().finished_counts.get(&account);

@@ -79,9 +79,10 @@ impl Slot {
             return Ok(hub);
         }
         let (replica, has_payments) = (service.replica.clone(), service.index.is_some());
+        let head = crate::light::full(replica.head())?;
         // The job holds the slot, so callers that hang up can't have many hubs made at once.
         let start = move || {
-            let mut view = View { head: hashed(replica.head()), deposits: <_>::default() };
+            let mut view = View { head: hashed(head), deposits: <_>::default() };
             view.deposits.update(view.head.state());
             let (topics, view, pulse) = (<_>::default(), watch::Sender::new(view), <_>::default());
             let latecomers = Semaphore::new(LATECOMERS_AT_ONCE);
@@ -136,6 +137,10 @@ async fn follow(hub: Weak<Hub>, replica: Replica) {
         && let Some(hub) = hub.upgrade()
     {
         let head = heads.borrow_and_update().clone();
+        // Its streams end once the node is light.
+        if head.state().is_light() {
+            continue;
+        }
         let advancing = spawn_blocking(move || hub.advance(head));
         advancing.await.unwrap_or_else(|error| assert!(error.is_cancelled(), "{error}"));
         sleep(LOOK_GAP).await;

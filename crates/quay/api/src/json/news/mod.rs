@@ -102,9 +102,7 @@ async fn updates(
     let cursor = cursor.map_err(|why| ApiError::new(Code::Malformed, why))?;
     let floor =
         asked.min_height.max(QuayHeight(cursor.map_or(0, |it| it.payments.position.height())));
-    service.reach(floor).await?;
-
-    let height = service.replica.head().height();
+    let height = service.full_head(floor).await?.height();
     let hub = slot.hub(&service, coins.map(|it| it.0)).await?;
     let mut views = hub.view.subscribe();
     let reached = async { drop(views.wait_for(|it| it.head.height() >= height).await) };

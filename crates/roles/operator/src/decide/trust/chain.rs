@@ -14,8 +14,9 @@ pub trait Chain {
     /// or has dropped the first of them.
     fn blocks_after(&self, height: QuayHeight) -> Vec<ChainBlock>;
 
-    /// The state after the block at `height`, if that was a recent target of attestation.
-    fn target_state(&self, height: QuayHeight) -> Option<State>;
+    /// The digest of the block at `height` and the state after it, if that was a recent target of
+    /// attestation.
+    fn target_state(&self, height: QuayHeight) -> Option<(Digest, State)>;
 }
 
 /// A block, without its requests.

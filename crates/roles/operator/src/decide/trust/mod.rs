@@ -71,6 +71,9 @@ pub struct Trust {
     is_linked: bool,
     /// The newest trusted state of this run.
     trusted: Option<Arc<State>>,
+    /// The height of the last sound attestation. A light operator that lacks that block's state keeps
+    /// its older foothold, but may still execute from a checkpoint at this height.
+    attested: QuayHeight,
     /// The last attestation that it has examined.
     examined: Option<Attestation>,
     rota: Rota,
@@ -94,6 +97,7 @@ impl Trust {
             heard: None,
             is_linked: false,
             trusted: None,
+            attested: QuayHeight::GENESIS,
             examined: None,
             rota: Rota::default(),
             attester: Attester::default(),
@@ -234,10 +238,12 @@ impl Trust {
             return false;
         }
         let Some(target) = self.sound_target(chain, head.state) else { return false };
-        self.accepted = None;
-        // The hash names every change to the bridge's tables since a state that was whole and true.
-        let state = chain.target_state(target.height);
-        let state = state.filter(|state| state.bridge_log() == target.bridge_log);
+        (self.accepted, self.attested) = (None, target.height);
+        // The digest shows that the replica's last snapshot was of a true ancestor, and the hash names
+        // every change to the bridge's tables since.
+        let state = chain.target_state(target.height).and_then(|(digest, state)| {
+            ((digest, state.bridge_log()) == (target.digest, target.bridge_log)).then_some(state)
+        });
         if !self.is_linked || (state.is_some() && target.height >= self.foothold.height) {
             (self.foothold, self.trusted) = (Foothold::attested(&target), state.map(Arc::new));
         }
@@ -312,7 +318,7 @@ impl Trust {
 
     /// The height of the newest trusted block in the replica's chain.
     pub fn trusted_height(&self) -> QuayHeight {
-        self.foothold().map_or(QuayHeight::GENESIS, |foothold| foothold.height)
+        self.foothold().map_or(QuayHeight::GENESIS, |foothold| foothold.height.max(self.attested))
     }
 
     /// Whether it has skipped blocks that nobody has attested to, or has stayed light for long after it

@@ -37,13 +37,26 @@ fn a_light_operator_trusts_the_attested_state_and_nothing_newer() {
 fn a_true_attestation_covers_no_forged_entry() {
     let mut world = world(0);
     let mut node = light(&mut world, 7);
-    let before = node.trust.trusted_height();
+    let trusted = |node: &Node| (node.trust.foothold(), node.trust.trusted().unwrap().bridge_log());
+    let before = trusted(&node);
     attest_afresh(&mut world, 0);
     for played in world.played.iter_mut().flatten() {
         played.state.bridge_log.insert((), Digest([1; 32]));
     }
     node.follow(&world);
-    assert_eq!(node.trust.trusted_height(), before, "it trusts a forged entry");
+    assert_eq!(trusted(&node), before, "it trusts a forged entry");
+}
+
+/// A forged snapshot can hold any rows beside the attested hash, and say that it is the target.
+#[test]
+fn nor_a_snapshot_that_poses_as_the_attested_state() {
+    let mut world = world(0);
+    let mut node = light(&mut world, 7);
+    world.earn(7, coins(50));
+    attest_afresh(&mut world, 0);
+    node.replica.later_snapshot = Some(Digest([1; 32]));
+    node.follow(&world);
+    assert!(node.trust.vetoers_state().receipts.is_empty(), "it trusts a forged snapshot");
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub struct Replica {
     pub is_light: bool,
     /// It has no state up to this height, as after a restart.
     pub forgets_until: QuayHeight,
+    /// The digest of a snapshot whose state it holds in place of each target's.
+    pub later_snapshot: Option<Digest>,
 }
 
 impl Replica {
@@ -77,9 +79,9 @@ impl Chain for Replica {
         Vec::from_iter(self.blocks.get(&height.next()).map(|(block, _)| block.clone()))
     }
 
-    fn target_state(&self, height: QuayHeight) -> Option<State> {
-        let (_, state) = self.blocks.get(&height).filter(|_| height > self.forgets_until)?;
-        Some(state.clone())
+    fn target_state(&self, height: QuayHeight) -> Option<(Digest, State)> {
+        let (block, state) = self.blocks.get(&height).filter(|_| height > self.forgets_until)?;
+        Some((self.later_snapshot.unwrap_or(block.digest), state.clone()))
     }
 }
 
