@@ -11,6 +11,7 @@ use std::{
 
 use axum::{Router, routing::post};
 use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash, secp256k1::Keypair};
+use cosigner::{Cosigner, Feed, Identity, SignerService, Workers};
 use futures::future::BoxFuture;
 use harness::{
     bridge::{Blueprint, Bridge, GENESIS_FILE, OPERATOR, SEQUENCER},
@@ -22,7 +23,7 @@ use quay_client::wire::{self, Call, Follow};
 use quay_proof::{Certificate, Run};
 use quay_state::{
     Block, Request, SequencerIndex, State,
-    bridge::{Facts, Lot, LotId, Mined, Spend, View},
+    bridge::{Facts, Lot, LotId, Member, Mined, Spend, View},
     codec,
 };
 use replica::{Options, Replica};
@@ -48,6 +49,10 @@ pub async fn until(what: &str, holds: impl AsyncFn() -> bool) {
 pub async fn found(folder: &TempDir, sequencers: usize, veto_operators: u16) -> Bridge {
     let mut blueprint = Blueprint::new(sequencers, 2, 0, 2_000);
     blueprint.settings.params.veto_operators = veto_operators;
+    found_as(folder, blueprint).await
+}
+
+async fn found_as(folder: &TempDir, blueprint: Blueprint) -> Bridge {
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
     Bridge::found(cluster, blueprint, &[]).await.unwrap().0
 }
@@ -87,6 +92,8 @@ pub struct Captors {
     pub door: Arc<Door>,
     keypairs: Vec<Keypair>,
     pub view: View,
+    /// Each sequencer's route for seals, once they seal.
+    signers: Vec<Router>,
     /// Ending it cuts every connection.
     servers: Option<tokio::runtime::Runtime>,
     _folder: TempDir,
@@ -94,8 +101,14 @@ pub struct Captors {
 
 impl Captors {
     pub async fn start(veto_operators: u16) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let bridge = found(&folder, 12, veto_operators).await;
+        Self::of(|blueprint| blueprint.settings.params.veto_operators = veto_operators).await
+    }
+
+    pub async fn of(adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        let (folder, mut blueprint) =
+            (tempfile::tempdir().unwrap(), Blueprint::new(12, 2, 0, 2_000));
+        adjust(&mut blueprint);
+        let bridge = found_as(&folder, blueprint).await;
         let (history_bytes, checkpoint_bytes) = (SHORT_HISTORY_BYTES, SHORT_HISTORY_BYTES);
         let options = Options {
             history_bytes,
@@ -114,6 +127,7 @@ impl Captors {
             keypairs: secrets.iter().map(cosigner::keypair).collect(),
             view: View::starting_at(genesis.first_needed_block()),
             door: Arc::default(),
+            signers: Vec::new(),
             servers: None,
             _folder: folder,
             bridge,
@@ -152,6 +166,40 @@ impl Captors {
         self.serve_with(|router| router);
     }
 
+    /// From now on they seal whatever their state approves, as honest sequencers would.
+    pub fn start_sealing(&mut self) {
+        let (feed, monitor) = (Feed::new(&self.genesis), Monitor::new("captor"));
+        let (replica, keelchain) = (&self.replica, &self.bridge.keelchain);
+        tokio::spawn(feed.clone().follow(keelchain.clone(), replica.clone(), monitor.clone()));
+        let routes = |(keypair, seat): (&Keypair, u8)| {
+            let member = Member::Sequencer(SequencerIndex(seat));
+            let me = Identity { network: replica.network().id, member, keypair: *keypair };
+            let service = SignerService {
+                cosigner: Arc::new(Cosigner::new(me.clone())),
+                replica: replica.clone(),
+                feed: feed.clone(),
+                keelchain: keelchain.clone(),
+                funding: Default::default(),
+                ejections: Default::default(),
+                monitor: monitor.clone(),
+                workers: Workers::new(std::num::NonZero::<usize>::MIN),
+            };
+            cosigner::routes(me, replica.clone(), Arc::new(service))
+        };
+        self.signers = self.keypairs.iter().zip(0..).map(routes).collect();
+        self.serve();
+    }
+
+    /// Offers no attested checkpoint, so that no light operator can become full.
+    pub fn withhold_checkpoints(&mut self) {
+        let none = wire::frames(&[None::<quay_proof::CertifiedHeader>]);
+        self.serve_with(|honest| {
+            let none = none.clone();
+            let offers = post(async || none);
+            Router::new().route(wire::AttestedCheckpoint::PATH, offers).fallback_service(honest)
+        });
+    }
+
     /// Answers every follower with a certified block whose header `spoil` has made false.
     pub fn serve_an_invalid_block(&mut self, spoil: fn(&mut quay_state::Header)) {
         let parent = self.replica.head().executed;
@@ -179,7 +227,9 @@ impl Captors {
             let (address, replica) = (self.bridge.cluster.address(node), self.replica.clone());
             let _entered = servers.enter();
             let door = self.door.clone();
-            let router = wrap(quay_api::router(replica, door, &Monitor::new("captor")));
+            let signer = self.signers.get(node.index).cloned().unwrap_or_default();
+            let router =
+                wrap(quay_api::router(replica, door, &Monitor::new("captor")).merge(signer));
             let keypair = cosigner::keypair(&secret(&self.bridge, node));
             let own = node_runtime::Credentials::of_member(None, keypair, |_| None);
             servers.spawn(async move {
@@ -219,6 +269,16 @@ impl Captors {
         let (parent, facts) =
             (self.replica.head().executed, facts.map(|it| codec::encode(it).into()));
         let built = self.replica.build(&parent, time_ms, SequencerIndex(0), facts, requests);
+        self.replica.confirm(vec![self.certified(built.unwrap().block)]).unwrap();
+    }
+
+    /// Adds a block whose root and entry in the bridge log are of the state as `forge` leaves it.
+    pub fn certify_forged(&self, forge: impl FnOnce(&mut State)) {
+        let head = self.replica.head();
+        let mut state = head.state().clone();
+        forge(&mut state);
+        let parent = replica::Head::saved(head.certified().unwrap(), state).executed;
+        let built = self.replica.build(&parent, 0, SequencerIndex(0), None, Vec::new());
         self.replica.confirm(vec![self.certified(built.unwrap().block)]).unwrap();
     }
 
@@ -284,12 +344,18 @@ impl Captors {
     /// Mines Quay's own Claim on the lot, of which Quay's state says nothing. Returns the Take
     /// connector.
     pub async fn claim(&self) -> OutPoint {
-        let graph = self.genesis.escape_graph(self.lot()).unwrap();
-        let (tree, index) = self.genesis.stake_output_of(self.lot(), Claimant::Quay).unwrap();
+        self.claim_on(self.lot()).await
+    }
+
+    pub async fn claim_on(&self, lot: &Lot) -> OutPoint {
+        let graph = self.genesis.escape_graph(lot).unwrap();
+        let (tree, index) = self.genesis.stake_output_of(lot, Claimant::Quay).unwrap();
         let branches = tree.branches(self.genesis.founding_context(), index).unwrap();
         for draft in branches.into_iter().chain([graph.claim().clone()]) {
-            self.bridge.keelchain.send(&self.seal(draft)).await.unwrap();
-            self.bridge.controls.mine(1).await.unwrap();
+            if self.bridge.keelchain.transaction(draft.txid()).await.unwrap().is_none() {
+                self.bridge.keelchain.send(&self.seal(draft)).await.unwrap();
+                self.bridge.controls.mine(1).await.unwrap();
+            }
         }
         graph.take_connector().outpoint
     }

@@ -3,6 +3,7 @@
 mod absurd_rows;
 pub(crate) mod captors;
 mod deep_reorg;
+mod forged_entries;
 mod forged_requests;
 mod forged_roster;
 mod forging;
