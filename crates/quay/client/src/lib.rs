@@ -26,6 +26,7 @@ mod evidence;
 mod forecast;
 mod handovers;
 mod heads;
+mod hedging;
 mod holders;
 mod invoices;
 mod nodes;

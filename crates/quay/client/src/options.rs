@@ -8,7 +8,7 @@ pub struct Options {
     /// The least time that one node has to answer a read before another is asked as well. It has
     /// longer while all reads are slow.
     pub read_patience: Duration,
-    /// The same for confirming a request.
+    /// The same for confirming a request. A node has half as long to say that it has taken it.
     pub submit_patience: Duration,
     /// When a call gives up with [`Error::Unavailable`](crate::Error::Unavailable).
     pub timeout: Duration,

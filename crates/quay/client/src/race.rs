@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
 use crate::error::Failure;
+use crate::hedging::{Awaited, Hedger};
 use crate::nodes::Choice;
 use crate::shared::Core;
 use crate::tally::Tally;
@@ -26,6 +27,11 @@ const SUSPICIOUS_PATIENCE: Duration = Duration::from_millis(1500);
 /// The pause after every node has been tried. It doubles, and stays short to notice a recovery.
 const FIRST_REST: Duration = Duration::from_millis(25);
 const MAX_REST: Duration = Duration::from_millis(400);
+/// How often a batch that may not go to another node yet asks again.
+const HEDGE_RETRY: Duration = Duration::from_millis(50);
+
+/// Says whether a node has yet to acknowledge the batch that it was sent.
+type IsSilent<'a> = &'a (dyn Fn(usize) -> bool + Sync);
 
 impl Core {
     /// A [race](Self::race) with the patience that recent reads call for. A node that has just said
@@ -53,8 +59,13 @@ impl Core {
         ending
     }
 
-    /// A [race](Self::race) with the patience that recent confirmations call for.
-    pub(crate) async fn race_to_submit<F>(&self, attempt: impl Fn(usize) -> F) -> Result<(), Error>
+    /// A [race](Self::race) with the patience that recent confirmations call for. A node that `is_silent`
+    /// has less, and a further node is asked only when [hedging](crate::hedging) allows.
+    pub(crate) async fn race_to_submit<F>(
+        &self,
+        is_silent: IsSilent<'_>,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Failure>>,
     {
@@ -63,8 +74,9 @@ impl Core {
         let note = |failure: &Failure| {
             met_overload.fetch_or(matches!(failure, Failure::Overloaded), Ordering::Relaxed);
         };
-        let ending =
-            self.race_from(Choice::Near, patience, |node| attempt(node).inspect_err(note)).await;
+        let batch = Batch { hedger: self.hedging.hedger(), is_silent, silent_at: None };
+        let race = Race { batch: Some(batch), ..Race::new(self, patience) };
+        let ending = self.run(race, |node| attempt(node).inspect_err(note)).await;
         // Don't count a quick refusal for overload: it comes just when confirmations are slow, and
         // would shorten the patience.
         if !met_overload.into_inner() || began.elapsed() > patience {
@@ -82,27 +94,21 @@ impl Core {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        self.race_from(Choice::Any, patience, attempt).await
+        self.run(Race::new(self, patience), attempt).await
     }
 
-    async fn race_from<T, F>(
-        &self,
-        choice: Choice,
-        patience: Duration,
-        attempt: impl Fn(usize) -> F,
-    ) -> Result<T, Error>
+    async fn run<T, F>(&self, mut race: Race<'_>, attempt: impl Fn(usize) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Failure>>,
     {
         self.check_no_fork()?;
         let deadline = Instant::now() + self.options.timeout;
         let mut attempts = FuturesUnordered::new();
-        let mut race = Race::new(self, patience);
         loop {
-            if let Some(node) = race.next_runner(choice) {
+            if let Some(node) = race.next_runner() {
                 let (attempt, handle) = abortable(attempt(node));
                 attempts.push(async move { (node, attempt.await) });
-                race.running.push_back((node, handle));
+                race.running.push_back(Runner { node, began: Instant::now(), handle });
             }
             tokio::select! {
                 biased;
@@ -114,7 +120,7 @@ impl Core {
                     Ok(Err(failure)) => race.failed(node, failure)?,
                     Err(Aborted) => continue,
                 },
-                () = sleep_until(race.next_start.unwrap_or(deadline).min(deadline)) => race.waited(),
+                () = sleep_until(race.next_look().unwrap_or(deadline).min(deadline)) => race.look(),
             }
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(race.trouble));
@@ -148,11 +154,27 @@ impl Core {
     }
 }
 
+/// An attempt that has yet to end.
+struct Runner {
+    node: usize,
+    began: Instant,
+    handle: AbortHandle,
+}
+
+/// What a race to submit a batch has, beyond any other.
+struct Batch<'a> {
+    hedger: Hedger<'a>,
+    is_silent: IsSilent<'a>,
+    /// When the newest runner should have acknowledged the batch, unless it is known to have.
+    silent_at: Option<Instant>,
+}
+
 /// Who has been asked in one call, and when to ask another.
 struct Race<'a> {
     core: &'a Core,
     /// Oldest first.
-    running: VecDeque<(usize, AbortHandle)>,
+    running: VecDeque<Runner>,
+    batch: Option<Batch<'a>>,
     /// By node, since the last rest.
     tried: Vec<bool>,
     refusals: Tally<Problem>,
@@ -169,6 +191,7 @@ impl<'a> Race<'a> {
         Self {
             core,
             running: VecDeque::new(),
+            batch: None,
             tried: vec![false; core.transport.nodes()],
             refusals: Tally::new(),
             trouble: "no node answered".into(),
@@ -179,11 +202,12 @@ impl<'a> Race<'a> {
     }
 
     /// The node to ask now, if any.
-    fn next_runner(&mut self, choice: Choice) -> Option<usize> {
+    fn next_runner(&mut self) -> Option<usize> {
         if self.next_start.is_some() {
             return None;
         }
-        let is_idle = |node| self.running.iter().all(|(busy, _)| *busy != node);
+        let is_idle = |node| self.running.iter().all(|busy| busy.node != node);
+        let choice = if self.batch.is_some() { Choice::Near } else { Choice::Any };
         let Some(node) = self.core.nodes.pick(choice, |node| !self.tried[node] && is_idle(node))
         else {
             self.tried.fill(false);
@@ -192,6 +216,10 @@ impl<'a> Race<'a> {
             return None;
         };
         self.tried[node] = true;
+        if let Some(batch) = &mut self.batch {
+            let least = self.core.options.submit_patience / 2;
+            batch.silent_at = Some(Instant::now() + self.core.acknowledgements.at_least(least));
+        }
         let may_all_cheat = (1..self.core.jury.cheats).contains(&self.running.len());
         self.wait_for_at_most(if may_all_cheat { SUSPICIOUS_PATIENCE } else { self.patience });
         Some(node)
@@ -204,14 +232,19 @@ impl<'a> Race<'a> {
 
     fn won(&self, node: usize) {
         self.core.nodes.answered(node);
-        let overtaken = self.running.iter().take_while(|(earlier, _)| *earlier != node);
-        overtaken.for_each(|(earlier, _)| self.core.nodes.was_slow(*earlier));
+        let overtaken = self.running.iter().take_while(|earlier| earlier.node != node);
+        overtaken.for_each(|earlier| self.core.nodes.was_slow(earlier.node));
+        if self.batch.is_some()
+            && let Some(winner) = self.running.iter().find(|runner| runner.node == node)
+        {
+            self.core.hedging.note(Awaited::Verdict, winner.began);
+        }
     }
 
     /// Records a failed attempt. Returns an error if that ends the call: a fork, or enough
     /// refusals.
     fn failed(&mut self, node: usize, failure: Failure) -> Result<(), Error> {
-        self.running.retain(|(busy, _)| *busy != node);
+        self.running.retain(|busy| busy.node != node);
         self.trouble = self.core.blame(node, &failure)?;
         // The node that is still at work has most likely taken the requests, and needs some time.
         if matches!(failure, Failure::Overloaded) && !self.running.is_empty() {
@@ -228,17 +261,52 @@ impl<'a> Race<'a> {
         Ok(())
     }
 
+    /// When [`Race::look`] is next due.
+    fn next_look(&self) -> Option<Instant> {
+        let silent_at = self.batch.as_ref().and_then(|batch| batch.silent_at);
+        self.next_start.into_iter().chain(silent_at).min()
+    }
+
+    /// Sees whether it is time to ask another node.
+    fn look(&mut self) {
+        let now = Instant::now();
+        let is_due = self.next_start.is_none_or(|at| at <= now);
+        let silence = self.batch.as_mut().and_then(|it| it.silent_at.take_if(|at| *at <= now));
+        match (&mut self.batch, self.running.back()) {
+            (Some(batch), Some(&Runner { node, began, .. })) => {
+                if silence.is_some() && (batch.is_silent)(node) {
+                    if batch.hedger.may_hedge(Awaited::Acknowledgement, began) {
+                        self.core.nodes.was_slow(node);
+                        return self.make_way();
+                    }
+                    batch.silent_at = Some(now + HEDGE_RETRY);
+                }
+                if is_due && batch.hedger.may_hedge(Awaited::Verdict, began) {
+                    self.waited();
+                } else if is_due {
+                    self.next_start = Some(now + HEDGE_RETRY);
+                }
+            }
+            _ if is_due => self.waited(),
+            _ => {}
+        }
+    }
+
     /// Patience, or a rest, has run out.
     fn waited(&mut self) {
         if !self.running.is_empty() {
             self.patience = (self.patience * 3 / 2).min(MAX_PATIENCE).max(self.patience);
         }
-        // Enough attempts are kept running for one of them to be at an honest node.
+        self.make_way();
+    }
+
+    /// Lets another attempt start. Enough are kept running for one of them to be at an honest node.
+    fn make_way(&mut self) {
         if self.running.len() > self.core.jury.cheats
-            && let Some((oldest, handle)) = self.running.pop_front()
+            && let Some(oldest) = self.running.pop_front()
         {
-            handle.abort();
-            self.core.nodes.was_slow(oldest);
+            oldest.handle.abort();
+            self.core.nodes.was_slow(oldest.node);
         }
         self.next_start = None;
     }

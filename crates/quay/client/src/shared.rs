@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::error::Failure;
 use crate::heads::Heads;
+use crate::hedging::Hedging;
 use crate::nodes::Nodes;
 use crate::patience::Patience;
 use crate::tally::Jury;
@@ -26,6 +27,8 @@ pub(crate) struct Core {
     pub(crate) heads: Heads,
     pub(crate) reads: Patience,
     pub(crate) submissions: Patience,
+    pub(crate) acknowledgements: Patience,
+    pub(crate) hedging: Hedging,
     /// When each node last said that it is overloaded.
     pub(crate) overloaded_at: Mutex<std::collections::BTreeMap<usize, Instant>>,
 }
@@ -40,6 +43,8 @@ impl Core {
             heads: Heads::default(),
             reads: Patience::new(options.timeout),
             submissions: Patience::new(options.timeout),
+            acknowledgements: Patience::new(options.timeout),
+            hedging: Hedging::default(),
             overloaded_at: Mutex::default(),
             succession: RwLock::new(Arc::new(Succession::new(network.clone()))),
             network,

@@ -12,8 +12,9 @@ use commonware_utils::acknowledgement::Exact;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::pace::EnginePace;
 use crate::stores::{FETCHES_AT_ONCE, Marshal};
-use crate::{Block, Epochs, Evidence, Finality, Seat};
+use crate::{Block, Epochs, Evidence, Finality, Seat, Turn};
 
 /// The store syncs a note of each batch of receipts, and serves nobody meanwhile. The note only spares
 /// it from delivering those blocks again after a restart.
@@ -30,8 +31,8 @@ pub struct Status {
     pub view: u64,
     /// Who leads that view.
     pub leader: Option<Seat>,
-    /// Whose turn comes after that leader's, apart from those that will be passed over.
-    pub next_leader: Option<Seat>,
+    /// The turn that the view is in.
+    pub turn: Turn,
     /// The view that peers and witnesses proved the network had reached when this node entered the
     /// epoch, once they have answered.
     pub frontier: Option<u64>,
@@ -88,6 +89,7 @@ pub struct Chain {
     marshal: Marshal,
     newest: watch::Receiver<Option<Block>>,
     status: watch::Receiver<Status>,
+    pace: EnginePace,
 }
 
 impl Chain {
@@ -95,10 +97,11 @@ impl Chain {
         epochs: Epochs,
         marshal: Marshal,
         status: &watch::Sender<Status>,
+        pace: EnginePace,
     ) -> (Self, Deliveries) {
         let newest = watch::Sender::new(None);
         let chain =
-            Self { epochs, marshal, newest: newest.subscribe(), status: status.subscribe() };
+            Self { epochs, marshal, newest: newest.subscribe(), status: status.subscribe(), pace };
         (chain, Deliveries { newest, status: status.clone(), receipts: Arc::default() })
     }
 
@@ -110,6 +113,13 @@ impl Chain {
     /// The node's view of the network, as it changes.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
+    }
+
+    /// Votes to skip what is left of `turn`, if this node is in it, without waiting for a timeout.
+    pub fn give_up(&self, turn: Turn) {
+        if self.status.borrow().turn == turn {
+            self.pace.give_up(turn);
+        }
     }
 
     /// Waits for the block at `height`. `None` if it was pruned or skipped.

@@ -12,23 +12,25 @@ pub enum Channel {
     Certificates,
     /// Requests for missed certificates, and their answers.
     CertificateRepair,
-    /// Proposed blocks.
+    /// Proposed blocks that are sent whole.
     Blocks,
     /// Requests for missed blocks, and their answers.
     BlockRepair,
     /// The questions and answers of the rejoin rule.
     Rejoin,
-    /// The application's: requests on their way to the leader.
+    /// The application's: each sequencer's stream of requests, and its reports.
     Requests,
     /// The application's: handovers and state, for a sequencer that is too far behind for blocks.
     Snapshots,
     /// Calls that are sent straight back, to time the links.
     Echoes,
+    /// The application's: proposed blocks in their [shorter form](crate::Relay).
+    Proposals,
 }
 
 impl Channel {
     /// In the order of their numbers.
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 10] = [
         Self::Votes,
         Self::Certificates,
         Self::CertificateRepair,
@@ -38,6 +40,7 @@ impl Channel {
         Self::Requests,
         Self::Snapshots,
         Self::Echoes,
+        Self::Proposals,
     ];
 
     /// The channels on which each message starts with its epoch. The engine cuts off a peer whose
@@ -51,9 +54,9 @@ impl Channel {
         let (a_second, burst) = match self {
             Self::Votes | Self::Certificates => (NZU32!(2000), NZU32!(128)),
             Self::CertificateRepair => (NZU32!(500), NZU32!(32)),
-            Self::Blocks => (NZU32!(200), NZU32!(8)),
+            Self::Blocks | Self::Proposals => (NZU32!(200), NZU32!(8)),
             Self::BlockRepair => (NZU32!(500), NZU32!(16)),
-            Self::Requests => (NZU32!(100), NZU32!(16)),
+            Self::Requests => (NZU32!(200), NZU32!(16)),
             Self::Rejoin | Self::Echoes => (NZU32!(50), NZU32!(16)),
             Self::Snapshots => (NZU32!(200), NZU32!(8)),
         };
@@ -64,7 +67,7 @@ impl Channel {
     pub(crate) fn waiting_max(self) -> (usize, usize) {
         match self {
             Self::Blocks | Self::BlockRepair => (512, 17 << 20),
-            Self::Requests => (32, 4 << 20),
+            Self::Requests | Self::Proposals => (32, 4 << 20),
             Self::Snapshots => (8, 8 << 20),
             _ => (1024, 1 << 20),
         }
@@ -72,12 +75,12 @@ impl Channel {
 
     /// The bytes that one peer may send in a second: well above an honest one's most, and little
     /// work for the thread that votes, which has to hash every block.
-    pub(crate) fn bytes_a_second(self) -> usize {
+    pub fn bytes_a_second(self) -> usize {
         match self {
             Self::Votes | Self::Rejoin | Self::Echoes => 1 << 20,
             Self::Certificates | Self::CertificateRepair => 4 << 20,
             Self::Requests => 16 << 20,
-            Self::Blocks => 48 << 20,
+            Self::Blocks | Self::Proposals => 48 << 20,
             Self::BlockRepair | Self::Snapshots => 128 << 20,
         }
     }

@@ -50,8 +50,8 @@ impl<S, R, P, B> Links<S, R, P, B> {
 impl<S: Sender<PublicKey = PublicKey>, R, P, B> Links<S, R, P, B> {
     pub(crate) fn taps(&self, epochs: &Epochs) -> Taps {
         let tap = |(channel, (sender, _)): (usize, &(S, R))| {
-            let is_by_epoch = Channel::BY_EPOCH.iter().any(|&other| other as usize == channel);
-            Outbox::new(epochs, sender.clone(), is_by_epoch)
+            let channel = Channel::ALL[channel];
+            Outbox::new(epochs, sender.clone(), Channel::BY_EPOCH.contains(&channel))
         };
         Taps(self.channels.iter().flatten().enumerate().map(tap).collect())
     }
@@ -111,38 +111,46 @@ impl Taps {
 /// Messages from other sequencers, with the seat that each came from.
 pub type Inbox = BoxStream<'static, (Seat, Bytes)>;
 
+type Transmit = dyn Fn(Recipients<PublicKey>, Bytes, bool) + Send + Sync;
+
 /// Sends the application's messages to other sequencers. A message may be lost, and must be no
 /// larger than a block.
 #[derive(Clone)]
 pub struct Outbox {
     epochs: Epochs,
-    send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
+    send: Arc<Transmit>,
+    has_priority: bool,
 }
 
 impl Outbox {
     fn new(epochs: &Epochs, sender: impl Sender<PublicKey = PublicKey>, is_by_epoch: bool) -> Self {
         let known = epochs.clone();
-        let send = Arc::new(move |recipients, message: Bytes| {
+        let send = Arc::new(move |recipients, message: Bytes, has_priority| {
             if is_by_epoch {
                 let epoch = known.sitting().epoch();
-                GlobalSender::new(sender.clone()).send(epoch, recipients, message, false);
+                GlobalSender::new(sender.clone()).send(epoch, recipients, message, has_priority);
             } else {
-                sender.clone().send(recipients, message, false);
+                sender.clone().send(recipients, message, has_priority);
             }
         });
-        Self { epochs: epochs.clone(), send }
+        Self { epochs: epochs.clone(), send, has_priority: false }
+    }
+
+    /// Has its messages pass others that wait for the same link, as votes do.
+    pub(crate) fn with_priority(self) -> Self {
+        Self { has_priority: true, ..self }
     }
 
     /// Sends to one sequencer.
     pub fn send(&self, seat: Seat, message: Bytes) {
         if let Some(key) = self.epochs.newest().committee.key(seat) {
-            (self.send)(Recipients::One(key.clone()), message);
+            (self.send)(Recipients::One(key.clone()), message, self.has_priority);
         }
     }
 
     /// Sends to all the others.
     pub fn broadcast(&self, message: Bytes) {
-        (self.send)(Recipients::All, message);
+        (self.send)(Recipients::All, message, self.has_priority);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
 use crate::pace::{EnginePace, Pacer, Sounding};
 use crate::rejoin::{Guard, RejoinStanding};
-use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status};
+use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status, Turn};
 
 /// The most pieces of evidence that are kept against one sequencer. One is enough to convict, and a
 /// cheat could otherwise fill the disk with more.
@@ -88,9 +88,6 @@ impl<R: Runtime> Observer<R> {
         self.pace.set_stretch(self.pacer.stretch(), now);
         if self.pacer.has_lost_its_leader(now) {
             self.pace.set_hurried(true);
-            // The next leader may have vanished with it, and requests must reach the one after in time.
-            let next_leader = self.next_leader(self.standing.lock().view());
-            self.status.send_modify(|status| status.next_leader = next_leader);
         }
     }
 
@@ -170,27 +167,18 @@ impl<R: Runtime> Observer<R> {
         }
         let now = self.context.current();
         self.pacer.lacks_base = self.status.borrow().tip_height < self.base_height;
-        self.pace.set_hurried(self.pacer.enter(view, leader, by_block, now));
+        let first_view = view.term_start(self.views_a_turn).get();
+        let turn = Turn { epoch: self.committee.epoch(), first_view };
+        let is_lost = self.pacer.enter(view, leader, by_block, now);
+        self.pace.set_hurried(is_lost || self.pace.has_given_up(turn));
         self.check_link_to_leader();
         self.pace.set_stretch(self.pacer.stretch(), now);
         self.status.send_modify(|status| {
-            (status.view, status.leader) = (view.get(), Some(leader));
-            status.next_leader = self.next_leader(view);
+            (status.view, status.leader, status.turn) = (view.get(), Some(leader), turn);
             status.backoff = self.pacer.stretch().ilog2();
             status.round_trip = self.pacer.round_trip();
             status.is_far = self.pacer.is_far();
         });
-    }
-
-    /// Who leads the first turn after that of `view` that won't be passed over or given up.
-    fn next_leader(&self, mut view: View) -> Option<Seat> {
-        let now = self.context.current();
-        self.committee.seats().find_map(|_| {
-            view = view.next_term_start(self.views_a_turn);
-            let leader = self.leader_of(view);
-            (!self.pacer.passes_over(leader, view) && !self.pacer.has_vanished(leader, now))
-                .then_some(leader)
-        })
     }
 
     fn leader_of(&self, view: View) -> Seat {

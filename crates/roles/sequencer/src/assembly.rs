@@ -18,8 +18,12 @@ use crate::confirming::Confirming;
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::pool::Pool;
 use crate::proposer::Proposer;
+use crate::relaying::{OwnProposals, Relaying};
 use crate::reporting::{self, EvidenceFile};
-use crate::{FactSource, Intake, KEY_PURPOSE, Tuning, blocks, forwarding};
+use crate::streaming::Streaming;
+use crate::streams::{StreamId, Streams};
+use crate::tending::{self, LastVoted};
+use crate::{FactSource, Intake, KEY_PURPOSE, Tuning, blocks};
 
 /// What a sequencer has before it connects to its peers.
 #[derive(Clone)]
@@ -84,17 +88,21 @@ pub struct Sequencer<E> {
     pub(crate) block_time: BlockTime,
     context: E,
     replica: Replica,
+    streaming: Streaming,
+    own_proposals: OwnProposals,
+    last_voted: LastVoted,
     duties: Vec<Duty>,
     vote: consensus::Run,
 }
 
 impl<E: Runtime> Sequencer<E> {
     /// Starts every task but voting, around an `engine` that was started from `setup`.
-    pub fn start(context: E, setup: &Setup, engine: Started) -> anyhow::Result<Self> {
+    pub fn start(mut context: E, setup: &Setup, engine: Started) -> anyhow::Result<Self> {
         let Setup { replica, monitor, tuning, data_dir, .. } = setup.clone();
-        let Started { chain, requests, snapshots, run, .. } = engine;
+        let Started { chain, requests, snapshots, proposals, relay, run, .. } = engine;
         let member = setup.member()?;
-        let cheats = member.committee.seats().len() - member.committee.quorum();
+        let (sequencers, quorum) = (member.committee.seats().len(), member.committee.quorum());
+        let cheats = sequencers - quorum;
         let clock = context.child("clock");
         let intake = Intake::new(
             (member.seat, replica.clone(), chain.status()),
@@ -102,18 +110,29 @@ impl<E: Runtime> Sequencer<E> {
             move || clock.current(),
             monitor.metrics(),
         );
+        let stream = StreamId(context.next_u32());
+        let streams = Streams::new(member.seat, (sequencers, quorum), stream);
+        let streaming = Streaming::new(intake.clone(), chain.clone(), streams);
+        let (own_proposals, last_voted) = (OwnProposals::default(), LastVoted::default());
         let mut duties = Duties { context: &context, running: Vec::new() };
 
-        let (outbox, inbox) = requests;
-        let (door, turns, peers) = (intake.clone(), chain.clone(), outbox.clone());
-        let turn = Duration::from_millis(replica.network().turn_ms);
-        duties.spawn("forwarding", move |context| {
-            forwarding::send_new(context, door, turns, peers, turn)
+        let [sending, receiving, checking, sweeping, watching] =
+            [(); 5].map(|()| streaming.clone());
+        duties.spawn("sending", |context| sending.send(context, requests.0));
+        duties.spawn("receiving", |context| receiving.receive(context, requests.1));
+        duties.spawn("checking", |context| checking.check(context));
+        duties.spawn("sweeping", |context| tending::sweep(context, sweeping));
+        let blocks = (replica.clone(), last_voted.clone());
+        duties.spawn("watching", move |context| {
+            tending::watch_leaders(context, watching, blocks, cheats)
         });
-        let (door, turns) = (intake.clone(), chain.clone());
-        duties.spawn("tending", |context| forwarding::tend(context, door, turns, outbox));
-        let (door, turns) = (intake.clone(), chain.clone());
-        duties.spawn("receiving", |context| forwarding::receive(context, door, turns, inbox));
+        let relaying = Relaying::new(
+            context.child("proposals"),
+            (streaming.clone(), own_proposals.clone()),
+            (relay, proposals.0),
+            monitor.metrics(),
+        );
+        duties.spawn("relaying", |_| relaying.run(proposals.1));
 
         let handover_gossip = HandoverGossip {
             replica: replica.clone(),
@@ -177,7 +196,19 @@ impl<E: Runtime> Sequencer<E> {
         let duties = duties.running;
         let clock = context.child("block_time");
         let block_time = BlockTime::new(cheats, move || clock.current());
-        Ok(Self { intake, chain, handover_gossip, block_time, context, replica, duties, vote: run })
+        Ok(Self {
+            intake,
+            chain,
+            handover_gossip,
+            block_time,
+            context,
+            replica,
+            streaming,
+            own_proposals,
+            last_voted,
+            duties,
+            vote: run,
+        })
     }
 
     /// The honest way to make blocks and judge them, with `fact_source` for what Keelchain holds.
@@ -186,9 +217,11 @@ impl<E: Runtime> Sequencer<E> {
             context: self.context.child("proposer"),
             replica: self.replica.clone(),
             chain: self.chain.clone(),
-            intake: self.intake.clone(),
+            streaming: self.streaming.clone(),
+            own_proposals: self.own_proposals.clone(),
+            last_voted: self.last_voted.clone(),
             block_time: self.block_time.clone(),
-            fact_source,
+            fact_source: self.streaming.shared_facts(self.context.child("facts"), fact_source),
             last_facts: Default::default(),
             tried_facts: Default::default(),
             unsent: Arc::default(),

@@ -1,5 +1,6 @@
 //! The trait through which consensus learns what has happened on Keelchain.
 
+use params::KeelHeight;
 use parking_lot::Mutex;
 use quay_state::{Blob, Digest, State};
 use tokio::sync::watch;
@@ -12,6 +13,16 @@ pub trait FactSource: Send + Sync + 'static {
     /// What this node has seen and `parent` doesn't yet record. New facts cause a block even when
     /// no request waits.
     fn facts(&self, parent: &State) -> Option<Blob>;
+
+    /// The height of the newest Keelchain block that this node has, or `None` if it follows no Keelchain.
+    fn tip(&self) -> Option<KeelHeight> {
+        None
+    }
+
+    /// As [`FactSource::facts`], but with no Keelchain block above `shared`.
+    fn facts_up_to(&self, parent: &State, _shared: KeelHeight) -> Option<Blob> {
+        self.facts(parent)
+    }
 
     /// Whether this node has seen `facts` too, or `None` if it can't tell yet. A block gets no vote
     /// from it until the answer is yes.
@@ -35,8 +46,8 @@ impl LastFacts {
 
 /// The parent of the last block with facts that this node made or voted for.
 ///
-/// If Quay is still at that parent when this node leads, the block found no quorum. A swamped Keelchain
-/// node does that, by keeping some voters' views behind. Were every leader that is ahead to try the same
+/// If Quay is still at that parent when this node leads, the block found no quorum. A reorg does
+/// that, and so do cheats that report a tip and then withhold their votes. Were every leader to try the same
 /// facts, each would time out in turn, with the timeouts doubling, and no request would be confirmed.
 #[derive(Default)]
 pub(crate) struct TriedFacts(Mutex<Option<Digest>>);

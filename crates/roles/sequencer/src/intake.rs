@@ -1,4 +1,4 @@
-//! The entry to a sequencer's pool, for clients' requests and for those that peers forward.
+//! The entry to a sequencer's pool, for clients' requests and for those that peers stream.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +12,12 @@ use node_runtime::{Gauge, Metrics};
 use parking_lot::{Mutex, MutexGuard};
 use quay_api::{Sink, TurnedAway};
 use quay_client::wire::RETRY_SECONDS_MAX;
-use quay_state::{Rejection, Request, Share, State};
+use quay_state::{QuayHeight, Rejection, Request, Share, State};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
 use crate::pool::{Pool, Unpooled};
+use crate::streams::Delivery;
 
 /// Up to this many requests are checked on the caller's thread, which is quicker than moving to
 /// another.
@@ -33,22 +34,14 @@ struct Shared {
     clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     pool: Mutex<Pool>,
     arrivals: watch::Sender<()>,
-    submitted: Notify,
+    /// Wakes the task that sends this sequencer's stream.
+    sender: Notify,
     pooled: Gauge,
     /// [`Pool::is_starved`] as of the last block or sweep. It is cached because API reads ask, and must not
     /// wait for the pool's lock.
     is_starved: AtomicBool,
     /// The view at the last sweep.
     swept_view: AtomicU64,
-}
-
-/// Who hands requests to the pool.
-#[derive(Clone, Copy)]
-enum Sender {
-    /// Another sequencer, whose budget has covered them.
-    Peer,
-    /// `is_repeat` says that a node which is now silent may hold them.
-    Client { is_repeat: bool },
 }
 
 impl Intake {
@@ -65,7 +58,7 @@ impl Intake {
             clock: Box::new(clock),
             pool: Mutex::new(pool),
             arrivals: watch::Sender::default(),
-            submitted: Notify::new(),
+            sender: Notify::new(),
             is_starved: AtomicBool::new(false),
             swept_view: AtomicU64::new(0),
             pooled: metrics.gauge("pooled_requests", "Requests waiting for a block"),
@@ -78,53 +71,46 @@ impl Intake {
         self.take_as(requests, false)
     }
 
+    /// `is_repeat` says that a node which is now silent may hold the requests.
     fn take_as(&self, requests: Vec<Request>, is_repeat: bool) -> Vec<Result<(), TurnedAway>> {
-        let requests = requests.into_iter().map(|request| (self.seat(), request)).collect();
-        let results = self.check_and_pool(requests, State::screen, Sender::Client { is_repeat });
-        self.0.submitted.notify_one();
+        let results = self.check_and_pool(requests, State::screen, is_repeat);
+        self.wake_sender();
         results
     }
 
-    /// Pools what peers forwarded, and names those that forwarded a forgery. Whether an action is
-    /// hopeless was for the first sequencer to judge, as this one's state may be older. A graph
-    /// or an Unsweep is the exception: it is dropped unless this state is waiting for it.
-    pub(crate) fn forwarded(&self, requests: Vec<(Seat, Request)>) -> BTreeSet<Seat> {
-        let origins: Vec<_> = requests.iter().map(|(origin, _)| *origin).collect();
-        let results = self.check_and_pool(requests, State::admit_to_pool, Sender::Peer);
-        let is_forged = |result: &_| *result == Err(TurnedAway::Rejected(Rejection::BadSignature));
-        origins.into_iter().zip(results).filter(|(_, r)| is_forged(r)).map(|(o, _)| o).collect()
-    }
-
     /// Checks `requests`, and pools those that pass. The cheap checks come first, so that only a
-    /// request that would be taken costs a signature check. The budget of work turns some of a
-    /// client's away. That is decided again as they are pooled, since other calls may have come between.
+    /// request that would be taken costs a signature check. The budget of work turns some
+    /// away. That is decided again as they are pooled, since other calls may have come between.
     fn check_and_pool(
         &self,
-        requests: Vec<(Seat, Request)>,
+        requests: Vec<Request>,
         check: impl Fn(&State, &Request) -> Result<(), Rejection>,
-        sender: Sender,
+        is_repeat: bool,
     ) -> Vec<Result<(), TurnedAway>> {
         let head = self.0.replica.head();
-        let door_at = |now| Door { state: head.state(), sender, now, ahead_us: BTreeMap::new() };
+        let door_at = |now| Door { state: head.state(), is_repeat, now, ahead_us: BTreeMap::new() };
         let mut door = door_at((self.0.clock)());
         let mut results = vec![Ok(()); requests.len()];
-        let (mut places, mut unchecked) = (Vec::new(), Vec::new());
-        let checks = Vec::from_iter(requests.iter().map(|(_, it)| check(head.state(), it)));
+        let (mut positions, mut unchecked, mut copies) = (Vec::new(), Vec::new(), Vec::new());
+        let checks = Vec::from_iter(requests.iter().map(|it| check(head.state(), it)));
         let mut pool = self.pool();
-        for (position, ((origin, request), checked)) in requests.into_iter().zip(checks).enumerate()
-        {
+        for (position, (request, checked)) in requests.into_iter().zip(checks).enumerate() {
             // The pool keeps a request that can never land until a sweep comes to it.
             if pool.holds(&request) && checked.as_ref().err().is_none_or(Rejection::can_pass) {
-                continue;
-            }
-            if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request)) {
+                // The peer that streamed it may be a cheat, or have failed before it reached the leader.
+                copies.extend((checked.is_ok() && !pool.holds_own(&request)).then_some(request));
+            } else if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request))
+            {
                 results[position] = Err(TurnedAway::Rejected(rejection));
-            } else if let Err(reason) = pool.check_room(origin, &request, head.state()) {
+            } else if let Err(reason) = pool.check_room(self.seat(), &request, head.state()) {
                 results[position] = Err(busy(reason));
             } else {
-                places.push((position, origin));
+                positions.push(position);
                 unchecked.push(request);
             }
+        }
+        for copy in copies {
+            let _a_peers_copy_may_still_land = door_at(door.now).enter(&mut pool, copy);
         }
         drop(pool);
         if unchecked.is_empty() {
@@ -134,11 +120,10 @@ impl Intake {
         // A block that was confirmed during the checks may have made some requests invalid, and it
         // is too late for that block to drop them from the pool. So check them again.
         let (now, latest) = ((self.0.clock)(), self.0.replica.head());
-        let is_stale = latest.executed.header().height != head.executed.header().height;
+        let is_stale = latest.height() != head.height();
         let door = door_at(now);
         self.change(|pool| {
-            for ((request, is_signed), (position, origin)) in
-                unchecked.into_iter().zip(signed).zip(places)
+            for ((request, is_signed), position) in unchecked.into_iter().zip(signed).zip(positions)
             {
                 results[position] = match is_signed {
                     true if is_stale
@@ -146,13 +131,58 @@ impl Intake {
                     {
                         Err(TurnedAway::Rejected(rejection))
                     }
-                    true => door.enter(pool, origin, request),
+                    true => door.enter(pool, request),
                     false => Err(TurnedAway::Rejected(Rejection::BadSignature)),
                 };
             }
         });
-        self.0.arrivals.send_replace(());
         results
+    }
+
+    /// Checks and pools what peers have streamed, and names those that sent a forgery.
+    ///
+    /// The budget of work was for a request's first sequencer to apply. That one's state may be newer
+    /// too, so only a request that no later state could admit is dropped here.
+    pub(crate) fn take_streamed(&self, deliveries: &[Delivery]) -> BTreeSet<Seat> {
+        let head = self.0.replica.head();
+        let may_land = |state: &State, request: &Request| {
+            state.admit(request).err().as_ref().is_none_or(Rejection::can_pass)
+        };
+        let mut streamed = Vec::new();
+        for delivery in deliveries {
+            let live = delivery.requests().filter(|(_, request)| may_land(head.state(), request));
+            streamed.extend(live.map(|(offset, request)| ((delivery.origin, offset), request)));
+        }
+        let mut pool = self.pool();
+        deliveries.iter().filter(|it| it.is_new).for_each(|it| pool.forget_stream(it.origin));
+        streamed.retain(|((origin, _), it)| pool.check_room(*origin, it, head.state()).is_ok());
+        let are_checked = Vec::from_iter(streamed.iter().map(|(_, request)| pool.holds(request)));
+        drop(pool);
+
+        let network = self.0.replica.network().id;
+        let unchecked = streamed.iter().zip(are_checked).filter(|(_, is_checked)| !is_checked);
+        let unchecked =
+            Vec::from_iter(unchecked.map(|(((origin, _), request), _)| (*origin, request)));
+        let are_signed =
+            |batch: &[(Seat, &Request)]| replica::all_signed(network, batch.iter().map(|it| it.1));
+        let mut forgers = BTreeSet::new();
+        if !are_signed(&unchecked) {
+            let batches = unchecked.chunk_by(|one, next| one.0 == next.0);
+            forgers.extend(batches.filter(|batch| !are_signed(batch)).map(|batch| batch[0].0));
+        }
+        // A block that was confirmed during the checks can no longer drop its requests from the pool.
+        let (now, latest) = ((self.0.clock)(), self.0.replica.head());
+        let is_stale = latest.height() != head.height();
+        streamed.retain(|((origin, _), request)| {
+            !forgers.contains(origin) && (!is_stale || may_land(latest.state(), request))
+        });
+        self.change(|pool| {
+            for (name, request) in streamed {
+                let _a_cheat_may_overfill =
+                    pool.insert_streamed(name, now, request, latest.state());
+            }
+        });
+        forgers
     }
 
     /// Forgets requests that a confirmed block has used up.
@@ -161,6 +191,7 @@ impl Intake {
         let head = self.0.replica.head();
         self.change(|pool| pool.retire_block((now, round_trip), confirmed, head.state()));
         self.0.is_starved.store(self.pool().is_starved(now), Ordering::Relaxed);
+        self.wake_sender();
     }
 
     /// See [`Pool::sweep`]. It also notes views that ended with no block, as a flood can make them all do,
@@ -187,18 +218,32 @@ impl Intake {
         self.0.seat
     }
 
+    /// The newest confirmed block's.
+    pub(crate) fn height(&self) -> QuayHeight {
+        self.0.replica.head().height()
+    }
+
     pub(crate) fn pool(&self) -> MutexGuard<'_, Pool> {
         self.0.pool.lock()
     }
 
-    /// Changes when the pool gains a request.
+    /// Changes when a stream in the pool has grown.
     pub(crate) fn arrivals(&self) -> watch::Receiver<()> {
         self.0.arrivals.subscribe()
     }
 
-    /// Waits for a call of [`Intake::take`] since the last wait.
-    pub(crate) async fn submitted(&self) {
-        self.0.submitted.notified().await;
+    pub(crate) fn note_arrivals(&self) {
+        self.0.arrivals.send_replace(());
+    }
+
+    /// Has the task that sends this sequencer's stream see whether a round of messages is due.
+    pub(crate) fn wake_sender(&self) {
+        self.0.sender.notify_one();
+    }
+
+    /// Waits for a call of [`Intake::wake_sender`] since the last wait.
+    pub(crate) async fn sender_woken(&self) {
+        self.0.sender.notified().await;
     }
 
     fn change(&self, change: impl FnOnce(&mut Pool)) {
@@ -243,7 +288,7 @@ impl Sink for Intake {
 /// Load shedding for one call.
 struct Door<'a> {
     state: &'a State,
-    sender: Sender,
+    is_repeat: bool,
     now: SystemTime,
     /// The call's work that has been let through to have its signatures checked.
     ahead_us: BTreeMap<Share, u64>,
@@ -252,7 +297,7 @@ struct Door<'a> {
 impl Door<'_> {
     /// Whether `request` may come in, and the share that it would hold part of.
     fn admit(&self, pool: &mut Pool, request: &Request) -> Result<Option<Share>, Rejection> {
-        let Sender::Client { is_repeat } = self.sender else { return Ok(None) };
+        let is_repeat = self.is_repeat;
         let mut admit_as = |is_repeat| {
             let Some(share) = pool.share_for(request, is_repeat, self.state) else {
                 return Ok(None);
@@ -275,9 +320,9 @@ impl Door<'_> {
     }
 
     /// Pools a signed request.
-    fn enter(&self, pool: &mut Pool, origin: Seat, request: Request) -> Result<(), TurnedAway> {
+    fn enter(&self, pool: &mut Pool, request: Request) -> Result<(), TurnedAway> {
         let share = self.admit(pool, &request).map_err(TurnedAway::Rejected)?;
-        pool.insert_under(share, (origin, self.now), request, self.state).map(drop).map_err(busy)
+        pool.insert_own(share, self.now, request, self.state).map(drop).map_err(busy)
     }
 }
 
@@ -374,8 +419,7 @@ mod tests {
         let Request { expiry_s, .. } = sign(0);
         assert_eq!(intake.take(vec![sign(0)]), [Ok(())]);
         let offer_again = |verdict: Rejection| {
-            let (again, client) = (vec![(Seat(0), sign(0))], Sender::Client { is_repeat: false });
-            intake.check_and_pool(again, |_, _| Err(verdict.clone()), client).remove(0)
+            intake.check_and_pool(vec![sign(0)], |_, _| Err(verdict.clone()), false).remove(0)
         };
         let expired = Rejection::Expired { expiry_s };
         assert_eq!(offer_again(expired.clone()), Err(TurnedAway::Rejected(expired)));

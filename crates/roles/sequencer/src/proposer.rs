@@ -6,47 +6,38 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Ancestry, Application, Chain, Opening, Runtime, Status, ViewStage};
+use consensus::{Ancestry, Application, Chain, Opening, Runtime, ViewStage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, Request, State};
+use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
 use replica::{Executed, Replica};
 
 use crate::fact_source::TriedFacts;
-use crate::pool::{Budget, Filling};
-use crate::{FactSource, Intake, LastFacts, blocks, offload};
+use crate::pool::Budget;
+use crate::proposals::BLOCK_REQUESTS_MAX;
+use crate::relaying::OwnProposals;
+use crate::streaming::Streaming;
+use crate::tending::LastVoted;
+use crate::{FactSource, LastFacts, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
-const BLOCK: Budget = Budget { requests: 16_384, bytes: MAX_BODY_BYTES / 2 };
+const BLOCK: Budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: MAX_BODY_BYTES / 2 };
 /// A prompt block takes requests for this long, which leaves most of the shortest leader's timeout for
 /// its facts and for hashing and sending it. Otherwise a backlog would make every leader's block
 /// late, and never shrink. On a starved machine it keeps facts and duties from waiting behind long blocks.
 const FILLING_TIME: Duration = Duration::from_millis(100);
 /// A block may take this many requests even after [`FILLING_TIME`], however slow the machine.
 const REQUESTS_MIN: usize = 256;
-/// Requests that take fewer bytes than this leave room for any other, even for a duty.
-const SHORT_BYTES: usize = BLOCK.bytes / 2;
 const _: () = assert!(quay_state::MAX_REQUEST_BYTES <= BLOCK.bytes / 4);
 const BUSY_GAP: Duration = Duration::from_millis(300);
 /// After a block with this many requests, the gap is shorter. A block's fixed costs are then small
 /// beside them, and a longer gap would only lower the capacity.
 const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
-/// No distance explains a round trip this long, so blocks are queueing on the links.
-const CLOGGED_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// If stretched timeouts have let no block through for this long, the blocks may be too large.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
-/// A block for a distant quorum should take about this long to be spread and executed, which is well
-/// within a view's timeout. It is doubled whenever the timeouts are.
-const FAR_BLOCK_TIME: Duration = Duration::from_millis(1200);
-/// Such a block may always take this many requests, since a small parent may only show a light load.
-const FAR_REQUESTS_MIN: usize = 2048;
-/// A leader that passes over a request for this much of its turn loses the rest of it. An honest one
-/// that was never sent the request loses no more, so cheats can shorten turns but not end them all.
-/// It is doubled whenever the timeouts are.
-const PASSED_OVER_MAX: Duration = Duration::from_secs(5);
+/// A leader with nothing to take looks again this often, since voters' reports let it take more.
+const REPORT_GAP: Duration = Duration::from_millis(100);
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
 /// Once blocks with no certificate hold more bytes than this, only an empty block on top of them
@@ -62,7 +53,9 @@ pub(crate) struct Proposer<E> {
     pub context: E,
     pub replica: Replica,
     pub chain: Chain,
-    pub intake: Intake,
+    pub streaming: Streaming,
+    pub own_proposals: OwnProposals,
+    pub last_voted: LastVoted,
     pub block_time: BlockTime,
     pub fact_source: Arc<dyn FactSource>,
     pub last_facts: LastFacts,
@@ -117,29 +110,27 @@ impl<E: Runtime> Proposer<E> {
             return Some(block);
         }
         self.gather(&parent, opening.until).await;
-        let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
-        let requests = requests_max(
-            &self.chain.status().borrow(),
-            parent.requests(),
-            Duration::from_millis(age_ms),
-        );
-        let budget = Budget { requests, ..BLOCK };
-        let (mut arrivals, mut sightings) = (self.intake.arrivals(), self.fact_source.changes());
-        let (facts, requests) = loop {
+        let intake = self.streaming.intake();
+        let (mut arrivals, mut sightings) = (intake.arrivals(), self.fact_source.changes());
+        let (facts, requests, reach) = loop {
             arrivals.mark_unchanged();
             sightings.mark_unchanged();
             let facts = self.fact_source.facts(parent.state());
-            let requests = self.intake.pool().select(parent.state(), budget);
+            let now = self.context.current();
+            let reach = self.streaming.streams().reach(&intake.pool(), now);
+            let requests = intake.pool().select(parent.state(), BLOCK, &reach.limits);
             let is_due = self.context.current() >= opening.until;
             if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
-                break (facts, requests);
+                break (facts, requests, reach);
             }
             if is_due {
                 return None;
             }
+            let is_idle = intake.pool().len() == 0;
+            let until = if is_idle { opening.until } else { opening.until.min(now + REPORT_GAP) };
             tokio::select! {
                 biased;
-                () = self.context.sleep_until(opening.until) => {}
+                () = self.context.sleep_until(until) => {}
                 Ok(()) = arrivals.changed() => {}
                 Ok(()) = sightings.changed() => {}
             }
@@ -150,17 +141,23 @@ impl<E: Runtime> Proposer<E> {
         let facts = facts.filter(|_| self.tried_facts.note(parent.digest()));
         let clock = self.context.child("filling");
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
-        let (replica, me) = (self.replica.clone(), blocks::index(self.intake.seat()));
+        let (replica, me) = (self.replica.clone(), blocks::index(intake.seat()));
+        let (own_proposals, last_voted) = (self.own_proposals.clone(), self.last_voted.clone());
         let age = Duration::from_millis(time_ms.saturating_sub(parent.header().time_ms));
         let filling_time = filling_time(age, self.chain.status().borrow().backoff);
         let build = move || {
             let timely = || timely(&requests, filling_time, || clock.current());
-            let with = |facts| replica.build(&parent, time_ms, me, facts, timely());
+            let candidates = || timely().map(|selected| (*selected.request).clone());
+            let with = |facts| replica.build(&parent, time_ms, me, facts, candidates());
             // Every honest leader would be given the same facts, so failing here would halt Quay.
             let built = with(facts).or_else(|error| {
                 tracing::error!(%error, "the ledger refuses this node's own facts");
                 with(None)
             });
+            if let Ok(built) = &built {
+                own_proposals.prepare(&built.block, requests, reach);
+                *last_voted.lock() = Some(built.executed.digest());
+            }
             let block = built.ok().map(|built| blocks::encode(&built.block));
             unsent.lock().clone_from(&block);
             block
@@ -195,8 +192,6 @@ impl<E: Runtime> Proposer<E> {
     /// Checks a proposed block, and says why if it is invalid. Returns `None` if this node can't
     /// tell.
     async fn judge(&self, stage: ViewStage, mut ancestry: Ancestry) -> Option<Result<(), String>> {
-        let patience = PASSED_OVER_MAX * (1 << self.chain.status().borrow().backoff);
-        let cutoff = (stage.turn_age >= patience).then(|| self.context.current() - patience);
         let encoded = ancestry.next().await?;
         let Ok(block) = offload(&self.context, move || blocks::try_decode(&encoded)).await else {
             // It may be well formed under newer rules.
@@ -229,20 +224,10 @@ impl<E: Runtime> Proposer<E> {
         if block.body.facts.is_some() {
             self.tried_facts.note(parent.digest());
         }
-        let filling = filling(&block.body.requests);
-        let (replica, intake) = (self.replica.clone(), self.intake.clone());
+        let (replica, intake) = (self.replica.clone(), self.streaming.intake().clone());
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
-        let executed = match offload(&self.context, execute).await {
-            Ok(executed) => executed,
-            Err(error) => return Some(Err(error.to_string())),
-        };
-        let filling = if executed.has_spent_a_budget() { Filling::Full } else { filling };
-        if cutoff
-            .is_some_and(|it| self.intake.pool().has_passed_over(executed.state(), it, filling))
-        {
-            return Some(Err("its leader has passed over a request for too long".to_owned()));
-        }
-        Some(Ok(()))
+        let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
+        Some(executed.map(|executed| *self.last_voted.lock() = Some(executed.digest())))
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {
@@ -316,39 +301,6 @@ impl<E: Runtime> Proposer<E> {
     }
 }
 
-/// How full a block of these requests is, by their number and size.
-fn filling(requests: &[Request]) -> Filling {
-    let is_short = requests.len() < REQUESTS_MIN
-        && requests.iter().map(Request::size_bytes).sum::<usize>() < SHORT_BYTES;
-    if is_short { Filling::Short(requests.len()) } else { Filling::Full }
-}
-
-/// The most requests for a block whose parent had `parent_requests`. Timeouts stretch only so far, so
-/// on thin links blocks must shrink to fit them. They grow and shrink as TCP's window does.
-fn requests_max(status: &Status, parent_requests: usize, parent_age: Duration) -> usize {
-    let requests = if status.backoff > 0 && parent_age > STUCK_AFTER {
-        parent_requests / 2
-    } else if status.round_trip > CLOGGED_ROUND_TRIP {
-        parent_requests * 2
-    } else {
-        BLOCK.requests
-    };
-    let in_time = requests_in_time(status, parent_requests, parent_age);
-    requests.min(in_time).clamp(REQUESTS_MIN, BLOCK.requests)
-}
-
-/// How many requests a distant quorum has shown that it can take in [`FAR_BLOCK_TIME`].
-///
-/// A lost turn leaves a backlog. A block with all of it would miss its timeout too, and so would
-/// every leader's after it. The parent ages with each lost turn, so each tries a smaller block.
-fn requests_in_time(status: &Status, parent_requests: usize, parent_age: Duration) -> usize {
-    if !status.is_far {
-        return BLOCK.requests;
-    }
-    let parents = (FAR_BLOCK_TIME * (1 << status.backoff)).div_duration_f64(parent_age);
-    FAR_REQUESTS_MIN.max((parent_requests as f64 * parents) as usize)
-}
-
 /// How long to take requests for, on a parent of this `age`.
 ///
 /// On a starved machine the votes, flushes and lost turns of any block take most of a second, and
@@ -358,16 +310,16 @@ fn filling_time(age: Duration, backoff: u32) -> Duration {
 }
 
 /// The requests that there is time for, if each is executed before the next is taken.
-fn timely<T: Clone>(
+fn timely<T>(
     requests: &[T],
     time: Duration,
     now: impl Fn() -> SystemTime,
-) -> impl Iterator<Item = T> {
+) -> impl Iterator<Item = &T> {
     // The time begins when the first is taken, which is after the facts.
     let mut until = None;
     let has_time = move |(nth, _): &_| {
         let now = now();
         now < *until.get_or_insert(now + time) || *nth < REQUESTS_MIN
     };
-    requests.iter().enumerate().take_while(has_time).map(|(_, request)| request.clone())
+    requests.iter().enumerate().take_while(has_time).map(|(_, request)| request)
 }

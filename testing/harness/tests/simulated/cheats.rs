@@ -23,8 +23,6 @@ use crate::simulated::traffic::wallets;
 pub const CHEATS: [Machine; 3] = [0, 1, 2];
 /// Who leads once a Quay with long turns has been launched.
 const FIRST_LONG_LEADER: Machine = 2;
-/// How much of a long turn a leader keeps if it passes a request over.
-const CENSORED_TURN_MS: u64 = 5_000;
 
 /// The machines that have the first long turns. The lead goes round in the order of the keys.
 pub fn first_long_leaders<const N: usize>(quay: &SimulatedQuay) -> [Machine; N] {
@@ -116,37 +114,16 @@ fn a_censor_delays_a_transfer_only_until_an_honest_turn() {
     outlast_censors(false);
 }
 
-/// Requests then go only to those about to lead.
 #[test]
 fn a_censor_delays_a_transfer_no_longer_on_a_busy_quay() {
     outlast_censors(true);
-}
-
-/// The cheats sit side by side, so a transfer that misses the first has three turns to wait.
-#[test]
-fn three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns() {
-    simulate(12, LONG_TURN_MS, async |mut quay| {
-        let conduct: Conduct =
-            Arc::new(|node, setup, _| Arc::new(Censor::new(honest(node), setup)));
-        quay.conduct.extend(first_long_leaders::<3>(&quay).map(|cheat| (cheat, conduct.clone())));
-        quay.traffic.lock().never_resends = true;
-        let since = quay.now();
-        quay.launch().await;
-        assert_eq!(quay.leader(), FIRST_LONG_LEADER);
-        quay.traffic.lock().is_paused = true;
-        quay.pass_ms(2 * CENSORED_TURN_MS).await;
-        assert!(!quay.traffic.lock().waiting.is_empty(), "nothing was censored");
-        quay.settle(&[]).await;
-        let waited = quay.now().duration_since(since).unwrap();
-        assert!(waited < Duration::from_millis(3 * CENSORED_TURN_MS + 5_000), "waited {waited:?}");
-    });
 }
 
 #[test]
 fn honest_leaders_keep_their_whole_long_turns() {
     simulate(12, LONG_TURN_MS, async |mut quay| {
         quay.launch().await;
-        quay.pass_ms(4 * CENSORED_TURN_MS).await;
+        quay.pass_ms(20_000).await;
         assert_eq!(quay.leader(), FIRST_LONG_LEADER);
         quay.settle(&[]).await;
     });

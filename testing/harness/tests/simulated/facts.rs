@@ -16,7 +16,7 @@ use sequencer::FactSource;
 use tokio::sync::watch;
 use tx_graph::{Coin, OperatorId, Roster};
 
-use crate::simulated::quay::{SHORT_TURN_MS, simulate_from};
+use crate::simulated::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate_from};
 
 const TIP: u32 = 100;
 
@@ -169,6 +169,55 @@ fn requests_are_confirmed_promptly_while_just_too_few_sequencers_have_seen_a_blo
         }
         println!("the longest wait for a block was {longest:?}");
         assert!(longest < Duration::from_secs(4), "no block came for {longest:?}");
+    });
+}
+
+/// An [`Onlooker`] that reports its tip, as a real sequencer does.
+struct Reporter(Arc<Onlooker>);
+
+impl FactSource for Reporter {
+    fn changes(&self) -> watch::Receiver<()> {
+        self.0.changes()
+    }
+
+    fn facts(&self, parent: &State) -> Option<Blob> {
+        self.0.facts(parent)
+    }
+
+    fn tip(&self) -> Option<KeelHeight> {
+        Some(KeelHeight(TIP + u32::from(*self.0.1.lock())))
+    }
+
+    fn facts_up_to(&self, parent: &State, shared: KeelHeight) -> Option<Blob> {
+        self.facts(parent).filter(|_| shared > KeelHeight(TIP))
+    }
+
+    fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {
+        self.0.agrees(parent, facts)
+    }
+}
+
+#[test]
+fn no_transfer_waits_for_a_keelchain_block_that_only_the_leader_has() {
+    simulate_from(bridge(), 4, LONG_TURN_MS, async |mut quay| {
+        let onlookers = [(); 4].map(|()| Arc::new(Onlooker(Default::default(), false.into())));
+        for (machine, onlooker) in onlookers.clone().into_iter().enumerate() {
+            let source = Arc::new(Reporter(onlooker));
+            quay.conduct.insert(machine, Arc::new(move |node, _, _| node.proposer(source.clone())));
+        }
+        quay.launch().await;
+        let (since, leader) = (quay.now(), quay.leader());
+        let has_facts = || quay.record.blocks_since(since).iter().any(|block| block.has_facts);
+        for (later, wait_ms) in [(0, 3_000), (1, 3_000), (2, 100)] {
+            assert!(!has_facts());
+            let onlooker = &onlookers[(leader + later) % 4];
+            *onlooker.1.lock() = true;
+            onlooker.0.send_replace(());
+            quay.pass_ms(wait_ms).await;
+        }
+        assert!(has_facts() && quay.leader() == leader);
+        let stall = quay.record.longest_stall(since, quay.now());
+        assert!(stall < Duration::from_millis(300), "{stall:?}");
     });
 }
 

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Failure;
+use crate::hedging::Awaited;
 use crate::wire::Problem;
 use crate::{Client, Error};
 
@@ -62,7 +63,7 @@ async fn insist(client: Client, quay: Arc<Mutex<Quay>>) {
             Ok(())
         }
     };
-    while client.core.race_to_submit(attempt).await.is_err() {}
+    while client.core.race_to_submit(&|_| false, attempt).await.is_err() {}
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +101,7 @@ async fn a_silent_node_is_left_as_soon_as_ever_once_a_stall_is_past() {
         Ok(())
     };
     for _ in 0..20 {
-        client.core.race_to_submit(stalled).await.unwrap();
+        client.core.race_to_submit(&|_| false, stalled).await.unwrap();
     }
     sleep(Duration::from_secs(10)).await;
 
@@ -109,7 +110,7 @@ async fn a_silent_node_is_left_as_soon_as_ever_once_a_stall_is_past() {
         let is_silent = *first.get_or_init(|| node) == node;
         async move { if is_silent { std::future::pending().await } else { Ok(()) } }
     };
-    client.core.race_to_submit(all_but_the_first).await.unwrap();
+    client.core.race_to_submit(&|_| false, all_but_the_first).await.unwrap();
     assert_eq!(began.elapsed(), client.core.options.submit_patience);
 }
 
@@ -129,8 +130,55 @@ async fn three_silent_nodes_hold_a_request_for_under_half_of_the_timeout_however
             }
         }
     };
-    client.core.race_to_submit(attempt).await.unwrap();
+    client.core.race_to_submit(&|_| false, attempt).await.unwrap();
     assert!(began.elapsed() < client.core.options.timeout / 2, "{:?}", began.elapsed());
+}
+
+/// Sends a batch every 10 ms for 3 s, through `attempt`. Returns the calls made, and the longest wait.
+async fn stream_of_batches<F: Future<Output = ()>>(
+    is_silent: fn(usize) -> bool,
+    attempt: impl Fn(usize) -> F,
+) -> (usize, Duration) {
+    let (client, calls) = (client(), std::cell::Cell::new(0));
+    let (core, calls, attempt) = (&client.core, &calls, &attempt);
+    let batch = async |nth| {
+        sleep(Duration::from_millis(10) * nth).await;
+        let began = Instant::now();
+        let attempt = |node| async move {
+            calls.set(calls.get() + 1);
+            if !is_silent(node) {
+                core.hedging.note(Awaited::Acknowledgement, Instant::now());
+            }
+            attempt(node).await;
+            Ok(())
+        };
+        core.race_to_submit(&is_silent, attempt).await.unwrap();
+        began.elapsed()
+    };
+    let waits = futures::future::join_all((0..300).map(batch)).await;
+    (calls.get(), waits.into_iter().max().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_stall_only_one_batch_tries_further_nodes() {
+    let until = Instant::now() + Duration::from_secs(5);
+    let (calls, _) = stream_of_batches(|_| false, |_| tokio::time::sleep_until(until)).await;
+    assert!(calls <= 300 + 4, "300 batches took {calls} calls");
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_nodes_that_vanish_cost_a_batch_about_a_second_however_slow_quay_is() {
+    const CONFIRMATION: Duration = Duration::from_secs(2);
+    let attempt = |node| sleep(if node < 3 { Duration::from_secs(100) } else { CONFIRMATION });
+    let (_, longest) = stream_of_batches(|node| node < 3, attempt).await;
+    assert!(longest < CONFIRMATION + Duration::from_millis(1_200), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_three_nodes_acknowledge_and_sit_on_need_not_wait_for_the_scout() {
+    let attempt = |node| sleep(Duration::from_millis(if node < 3 { 100_000 } else { 200 }));
+    let (_, longest) = stream_of_batches(|_| false, attempt).await;
+    assert!(longest < Duration::from_secs(4), "{longest:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::Failure;
-use crate::nodes::Unanswered;
+use crate::hedging::Awaited;
 use crate::shared::Core;
 use crate::tally::{Jury, Tally};
 use crate::wire::{Code, MAX_BATCH, MAX_CALL_BYTES, RETRY_SECONDS_MAX, Submit, SubmitNews};
@@ -166,6 +166,8 @@ struct Delivery {
     positions: HashMap<RequestId, Vec<usize>>,
     /// A request leaves its place when it is answered.
     waiting: Mutex<Vec<Option<Pending>>>,
+    /// The nodes that have said nothing since they were last sent the batch.
+    silent: Mutex<BTreeSet<usize>>,
 }
 
 impl Delivery {
@@ -174,7 +176,8 @@ impl Delivery {
         for (position, pending) in batch.iter().enumerate() {
             positions.entry(pending.request.id()).or_default().push(position);
         }
-        Self { core, positions, waiting: Mutex::new(batch.into_iter().map(Some).collect()) }
+        let waiting = Mutex::new(batch.into_iter().map(Some).collect());
+        Self { core, positions, waiting, silent: Mutex::default() }
     }
 
     async fn run(self) {
@@ -185,7 +188,8 @@ impl Delivery {
 
     async fn deliver(&self) -> Result<(), Error> {
         let deadline = Instant::now() + self.core.options.timeout;
-        self.core.race_to_submit(|node| self.attempt(node)).await?;
+        let is_silent = |node| self.silent.lock().contains(&node);
+        self.core.race_to_submit(&is_silent, |node| self.attempt(node)).await?;
         timeout_at(deadline, self.settle_doubts()).await.map_err(|_| may_be_held())
     }
 
@@ -240,14 +244,20 @@ impl Delivery {
             return Ok(());
         }
         let call = Submit { min_height: self.core.heads.floor(), requests, is_repeat };
-        let mut unanswered = Some(self.core.nodes.sent_batch(node));
+        let (mut unanswered, began) = (Some(self.core.nodes.sent_batch(node)), Instant::now());
+        self.silent.lock().insert(node);
         let news = self.core.transport.call(node, &call).await;
         let mut news = news.inspect_err(|failure| self.take_back(node, &sent, failure))?;
         let mut is_overloaded = false;
         // One frame of rejections and one for each request is the most that a node has to say.
         for _ in 0..=sent.len() + 1 {
             let frame = news.next().await?;
-            unanswered.take().into_iter().for_each(Unanswered::end);
+            if let Some(unanswered) = unanswered.take() {
+                unanswered.end();
+                self.silent.lock().remove(&node);
+                self.core.acknowledgements.note(began.elapsed());
+                self.core.hedging.note(Awaited::Acknowledgement, began);
+            }
             match frame {
                 Some(SubmitNews::Rejected(rejected)) => {
                     let says_overloaded = rejected.iter().any(|(_, why)| is_overload(why));

@@ -7,6 +7,8 @@ use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::Turn;
+
 /// The engine's time. Clones share it.
 #[derive(Clone)]
 pub(crate) struct EnginePace(Arc<(Mutex<Setting>, Notify)>);
@@ -17,6 +19,8 @@ struct Setting {
     /// The real time at which the stretch last changed, and the engine's time then.
     since: (SystemTime, SystemTime),
     is_hurried: bool,
+    /// The last turn that the application gave up.
+    given_up: Option<Turn>,
 }
 
 impl Setting {
@@ -31,7 +35,7 @@ impl Setting {
 
 impl EnginePace {
     pub fn new(now: SystemTime) -> Self {
-        let setting = Setting { stretch: 1, since: (now, now), is_hurried: false };
+        let setting = Setting { stretch: 1, since: (now, now), is_hurried: false, given_up: None };
         Self(Arc::new((Mutex::new(setting), Notify::new())))
     }
 
@@ -61,6 +65,17 @@ impl EnginePace {
         if is_hurried {
             changes.notify_waiters();
         }
+    }
+
+    /// Fires the view's timer, unless `turn` was given up before.
+    pub fn give_up(&self, turn: Turn) {
+        if self.0.0.lock().given_up.replace(turn) != Some(turn) {
+            self.set_hurried(true);
+        }
+    }
+
+    pub fn has_given_up(&self, turn: Turn) -> bool {
+        self.0.0.lock().given_up == Some(turn)
     }
 
     /// Waits until the engine's time is `deadline`, or less if this is the view's timer.

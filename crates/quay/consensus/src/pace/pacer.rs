@@ -203,7 +203,7 @@ impl Pacer {
 
     /// Whether the echoes of `peer` have stopped: one that loses its power or its network closes no link.
     /// Echoes also queue behind a large block, so this is off while the timeouts are stretched.
-    pub fn has_vanished(&self, peer: Seat, now: SystemTime) -> bool {
+    fn has_vanished(&self, peer: Seat, now: SystemTime) -> bool {
         peer != self.me && self.stretch() == 1 && self.is_late(peer, now)
     }
 

@@ -1,6 +1,7 @@
 //! Keelchain's facts, as this sequencer's own view has them.
 
 use cosigner::Feed;
+use params::KeelHeight;
 use quay_state::bridge::Facts;
 use quay_state::{Blob, State, codec};
 use tokio::sync::watch;
@@ -13,7 +14,15 @@ impl FactSource for Feed {
     }
 
     fn facts(&self, parent: &State) -> Option<Blob> {
-        let facts = self.view().news(parent).ok()??;
+        self.facts_up_to(parent, KeelHeight(u32::MAX))
+    }
+
+    fn tip(&self) -> Option<KeelHeight> {
+        Some(self.view().tip().map(|tip| tip.height).unwrap_or_default())
+    }
+
+    fn facts_up_to(&self, parent: &State, shared: KeelHeight) -> Option<Blob> {
+        let facts = self.view().news_up_to(parent, shared).ok()??;
         Some(codec::encode(&facts).into())
     }
 

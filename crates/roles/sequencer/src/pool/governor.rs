@@ -34,6 +34,13 @@ const HALT: Duration = Duration::from_secs(3);
 const STALL_MAX: Duration = Duration::from_secs(10);
 /// That pace may be exceeded by this much, since loads vary.
 const STALL_PACE_PERCENT: u64 = 150;
+/// A gap between blocks of this length is a stall, if requests were prompt before it.
+const STALL_MIN: Duration = Duration::from_millis(700);
+/// For this long after a stall, its backlog shows no overload, as long as the load is what Quay carried
+/// before and the wait is at most [`RECOVERY_WAIT`] longer than the stall. Clients that fail over, cold
+/// connections and a bare quorum all add to that wait.
+const RECOVERY: Duration = Duration::from_secs(20);
+const RECOVERY_WAIT: Duration = Duration::from_secs(3);
 /// The budget is reviewed this often.
 const PERIOD: Duration = Duration::from_secs(1);
 /// The first budget is this much of the work that blocks have lately held, over [`PACE_SPAN`] at most.
@@ -70,8 +77,18 @@ struct Period {
     most: f64,
 }
 
+/// The last stall, for as long as Quay may be recovering from it.
+#[derive(Clone, Copy)]
+struct Stall {
+    ended: SystemTime,
+    length: Duration,
+    /// [`Governor::carried_us`] before it.
+    carried_us: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Governor {
+    stall: Option<Stall>,
     budget: Option<WorkBudget>,
     period: Option<Period>,
     /// The blocks of the last [`PACE_SPAN`], oldest first.
@@ -97,6 +114,7 @@ impl Governor {
     }
 
     pub(super) fn note_block(&mut self, now: SystemTime, work: Work) {
+        self.note_gap(now);
         self.block_times.push_back(now);
         self.block_times.drain(..self.block_times.len().saturating_sub(STARVED_BLOCKS));
         self.blocks.push_back((now, work));
@@ -104,6 +122,18 @@ impl Governor {
         let users = |work: &Work| work.iter().sum::<u64>() - work[Share::Duties as usize];
         let carried = self.blocks.iter().filter(|_| self.is_prompt);
         self.carried_us = carried.map(|(_, work)| users(work)).sum();
+    }
+
+    /// Notes a stall, if the block that came `now` has ended one.
+    fn note_gap(&mut self, now: SystemTime) {
+        self.stall.take_if(|stall| !is_within(Some(stall.ended), RECOVERY, now));
+        let last = self.block_times.back().and_then(|last| now.duration_since(*last).ok());
+        let Some(gap) = last.filter(|gap| *gap >= STALL_MIN) else { return };
+        if self.carried_us > 0 {
+            let earlier = self.stall.map_or(0, |stall| stall.carried_us);
+            let carried_us = self.carried_us.max(earlier);
+            self.stall = Some(Stall { ended: now, length: gap, carried_us });
+        }
     }
 
     /// Notes that `budget` turned a request away. If it was the other sequencers', it is now this one's.
@@ -168,10 +198,19 @@ impl Governor {
 
     /// Whether the backlog is what the load that Quay last carried promptly would leave in a stall.
     fn is_only_a_stall(&self, sample: Sample) -> bool {
-        let spans = sample.oldest_wait.div_duration_f64(PACE_SPAN);
+        let is_explained = |carried_us: u64, span: Duration| {
+            let spans = span.div_duration_f64(PACE_SPAN);
+            sample.backlog_us < (carried_us as f64 * spans) as u64 * STALL_PACE_PERCENT / 100
+        };
+        let is_recovering = |stall: Stall| {
+            // Requests that failed over are older than their wait here shows.
+            let span = sample.oldest_wait.max(stall.length + PERIOD);
+            sample.oldest_wait < stall.length + RECOVERY_WAIT
+                && is_explained(stall.carried_us, span)
+        };
         sample.oldest_wait < STALL_MAX
-            && sample.backlog_us
-                < (self.carried_us as f64 * spans) as u64 * STALL_PACE_PERCENT / 100
+            && (is_explained(self.carried_us, sample.oldest_wait)
+                || self.stall.is_some_and(is_recovering))
     }
 
     /// Whether a period in which no wait was under the aim shows more load than Quay can carry.
@@ -212,13 +251,19 @@ impl Governor {
     }
 
     /// The least budget whose shares would have let in [`FIRST_PERCENT`] of what blocks lately held.
+    /// The time lost to a stall doesn't count, since it says nothing of what Quay can carry.
     fn first_budget(&self, last: Sample) -> WorkBudget {
         // Blocks from before the queue began weren't full.
         let span = PACE_SPAN.min(last.oldest_wait + PERIOD);
         let blocks = || self.blocks.iter().filter(|(at, _)| is_within(Some(*at), span, last.at));
         let done = Share::ALL.map(|it| (it, blocks().map(|(_, work)| work[it as usize]).sum()));
+        let stalled = self.stall.map_or(Duration::ZERO, |stall| {
+            let since = last.at.duration_since(stall.ended).unwrap_or_default();
+            stall.length.min(span.saturating_sub(since))
+        });
+        let working = (span - stalled).max(PERIOD);
         let let_in = |budget: WorkBudget| -> u64 {
-            done.iter().map(|&(share, us)| budget.allowance_us(share, span).min(us)).sum()
+            done.iter().map(|&(share, us)| budget.allowance_us(share, working).min(us)).sum()
         };
         let wanted = let_in(WorkBudget(u32::MAX)) * FIRST_PERCENT / 100;
         let mut budget = WorkBudget::MIN;

@@ -13,7 +13,7 @@ use testkit::world::{By, World, coins};
 
 use super::governor::WAIT;
 use super::tests::{FEE, NOW, pool_of, rich, transfer};
-use super::{Budget, Pool, nonce_key};
+use super::{Budget, Pool};
 
 const BLOCK_GAP: Duration = Duration::from_millis(250);
 
@@ -84,13 +84,12 @@ impl Door {
 
     fn select(&self) -> Vec<Request> {
         let requests = self.capacity.saturating_mul(self.doors.into());
-        self.pool.select(&self.state, Budget { requests, bytes: usize::MAX / 100 })
+        self.pool.block(&self.state, Budget { requests, bytes: usize::MAX / 100 })
     }
 
     /// The governor is shown this door's part of the block, so its budget is for one door too.
     fn retire(&mut self, block: &[Request]) {
-        let is_own =
-            |it: &&Request| self.pool.own.contains_key(&self.pool.places[&nonce_key(it)].1);
+        let is_own = |it: &&Request| self.pool.holds_own(it);
         let (own, others): (Vec<_>, Vec<_>) = block.iter().partition(is_own);
         others.into_iter().for_each(|request| self.pool.retire(request));
         self.pool.retire_block((self.now, self.round_trip), own.into_iter(), &self.state);
@@ -298,6 +297,35 @@ fn nor_does_the_loss_of_leaders_for_two_seconds_under_a_heavy_load() {
         if (20..28).contains(&view) { door.skip() } else { _ = door.confirm(BLOCK_GAP) }
     }
     assert_eq!((door.turned_away.len(), door.pool.len()), (0, 0));
+}
+
+/// A region is lost. The bare quorum that is left only just keeps up, so the backlog stands for a while.
+#[test]
+fn nor_does_the_backlog_of_a_stall_though_it_drains_slowly() {
+    let mut door = Door::new(1_400);
+    door.play(20, &[(Transfers, 700)]);
+    door.capacity = 740;
+    for view in 0..80 {
+        door.offer(Transfers, 700);
+        if view < 8 { door.skip() } else { _ = door.confirm(BLOCK_GAP) }
+    }
+    assert_eq!(door.turned_away, BTreeMap::new());
+}
+
+#[test]
+fn an_overload_that_follows_a_stall_is_shed_at_the_pace_of_the_blocks_since() {
+    let mut door = Door::new(700);
+    door.play(20, &[(Transfers, 600)]);
+    for _ in 0..10 {
+        door.offer(Transfers, 600);
+        door.skip();
+    }
+    for block in 0..60 {
+        door.offer(Transfers, 1_400);
+        assert_eq!(door.confirm(BLOCK_GAP), 700, "block {block} had room to spare");
+        assert!(door.wait() < 6 * WAIT, "{:?} in block {block}", door.wait());
+    }
+    assert!(door.wait() < 2 * WAIT);
 }
 
 /// The first request of each batch moves all of its sender's coins to the next sender. So the rest can

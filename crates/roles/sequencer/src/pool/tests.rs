@@ -4,21 +4,52 @@ use std::time::{Duration, SystemTime};
 use consensus::Seat;
 use quay_state::{
     AccountKey, Action, Amount, Execution, Forge, Genesis, NetworkId, Nonce, QuayHeight, Request,
-    Rules, SequencerIndex, Slot, State,
+    Rules, SequencerIndex, Share, Slot, State,
     bridge::{BridgeAction, LotId, OperatorStatus},
 };
 use testkit::world::{By, Size, World, coins};
 use tx_graph::OperatorId;
 
-use super::{
-    BRIDGE_WORK_FIRST, Budget, DUTIES_MAX, FRONT_REQUESTS, Filling, Pool, Source, Unpooled,
-    cost_bytes,
-};
+use super::selection::BRIDGE_WORK_FIRST;
+use super::{Budget, DUTIES_MAX, Pool, Source, Unpooled, cost_bytes};
+
+impl Pool {
+    /// Adds a request as it would come from `origin`, and puts this sequencer's own in its stream at once.
+    pub(crate) fn insert_under(
+        &mut self,
+        share: Option<Share>,
+        (origin, now): (Seat, SystemTime),
+        request: Request,
+        confirmed: &State,
+    ) -> Result<bool, Unpooled> {
+        if origin != self.seat {
+            return self
+                .insert_streamed((origin, self.arrivals), now, request, confirmed)
+                .map(|()| true);
+        }
+        self.insert_own(share, now, request, confirmed).inspect(|_| self.extend_stream(u64::MAX))
+    }
+
+    pub(crate) fn insert(
+        &mut self,
+        from: (Seat, SystemTime),
+        request: Request,
+        confirmed: &State,
+    ) -> Result<bool, Unpooled> {
+        self.insert_under(None, from, request, confirmed)
+    }
+
+    /// The requests of the next block, if voters hold every stream.
+    pub(crate) fn block(&self, parent: &State, budget: Budget) -> Vec<Request> {
+        let selected = self.select(parent, budget, &[u64::MAX; 12]);
+        selected.iter().map(|selected| (*selected.request).clone()).collect()
+    }
+}
 
 pub(super) const FEE: Amount = Amount::from_sat(10);
-pub(super) const NOW: SystemTime = SystemTime::UNIX_EPOCH;
+pub(crate) const NOW: SystemTime = SystemTime::UNIX_EPOCH;
 
-pub(super) fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
+pub(crate) fn transfer(wallet: u8, nonce: u64, units: u64) -> Request {
     let key = AccountKey::from_seed([wallet; 32]);
     let action = Action::transfer(key.id(), Amount::from_sat(units));
     key.sign(NetworkId([0; 32]), Nonce(nonce), FEE, action)
@@ -30,7 +61,7 @@ fn state_funding(wallets: &[u8], balance: Amount) -> State {
     Genesis::funded(rules, wallets.iter().map(|&wallet| (id(wallet), balance))).state().unwrap()
 }
 
-pub(super) fn rich() -> State {
+pub(crate) fn rich() -> State {
     state_funding(&[1, 2], Amount::ONE_BTC)
 }
 
@@ -45,7 +76,7 @@ fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
     assert_eq!(flood.filter(|taken| *taken == Err(Unpooled::Full)).count(), 40);
     assert_eq!(pool.insert((Seat(1), NOW), transfer(2, 0, 1), &rich()), Ok(true));
 
-    let block = pool.select(&rich(), Budget { requests: 3, bytes: 1 << 20 });
+    let block = pool.block(&rich(), Budget { requests: 3, bytes: 1 << 20 });
     assert_eq!(block, [transfer(1, 0, 1), transfer(2, 0, 1), transfer(1, 1, 1)]);
 }
 
@@ -53,10 +84,47 @@ fn a_flood_at_one_origin_takes_neither_the_memory_nor_the_blocks_of_another() {
 fn a_repeat_is_welcome_and_a_rival_is_not() {
     let mut pool = pool_of(10);
     assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), &rich()), Ok(true));
-    assert_eq!(pool.insert((Seat(1), NOW), transfer(1, 7, 1), &rich()), Ok(false));
+    assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 1), &rich()), Ok(false));
+    pool.insert((Seat(1), NOW), transfer(1, 7, 1), &rich()).unwrap();
+    assert_eq!(pool.block(&rich(), Budget { requests: 9, bytes: 1 << 20 }), [transfer(1, 7, 1)]);
     assert_eq!(pool.insert((Seat(0), NOW), transfer(1, 7, 2), &rich()), Err(Unpooled::Rival));
     pool.retire(&transfer(1, 7, 2));
-    assert_eq!(pool.len(), 0);
+    assert_eq!((pool.len(), pool.floor(Seat(0)), pool.floor(Seat(1))), (0, None, None));
+}
+
+#[test]
+fn a_request_that_a_peer_streamed_is_sent_again_at_once_unless_a_quorum_holds_it() {
+    let (mut pool, state) = (pool_of(10), rich());
+    for nonce in 0..2 {
+        pool.insert_streamed((Seat(1), 1_000 * nonce), NOW, transfer(1, nonce, 1), &state).unwrap();
+    }
+    pool.note_spread(vec![0, 1_000]);
+    (0..2).for_each(|nonce| {
+        assert!(pool.insert((Seat(0), NOW), transfer(1, nonce, 1), &state).unwrap())
+    });
+    let own = |pool: &Pool| Vec::from_iter(pool.stream(Seat(0), 0).map(|it| it.request.nonce.0));
+    assert_eq!(own(&pool), [1]);
+    // The peer is a cheat, and takes its copy back.
+    pool.forget_stream(Seat(1));
+    (0..4).for_each(|_| pool.retire_block((NOW, Duration::ZERO), [].into_iter(), &state));
+    pool.extend_stream(u64::MAX);
+    assert_eq!(own(&pool), [1, 0]);
+}
+
+#[test]
+fn on_a_full_link_a_duty_is_streamed_ahead_of_a_backlog_and_of_another_members_flood() {
+    let (mut pool, mut state) = (pool_of(8_000), rich());
+    let sequencers = [0, 3].map(|it| AccountKey::from_seed([it; 32]).id()).into();
+    state.rules.insert((), Rules { sequencers, ..state.rules().clone() });
+    let duty = |member, nonce| Request { fee: Amount::ZERO, ..transfer(member, nonce, 1) };
+    for request in (0..500).flat_map(|nonce| [transfer(1, nonce, 1), duty(3, nonce)]) {
+        pool.insert_own(None, NOW, request, &state).unwrap();
+    }
+    pool.extend_stream(1_000);
+    let end = pool.own_end();
+    pool.insert_own(None, NOW, duty(0, 0), &state).unwrap();
+    pool.extend_stream(1);
+    assert_eq!(Vec::from_iter(pool.stream(Seat(0), end).map(|it| it.request)), [duty(0, 0).into()]);
 }
 
 #[test]
@@ -87,11 +155,11 @@ fn requests_that_can_no_longer_land_are_skipped_and_then_swept() {
     pool.insert((Seat(0), later), transfer(1, 0, 1), &rich()).unwrap();
     pool.insert((Seat(0), later), transfer(2, 0, 1), &rich()).unwrap();
     let state = state_funding(&[2], FEE);
-    assert_eq!(pool.select(&state, Budget { requests: 9, bytes: 1 << 20 }), [transfer(2, 0, 1)]);
+    assert_eq!(pool.block(&state, Budget { requests: 9, bytes: 1 << 20 }), [transfer(2, 0, 1)]);
     pool.sweep(&state, NOW, 10);
     assert_eq!(pool.len(), 2);
     pool.sweep(&state, later, 10);
-    assert_eq!(pool.own_overdue(later).collect::<Vec<_>>(), [&transfer(2, 0, 1)]);
+    assert!(pool.len() == 1 && pool.holds(&transfer(2, 0, 1)));
 }
 
 #[test]
@@ -114,7 +182,7 @@ fn block_beside_floods_of(members: u8, requests: usize) -> Vec<Request> {
 
 fn block_within(members: u8, budget: Budget) -> Vec<Request> {
     let (pool, state) = flooded_by(members);
-    pool.select(&state, budget)
+    pool.block(&state, budget)
 }
 
 fn flooded_by(members: u8) -> (Pool, State) {
@@ -167,7 +235,7 @@ fn a_member_is_served_however_many_sort_before_it() {
     let budget = Budget { requests: 4_096, bytes: 400 * transfer(0, 0, 1).size_bytes() };
     let mut served = BTreeSet::new();
     for _ in 0..2 {
-        for request in pool.select(&state, budget) {
+        for request in pool.block(&state, budget) {
             pool.retire(&request);
             served.insert(request.account);
         }
@@ -184,67 +252,6 @@ fn a_reclaim_is_a_chore() {
 }
 
 #[test]
-fn of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again() {
-    let (mut pool, state) = (pool_of(2_000), rich());
-    let requests: Vec<_> = (0..1_000).map(|nonce| transfer(1, nonce, 1)).collect();
-    for request in &requests {
-        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
-    }
-    assert!(pool.own_overdue(NOW).eq(&requests[..FRONT_REQUESTS]));
-    pool.retire(&requests[100]);
-    assert!(
-        pool.own_overdue(NOW).eq(requests[..100].iter().chain(&requests[101..][..FRONT_REQUESTS]))
-    );
-}
-
-/// The state after a block that holds just `requests`.
-fn after_a_block_of(requests: &[Request], parent: &State) -> State {
-    let slot = Slot::new(QuayHeight(1), 0, SequencerIndex(0));
-    let mut execution = Execution::begin(parent, slot, None).unwrap();
-    requests.iter().for_each(|request| execution.apply(request).unwrap());
-    execution.finish().state
-}
-
-#[test]
-fn a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest() {
-    let (mut pool, state) = (pool_of(100), rich());
-    let requests = Vec::from_iter((0..100).map(|nonce| transfer(1, nonce, 1)));
-    for request in &requests {
-        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
-    }
-    let is_refused = |taken| {
-        let after = after_a_block_of(&requests[..taken], &state);
-        pool.has_passed_over(&after, NOW, Filling::Short(taken))
-    };
-    assert!(is_refused(0) && !is_refused(100), "an empty block is refused, and a whole one is not");
-    assert!(is_refused(1), "its leader keeps its turn");
-}
-
-/// Whether a full block is refused that takes `taken` of 1,000 overdue requests, and `padding` others.
-fn is_a_full_block_refused(taken: usize, padding: u64) -> bool {
-    let (mut pool, state) = (pool_of(2_000), rich());
-    let mut requests = Vec::from_iter((0..1_000).map(|nonce| transfer(1, nonce, 1)));
-    for request in &requests {
-        pool.insert((Seat(0), NOW), request.clone(), &state).unwrap();
-    }
-    requests.truncate(taken);
-    requests.extend((0..padding).map(|nonce| transfer(2, nonce, 1)));
-    pool.has_passed_over(&after_a_block_of(&requests, &state), NOW, Filling::Full)
-}
-
-#[test]
-fn a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn() {
-    assert!(!is_a_full_block_refused(256, 0));
-    assert!(is_a_full_block_refused(0, 256), "it must begin with the oldest");
-}
-
-#[test]
-#[should_panic(expected = "its leader keeps its turn")] // Known issue K19.
-fn padding_does_not_excuse_a_trickle() {
-    assert!(is_a_full_block_refused(1, 255), "its leader keeps its turn");
-}
-
-#[test]
 fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
     let world = World::new();
     let (state, (_, graph)) = (&world.state, world.state.graphs.iter().next().unwrap());
@@ -256,7 +263,7 @@ fn a_graph_for_a_lot_that_does_not_exist_gets_no_free_place_in_a_block() {
     if state.screen(&request).is_ok() {
         let _may_refuse = pool.insert((Seat(0), NOW), request, state);
     }
-    let block = pool.select(state, Budget { requests: 4_096, bytes: 1 << 20 });
+    let block = pool.block(state, Budget { requests: 4_096, bytes: 1 << 20 });
     let slot = Slot::new(QuayHeight(1), 0, SequencerIndex(0));
     let mut execution = Execution::begin(state, slot, None).unwrap();
     assert!(block.iter().all(|it| execution.apply(it).is_err()), "a block carries it for nothing");
@@ -275,7 +282,7 @@ fn after_duties_of(operators: &[u16], each: u64, state: &State) -> (Pool, Vec<Re
             let _may_be_full = pool.insert((Seat(0), NOW), request, state);
         }
     }
-    let block = pool.select(state, Budget { requests: 4_096, bytes: 1 << 20 });
+    let block = pool.block(state, Budget { requests: 4_096, bytes: 1 << 20 });
     (pool, block)
 }
 
@@ -310,7 +317,7 @@ fn nor_do_39_of_them_and_the_honest_operator_has_as_much_work_done_as_each() {
         let request = honest.sign(NetworkId([0; 32]), Nonce((1 << 40) + nth), Amount::ZERO, duty);
         pool.insert((Seat(0), NOW), request, &state).unwrap();
     }
-    let block = pool.select(&state, Budget { requests: 4_096, bytes: 2 << 20 });
+    let block = pool.block(&state, Budget { requests: 4_096, bytes: 2 << 20 });
     assert!(block.iter().map(Request::size_bytes).sum::<usize>() < 1 << 19);
     assert!(block.iter().filter(|it| it.account == honest.id()).count() >= 8);
 }

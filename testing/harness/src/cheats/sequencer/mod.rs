@@ -12,6 +12,7 @@ use consensus::{Ancestry, Application, Block, Opening, ViewStage};
 use cosigner::Feed;
 pub(super) use front::ask_for_shares;
 use futures::future::BoxFuture;
+use params::KeelHeight;
 pub use proposers::{Censor, Equivocator};
 use quay_state::{Blob, State, codec};
 use sequencer::bridge::Bridge;
@@ -79,8 +80,16 @@ impl FactSource for Perjurer {
     }
 
     fn facts(&self, parent: &State) -> Option<Blob> {
+        self.facts_up_to(parent, KeelHeight(u32::MAX))
+    }
+
+    fn tip(&self) -> Option<KeelHeight> {
+        self.honest.tip()
+    }
+
+    fn facts_up_to(&self, parent: &State, shared: KeelHeight) -> Option<Blob> {
         if !self.me.does(Cheat::FalseMint) {
-            return self.honest.facts(parent);
+            return self.honest.facts_up_to(parent, shared);
         }
         self.me.tried(Cheat::FalseMint, 1);
         let news = self.honest.view().news(parent).ok().flatten();

@@ -59,12 +59,25 @@ impl View {
     /// What a proposer should put in a block on top of `state`, if anything. Quay moves a few
     /// Keelchain blocks at most, so that facts stay small however far behind it is.
     pub fn news(&self, state: &State) -> Result<Option<Facts>, Unknown> {
+        self.news_up_to(state, KeelHeight(u32::MAX))
+    }
+
+    /// The same, for voters whose views reach only as far as `shared`.
+    pub fn news_up_to(&self, state: &State, shared: KeelHeight) -> Result<Option<Facts>, Unknown> {
         self.check(state)?;
-        let mut heights = (state.tip().0..=state.next_tip().0).rev();
+        let shared = shared.max(state.tip());
+        // After a reorg, a voter whose view has not grown past Quay's tip is still on the old branch.
+        if shared == state.tip()
+            && self.tip().is_some_and(|own| own.height > shared)
+            && self.block_id(shared) != Some(state.keelchain().tip)
+        {
+            return Ok(None);
+        }
+        let mut heights = (state.tip().0..=state.next_tip().min(shared).0).rev();
         let tip = heights.find_map(|height| self.block_id(KeelHeight(height)));
         let mut facts = self.gather(state, tip.ok_or(Unknown::Behind)?)?;
         // Voters may not have the newest block yet.
-        let reached = self.tip().map(|own| KeelHeight(own.height.0.saturating_sub(1)));
+        let reached = self.tip().map(|own| KeelHeight(own.height.0.saturating_sub(1)).min(shared));
         facts.reached = reached.filter(|height| *height > facts.tip.height);
         let is_news = facts.tip != state.keelchain().tip
             || !facts.arrivals.is_empty()

@@ -1,0 +1,83 @@
+//! How much of each stream a leader may name, and what it must spell out for which voter.
+
+use std::time::{Duration, SystemTime};
+
+use consensus::Seat;
+
+use super::wire::StreamId;
+use super::{Peer, Streams};
+use crate::pool::Pool;
+
+/// A leader may name this much of a stream beyond a voter's report. The owner sent those requests to
+/// both, so they nearly always reach the voter before the proposal does.
+const AHEAD_BYTES: u64 = 256 << 10;
+/// If that is in doubt, the leader sends them in the proposal, and takes only this much.
+const DOUBTED_BYTES: u64 = 32 << 10;
+/// An owner whose requests wait is heard from more often than this, unless it has failed.
+const SILENCE: Duration = Duration::from_millis(400);
+/// How long a leader remembers that a voter lacked part of a stream.
+const LACK_LASTS: Duration = Duration::from_secs(10);
+
+/// Why a voter couldn't rebuild a stream's part of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Lack {
+    /// It holds the stream only up to this offset.
+    After(u64),
+    /// It has dropped some of the requests, or was sent others in their places.
+    Differs,
+}
+
+/// What a leader knows, as it begins a block, of who holds which stream. Each list is by seat.
+pub(crate) struct Reach {
+    pub streams: Vec<StreamId>,
+    /// A quorum can rebuild the requests that start below these offsets, with little spelled out.
+    pub limits: Vec<u64>,
+    /// For each voter, the offset in each stream from which it is sent whole requests.
+    pub whole_from: Vec<(Seat, Vec<u64>)>,
+}
+
+impl Streams {
+    /// Notes that `voter` couldn't rebuild a block of this node's without help.
+    pub fn note_lack(&mut self, voter: Seat, (origin, lack): (Seat, Lack), now: SystemTime) {
+        if usize::from(origin.0) <= self.peers.len()
+            && let Some(peer) = self.peers.get_mut(&voter)
+        {
+            peer.lacks.insert(origin, (lack, now));
+        }
+    }
+
+    pub fn reach(&self, pool: &Pool, now: SystemTime) -> Reach {
+        let streams = Vec::from_iter(self.held(pool).into_iter().map(|held| held.stream));
+        let limit = |origin: Seat| {
+            let floor = pool.floor(origin).unwrap_or_default();
+            let credits = self.peers.values().map(|voter| {
+                let (held, is_doubted) = self.holding(voter, origin, now);
+                let ahead_bytes = if is_doubted { DOUBTED_BYTES } else { AHEAD_BYTES };
+                held.max(floor).saturating_add(ahead_bytes)
+            });
+            self.reached_by_quorum(u64::MAX, credits)
+        };
+        let whole_from = self.peers.iter().map(|(seat, voter)| {
+            let holdings = self.seats().map(|origin| self.holding(voter, origin, now));
+            let offsets =
+                holdings.map(|(held, is_doubted)| if is_doubted { held } else { u64::MAX });
+            (*seat, offsets.collect())
+        });
+        Reach {
+            streams,
+            limits: self.seats().map(limit).collect(),
+            whole_from: whole_from.collect(),
+        }
+    }
+
+    /// How much of `origin`'s stream `voter` is believed to hold, and whether the rest may never reach it.
+    fn holding(&self, voter: &Peer, origin: Seat, now: SystemTime) -> (u64, bool) {
+        let reported = self.reported(voter, origin);
+        let is_silent = |owner: &Peer| owner.heard.is_none_or(|at| now >= at + SILENCE);
+        match voter.lacks.get(&origin).filter(|(_, at)| now < *at + LACK_LASTS) {
+            Some((Lack::Differs, _)) => (0, true),
+            Some((Lack::After(_), _)) => (reported, true),
+            None => (reported, self.peers.get(&origin).is_some_and(is_silent)),
+        }
+    }
+}
