@@ -117,6 +117,8 @@ impl Intake {
             return results;
         }
         let signed = replica::check_signatures(self.0.replica.network().id, &unchecked);
+        let genuine = unchecked.iter().zip(&signed).filter(|(_, is_signed)| **is_signed);
+        genuine.for_each(|(request, _)| head.state().derive_ahead(request));
         // A block that was confirmed during the checks may have made some requests invalid, and it
         // is too late for that block to drop them from the pool. So check them again.
         let (now, latest) = ((self.0.clock)(), self.0.replica.head());
@@ -170,12 +172,13 @@ impl Intake {
             let batches = unchecked.chunk_by(|one, next| one.0 == next.0);
             forgers.extend(batches.filter(|batch| !are_signed(batch)).map(|batch| batch[0].0));
         }
+        streamed.retain(|((origin, _), _)| !forgers.contains(origin));
+        streamed.iter().for_each(|(_, request)| head.state().derive_ahead(request));
         // A block that was confirmed during the checks can no longer drop its requests from the pool.
         let (now, latest) = ((self.0.clock)(), self.0.replica.head());
-        let is_stale = latest.height() != head.height();
-        streamed.retain(|((origin, _), request)| {
-            !forgers.contains(origin) && (!is_stale || may_land(latest.state(), request))
-        });
+        if latest.height() != head.height() {
+            streamed.retain(|(_, request)| may_land(latest.state(), request));
+        }
         self.change(|pool| {
             for (name, request) in streamed {
                 let _a_cheat_may_overfill =

@@ -139,7 +139,7 @@ impl<E: Runtime> Proposer<E> {
         let (facts, requests) = if has_room { (facts, requests) } else { (None, Vec::new()) };
         let facts = self.last_facts.offer(parent.state(), facts);
         let facts = facts.filter(|_| self.tried_facts.note(parent.digest()));
-        let clock = self.context.child("filling");
+        let (clock, quay_height) = (self.context.child("filling"), parent.height().0 + 1);
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(intake.seat()));
         let (own_proposals, last_voted) = (self.own_proposals.clone(), self.last_voted.clone());
@@ -162,8 +162,11 @@ impl<E: Runtime> Proposer<E> {
             unsent.lock().clone_from(&block);
             block
         };
+        tracing::debug!(target: "timing", quay_height, "began a block");
         let block = offload(&self.context, build).await;
         self.unsent.lock().take();
+        let size_bytes = block.as_ref().map(|block| block.bytes.len());
+        tracing::debug!(target: "timing", quay_height, size_bytes, "made a block");
         block
     }
 
@@ -225,8 +228,10 @@ impl<E: Runtime> Proposer<E> {
             self.tried_facts.note(parent.digest());
         }
         let (replica, intake) = (self.replica.clone(), self.streaming.intake().clone());
+        let quay_height = block.header.height.0;
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
         let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
+        tracing::debug!(target: "timing", quay_height, "judged a block");
         Some(executed.map(|executed| *self.last_voted.lock() = Some(executed.digest())))
     }
 

@@ -157,7 +157,8 @@ impl<E: Runtime> Relaying<E> {
         let now = self.context.current();
         match codec::decode(message) {
             Ok(Message::Proposal(proposal)) => {
-                let digest = proposal.header.digest();
+                let (digest, quay_height) = (proposal.header.digest(), proposal.header.height.0);
+                tracing::debug!(target: "timing", quay_height, size_bytes = message.len(), "got a proposal");
                 let ask_at = Some(now + STREAM_PATIENCE + self.streaming.status().round_trip);
                 let pending = &mut self.leaders.entry(peer).or_default().pending;
                 pending.retain(|earlier| earlier.digest != digest);
@@ -228,6 +229,8 @@ impl<E: Runtime> Relaying<E> {
         };
         match offload(&self.context, rebuild).await {
             Ok(block) => {
+                let quay_height = pending.proposal.header.height.0;
+                tracing::debug!(target: "timing", quay_height, "rebuilt a block");
                 self.relay.deliver(leader, block.clone()).await;
                 return block.len();
             }

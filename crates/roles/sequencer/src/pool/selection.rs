@@ -77,6 +77,7 @@ impl Pool {
         while let Some((first, _)) = queues.first() {
             let is_bridge_turn = first.is_bridge_work() && selected.len() < BRIDGE_WORK_FIRST;
             let run = 2_usize.saturating_pow(rounds / ROUNDS_A_DOUBLING);
+            let run = run.min(budget.requests / queues.len()).max(1);
             rounds += u32::from(!is_bridge_turn);
             queues.retain_mut(|(source, queue)| {
                 if is_bridge_turn

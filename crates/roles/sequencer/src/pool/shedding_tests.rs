@@ -302,7 +302,7 @@ fn nor_does_the_loss_of_leaders_for_two_seconds_under_a_heavy_load() {
 /// A region is lost. The bare quorum that is left only just keeps up, so the backlog stands for a while.
 #[test]
 fn nor_does_the_backlog_of_a_stall_though_it_drains_slowly() {
-    let mut door = Door::new(1_400);
+    let mut door = Door::for_everyone(1_400);
     door.play(20, &[(Transfers, 700)]);
     door.capacity = 740;
     for view in 0..80 {
@@ -314,7 +314,7 @@ fn nor_does_the_backlog_of_a_stall_though_it_drains_slowly() {
 
 #[test]
 fn an_overload_that_follows_a_stall_is_shed_at_the_pace_of_the_blocks_since() {
-    let mut door = Door::new(700);
+    let mut door = Door::for_everyone(700);
     door.play(20, &[(Transfers, 600)]);
     for _ in 0..10 {
         door.offer(Transfers, 600);

@@ -78,11 +78,11 @@ fn a_stream_that_reaches_only_the_leader_costs_one_fetch_and_then_little_of_each
     let mut network = Network::new(4, 0);
     network.cut = vec![(3, 1), (3, 2)];
     network.offer(3, 5_000);
-    network.offer(1, 1_000);
+    network.offer(0, 800);
     network.pass(SETTLED);
     assert_eq!(play_view(&mut network).2, 2);
     let (requests, size_bytes, askers) = play_view(&mut network);
-    assert!(askers == 0 && requests > 1_000 && size_bytes < 40 << 10, "{requests} in {size_bytes}");
+    assert!(askers == 0 && requests > 800 && size_bytes < 40 << 10, "{requests} in {size_bytes}");
 }
 
 #[test]

@@ -137,7 +137,7 @@ impl Streams {
             whole_batches.extend(left_out.is_none().then(|| (from, batch.clone())));
             let to = left_out.unwrap_or(pool.own_end());
             let span = Span { stream: self.id, pass: outflow.pass, from, to };
-            outflow.note_sent(span, batch.len());
+            outflow.note_sent(span, batch.len() as u64, now);
             let heading = Heading { span, lost_in: inflow.lost_in, report: report.clone() };
             messages.push((*seat, [&codec::encode(&heading)[..], &batch].concat().into()));
         }
@@ -154,7 +154,7 @@ impl Streams {
             outflow.room_bytes(now).saturating_sub(pool.own_end() - unsent_from)
         });
         // A sequencer that reaches the leader and too few others still gets its requests through.
-        let least_bytes = if pool.floor(self.seat).is_none() { WINDOW_BYTES_MIN } else { 0 };
+        let least_bytes = if pool.floor(self.seat).is_none() { PRESSING_BYTES } else { 0 };
         self.reached_by_quorum(u64::MAX, rooms).clamp(least_bytes, BATCH_BYTES)
     }
 

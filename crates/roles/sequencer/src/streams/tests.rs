@@ -209,7 +209,7 @@ fn a_sequencer_that_reaches_only_the_leader_still_gets_a_window_into_each_block(
     let mut network = Network::new(4, 0);
     network.cut = vec![(0, 2), (0, 3)];
     network.offer(0, 3_000);
-    for _ in 0..4 {
+    for _ in 0..8 {
         network.pass(Duration::from_millis(500));
         network.confirm(0, network.copy(1, 0).len());
     }
