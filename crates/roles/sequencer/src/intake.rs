@@ -102,7 +102,7 @@ impl Intake {
             } else if let Err(rejection) = checked.and_then(|()| door.reserve(&mut pool, &request))
             {
                 results[position] = Err(TurnedAway::Rejected(rejection));
-            } else if let Err(reason) = pool.check_room(self.seat(), &request, head.state()) {
+            } else if let Err(reason) = pool.check_room(&request, head.state()) {
                 results[position] = Err(busy(reason));
             } else {
                 positions.push(position);
@@ -157,7 +157,6 @@ impl Intake {
         }
         let mut pool = self.pool();
         deliveries.iter().filter(|it| it.is_new).for_each(|it| pool.forget_stream(it.origin));
-        streamed.retain(|((origin, _), it)| pool.check_room(*origin, it, head.state()).is_ok());
         let are_checked = Vec::from_iter(streamed.iter().map(|(_, request)| pool.holds(request)));
         drop(pool);
 

@@ -38,8 +38,6 @@ const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
 /// A leader with nothing to take looks again this often, since voters' reports let it take more.
 const REPORT_GAP: Duration = Duration::from_millis(100);
-/// A node with more confirmed blocks than this to execute leaves the work to the others.
-const LAG_BLOCKS_MAX: u64 = 16;
 /// Once blocks with no certificate hold more bytes than this, only an empty block on top of them
 /// gets a vote. They reach followers as one run, which has a size limit, and a leader can keep all
 /// of its turn's blocks from having certificates.
@@ -116,8 +114,8 @@ impl<E: Runtime> Proposer<E> {
             arrivals.mark_unchanged();
             sightings.mark_unchanged();
             let facts = self.fact_source.facts(parent.state());
-            let now = self.context.current();
-            let reach = self.streaming.streams().reach(&intake.pool(), now);
+            let (now, is_far) = (self.context.current(), self.chain.status().borrow().is_far);
+            let reach = self.streaming.streams().reach(&intake.pool(), is_far, now);
             let requests = intake.pool().select(parent.state(), BLOCK, &reach.limits);
             let is_due = self.context.current() >= opening.until;
             if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
@@ -162,11 +160,11 @@ impl<E: Runtime> Proposer<E> {
             unsent.lock().clone_from(&block);
             block
         };
-        tracing::debug!(target: "timing", quay_height, "began a block");
+        tracing::debug!(target: "views", quay_height, "began a block");
         let block = offload(&self.context, build).await;
         self.unsent.lock().take();
         let size_bytes = block.as_ref().map(|block| block.bytes.len());
-        tracing::debug!(target: "timing", quay_height, size_bytes, "made a block");
+        tracing::debug!(target: "views", quay_height, size_bytes, "made a block");
         block
     }
 
@@ -231,7 +229,7 @@ impl<E: Runtime> Proposer<E> {
         let quay_height = block.header.height.0;
         let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
         let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
-        tracing::debug!(target: "timing", quay_height, "judged a block");
+        tracing::debug!(target: "views", quay_height, "judged a block");
         Some(executed.map(|executed| *self.last_voted.lock() = Some(executed.digest())))
     }
 
@@ -267,8 +265,7 @@ impl<E: Runtime> Proposer<E> {
     /// The state after the first block of `ancestry`, executing whichever of its blocks this node
     /// didn't vote on. A quorum has voted for each, so their signatures have been checked.
     async fn execute(&self, mut ancestry: Ancestry) -> Option<Arc<Executed>> {
-        let tip_height = self.chain.status().borrow().tip_height;
-        if tip_height > self.replica.head().height().0 + LAG_BLOCKS_MAX {
+        if self.streaming.is_far_behind() {
             return None;
         }
         let mut missed: Vec<consensus::Block> = Vec::new();

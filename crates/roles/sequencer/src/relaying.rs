@@ -158,7 +158,7 @@ impl<E: Runtime> Relaying<E> {
         match codec::decode(message) {
             Ok(Message::Proposal(proposal)) => {
                 let (digest, quay_height) = (proposal.header.digest(), proposal.header.height.0);
-                tracing::debug!(target: "timing", quay_height, size_bytes = message.len(), "got a proposal");
+                tracing::debug!(target: "views", quay_height, size_bytes = message.len(), "got a proposal");
                 let ask_at = Some(now + STREAM_PATIENCE + self.streaming.status().round_trip);
                 let pending = &mut self.leaders.entry(peer).or_default().pending;
                 pending.retain(|earlier| earlier.digest != digest);
@@ -230,7 +230,7 @@ impl<E: Runtime> Relaying<E> {
         match offload(&self.context, rebuild).await {
             Ok(block) => {
                 let quay_height = pending.proposal.header.height.0;
-                tracing::debug!(target: "timing", quay_height, "rebuilt a block");
+                tracing::debug!(target: "views", quay_height, "rebuilt a block");
                 self.relay.deliver(leader, block.clone()).await;
                 return block.len();
             }

@@ -16,11 +16,14 @@ use crate::{FactSource, Intake, offload};
 /// Requests wait at most this long to share a round of messages, and peers' batches to share their
 /// signature checks.
 const GATHERING: Duration = Duration::from_millis(50);
-/// The same while Quay is busy and its sequencers are close together. Blocks then gather for longer
-/// still, and the CPU that small messages and small checks take matters more.
+/// While Quay is busy and its sequencers are close together, blocks gather for longer, and the CPU that
+/// small messages and small checks take matters more. A voter then checks about once for each block.
 const BUSY_GATHERING: Duration = Duration::from_millis(100);
+const BUSY_CHECK_GAP: Duration = Duration::from_millis(400);
 /// The leader checks sooner, since it can take only what it has checked.
 const LEADER_CHECK_GAP: Duration = Duration::from_millis(25);
+/// A node with more confirmed blocks than this to execute leaves the work to the others.
+const LAG_BLOCKS_MAX: u64 = 16;
 
 /// What the tasks of the streams and the proposals share. Clones share it too.
 #[derive(Clone)]
@@ -70,6 +73,12 @@ impl Streaming {
         self.0.pooled.notified().await;
     }
 
+    /// Whether this node has too many confirmed blocks to execute to take part in new ones.
+    pub fn is_far_behind(&self) -> bool {
+        let tip_height = self.0.chain.status().borrow().tip_height;
+        tip_height > self.intake().height().0 + LAG_BLOCKS_MAX
+    }
+
     /// Gives up the current turn if enough sequencers have complained of it.
     pub fn heed_complaints(&self) {
         let turn = self.0.chain.status().borrow().turn;
@@ -79,15 +88,16 @@ impl Streaming {
         self.intake().wake_sender();
     }
 
-    fn gathering(&self) -> Duration {
+    /// `busy` if Quay is busy and its sequencers are close together, and otherwise [`GATHERING`].
+    fn gathering(&self, busy: Duration) -> Duration {
         let is_far = self.0.chain.status().borrow().is_far;
-        if self.intake().is_quay_busy() && !is_far { BUSY_GATHERING } else { GATHERING }
+        if self.intake().is_quay_busy() && !is_far { busy } else { GATHERING }
     }
 
     /// Sends this sequencer's stream and its reports.
     pub async fn send(self, context: impl Runtime, outbox: Outbox) {
         loop {
-            let (now, gathering) = (context.current(), self.gathering());
+            let (now, gathering) = (context.current(), self.gathering(BUSY_GATHERING));
             let due = self.streams().next_round(&self.intake().pool(), gathering, now);
             if now < due {
                 tokio::select! {
@@ -137,8 +147,14 @@ impl Streaming {
             while !self.streams().has_deliveries() {
                 self.0.delivered.notified().await;
             }
+            // A node that is catching up would pool requests that it then never sees confirmed. Its peers
+            // stop sending meanwhile, and go on with what still waits.
+            if self.is_far_behind() {
+                context.sleep(BUSY_GATHERING).await;
+                continue;
+            }
             let is_leader = self.status().leader == Some(self.intake().seat());
-            let gap = if is_leader { LEADER_CHECK_GAP } else { self.gathering() };
+            let gap = if is_leader { LEADER_CHECK_GAP } else { self.gathering(BUSY_CHECK_GAP) };
             if !self.streams().are_deliveries_pressing() {
                 tokio::select! {
                     biased;

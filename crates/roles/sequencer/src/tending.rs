@@ -13,7 +13,7 @@ use crate::pool::{Look, TurnWatch};
 use crate::streaming::Streaming;
 
 const SWEEP_GAP: Duration = Duration::from_millis(250);
-const SWEPT_A_QUEUE: usize = 512;
+const SWEPT_A_QUEUE: usize = 2_048;
 /// A request is swept only if this node's state is as new as any that was confirmed this long after it
 /// came. A peer may have admitted it under a state that this node has yet to reach.
 const SWEPT_AFTER: Duration = Duration::from_millis(250);

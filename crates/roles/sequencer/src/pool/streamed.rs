@@ -52,8 +52,8 @@ impl Pool {
     ) -> Result<(), Unpooled> {
         self.remove_from(origin, &request);
         let source = Source::of(&request, origin, confirmed);
-        self.check_room_in(source, origin, &request)?;
         let mut waiting = Waiting::new(origin, now, request);
+        self.check_room_in((source, origin), &waiting.request, waiting.size_bytes)?;
         self.streamed.insert(&mut waiting, offset);
         self.add(source, waiting);
         Ok(())

@@ -11,7 +11,7 @@ use testkit::world::{By, Size, World, coins};
 use tx_graph::OperatorId;
 
 use super::selection::BRIDGE_WORK_FIRST;
-use super::{Budget, DUTIES_MAX, Pool, Source, Unpooled, cost_bytes};
+use super::{Budget, DUTIES_MAX, OVERHEAD_BYTES, Pool, Source, Unpooled};
 
 impl Pool {
     /// Adds a request as it would come from `origin`, and puts this sequencer's own in its stream at once.
@@ -66,7 +66,7 @@ pub(crate) fn rich() -> State {
 }
 
 pub(super) fn pool_of(requests_an_origin: usize) -> Pool {
-    Pool::new(Seat(0), requests_an_origin * cost_bytes(&transfer(1, 0, 1)))
+    Pool::new(Seat(0), requests_an_origin * (transfer(1, 0, 1).size_bytes() + OVERHEAD_BYTES))
 }
 
 #[test]

@@ -13,7 +13,7 @@ const SETTLED: Duration = Duration::from_millis(300);
 /// The leader's next block, and each voter's offsets for its proposal.
 fn propose(network: &Network) -> (Block, Layout, Vec<(Seat, Vec<u64>)>) {
     let Node { pool, streams } = &network.nodes[LEADER];
-    let reach = streams.reach(pool, network.now);
+    let reach = streams.reach(pool, false, network.now);
     let budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: 2 << 20 };
     let selected = pool.select(&network.state, budget, &reach.limits);
     // Executing a block may leave any request out.

@@ -46,6 +46,8 @@ struct Peer {
     outflow: Outflow,
     inflow: Inflow,
     report: Report,
+    /// Two earlier reports of what it held, the older first, and when each was the newest.
+    earlier: [(Option<SystemTime>, Vec<Position>); 2],
     heard: Option<SystemTime>,
     /// By stream: the last time that it couldn't rebuild a block of this node's.
     lacks: BTreeMap<Seat, (Lack, SystemTime)>,
@@ -168,6 +170,10 @@ impl Streams {
         if let Some(own) = own {
             peer.outflow.note_report(own.offset, lost_in, now);
         }
+        if peer.earlier[1].0.is_none_or(|at| now >= at + reach::PACE_SPAN) {
+            peer.earlier[0] = (Some(now), peer.report.held.clone());
+            peer.earlier.swap(0, 1);
+        }
         (peer.report, peer.heard) = (report, Some(now));
         if peer.ignored_until.is_none_or(|until| now >= until) {
             peer.inflow.push(span, batch);
@@ -250,14 +256,14 @@ impl Streams {
         (0..).map(Seat).take(self.peers.len() + 1)
     }
 
-    /// How much `peer` has reported of the stream of `origin`'s that this node knows.
-    fn reported(&self, peer: &Peer, origin: Seat) -> u64 {
+    /// How much a peer that reported `held` has of the stream of `origin`'s that this node knows.
+    fn offset_among(&self, held: &[Position], origin: Seat) -> u64 {
         let stream = self.peers.get(&origin).map_or(self.id, |owner| owner.inflow.held.stream);
-        peer.report.held.get(usize::from(origin.0)).map_or(0, |held| held.offset_in(stream))
+        held.get(usize::from(origin.0)).map_or(0, |held| held.offset_in(stream))
     }
 
     fn spread(&self, origin: Seat) -> u64 {
-        self.reached_by_quorum(u64::MAX, self.peers.values().map(|it| self.reported(it, origin)))
+        self.reached_by_quorum(u64::MAX, self.peers.values().map(|it| self.offset_among(&it.report.held, origin)))
     }
 
     /// The greatest value that a quorum reaches, among this node's `own` and its peers'.

@@ -11,8 +11,13 @@ use crate::pool::Pool;
 /// A leader may name this much of a stream beyond a voter's report. The owner sent those requests to
 /// both, so they nearly always reach the voter before the proposal does.
 const AHEAD_BYTES: u64 = 256 << 10;
-/// If that is in doubt, the leader sends them in the proposal, and takes only this much.
+/// If that is in doubt, the leader spells them out in the proposal, and takes only this much.
 const DOUBTED_BYTES: u64 = 32 << 10;
+/// Far apart, a connection that has been idle takes several round trips to carry that much, and a view
+/// must not wait for it. There a leader names only this, and as much as the voter has reported within
+/// the last one or two [`PACE_SPAN`]s.
+const COLD_BYTES: u64 = 16 << 10;
+pub(super) const PACE_SPAN: Duration = Duration::from_millis(300);
 /// An owner whose requests wait is heard from more often than this, unless it has failed.
 const SILENCE: Duration = Duration::from_millis(400);
 /// How long a leader remembers that a voter lacked part of a stream.
@@ -46,13 +51,20 @@ impl Streams {
         }
     }
 
-    pub fn reach(&self, pool: &Pool, now: SystemTime) -> Reach {
+    pub fn reach(&self, pool: &Pool, is_far: bool, now: SystemTime) -> Reach {
         let streams = Vec::from_iter(self.held(pool).into_iter().map(|held| held.stream));
         let limit = |origin: Seat| {
             let floor = pool.floor(origin).unwrap_or_default();
             let credits = self.peers.values().map(|voter| {
                 let (held, is_doubted) = self.holding(voter, origin, now);
-                let ahead_bytes = if is_doubted { DOUBTED_BYTES } else { AHEAD_BYTES };
+                let ahead_bytes = if is_doubted {
+                    DOUBTED_BYTES
+                } else if is_far {
+                    let earlier = self.offset_among(&voter.earlier[0].1, origin);
+                    held.saturating_sub(earlier).saturating_add(COLD_BYTES).min(AHEAD_BYTES)
+                } else {
+                    AHEAD_BYTES
+                };
                 held.max(floor).saturating_add(ahead_bytes)
             });
             self.reached_by_quorum(u64::MAX, credits)
@@ -72,7 +84,7 @@ impl Streams {
 
     /// How much of `origin`'s stream `voter` is believed to hold, and whether the rest may never reach it.
     fn holding(&self, voter: &Peer, origin: Seat, now: SystemTime) -> (u64, bool) {
-        let reported = self.reported(voter, origin);
+        let reported = self.offset_among(&voter.report.held, origin);
         let is_silent = |owner: &Peer| owner.heard.is_none_or(|at| now >= at + SILENCE);
         match voter.lacks.get(&origin).filter(|(_, at)| now < *at + LACK_LASTS) {
             Some((Lack::Differs, _)) => (0, true),

@@ -217,6 +217,23 @@ fn a_sequencer_that_reaches_only_the_leader_still_gets_a_window_into_each_block(
 }
 
 #[test]
+fn far_apart_a_leader_names_little_of_a_stream_that_has_only_begun_and_all_of_one_that_flows() {
+    let mut network = Network::new(4, 0);
+    network.delay = Duration::from_millis(100);
+    network.pass(Duration::from_secs(2));
+    let mut unnamed_after = |spells| {
+        for _ in 0..spells {
+            network.offer(1, 200);
+            network.pass(GATHERING);
+        }
+        let Node { pool, streams } = &network.nodes[0];
+        pool.stream(Seat(1), streams.reach(pool, true, network.now).limits[1]).count()
+    };
+    assert!(unnamed_after(4) > 200);
+    assert_eq!(unnamed_after(30), 0);
+}
+
+#[test]
 fn the_shared_tip_is_one_that_a_quorum_has_reported() {
     let mut network = Network::new(4, 0);
     let mut shared_after = |tips: [u32; 4]| {
@@ -269,7 +286,7 @@ fn no_message_makes_a_node_panic() {
         }
         network.nodes[1].streams.hear(Seat(0), &message.into(), network.now);
         network.step(1);
-        network.nodes[1].streams.reach(&network.nodes[1].pool, network.now);
+        network.nodes[1].streams.reach(&network.nodes[1].pool, true, network.now);
         network.now += STEP;
     }
     network.pass(Duration::from_secs(1));
