@@ -10,9 +10,12 @@ import {
   VersionError,
 } from "../errors.ts";
 import { mismatch, WIRE, WIRE_HEADER } from "../versions.ts";
+import { Calls } from "./calls.ts";
 
 /** A node holds a request for up to ten seconds, and answers anything else in about one. */
 export const PATIENCE_MS = { read: 5_000, request: 12_000 };
+/** After this long, another node is asked as well. A node that has vanished says nothing at all. */
+const HEDGE_MS = { read: Infinity, request: 1_500 };
 const RETRY_MS = 250;
 
 /** How long an indexer that failed is left alone, so that it doesn't slow every read. */
@@ -158,46 +161,76 @@ export class Nodes {
     return [...this.#urls];
   }
 
+  /**
+   * The first answer that passes its checks. No more nodes are asked at once than it takes for one to be
+   * honest, so a stall doesn't multiply the load. Their "no" counts only once every call has ended.
+   */
   async ask<T>(kind: keyof typeof PATIENCE_MS, question: (node: Node) => Promise<T>): Promise<T> {
     const deadline = Date.now() + this.timeoutMs;
     const [liars, deniers, others] = [new Set<string>(), new Set<string>(), new Set<string>()];
     let [lie, denial, silence] = ["", "", "no Quay node is known"];
-    while (Date.now() < deadline && liars.size < this.#urls.length) {
-      for (const url of this.urls.filter((url) => !liars.has(url))) {
-        const patienceMs = Math.min(PATIENCE_MS[kind], deadline - Date.now());
-        if (patienceMs <= 0) break;
-        try {
-          const answer = await question(new Node(url, AbortSignal.timeout(patienceMs)));
-          // The answer may have shown that this node was replaced.
-          if (this.#urls.includes(url)) this.#urls = [url, ...this.#without(url)];
-          return answer;
-        } catch (error) {
-          if (error instanceof ForkError) throw error;
-          if (!(error instanceof RejectedError)) this.#demote(url);
-          if (error instanceof NoAnswer) {
-            silence = `${url}: ${error.message}`;
-            if (error instanceof OtherWire && this.#sequencers.includes(url)) {
-              const most = Math.max(this.believable, this.#sequencers.length - this.believable + 1);
-              const needed = Math.min(most, new Set(this.#sequencers).size);
-              if (others.add(url).size >= needed) throw new VersionError(error.message);
-            }
-          } else if (error instanceof RejectedError) {
-            if (!this.#sequencers.includes(url)) continue;
-            denial = error.message;
-            deniers.add(url);
-          } else {
-            // An answer so misshapen that its check threw is a lie like any other.
-            lie = `${url}: ${messageOf(error)}`;
-            liars.add(url);
-          }
+    const blame = (url: string, error: unknown) => {
+      if (!(error instanceof RejectedError)) this.#demote(url);
+      if (error instanceof NoAnswer) {
+        silence = `${url}: ${error.message}`;
+        if (error instanceof OtherWire && this.#sequencers.includes(url)) {
+          const most = Math.max(this.believable, this.#sequencers.length - this.believable + 1);
+          const needed = Math.min(most, new Set(this.#sequencers).size);
+          if (others.add(url).size >= needed) throw new VersionError(error.message);
         }
-        if (deniers.size >= Math.min(this.believable, new Set(this.#sequencers).size)) {
-          throw new RejectedError(denial);
-        }
+      } else if (error instanceof RejectedError) {
+        if (!this.#sequencers.includes(url)) return;
+        denial = error.message;
+        deniers.add(url);
+      } else {
+        // An answer so misshapen that its check threw is a lie like any other.
+        lie = `${url}: ${messageOf(error)}`;
+        liars.add(url);
       }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    };
+    const isDenied = () =>
+      deniers.size >= Math.min(this.believable, new Set(this.#sequencers).size);
+    const calls = new Calls<T>();
+    /** Waits for an answer while `goesOn`, and until `until` at most. */
+    const answerWhile = async (goesOn: () => boolean, until = Infinity) => {
+      while (calls.size > 0 && goesOn()) {
+        const ended = await calls.next(until);
+        if (!ended || "answer" in ended) return ended;
+        if (ended.error instanceof ForkError) throw ended.error;
+        blame(ended.url, ended.error);
+      }
+    };
+    try {
+      while (Date.now() < deadline && liars.size < this.#urls.length) {
+        for (const url of this.urls.filter((url) => !liars.has(url) && !calls.has(url))) {
+          const patienceMs = Math.min(PATIENCE_MS[kind], deadline - Date.now());
+          if (patienceMs <= 0) break;
+          calls.start(url, patienceMs, (signal) => question(new Node(url, signal)));
+          const won =
+            (await answerWhile(() => calls.has(url), Date.now() + HEDGE_MS[kind])) ??
+            (await answerWhile(() => calls.size >= this.believable || isDenied()));
+          if (won) return this.#promote(won);
+          if (isDenied()) throw new RejectedError(denial);
+        }
+        const won =
+          (await answerWhile(() => true, Date.now() + HEDGE_MS[kind])) ??
+          (await answerWhile(isDenied));
+        if (won) return this.#promote(won);
+        if (deniers.size > 0 && isDenied()) throw new RejectedError(denial);
+        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      }
+      const won = await answerWhile(() => true);
+      if (won) return this.#promote(won);
+    } finally {
+      await calls.hangUp();
     }
     throw lie ? new ProofError(lie) : new UnreachableError(`Quay gave no answer: ${silence}`);
+  }
+
+  /** Puts the node that has answered first, unless the answer showed that it was replaced. */
+  #promote<T>({ url, answer }: { url: string; answer: T }): T {
+    if (this.#urls.includes(url)) this.#urls = [url, ...this.#without(url)];
+    return answer;
   }
 
   /** Asks every node at once, and waits for them all. */

@@ -209,7 +209,9 @@ impl<E: Runtime> Relaying<E> {
             leader.rests_until = Some(now + Duration::from_secs_f64(rest));
             return leader.pending.front().and(leader.rests_until);
         }
-        if self.streaming.streams().has_deliveries() {
+        // Small checks cost more, so only the leader can have them made for batches that are yet to come.
+        if self.streaming.status().leader == Some(seat) || self.streaming.streams().has_deliveries()
+        {
             self.streaming.press();
         }
         for pending in &mut leader.pending {

@@ -63,7 +63,8 @@ impl Streaming {
         self.0.streams.lock()
     }
 
-    /// Has the batches that have come checked now, since a proposal may name their requests.
+    /// Has the waiting batches checked at once, or else the next to come, since a proposal may name their
+    /// requests.
     pub fn press(&self) {
         self.0.pressed.notify_one();
     }

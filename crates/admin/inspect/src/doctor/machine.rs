@@ -103,3 +103,18 @@ pub(super) fn open_files(subject: &Subject) -> Finding {
         ),
     }
 }
+
+/// Where Linux names the congestion control that new connections get.
+pub(super) const CONGESTION_CONTROL_FILE: &str = "/proc/sys/net/ipv4/tcp_congestion_control";
+
+/// Judges the `algorithm` of a sequencer's machine. All but BBR take a lost packet for congestion, so
+/// between continents they carry only a few thousand requests a second on a connection.
+pub(super) fn congestion_control(algorithm: &str) -> Finding {
+    let found = format!("its connections use {}", algorithm.trim());
+    if algorithm.starts_with("bbr") {
+        return Finding::fine(found);
+    }
+    let remedy = "If any sequencer is far away, copy deploy/sysctl/60-ferry-sequencer.conf to \
+                  /etc/sysctl.d/, run `sysctl --system`, and restart the node.";
+    Finding::warning(found, remedy)
+}

@@ -61,6 +61,12 @@ async fn examine(subject: &Subject, findings: &mut Findings) -> anyhow::Result<(
     findings.add("ports", machine::ports(subject, running));
     findings.add("disk", machine::disk(subject));
     findings.add("open_files", machine::open_files(subject));
+    if subject.role == subject::Role::Sequencer
+        && !subject.network.devnet
+        && let Ok(algorithm) = std::fs::read_to_string(machine::CONGESTION_CONTROL_FILE)
+    {
+        findings.add("congestion_control", machine::congestion_control(&algorithm));
+    }
     if let Some(files) = &subject.tls {
         findings.add("certificate", judge_certificate(files));
     }

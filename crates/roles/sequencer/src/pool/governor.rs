@@ -43,6 +43,8 @@ const RECOVERY: Duration = Duration::from_secs(20);
 const RECOVERY_WAIT: Duration = Duration::from_secs(3);
 /// The budget is reviewed this often.
 const PERIOD: Duration = Duration::from_secs(1);
+/// While no wait reaches half of the aim, the budget is far too low, and is reviewed this often.
+const SLACK_PERIOD: Duration = Duration::from_millis(300);
 /// The first budget is this much of the work that blocks have lately held, over [`PACE_SPAN`] at most.
 const FIRST_PERCENT: u64 = 70;
 const PACE_SPAN: Duration = Duration::from_secs(4);
@@ -184,7 +186,8 @@ impl Governor {
             Period { began: sample.at, first_waiting: sample.waiting, least: wait, most: wait };
         let period = self.period.get_or_insert(next);
         (period.least, period.most) = (period.least.min(wait), period.most.max(wait));
-        if !is_within(Some(period.began), PERIOD, sample.at) {
+        let length = if self.budget.is_some() && period.most < 0.5 { SLACK_PERIOD } else { PERIOD };
+        if !is_within(Some(period.began), length, sample.at) {
             let ended = std::mem::replace(period, next);
             match self.budget {
                 Some(own) => self.review(ended, sample.at, (own, agreed)),

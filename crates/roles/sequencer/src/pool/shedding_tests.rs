@@ -313,6 +313,15 @@ fn nor_does_the_backlog_of_a_stall_though_it_drains_slowly() {
 }
 
 #[test]
+fn a_budget_that_a_long_stall_left_too_low_is_soon_raised() {
+    let mut door = Door::new(4_000);
+    door.pool.governor.note_refusal(door.now, WorkBudget::MIN);
+    door.play(20, &[(Withdrawals, 1_000)]);
+    door.play(4, &[(Withdrawals, 1_000)]);
+    assert_eq!(door.turned_away, BTreeMap::new());
+}
+
+#[test]
 fn an_overload_that_follows_a_stall_is_shed_at_the_pace_of_the_blocks_since() {
     let mut door = Door::for_everyone(700);
     door.play(20, &[(Transfers, 600)]);

@@ -1,10 +1,11 @@
 //! Decides when to complain of a leader that censors or trickles. No I/O.
 //!
-//! The rule is one: within a turn, no queue's wait may grow by more than the patience. It looks at what
-//! a leader leaves out and never at what a block holds, so padding excuses nothing. A backlog that a
-//! leader inherits is not held against it. `journal/request-streams.md` has the rules that this replaced.
+//! Within a turn, no queue's wait may grow by more than the patience, unless the queue's front is moving
+//! at a good pace. The rule looks at what a leader leaves out and never at what a block holds, so padding
+//! excuses nothing. A backlog that a leader inherits is not held against it. `journal/request-streams.md`
+//! has the rules that this replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
 use consensus::{Seat, Turn};
@@ -12,11 +13,9 @@ use quay_state::State;
 
 use super::{Pool, Queue, Source, Waiting};
 
-/// Free requests are rationed, so an honest leader can let their queues grow. Of such a queue it must
-/// take only this part of a block's ration within the patience, and at most so many requests and bytes.
-const RATION_DIVISOR: usize = 8;
-const RATION_REQUESTS_MAX: usize = 64;
-const RATION_BYTES_MAX: usize = 8 << 10;
+/// A burst of paying requests can be more than any leader takes within the patience. One that keeps up
+/// the queue's [pace](Source::pace_bytes) may let the wait grow by this many times the patience.
+const BURST_LENIENCY: u32 = 3;
 
 /// The moment at which a [`TurnWatch`] looks at the pool.
 #[derive(Clone, Copy)]
@@ -30,12 +29,12 @@ pub(crate) struct Look {
     pub patience: Duration,
 }
 
-/// What a queue's wait is compared with.
-#[derive(Clone, Copy)]
-struct Baseline {
-    wait: Duration,
-    /// The last arrival that the leader answers for. Once that has left, the queue gets a new baseline.
-    last_arrival: u64,
+/// What is known of one queue in the current turn.
+struct Progress {
+    /// Its wait when it was first seen.
+    first_wait: Duration,
+    /// Where its front has been, from about one patience ago.
+    fronts: VecDeque<(SystemTime, u64)>,
 }
 
 /// A stream, and whether its free requests or its paying ones are meant.
@@ -46,7 +45,7 @@ pub(crate) struct TurnWatch {
     /// How long a complaint is remembered: one round of turns.
     round: Duration,
     turn: Turn,
-    baselines: BTreeMap<Source, Baseline>,
+    queues: BTreeMap<Source, Progress>,
     /// The leaders that each stream's requests have been late under, and when.
     accused: BTreeMap<Plaintiff, BTreeMap<Seat, SystemTime>>,
 }
@@ -54,14 +53,14 @@ pub(crate) struct TurnWatch {
 impl TurnWatch {
     /// For a committee in which `cheats` may cheat, and all lead once in a `round`.
     pub fn new(cheats: usize, round: Duration) -> Self {
-        let (turn, baselines, accused) = Default::default();
-        Self { cheats, round, turn, baselines, accused }
+        let (turn, queues, accused) = Default::default();
+        Self { cheats, round, turn, queues, accused }
     }
 
     /// Whether to complain of the leader. `newest` is the state after its newest block.
     pub fn is_late(&mut self, pool: &Pool, newest: &State, look: Look) -> bool {
         if std::mem::replace(&mut self.turn, look.turn) != look.turn {
-            self.baselines.clear();
+            self.queues.clear();
             for leaders in self.accused.values_mut() {
                 leaders.retain(|_, at| look.now < *at + self.round);
             }
@@ -69,27 +68,28 @@ impl TurnWatch {
         let wait = |waiting: &Waiting| look.now.duration_since(waiting.since).unwrap_or_default();
         let mut plaintiffs = Vec::new();
         for (source, queue) in &pool.queues {
-            let Some((first, front)) = queue.streamed().next() else { continue };
-            let kept =
-                self.baselines.get(source).filter(|kept| first <= kept.last_arrival).copied();
-            let baseline = kept.unwrap_or_else(|| Baseline {
-                wait: wait(front),
-                last_arrival: queue.ration_end(*source),
-            });
-            self.baselines.insert(*source, baseline);
-            // A cheat's copy of a request must not make this node more patient with it.
-            let patience = |waiting: &Waiting| {
+            let Some(front) = queue.streamed().next() else { continue };
+            let new = || Progress { first_wait: wait(front), fronts: VecDeque::new() };
+            let Progress { first_wait, fronts } = self.queues.entry(*source).or_insert_with(new);
+            fronts.push_back((look.now, front.queued_bytes));
+            while fronts.get(1).is_some_and(|(at, _)| *at + look.patience <= look.now) {
+                fronts.pop_front();
+            }
+            let (first_wait, earlier_front) = (*first_wait, fronts[0].1);
+            let has_grown = |waiting: &Waiting, times: u32| {
+                // A cheat's copy of a request must not make this node more patient with it.
                 let copies = pool.rivals(&waiting.request);
-                let times = copies.map(|copy| self.leniency((copy.origin, source.is_free()))).min();
-                look.patience * times.unwrap_or(1)
+                let leniency = copies.map(|it| self.leniency((it.origin, source.is_free()))).min();
+                wait(waiting) > first_wait + look.patience * leniency.unwrap_or(1).max(times)
             };
-            let mut overdue = queue.streamed().take_while(|(arrival, waiting)| {
-                !look.is_first_view
-                    && *arrival <= baseline.last_arrival
-                    && wait(waiting) > baseline.wait + patience(waiting)
+            let mut overdue =
+                queue.streamed().take_while(|it| !look.is_first_view && has_grown(it, 1));
+            let oldest = overdue.find(|waiting| newest.admit_to_pool(&waiting.request).is_ok());
+            let late = oldest.filter(|oldest| {
+                oldest.queued_bytes < earlier_front + source.pace_bytes()
+                    || (!source.is_free() && has_grown(oldest, BURST_LENIENCY))
             });
-            let late = overdue.find(|(_, waiting)| newest.admit_to_pool(&waiting.request).is_ok());
-            plaintiffs.extend(late.map(|(_, waiting)| (waiting.origin, source.is_free())));
+            plaintiffs.extend(late.map(|waiting| (waiting.origin, source.is_free())));
         }
         for plaintiff in &plaintiffs {
             self.accused.entry(*plaintiff).or_default().insert(look.leader, look.now);
@@ -107,30 +107,27 @@ impl TurnWatch {
 }
 
 impl Source {
+    /// Free requests are rationed, so an honest leader may let their wait grow without end.
     fn is_free(self) -> bool {
         !matches!(self, Self::Paying(_) | Self::Keys(_))
+    }
+
+    /// How far an honest leader moves the front of this queue within the patience, however many others wait.
+    fn pace_bytes(self) -> u64 {
+        match self {
+            // A sixteenth of a full block.
+            Self::Paying(_) | Self::Keys(_) => 128 << 10,
+            Self::Free(_) | Self::Reclaiming(_) => 8 << 10,
+            // About eight small ones.
+            Self::Member(_) | Self::Reporting(_) => 1 << 10,
+            Self::Former(_) => 1,
+        }
     }
 }
 
 impl Queue {
-    /// Its requests that a leader can have been sent, oldest first, each with its arrival.
-    fn streamed(&self) -> impl Iterator<Item = (u64, &Waiting)> {
-        let all = self.by_arrival.iter().map(|(arrival, waiting)| (*arrival, waiting));
-        all.filter(|(_, waiting)| waiting.offset.is_some())
-    }
-
-    /// The last arrival that a leader must take before the queue gets a new baseline.
-    fn ration_end(&self, source: Source) -> u64 {
-        if !source.is_free() {
-            return u64::MAX;
-        }
-        let requests = (source.requests_a_block() / RATION_DIVISOR).clamp(1, RATION_REQUESTS_MAX);
-        let mut bytes = 0;
-        let ration = self.streamed().take(requests).take_while(|(_, waiting)| {
-            let is_first = bytes == 0;
-            bytes += waiting.size_bytes;
-            is_first || bytes <= RATION_BYTES_MAX
-        });
-        ration.last().map_or(0, |(arrival, _)| arrival)
+    /// Its requests that a leader can have been sent, oldest first.
+    fn streamed(&self) -> impl Iterator<Item = &Waiting> {
+        self.by_arrival.values().filter(|waiting| waiting.offset.is_some())
     }
 }

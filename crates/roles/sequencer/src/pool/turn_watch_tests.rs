@@ -138,6 +138,31 @@ fn a_leader_that_works_through_a_backlog_keeps_its_turn_and_so_does_one_that_onl
 }
 
 #[test]
+fn a_burst_that_takes_seconds_ends_no_turn_but_a_brisk_trickle_still_does() {
+    let mut voter = Voter::new();
+    let mut burst = Some(25_000);
+    let turn = voter.turn(|voter| {
+        voter.offer(HONEST, burst.take().unwrap_or(100));
+        voter.confirm(HONEST, 1_000);
+    });
+    assert_eq!(turn, TURN);
+    let turn = Voter::new().turn_taking(1_000, 120);
+    assert!(turn <= 4 * PATIENCE, "{turn:?}");
+}
+
+#[test]
+fn a_busy_queue_buys_no_time_to_leave_one_request_out() {
+    let (mut voter, mut blocks) = (Voter::new(), 0);
+    let turn = voter.turn(|voter| {
+        blocks += 1;
+        voter.offer(HONEST, 500);
+        let taken = Vec::from_iter(voter.pool.stream(HONEST, 0).skip(usize::from(blocks > 50)));
+        taken.iter().for_each(|selected| voter.pool.retire(&selected.request));
+    });
+    assert!(is_cut_short(turn - 50 * BLOCK_GAP), "{turn:?}");
+}
+
+#[test]
 fn a_request_that_a_block_with_no_certificate_holds_or_that_cant_land_is_no_cause() {
     let mut voter = Voter::new();
     voter.sample = transfer(9, 0, 1);

@@ -263,7 +263,10 @@ impl Streams {
     }
 
     fn spread(&self, origin: Seat) -> u64 {
-        self.reached_by_quorum(u64::MAX, self.peers.values().map(|it| self.offset_among(&it.report.held, origin)))
+        self.reached_by_quorum(
+            u64::MAX,
+            self.peers.values().map(|it| self.offset_among(&it.report.held, origin)),
+        )
     }
 
     /// The greatest value that a quorum reaches, among this node's `own` and its peers'.
