@@ -1,5 +1,7 @@
 # Ending a censor's turn
 
+This rule has been replaced by [one on how much a wait may grow](request-streams.md#censors).
+
 ## The problem
 
 A leader that made valid, empty blocks kept its whole turn. With the tests' turns of 0.1 s nobody noticed, and in `long-turns` the censors also equivocate, which ends their turns.
