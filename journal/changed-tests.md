@@ -878,6 +878,15 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 **TX7.** The last step of `an_id_that_quay_proves_unpaid_is_not_called_paid_on_the_files_word` kills the operators as well as the sequencers. It is about a Quay that gives no answer, and an operator that was a block behind the wallet would now make the repeat fail. An independent review found the same assertions, but a last step that covers less: no repeat is now tried with only an operator up. It tried that by hand, and it passed.
 
+## Request streams
+
+| test | change | review |
+| --- | --- | --- |
+| `three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns` | Replaced by `simulated::censors::`, which allow 5 s in place of 20, and add padding and sitting on blocks. | Not yet checked |
+| `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` | Their rule is gone. `turn_watch_tests` plays the same leaders against the new one, and the last is no longer expected to fail (K19). | Not yet checked |
+| `blocks_shrink_only_when_the_links_are_clogged`, `far_apart_a_block_holds_what_fits_its_time_and_each_lost_turn_makes_it_smaller`, `of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again`, and those of `forward_targets` | Deleted with what they tested. `streams::tests` covers thin links, cold connections and lost messages. | Not yet checked |
+| `a_repeat_is_welcome_and_a_rival_is_not` | A second sequencer's copy is now held too, so it asserts that a block takes only one, and that both leave. | Not yet checked |
+
 ## Changes that had no row
 
 An independent review read every change to an existing test from `f72f98c4` to `0f90deba`, and ran nothing. It gave the verdicts on those above, and found these besides. No scenario's file, audit rule or planted bug changed.

@@ -1,6 +1,6 @@
 # Request streams
 
-**Status: designed, and not built.** Figures marked *prototype* are from an independent review's throwaway build of 2212981f, over [links that carry packets](packet-links.md). The others are derived.
+Figures marked *prototype* are from an independent review's throwaway build of 2212981f. Those under [Measurements](#measurements) are of the product, over [links that carry packets](packet-links.md). The others are derived.
 
 ## The problem
 
@@ -31,43 +31,79 @@ At 5,000 requests a second, with 0.03% loss, when the leader and two others vani
 
 ## The design
 
-**Streams.** Each sequencer sends the requests that it has admitted to all its peers, in numbered batches. Each batch names the digest of the one before. A stream is named by its seat and a random number that is drawn at each start, so it needs no disk.
-A receiver learns a stream's name only from its owner, and keeps a stream while its owner uses it or six peers report it. Duties, reclaims, cancels and reports have a second stream, with a share for each member and one for reclaims, as their queues have today.
+### Streams
 
-Each batch, or an empty one every 100 ms while anything waits, reports the name, length and last digest of every stream that its sender holds. A gap is fetched from anyone who has reported past it,
-but taken only under a digest that came from the owner, or in four reports. Peers check signatures as batches come, and stop reading from whoever supplied a forgery.
+Each sequencer sends the requests that it has admitted to all its peers. Its stream is their encodings, end to end, and a request's name is its offset there. A stream is named by its seat and a random number that is drawn at each start, so it needs no disk.
+Every message also carries a report: how much the sender holds of each stream, its Keelchain tip, and any complaint of the leader. Peers check signatures as batches come, and ignore a forger for 10 s.
 
-**Thin proposals.** A proposal carries the header, the facts, and for each stream a range, the digest at its end and the positions left out. The voter rebuilds the whole block, only for the view's leader, and checks it against the header.
-It asks the leader for any range that it lacks or holds otherwise. This is only compression: the engine, the stores, repair and followers still see whole blocks, and no rule of the state changes.
-The leader takes whatever six have reported, and may take more. After a stream has cost a fetch, it sends that stream's requests inline until nine have reported them.
+A stream comes only from its owner. A receiver that finds a gap says so, and the owner goes back, leaving out what no longer waits.
 
-**Admission.** A request has one try. It is dead once it is inadmissible at its place in a block, and its sequencer then tells the client so. A stream may hold only a fixed number of bytes that are neither confirmed nor dead, and may send only so many a second.
-A receiver that lags pauses, and blames nobody. The sender keeps to a lower bound only once its oldest request has waited through 3 seconds of live turns. A request that finds no room is answered `busy` at once, with each kind keeping its share.
-A client tries another sequencer if it has no acknowledgement within two round trips, or no verdict within about a second, up to four. Two streams may then hold one request, and the second copy is dead.
+Votes share the connection, so a stream must not fill the socket's buffer. What is unreported is kept to 128 KiB, plus what was both sent and reported in the last 1.5 s.
+The rest waits in the pool, where each queue gets equal bytes of the stream. So a duty doesn't wait behind users' requests on a full link.
 
-**Censors.** The leader takes equal bytes from all streams that wait. From 1 second after it entered a turn, by its own clock, a voter refuses a block if a live request that nine reported over a second ago is still left out. That second stretches with the timeouts.
-It excuses the leader if, over the turn so far:
+### Thin proposals
 
-- that stream got as many bytes as any other, within one request, counting only requests that landed and are in the voter's own copy of the stream; and
-- the turn has carried half of what the median recent turn confirmed in that time, or its blocks have spent a budget or met a cap.
+A proposal carries the header, the facts, runs of names, and a digest of what it names of each stream. The voter rebuilds the whole block, and the engine checks that against the digest that is voted on.
+This is only compression: the stores, repair and followers still see whole blocks, and no rule of the state changes.
 
-Padding thus fills only a cheat's own share, and a trickle loses the turn. An honest leader hears at least six of the nine reports, so it takes the request. A turn's first second is exempt, so refusals can't halt Quay.
-These verdicts are local, so the engine must keep ignoring them when it certifies.
+A leader names only a little beyond what a quorum has reported: 256 KiB of a stream, or far apart 16 KiB and what the voter has lately taken. A voter that still lacks something after a round trip and 100 ms asks the leader.
+For the next 10 s the leader spells out that stream's unreported requests for that voter. It does the same for a stream whose owner has been silent for 400 ms.
 
-**Facts.** A leader proposes the highest Keelchain block that a quorum has reported reaching. Otherwise a voter that waits for its Keelchain node holds up every transfer. Cheats can stop reporting, so after a second the leader goes by its own node.
+### Admission
+
+The governor stays, and has learned what a stall is. For 20 s after a gap in the blocks, a backlog is no overload if the load is what Quay carried before. A first budget leaves the stall's time out, and one that is far too low doubles every 300 ms.
+
+A door acknowledges a batch at once, and a client that hears nothing tries another. But in a stall every batch is slow, and sending each again would multiply the load. So a batch goes to a further node only once a later batch has overtaken it, apart from one scout at a time.
+A sequencer that is given a request which a quorum already holds in another stream waits four blocks before it streams its copy.
+
+### Censors
+
+Within a turn, no queue's wait may grow by more than a second and a round trip. A leader that moves the queue's front by 128 KiB in that time may let it grow three times as much, since a burst can be more than any leader takes.
+The rule looks at what a leader leaves out and never at what a block holds, so padding excuses nothing, and a backlog that a leader inherits isn't held against it. A turn's first view is left to the timeouts, so complaints can't halt Quay.
+
+A voter doesn't refuse the block. It complains in its report, joins any four complaints, and gives the turn up at seven, as in Bracha's broadcast. So none gives up alone, and a censor that sits on its blocks gains nothing by it.
+
+A cheat can stream a request to the voters and hide it from the leader. So once a stream has been late under more than three leaders in a round, each further leader gets another second for it.
+
+### Facts
+
+A leader proposes no Keelchain block above the one that a quorum has reported. Otherwise a voter that waits for its Keelchain node holds up every transfer. Cheats that report an old tip do no more than they could by not voting.
+
+### Where it differs from the paper design
+
+| on paper | as built | why |
+| --- | --- | --- |
+| Batches chained by digests, with gaps fetched from anyone | Offsets, and only the owner resends | No relayed forgery is possible. If the owner dies, the leader spells its requests out. |
+| A second stream for duties | One stream, filled evenly from the pool's queues | The shares are the same, with one window. |
+| A fixed window in place of the governor | The governor, told about stalls | It also shares the room between kinds of work, by their cost. |
+| Equal bytes for each stream, and half of the median turn | How much a wait grows | It needs no account of what a block holds. |
+| Voters refuse the block | They complain, and end the turn together | A censor that also used up its timeouts would have kept its turn for 4.5 s. |
 
 ## What it deletes
 
-`forwarding.rs`, `forward_targets/`, the pooling and resending of peers' requests, `requests_max` and its four constants, `has_passed_over`, `Filling`, and the governor's shedding of users' requests. The governor still paces deposits.
+`forwarding.rs`, `forward_targets/`, the resending of overdue requests, the guess at the next leader, `requests_max` and its four constants, `has_passed_over` and `Filling`.
+
+## Measurements
+
+`lost-region`, with 0.03% loss, on one 32-core machine whose host was busy: it delivered 2 to 11% of the packets over 5 ms late. Each run offered about 720,000 transfers. Views were not yet pipelined.
+
+| build | links | seed | refused | confirmation's median and p99, s | longest stall, s |
+| --- | --- | --- | ---: | --- | ---: |
+| `3edd056c`, before | CUBIC | 9401 | 360,201 | 2.6, 24.5 | 3.6 |
+| Streams | CUBIC | 9401 | 21,722 | 2.4, 9.9 | 1.5 |
+| `3edd056c`, before | BBR | 9401 | 177,926 | 0.8, 7.2 | 4.0 |
+| Streams | BBR | 9401 | 0 | 1.1, 3.3 | 2.9 |
+| Streams | BBR | 9402 | 0 | 1.2, 2.4 | 0.8 |
+| Streams | BBR | 9403 | 0 | 1.2, 2.2 | 1.3 |
 
 ## The roofline
 
 At 140,000 transfers a second and 144 bytes each, a leader sends 1.8 Gbit/s today. With streams each sequencer sends 0.15, or 1.7 MB/s on each connection.
-With 0.03% loss that is four times what CUBIC carries over 240 ms, so the deployment must use BBR. Execution is serial, at 3.5 µs a transfer, which allows 280,000. A withdrawal takes 20 µs, which allows 50,000, and is untraced.
+With 0.03% loss that is four times what CUBIC carries over 240 ms, so the deployment must use BBR. Execution is serial, at 3.5 µs a transfer, which allows 280,000.
 
 ## What an attack on paper found
 
-An independent review found no fork, but refuted the first draft's rules for censors and admission. The design above has its mends, which nobody has attacked yet.
+An independent review found no fork, but refuted the first draft's rules for censors and admission. Nobody has attacked the rules as built.
 
 | first draft | attack |
 | --- | --- |
@@ -79,4 +115,8 @@ An independent review found no fork, but refuted the first draft's rules for cen
 | Gaps were taken from anyone | A relayed forgery muted an honest stream. |
 | The window was what a stream had lately drained | Clients that fail over find idle streams with no room. That was the governor's mistake again. |
 
-Two targets are still in doubt. A censor that also uses up its timeouts holds its turn for 4.5 s, so three cost 13.5 s and not 5, unless the turn's clock also ends the turn. And in an overload three cheats' streams take a quarter of the room.
+## What is left
+
+- A leader that takes about 900 of a stream's requests a second, while more come, can add 3 s to their wait.
+- In an overload, three cheats' streams take a quarter of the room.
+- An honest leader can lose its turn as an overload begins, or while its link to a peer is down.

@@ -1,8 +1,8 @@
 # K19: A leader that takes only a trickle of requests keeps its whole turn
 
 Component: sequencer and consensus
-Status: open
-Tests: `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` (expected to fail)
+Status: fixed
+Tests: `padding_does_not_excuse_a_trickle`, `a_leader_that_takes_one_of_each_hundred_requests_loses_its_turn`, `so_do_three_that_take_a_trickle_and_pad_their_blocks`
 
 ## How it showed
 
@@ -15,6 +15,11 @@ A turn ended early only if the oldest request of a queue was passed over.
 
 ## Fix
 
+Voters [end a turn in which a queue's wait has grown](../request-streams.md#censors) by a second and a round trip, whatever its blocks hold. In the simulator, three such leaders in a row delay a transfer by under 5 s.
+The rest of this file is about the rule that this replaced.
+
+## The first fix
+
 In part. A block that had room may leave out no overdue request. It had room if it has under 256 requests, which the slowest leader takes, under half of a block's bytes, and no budget spent.
 For a member's duties it must have under 64, which is all that a leader takes of one member. A block with no room is judged as before, so a leader that works through a backlog is too.
 
@@ -22,7 +27,7 @@ For a member's duties it must have under 64, which is all that a leader takes of
 
 An honest leader that lacks a request which voters have held for 5 s loses the rest of its turn, even if that request is not the oldest of its queue.
 
-## What is left
+## What it left
 
 A leader can fill its blocks with its own transfers, or with other cheats' free duties ([K38](K38-free-duties.md)), and take only the oldest request of each queue.
 
@@ -43,7 +48,3 @@ A cheat could then slow others only as a flood does under an honest leader. It i
 
 An independent tester flooded four honest sequencers on real processes, with turns of 30 s: with no fault, with the next leader cut off, with stalls of 6 s, and with a tenth of the peers' packets lost. In 500,000 transfers no block was refused for passing one over.
 Two were refused once leaders were cut off from one peer, as the rule intends. Cheating leaders and links with long delays were not played.
-
-## Where it stands
-
-The review's fix for padded blocks has not been tried. It was read again on 2027-01-09, and no cure was built.

@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 26 | 149
 [Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 5 | 63
+[Sequencer and consensus](#sequencer-and-consensus) | 4 | 63
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 11 | 20
@@ -518,7 +518,6 @@ component | open | in all
 
 **Open**
 
-- [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
@@ -531,6 +530,7 @@ component | open | in all
 
 **Fixed**
 
+- [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [K34](K34-forged-requests-use-the-trickle.md): In an overload, forged requests use up the few places that are left
 - [K38](K38-free-duties.md): Cheating members that still serve can fill most of Quay's blocks with free duties
 - [K59](K59-all-disks-lost.md): If every sequencer loses its disk, Quay halts for good though operators hold its blocks
