@@ -64,7 +64,7 @@ pub(super) type Work = [u64; Share::ALL.len()];
 pub(super) struct Sample {
     pub at: SystemTime,
     pub waiting: usize,
-    /// The users' work that waits at every door, as far as it has been passed on to this one.
+    /// The users' work that waits at every door, as far as it has been streamed to this one.
     pub backlog_us: u64,
     pub oldest_wait: Duration,
     pub round_trip: Duration,

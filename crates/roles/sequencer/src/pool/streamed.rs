@@ -3,13 +3,12 @@
 //! A stream is the encodings of one sequencer's requests, end to end, and a request is named by its
 //! offset there. Only the requests that still wait are kept, so a stream has holes.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use consensus::Seat;
 use quay_state::{Request, State};
 
+use super::offsets::Streamed;
 use super::{Place, Pool, Selected, Source, Unpooled, Waiting, nonce_key};
 
 /// A request that a quorum already holds in a peer's stream is sent in this one too only after so many
@@ -17,25 +16,11 @@ use super::{Place, Pool, Selected, Source, Unpooled, Waiting, nonce_key};
 /// the links just when those have a backlog to carry.
 const DEFERRED_BLOCKS: u64 = 4;
 
-#[derive(Default)]
-pub(super) struct Streamed {
-    /// Each request with its size, by its stream and its offset.
-    streams: BTreeMap<Seat, BTreeMap<u64, (Arc<Request>, usize)>>,
-    /// The length of this sequencer's stream.
-    own_end: u64,
-    /// By seat: how much of that stream a quorum has reported.
-    spread: Vec<u64>,
-}
-
 impl Streamed {
     fn insert(&mut self, waiting: &mut Waiting, offset: u64) {
         waiting.offset = Some(offset);
         let stream = self.streams.entry(waiting.origin).or_default();
         stream.insert(offset, (waiting.request.clone(), waiting.size_bytes));
-    }
-
-    pub fn remove(&mut self, origin: Seat, offset: u64) {
-        self.streams.get_mut(&origin).and_then(|stream| stream.remove(&offset));
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod inflow;
 mod outflow;
+mod peer;
 mod reach;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -18,13 +19,13 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use consensus::{Seat, Turn};
 pub(crate) use inflow::Delivery;
-use inflow::Inflow;
-use outflow::{Outflow, WINDOW_BYTES_MIN};
+use outflow::WINDOW_BYTES_MIN;
 use params::KeelHeight;
+use peer::Peer;
 use quay_state::codec;
-pub(crate) use reach::{Lack, Reach};
+pub(crate) use reach::Reach;
 use wire::{BATCH_BYTES, Heading, Report, Span};
-pub(crate) use wire::{Position, SEATS_MAX, StreamId};
+pub(crate) use wire::{Lack, Position, SEATS_MAX, StreamId};
 
 use crate::pool::Pool;
 
@@ -40,19 +41,6 @@ const PRESSING_BYTES: u64 = WINDOW_BYTES_MIN / 2;
 /// How long a peer that streamed a bad signature is ignored. No honest sequencer does that, and each
 /// bad one slows a whole batch of checks.
 const FORGER_IGNORED_FOR: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-struct Peer {
-    outflow: Outflow,
-    inflow: Inflow,
-    report: Report,
-    /// Two earlier reports of what it held, the older first, and when each was the newest.
-    earlier: [(Option<SystemTime>, Vec<Position>); 2],
-    heard: Option<SystemTime>,
-    /// By stream: the last time that it couldn't rebuild a block of this node's.
-    lacks: BTreeMap<Seat, (Lack, SystemTime)>,
-    ignored_until: Option<SystemTime>,
-}
 
 /// One sequencer's end of all the streams.
 pub(crate) struct Streams {
@@ -170,11 +158,7 @@ impl Streams {
         if let Some(own) = own {
             peer.outflow.note_report(own.offset, lost_in, now);
         }
-        if peer.earlier[1].0.is_none_or(|at| now >= at + reach::PACE_SPAN) {
-            peer.earlier[0] = (Some(now), peer.report.held.clone());
-            peer.earlier.swap(0, 1);
-        }
-        (peer.report, peer.heard) = (report, Some(now));
+        peer.note_report(report, now);
         if peer.ignored_until.is_none_or(|until| now >= until) {
             peer.inflow.push(span, batch);
         }

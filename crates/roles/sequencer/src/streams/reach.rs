@@ -4,8 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use consensus::Seat;
 
-use super::wire::StreamId;
-use super::{Peer, Streams};
+use super::Streams;
+use super::peer::Peer;
+use super::wire::{Lack, StreamId};
 use crate::pool::Pool;
 
 /// A leader may name this much of a stream beyond a voter's report. The owner sent those requests to
@@ -15,22 +16,12 @@ const AHEAD_BYTES: u64 = 256 << 10;
 const DOUBTED_BYTES: u64 = 32 << 10;
 /// Far apart, a connection that has been idle takes several round trips to carry that much, and a view
 /// must not wait for it. There a leader names only this, and as much as the voter has reported within
-/// the last one or two [`PACE_SPAN`]s.
+/// the last one or two [`PACE_SPAN`](super::peer::PACE_SPAN)s.
 const COLD_BYTES: u64 = 16 << 10;
-pub(super) const PACE_SPAN: Duration = Duration::from_millis(300);
 /// An owner whose requests wait is heard from more often than this, unless it has failed.
 const SILENCE: Duration = Duration::from_millis(400);
 /// How long a leader remembers that a voter lacked part of a stream.
 const LACK_LASTS: Duration = Duration::from_secs(10);
-
-/// Why a voter couldn't rebuild a stream's part of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Lack {
-    /// It holds the stream only up to this offset.
-    After(u64),
-    /// It has dropped some of the requests, or was sent others in their places.
-    Differs,
-}
 
 /// What a leader knows, as it begins a block, of who holds which stream. Each list is by seat.
 pub(crate) struct Reach {

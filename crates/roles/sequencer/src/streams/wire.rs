@@ -34,6 +34,15 @@ impl Position {
     }
 }
 
+/// Why a voter couldn't rebuild a stream's part of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lack {
+    /// It holds the stream only up to this offset.
+    After(u64),
+    /// It has dropped some of the requests, or was sent others in their places.
+    Differs,
+}
+
 /// What a sequencer tells all of its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Report {
