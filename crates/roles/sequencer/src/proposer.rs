@@ -101,6 +101,8 @@ impl<E: Runtime> Application for Proposer<E> {
 
 impl<E: Runtime> Proposer<E> {
     async fn build(&self, parent: Ancestry, opening: Opening) -> Option<consensus::Block> {
+        // As a voter, this node may have left its peers' batches unchecked for a while.
+        self.streaming.press();
         let (unconfirmed_bytes, parent) = self.unconfirmed(parent).await;
         let parent = self.execute(parent).await?;
         let unsent = self.unsent.lock().take();

@@ -17,8 +17,7 @@ use crate::{FactSource, Intake, offload};
 /// signature checks.
 const GATHERING: Duration = Duration::from_millis(50);
 /// While Quay is busy and its sequencers are close together, blocks gather for longer, and the CPU that
-/// small messages and small checks take matters more. A voter then checks about once for each block.
-const BUSY_GATHERING: Duration = Duration::from_millis(100);
+/// small checks take matters more. A voter then checks about once for each block.
 const BUSY_CHECK_GAP: Duration = Duration::from_millis(400);
 /// The leader checks sooner, since it can take only what it has checked.
 const LEADER_CHECK_GAP: Duration = Duration::from_millis(25);
@@ -89,17 +88,23 @@ impl Streaming {
         self.intake().wake_sender();
     }
 
-    /// `busy` if Quay is busy and its sequencers are close together, and otherwise [`GATHERING`].
-    fn gathering(&self, busy: Duration) -> Duration {
-        let is_far = self.0.chain.status().borrow().is_far;
-        if self.intake().is_quay_busy() && !is_far { busy } else { GATHERING }
+    /// How long peers' batches may wait to share their signature checks.
+    fn check_gap(&self) -> Duration {
+        let Status { leader, is_far, .. } = *self.0.chain.status().borrow();
+        if leader == Some(self.intake().seat()) {
+            LEADER_CHECK_GAP
+        } else if self.intake().is_quay_busy() && !is_far {
+            BUSY_CHECK_GAP
+        } else {
+            GATHERING
+        }
     }
 
     /// Sends this sequencer's stream and its reports.
     pub async fn send(self, context: impl Runtime, outbox: Outbox) {
         loop {
-            let (now, gathering) = (context.current(), self.gathering(BUSY_GATHERING));
-            let due = self.streams().next_round(&self.intake().pool(), gathering, now);
+            let now = context.current();
+            let due = self.streams().next_round(&self.intake().pool(), GATHERING, now);
             if now < due {
                 tokio::select! {
                     biased;
@@ -151,15 +156,13 @@ impl Streaming {
             // A node that is catching up would pool requests that it then never sees confirmed. Its peers
             // stop sending meanwhile, and go on with what still waits.
             if self.is_far_behind() {
-                context.sleep(BUSY_GATHERING).await;
+                context.sleep(GATHERING).await;
                 continue;
             }
-            let is_leader = self.status().leader == Some(self.intake().seat());
-            let gap = if is_leader { LEADER_CHECK_GAP } else { self.gathering(BUSY_CHECK_GAP) };
             if !self.streams().are_deliveries_pressing() {
                 tokio::select! {
                     biased;
-                    () = context.sleep_until(checked_at + gap) => {}
+                    () = context.sleep_until(checked_at + self.check_gap()) => {}
                     () = self.0.pressed.notified() => {}
                 }
             }
