@@ -54,7 +54,7 @@ def test_a_day_with_a_deposit_that_has_no_customer_does_not_close(
     wallet = Mock()
     wallet.entries.side_effect = [[deposit], []]
     wallet.statement.return_value = SimpleNamespace(entries=[deposit], closing_balance=5, document={})
-    wallet.pay_all.return_value = wallet.stray_deposits.return_value = []
+    wallet.pay_all.return_value = wallet.deposits.return_value = []
     example = load_example(wallet, tmp_path, monkeypatch)
     with closing(example["books"]) as books:
         with pytest.raises(SystemExit, match="txid:0 has no customer"):

@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 import urllib.request
 from collections.abc import Iterator
 from dataclasses import fields
@@ -16,14 +17,18 @@ from typing import get_args
 import ferrybridge
 import pytest
 from ferrybridge import (
+    BadEvent,
     Client,
     KeyReused,
     Order,
     ServiceError,
     Unavailable,
     coins,
+    read_event,
     units,
 )
+
+EVENT = json.loads((Path(__file__).parent.parent / "typescript/test/event.json").read_text())
 
 
 @pytest.fixture(scope="module")
@@ -47,9 +52,12 @@ def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> 
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(about["url"] + "/openapi.json") as answer:
         schemas = json.load(answer)["components"]["schemas"]
-    for name in ["Order", "Part", "Payout", "Entry", "Status", "Stray"]:
+    for name in [
+        *("Order", "Part", "Payout", "Entry", "Status", "Deposit", "DepositRefund"),
+        *("Invoice", "Payment", "Created", "InvoiceLink"),
+    ]:
         assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
-    for name in ["PayoutState", "Cause", "StrayReason"]:
+    for name in ["PayoutState", "Stage", "Cause", "DepositState", "InvoiceState", "Ledger"]:
         assert set(get_args(getattr(ferrybridge, name))) == set(schemas[name]["enum"])
 
 
@@ -61,6 +69,12 @@ def test_any_text_is_a_key_and_names_one_payout(client: Client, about: dict[str,
     assert found and (found.order, found.created_ms) == (order, made.created_ms)
     with pytest.raises(KeyReused):
         client.pay(key, Order(about["account"], 2))
+    with pytest.raises(TimeoutError, match="held"):
+        client.pay(key, order)
+        client.wait(key, timeout_s=0)
+    assert [payout.key for payout in client.payouts("held")] == [key]
+    assert json.loads(client.unsigned(key))["request"]["action"]["keyed"]
+    assert not client.reclaim(key).reclaims
     assert client.cancel(key).key == key
 
 
@@ -71,8 +85,44 @@ def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> 
     assert client.address(references[-1]) == addresses[references[-1]]
 
 
-def test_a_service_with_no_stray_deposits_lists_none(client: Client) -> None:
-    assert list(client.stray_deposits()) == []
+def test_a_deposit_that_is_too_small_is_listed_and_its_refund_is_kept(client: Client) -> None:
+    address = client.address("ann", fast=True)
+    assert address != client.address("ann") and client.quay_address("ann").startswith("tquay1")
+    subprocess.run(["ferry", "devnet", "faucet", address, "0.0005"], check=True)
+    while not (found := list(client.deposits(reference="ann"))):
+        time.sleep(0.1)
+    assert (found[0].state, found[0].value, found[0].address) == ("too_small", 50_000, address)
+    with pytest.raises(ServiceError, match="not a PSBT"):
+        client.send_refund(found[0].id, "psbt")
+    refund = client.refund_deposit(found[0].id, "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080")
+    kept = client.deposit(found[0].id)
+    assert refund.psbt is None and kept and kept.refund_txid and kept.refund_txid == refund.deposit.refund_txid
+    assert client.deposit(f"{'0' * 64}:0") is None
+
+
+def test_an_invoice_is_made_once_and_is_found_by_its_key(client: Client) -> None:
+    terms = ("zoë/1?", 200_000, int(time.time()) + 2)
+    made = client.create_invoice(*terms, reference="ben", description="Tea")
+    assert client.create_invoice(*terms, reference="ben", description="Tea").checkout_url == made.checkout_url
+    with pytest.raises(KeyReused):
+        client.create_invoice(*terms)
+    link = client.invoice_link(made.invoice.id)
+    assert link.link.startswith(f"bitcoin:{link.address}?") and made.invoice.id in link.link
+    expired = client.wait_for_invoice(made.invoice.id)
+    assert expired.state == "expired" and list(client.invoices(key=terms[0])) == [expired]
+
+
+def test_an_event_is_read_only_with_its_signature_and_while_it_is_fresh(monkeypatch: pytest.MonkeyPatch) -> None:
+    secret, body = EVENT["secret"], EVENT["body"].encode()
+    headers = {name.title(): value for name, value in EVENT["headers"].items()}
+    monkeypatch.setattr(time, "time", lambda: 1_800_000_000)
+    assert read_event(secret, headers, body).type == "payout.paid"
+    for bad in [(secret, headers, body + b" "), (secret.replace("A", "B"), headers, body), (secret, {}, body)]:
+        with pytest.raises(BadEvent):
+            read_event(*bad)
+    monkeypatch.setattr(time, "time", lambda: 1_800_000_301)
+    with pytest.raises(BadEvent, match="old"):
+        read_event(secret, headers, body)
 
 
 def test_a_refusal_is_told_from_no_answer(client: Client, about: dict[str, str]) -> None:

@@ -6,8 +6,13 @@ global:
 
 rule_files:
   - alerts.yml
+  # - wallet-alerts.yml
 
 scrape_configs:
   - job_name: ferry
     file_sd_configs:
       - files: [targets.yml]
+  # For `ferry wallet serve`, with the rules above.
+  # - job_name: ferry-wallet
+  #   authorization: { credentials_file: /path/to/FILE.watch-token }
+  #   static_configs: [{ targets: ["127.0.0.1:7830"] }]

@@ -89,8 +89,8 @@ def check_deposits(entries: Iterable[Entry]) -> None:
             with books:
                 name = "UPDATE postings SET customer = ? WHERE entry = ? AND customer IS NULL"
                 books.execute(name, (entry.reference, entry.number))
-    for stray in wallet.stray_deposits():
-        print(f"{stray.reference} paid {coins(stray.value)} coins that need a refund: {stray.reason}")
+    for deposit in wallet.deposits(state="refundable"):
+        print(f"{deposit.reference} paid {coins(deposit.value)} coins that need a refund: {deposit.id}")
 
 
 def close(file: str) -> None:

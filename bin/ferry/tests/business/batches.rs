@@ -127,6 +127,8 @@ async fn a_database_whose_last_payout_failed_notices_that_another_has_paid() {
     let firm = Firm::start().await;
     let mut server = Server::start(&firm.user, "").await;
     server.api.pay("too much", &json!({ "to": payee(0), "amount": FUNDS })).await.unwrap();
+    server.api.payout_when("too much", |payout| payout["state"] == "held").await;
+    server.api.post("/v1/payouts/too much/cancel", json!({})).await;
     server.api.payout_when("too much", |it| it["state"] == "failed").await;
     server.process.kill().await.unwrap();
 
@@ -160,6 +162,9 @@ async fn a_call_repeats_a_row_of_a_file_and_its_failure_is_final() {
         assert_eq!(again.unwrap()["key"], "w");
     }
     server.api.pay("t", &json!({ "to": payee(0), "amount": 2_000_000 })).await.unwrap();
+    server.api.payout_when("t", |payout| payout["state"] == "held").await;
+    assert!(firm.user.fail(&command).await.contains("1 held"));
+    server.api.post("/v1/payouts/t/cancel", json!({})).await;
     server.api.payout_when("t", |it| it["state"] == "failed").await;
     assert!(firm.user.fail(&command).await.contains("1 failed"));
     assert_eq!(paid(&firm).await, [1_000_000]);

@@ -175,10 +175,8 @@ async fn a_payment_too_small_to_sweep_is_listed_with_its_customer_and_its_refund
 
     let refund_key = firm.user.keys().keypair_at(2).unwrap().x_only_public_key().0.to_string();
     hot.until("refund", |said| said["for_other_keys"][0]["refund_key"] == refund_key).await;
-    let listed = async || server.api.get("/v1/stray-deposits").await["deposits"].get(0).cloned();
-    let stray = until(listed).await;
-    assert_eq!([&stray["reference"], &stray["reason"]], ["ben", "too_small"]);
-    assert_eq!((&stray["value"], &stray["refund_key"]), (&json!(50_000), &json!(refund_key)));
+    let stray = server.api.deposit_when("ben", |deposit| deposit["depth"] != 0).await;
+    assert_eq!((&stray["state"], &stray["value"]), (&json!("too_small"), &json!(50_000)));
     firm.user.until("refund", |said| said["refunds"] != json!([])).await;
-    until(async || listed().await.is_none().then_some(())).await;
+    server.api.deposit_when("ben", |deposit| deposit["state"] == "refunded").await;
 }

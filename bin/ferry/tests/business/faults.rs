@@ -19,7 +19,7 @@ use crate::{machines::libfaketime, wallet::user::User};
 const UNITS: u64 = 20_000;
 const COINS: &str = "0.0002";
 
-fn setting(name: &str, usual: u64) -> u64 {
+pub fn setting(name: &str, usual: u64) -> u64 {
     std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 

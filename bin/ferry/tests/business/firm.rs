@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, TxOut, address::NetworkUnchecked};
+use bitcoin::{Address, Amount, OutPoint, TxOut, address::NetworkUnchecked};
 use harness::{
     bridge::{PUBLIC_FILE, Wallets},
     playground,
 };
+use keel_client::Reorg;
 use quay_state::{AccountAddress, AccountKey, Action, transfer_fee};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -63,6 +64,19 @@ pub async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
     tokio::time::timeout(PATIENCE, poll).await.unwrap()
 }
 
+fn output_to(address: &Value, units: u64) -> TxOut {
+    let address: Address<NetworkUnchecked> = serde_json::from_value(address.clone()).unwrap();
+    TxOut {
+        value: Amount::from_sat(units),
+        script_pubkey: address.assume_checked_ref().script_pubkey(),
+    }
+}
+
+/// So many seconds from now, in seconds of Unix time.
+pub fn expiry_in(seconds: i64) -> u64 {
+    (quay_client::wall_clock_ms() / 1_000).saturating_add_signed(seconds)
+}
+
 impl Firm {
     pub async fn start() -> Self {
         Self::within(Town::start().await).await
@@ -87,10 +101,18 @@ impl Firm {
     }
 
     pub async fn pay_on_keelchain(&self, address: &Value, units: u64) {
-        let address: Address<NetworkUnchecked> = serde_json::from_value(address.clone()).unwrap();
-        let script_pubkey = address.assume_checked_ref().script_pubkey();
-        let output = TxOut { value: Amount::from_sat(units), script_pubkey };
-        self.town.bridge.controls.fund(&[output]).await.unwrap();
+        self.town.bridge.controls.fund(&[output_to(address, units)]).await.unwrap();
+    }
+
+    /// The payment waits in the mempool until the next block.
+    pub async fn pay_in_mempool(&self, address: &Value, units: u64) -> OutPoint {
+        self.town.bridge.controls.faucet(&[output_to(address, units)]).await.unwrap()[0]
+    }
+
+    /// Undoes the last block, and with it `payment` for good.
+    pub async fn reorg_out(&self, payment: OutPoint) {
+        let reorg = Reorg { depth: 1, drop: vec![payment.txid], ..Reorg::default() };
+        self.town.bridge.controls.reorg(&reorg).await.unwrap();
     }
 
     pub async fn balance_of(&self, account: AccountAddress) -> u64 {
@@ -168,6 +190,38 @@ impl Api {
 
     pub async fn payout_when(&self, key: &str, is_ready: impl Fn(&Value) -> bool) -> Value {
         until(async || Some(self.get(&format!("/v1/payouts/{key}")).await).filter(&is_ready)).await
+    }
+
+    /// The customer's first deposit that `is_ready`.
+    pub async fn deposit_when(&self, reference: &str, is_ready: impl Fn(&Value) -> bool) -> Value {
+        let list = async || self.get(&format!("/v1/deposits?reference={reference}")).await;
+        until(async || {
+            list().await["deposits"].as_array()?.iter().find(|found| is_ready(found)).cloned()
+        })
+        .await
+    }
+
+    /// Makes an invoice, and returns its path in the API.
+    pub async fn invoice(&self, order: &Value) -> String {
+        let made =
+            async || self.post("/v1/invoices", order.clone()).await["invoice"].get("id").cloned();
+        format!("/v1/invoices/{}", until(made).await.as_str().unwrap())
+    }
+
+    /// The Keelchain address of the invoice at `path`.
+    pub async fn address_of(&self, path: &str) -> Value {
+        until(async || self.post(&format!("{path}/link"), json!({})).await.get("address").cloned())
+            .await
+    }
+
+    pub async fn invoice_when(&self, path: &str, state: &str) -> Value {
+        until(async || Some(self.get(path).await).filter(|invoice| invoice["state"] == state)).await
+    }
+
+    /// The value of one series of `/metrics`.
+    pub async fn metric(&self, series: &str) -> Option<u64> {
+        let page = self.call(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
+        page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 
     /// The whole feed, once it has `count` entries.

@@ -39,6 +39,7 @@ async fn a_halt_of_quay_is_a_problem_and_each_address_comes_with_a_warning() {
     let half = &cluster.nodes_of(SEQUENCER)[..2];
     cluster.kill(half);
     until_problem(&server.api, &["bridge: Quay"]).await;
+    assert_eq!(server.api.metric(r#"ferry_wallet_problem{subject="bridge"}"#).await, Some(1));
     let answer = server.api.post("/v1/addresses", json!({ "references": ["ann"] })).await;
     assert!(answer["warnings"][0].as_str().unwrap().starts_with("Quay"), "{answer}");
     cluster.start(half, Disk::Kept).unwrap();

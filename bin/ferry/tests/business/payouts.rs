@@ -33,8 +33,9 @@ async fn payouts_are_made_once_while_the_service_and_a_sequencer_are_killed() {
     }
     let (server, twin) = tokio::join!(Server::start(&firm.user, ""), Server::start(&firm.user, ""));
     tokio::join!(send(&server, usize::MAX), send(&twin, usize::MAX));
-    let is_over =
-        |it: &Value| it["payouts"] == json!({ "pending": 0, "accepted": 0, "unknown": 0 });
+    let is_over = |it: &Value| {
+        it["payouts"] == json!({ "pending": 0, "held": 0, "accepted": 0, "unknown": 0 })
+    };
     until(async || Some(server.api.get("/v1/status").await).filter(is_over)).await;
 
     let transfers = (0..COUNT).filter(|nth| nth % 3 != 0);
@@ -65,7 +66,7 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     other.token = "0".repeat(64);
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
     assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
-    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 9);
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 17);
     other.token =
         std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");
@@ -92,13 +93,14 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     assert_eq!(api.post("/v1/payout-batches", both).await["code"], "key_reused");
     assert_eq!(api.get("/v1/payouts/b").await["code"], "not_found");
 
-    let overdraft = json!({ "to": payee(0), "amount": FUNDS });
-    api.pay("too much", &overdraft).await.unwrap();
-    let failed = api.payout_when("too much", |it| it["state"] != "pending").await;
+    let to = payee(0);
+    let expired = quay_state::Invoice::new(to, bitcoin::Amount::ONE_SAT, quay_state::Expiry(1), []);
+    let refused = json!({ "to": expired.unwrap(), "amount": 1 });
+    api.pay("too late", &refused).await.unwrap();
+    let failed = api.payout_when("too late", |it| it["state"] != "pending").await;
     assert_eq!(failed["state"], "failed");
-    assert!(failed["reason"].as_str().unwrap().contains("needs 1.5 coins"), "{failed}");
-    firm.receive(10_000_000, "").await;
-    assert_eq!(api.pay("too much", &overdraft).await.unwrap(), failed);
+    assert!(failed["reason"].as_str().unwrap().contains("has expired"), "{failed}");
+    assert_eq!(api.pay("too late", &refused).await.unwrap(), failed);
     api.payout_when("a", |it| it["state"] == "paid").await;
     assert_eq!(firm.balance_of(payee(0)).await, 1_000);
 }

@@ -14,7 +14,7 @@ class ServiceError(Exception):
 
 
 class KeyReused(ServiceError):
-    """An idempotency key names another payout."""
+    """An idempotency key names another payout or invoice."""
 
 
 class Unavailable(ServiceError):

@@ -4,9 +4,26 @@ from dataclasses import dataclass, field, fields
 from typing import Any, Literal
 
 Json = dict[str, Any]
-PayoutState = Literal["pending", "accepted", "paid", "failed", "returned", "partly_returned", "unknown", "stopped"]
+PayoutState = Literal[
+    "pending", "held", "accepted", "paid", "failed", "returned", "partly_returned", "unknown", "stopped"
+]
+Stage = Literal["waiting", "sent", "mined", "reclaimable", "reclaiming", "stalled"]
 Cause = Literal["transfer", "advance", "mint", "withdrawal", "reclaim", "fee", "adjustment"]
-StrayReason = Literal["too_small", "too_large", "timed_out"]
+DepositState = Literal[
+    "seen",
+    "confirming",
+    "held",
+    "credited",
+    "dropped",
+    "too_small",
+    "too_large",
+    "refundable",
+    "refunding",
+    "refunded",
+    "lost",
+]
+InvoiceState = Literal["new", "seen", "paid", "overpaid", "underpaid", "late", "expired"]
+Ledger = Literal["quay", "keelchain"]
 
 
 def known_fields(model: Any, answer: Json) -> Json:
@@ -16,7 +33,7 @@ def known_fields(model: Any, answer: Json) -> Json:
 
 @dataclass(frozen=True)
 class Order:
-    """A payment of `amount` units to a Quay account or a Keelchain address. Fees come on top."""
+    """A payment of `amount` units to a payee on either ledger, or to an invoice. Fees come on top."""
 
     to: str
     amount: int
@@ -27,11 +44,14 @@ class Order:
 
 @dataclass(frozen=True)
 class Part:
-    """One of a payout's withdrawals."""
+    """One of a payout's withdrawals. Its `txid` can be replaced until it is `paid`."""
 
     withdrawal: int
     state: PayoutState
     txid: str | None
+    stage: Stage | None = None
+    depth: int | None = None
+    reclaim_height: int | None = None
 
 
 @dataclass(frozen=True)
@@ -46,6 +66,8 @@ class Payout:
     request: str | None
     height: int | None
     parts: tuple[Part, ...]
+    overdue: bool = False
+    reclaims: bool = False
 
     @classmethod
     def from_json(cls, answer: Json) -> "Payout":
@@ -72,6 +94,7 @@ class Entry:
     reference: str | None
     payout: str | None
     proven: bool
+    invoice: str | None = None
 
     @classmethod
     def from_json(cls, answer: Json) -> "Entry":
@@ -79,17 +102,86 @@ class Entry:
 
 
 @dataclass(frozen=True)
-class Stray:
-    """A payment to a customer's address that will not be minted. Only `refund_key` can take it back."""
+class Deposit:
+    """A payment on Keelchain that is under way. Nothing here is final: credit it only from the feed."""
 
     id: str
+    address: str
     value: int
     reference: str | None
-    reason: StrayReason
-    refund_height: int
+    invoice: str | None
+    state: DepositState
+    depth: int | None
+    expected_credit: int | None
+    overdue: bool
+    refund_height: int | None
+    refund_txid: str | None
+
+    @classmethod
+    def from_json(cls, answer: Json) -> "Deposit":
+        return cls(**known_fields(cls, answer))
+
+
+@dataclass(frozen=True)
+class DepositRefund:
+    """If it has a `psbt`, have the refund descriptor's wallet sign that, and give it to `send_refund`."""
+
+    deposit: Deposit
+    psbt: str | None
+
+
+@dataclass(frozen=True)
+class Payment:
+    """A transfer or a deposit that is meant for an invoice."""
+
+    id: str
+    ledger: Ledger
+    value: int
+    state: DepositState
+    depth: int | None
+    late: bool | None
+    entry: int | None
+    payer: str | None
+
+
+@dataclass(frozen=True)
+class Invoice:
+    """A request for one payment, and what has come of it."""
+
+    id: str
+    key: str
+    reference: str | None
+    amount: int
+    expiry_s: int
+    fast: bool
+    state: InvoiceState
+    received: int
+    due: int
+    payments: tuple[Payment, ...]
+    quay_link: str
     refund_key: str
-    descriptor: str
-    number: int
+
+    @classmethod
+    def from_json(cls, answer: Json) -> "Invoice":
+        payments = tuple(Payment(**known_fields(Payment, payment)) for payment in answer["payments"])
+        return cls(**known_fields(cls, answer | {"payments": payments}))
+
+
+@dataclass(frozen=True)
+class Created:
+    """An invoice, with the page to send its payer to."""
+
+    invoice: Invoice
+    checkout_url: str
+
+
+@dataclass(frozen=True)
+class InvoiceLink:
+    """One link that pays an invoice on either ledger."""
+
+    link: str
+    address: str | None
+    warnings: list[str]
 
 
 @dataclass(frozen=True)

@@ -73,10 +73,10 @@ export class Devnet {
   }
 
   /** Starts `ferry wallet serve` with the wallet file of this name. */
-  async walletService(name: string, tokenFile: string) {
+  async walletService(name: string, tokenFile: string, listen = "127.0.0.1:0", ...more: string[]) {
     const line = await this.#firstLineOf([
       ...["wallet", "--wallet", join(this.folder, `${name}.json`), "--network", this.networkFile],
-      ...["serve", "--json", "--listen", "127.0.0.1:0", "--token-file", tokenFile],
+      ...["serve", "--json", "--listen", listen, "--token-file", tokenFile, ...more],
     ]);
     const service = this.#children.at(-1)!;
     return { url: JSON.parse(line).url as string, stop: () => stop(service) };

@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::future::join_all;
@@ -26,23 +26,13 @@ use parking_lot::Mutex;
 use quay_state::{AccountAddress, AccountId, Network};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use standardwebhooks::{
-    HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP, Webhook,
-};
 use tokio::sync::Notify;
 use web::problem;
+use webhook::{PAUSE, Receiver};
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
-/// The pause when there is nothing to send, and after a first failure. Each further one doubles it.
-const PAUSE: Duration = Duration::from_millis(200);
-const PAUSE_MAX: Duration = Duration::from_secs(300);
-/// The longest that a receiver can ask to be left alone.
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(3_600);
 /// The cursor is saved this often while events are sent, so a crash repeats few of them.
 const SAVING_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
-/// The base64 of 24 bytes, which is the least that the standard allows.
-const SECRET_LENGTH_MIN: usize = 32;
 /// Ends the id of the event of a transfer's sender or a deposit's lender.
 const AS_PAYER: &str = "-1";
 /// Begins the id of a `gap` event.
@@ -67,10 +57,8 @@ struct Hook {
     name: String,
     /// Its name among the index's readers.
     reader: String,
-    url: reqwest::Url,
-    signers: Vec<Webhook>,
+    receiver: Receiver,
     accounts: Option<HashSet<AccountId>>,
-    http: reqwest::Client,
     index: Index,
     monitor: Monitor,
     failure: Mutex<Option<String>>,
@@ -78,15 +66,6 @@ struct Hook {
     /// How many replays there have been. A delivery that began before one must not move the cursor,
     /// though the replay may have put that just where the delivery found it.
     replays: tokio::sync::Mutex<u64>,
-}
-
-/// A receiver's answer that took no event.
-#[derive(Debug, thiserror::Error)]
-#[error("event {id} was answered with {status}")]
-struct Declined {
-    id: String,
-    status: StatusCode,
-    retry_after: Duration,
 }
 
 type Hooks = Arc<HashMap<String, Hook>>;
@@ -123,18 +102,11 @@ impl Config {
     pub(crate) fn read(
         &self,
         network: &Network,
-    ) -> anyhow::Result<(reqwest::Url, Vec<Webhook>, Option<HashSet<AccountId>>)> {
-        let secrets = node_runtime::read_text(&self.secret_file).context("its `secret_file`")?;
-        let secrets =
-            Vec::from_iter(secrets.split_whitespace().map(|it| it.trim_start_matches("whsec_")));
-        ensure!(
-            secrets.iter().map(|it| it.len()).min() >= Some(SECRET_LENGTH_MIN),
-            "its secret must be at least 24 bytes, in base64"
-        );
-        let signers = secrets.into_iter().map(Webhook::new).collect::<Result<_, _>>()?;
+    ) -> anyhow::Result<(Receiver, Option<HashSet<AccountId>>)> {
+        let receiver = Receiver::new(&self.url, &self.secret_file)?;
         let accounts =
             self.accounts.as_ref().map(|all| all.iter().map(|it| it.on(network)).collect());
-        Ok((self.url.parse().context("its `url`")?, signers, accounts.transpose()?))
+        Ok((receiver, accounts.transpose()?))
     }
 }
 
@@ -145,14 +117,12 @@ impl Hook {
         index: Index,
         monitor: Monitor,
     ) -> anyhow::Result<Self> {
-        let (url, signers, accounts) = config.read(network)?;
+        let (receiver, accounts) = config.read(network)?;
         Ok(Self {
             name: config.name.clone(),
             reader: format!("webhook {}", config.name),
-            url,
-            signers,
+            receiver,
             accounts,
-            http: tls::client().timeout(ANSWER_TIMEOUT).build()?,
             index,
             monitor,
             failure: Mutex::default(),
@@ -162,7 +132,7 @@ impl Hook {
     }
 
     async fn keep_delivering(&self) {
-        let mut backoff = PAUSE;
+        let mut failures = 0;
         loop {
             let pause = match self.deliver_some().await {
                 Ok(has_more) => {
@@ -172,15 +142,14 @@ impl Hook {
                 Err(error) => {
                     let failure = format!("webhook `{}`: {error:#}", self.name);
                     let is_first = self.failure.lock().replace(failure.clone()).is_none();
-                    backoff = if is_first { PAUSE } else { PAUSE_MAX.min(2 * backoff) };
+                    failures = if is_first { 1 } else { failures + 1 };
+                    let backoff = webhook::pause_after(&error, failures);
                     tracing::warn!(
                         failure,
                         ?backoff,
                         "an event was not taken, and will be sent again"
                     );
-                    // Chance keeps the webhooks of several indexers from all coming back together.
-                    let asked = error.downcast_ref::<Declined>().map(|it| it.retry_after);
-                    backoff.mul_f64(1.0 - fastrand::f64() / 4.0).max(asked.unwrap_or_default())
+                    backoff
                 }
             };
             _ = tokio::time::timeout(pause, self.replayed.notified()).await;
@@ -232,7 +201,9 @@ impl Hook {
             let now = date_of(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
             let suffix = Cursor::suffix(self.index.cursor_at(place).generation);
             let id = format!("{GAP}{}-{}{suffix}", gap.first_height, gap.last_height);
-            self.post(&id, json!({ "type": "gap", "timestamp": now, "data": gap })).await?;
+            self.receiver
+                .post(&id, json!({ "type": "gap", "timestamp": now, "data": gap }))
+                .await?;
             self.unless_replayed(replays, self.index.step_over(&self.reader, place, gap)).await?;
         }
         Ok(is_lasting)
@@ -250,7 +221,7 @@ impl Hook {
         let cursor = self.index.cursor_at(entry.position);
         for event in &events {
             let id = format!("{cursor}{}", if event.is_payers { AS_PAYER } else { "" });
-            self.post(&id, body_of(event, entry, cursor)).await?;
+            self.receiver.post(&id, body_of(event, entry, cursor)).await?;
         }
         // Only a whole entry is progress, since each retry begins with its first event.
         if !events.is_empty() {
@@ -258,34 +229,6 @@ impl Hook {
         }
         Ok(())
     }
-
-    async fn post(&self, id: &str, event: Value) -> anyhow::Result<()> {
-        let (body, now_s) = (event.to_string(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64);
-        let sign = |signer: &Webhook| signer.sign(id, now_s, body.as_bytes());
-        let signatures = self.signers.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
-        let request = (self.http.post(self.url.clone()))
-            .header(header::CONTENT_TYPE, "application/json")
-            .header(HEADER_WEBHOOK_ID, id)
-            .header(HEADER_WEBHOOK_TIMESTAMP, now_s)
-            .header(HEADER_WEBHOOK_SIGNATURE, signatures.join(" "));
-        // The reason ends up in `/health`, and a URL may hold a token.
-        let answer = request.body(body).send().await.map_err(reqwest::Error::without_url)?;
-        let status = answer.status();
-        if !status.is_success() {
-            let asked = answer.headers().get(header::RETRY_AFTER);
-            let asked = asked.and_then(|it| wait_in(it.to_str().ok()?));
-            let retry_after = asked.unwrap_or_default().min(RETRY_AFTER_MAX);
-            return Err(Declined { id: id.to_owned(), status, retry_after }.into());
-        }
-        Ok(())
-    }
-}
-
-/// A `Retry-After` is a number of seconds, or a date.
-fn wait_in(retry_after: &str) -> Option<Duration> {
-    let until =
-        || httpdate::parse_http_date(retry_after).ok()?.duration_since(SystemTime::now()).ok();
-    retry_after.parse().ok().map(Duration::from_secs).or_else(until)
 }
 
 fn body_of(event: &AccountEvent, entry: &Entry, cursor: Cursor) -> Value {
@@ -331,11 +274,7 @@ async fn replay(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    // The library subtracts the timestamp from its clock first, which overflows far below zero.
-    let sent_s =
-        headers.get(HEADER_WEBHOOK_TIMESTAMP).and_then(|it| it.to_str().ok()?.parse::<u32>().ok());
-    let is_by = |signer: &Webhook| signer.verify(&body, &headers).is_ok();
-    let is_signed = |hook: &&Hook| sent_s.is_some() && hook.signers.iter().any(is_by);
+    let is_signed = |hook: &&Hook| hook.receiver.has_signed(&body, &headers);
     let Some(hook) = hooks.get(&name).filter(is_signed) else {
         return problem(
             StatusCode::UNAUTHORIZED,

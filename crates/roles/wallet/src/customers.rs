@@ -28,6 +28,7 @@ const BATCHES_IN_FLIGHT: usize = 8;
 pub struct Customers {
     account: AccountId,
     descriptor: Descriptor,
+    fast: bool,
 }
 
 /// A mined payment to a customer's address that nothing has spent.
@@ -69,7 +70,12 @@ impl Customers {
     /// The wallet that `descriptor` describes has the refund keys.
     pub fn new(account: AccountId, descriptor: Descriptor) -> Result<Self, Error> {
         descriptor.key_at(0).ok_or(Error::NoWildcard)?;
-        Ok(Self { account, descriptor })
+        Ok(Self { account, descriptor, fast: false })
+    }
+
+    /// The same customers, with the addresses whose deposits a lender may advance if `fast`.
+    pub fn with_speed(&self, fast: bool) -> Self {
+        Self { fast, ..self.clone() }
     }
 
     /// What a customer's addresses commit to.
@@ -78,7 +84,13 @@ impl Customers {
     /// Unless `index` is below [`Self::INDEX_END`].
     pub fn terms(&self, index: u32) -> DepositTerms {
         let refund_key = self.descriptor.key_at(index).expect("the index is below 2^31");
-        DepositTerms::new(self.account.0, refund_key)
+        DepositTerms { fast: self.fast, ..DepositTerms::new(self.account.0, refund_key) }
+    }
+
+    /// The wallet whose first key is at `path` below the parent of customers' keys. A customer's path
+    /// is its number alone.
+    pub fn signer_at(&self, path: &[u32]) -> Result<Descriptor, Error> {
+        self.descriptor.at(path).ok_or(Error::NoWildcard)
     }
 
     /// A Refund for the descriptor's wallet to sign, which finds the customer's key by its path.
@@ -88,7 +100,7 @@ impl Customers {
         (destination, fee_rate): (ScriptBuf, FeeRate),
         params: &Params,
     ) -> Result<Psbt, Error> {
-        let signer = self.descriptor.at(stray.index).ok_or(Error::NoWildcard)?;
+        let signer = self.signer_at(&[stray.index])?;
         let refund =
             Refund { deposit: stray.coin, terms: self.terms(stray.index), destination, fee_rate };
         Ok(signer.psbt(&refund.draft_by(stray.roster, params)?))

@@ -46,11 +46,14 @@ impl Descriptor {
         Some(child.ok()?.to_x_only_pub())
     }
 
-    /// The same wallet, as if that key were its first.
-    pub(crate) fn at(&self, index: u32) -> Option<Self> {
-        let (fingerprint, path) = &self.source;
-        let path = [path.as_ref().split_last()?.1, &[index.into()]].concat();
-        Some(Self { key: self.key_at(index)?, source: (*fingerprint, path.into()), ..self.clone() })
+    /// The same wallet, as if its first key were the one at `path` below its receiving keys' parent.
+    pub(crate) fn at(&self, path: &[u32]) -> Option<Self> {
+        let steps = path.iter().map(|index| ChildNumber::from_normal_idx(*index).ok());
+        let steps: Vec<_> = steps.collect::<Option<_>>()?;
+        let key = self.receiving?.derive_pub(&CURVE, &steps).ok()?.to_x_only_pub();
+        let (fingerprint, first) = &self.source;
+        let path = [first.as_ref().split_last()?.1, &steps].concat();
+        Some(Self { key, source: (*fingerprint, path.into()), ..self.clone() })
     }
 
     /// A draft for an outside signer, which finds its key and its change by their BIP 32 paths.

@@ -71,8 +71,13 @@ impl Keys {
 
     /// The refund key of the customer with this number.
     pub fn keypair_at(&self, index: u32) -> Result<Keypair, Error> {
+        self.keypair_along(&[index.into()])
+    }
+
+    /// The key at `path` below the parent of customers' keys.
+    pub fn keypair_along(&self, path: &[ChildNumber]) -> Result<Keypair, Error> {
         let (secp, chain) = (Secp256k1::signing_only(), self.chain.ok_or(Error::OutsideSigner)?);
-        let key = chain.derive_priv(&secp, &[ChildNumber::from(index)]);
+        let key = chain.derive_priv(&secp, &path);
         Ok(key.expect("a hash is a valid key but once in 2^127 tries").to_keypair(&secp))
     }
 

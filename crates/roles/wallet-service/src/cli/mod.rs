@@ -4,6 +4,7 @@ mod context;
 mod pay_batch;
 mod reserves;
 mod serve;
+mod sign_refund;
 mod statement;
 mod verify;
 
@@ -27,8 +28,8 @@ pub enum Command {
 #[derive(Debug, Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one is made in a run")]
 pub enum Business {
-    /// Serve the account over HTTP: payouts that happen once, customers' addresses, and a feed of
-    /// credits and debits.
+    /// Serve the account over HTTP: payouts that happen once, invoices, customers' addresses, and a
+    /// feed of credits and debits.
     Serve(serve::Serve),
     /// Pay each row of a CSV file once, however often this is run or killed.
     PayBatch(pay_batch::PayBatch),
@@ -39,6 +40,9 @@ pub enum Business {
     Reserves(reserves::Arguments),
     /// Check somebody's statement or proof of reserves. It needs no wallet.
     Verify(verify::Arguments),
+    /// Sign the Refund of a customer's or an invoice's deposit, which the service gave as a PSBT. It
+    /// needs no network.
+    SignRefund(sign_refund::Arguments),
 }
 
 /// Runs one command, and prints its result.
@@ -65,6 +69,7 @@ pub async fn run(arguments: Arguments<Command>) -> anyhow::Result<()> {
             Business::Statement(it) => it.run(&context).await,
             Business::Reserves(it) => it.run(&context).await,
             Business::Verify(it) => it.run(&context).await,
+            Business::SignRefund(arguments) => arguments.run(&context),
         }
     };
     let mut done = done.await;

@@ -1,21 +1,19 @@
 //! Giving customers their addresses, and keeping those open on Quay.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::atomic::{AtomicU32, Ordering},
 };
 
 use anyhow::{anyhow, ensure};
-use bitcoin::BlockHash;
 use parking_lot::Mutex;
-use quay_state::AccountId;
+use quay_state::{AccountId, Policy};
 use tx_graph::RosterId;
 use wallet::{Bridge, Customers, DepositAddress, Descriptor, Keys, Labelling, cli::WalletFile};
 
 use super::{
     descriptors::choose,
     directory::{Directory, known_references},
-    strays::Strays,
 };
 use crate::{database::Database, invalid::Invalid, names::check_new_name};
 
@@ -25,10 +23,12 @@ pub(crate) const REFERENCES_MAX: u32 = 1_000;
 pub(crate) struct AddressBook {
     account: AccountId,
     bridge: Bridge,
-    /// One for each descriptor. New addresses come from the last.
     directories: Vec<Directory>,
-    /// The new references of calls that wait for their turn. The next turn takes them along.
-    waiting: Mutex<HashSet<String>>,
+    /// The account's, as it was last read.
+    policy: Mutex<Policy>,
+    /// The new references of calls that wait for their turn, each with whether it wants a fast address.
+    /// The next turn takes them along.
+    waiting: Mutex<HashMap<String, bool>>,
     /// Held while keys are claimed, so that this process doesn't race with itself.
     turn: tokio::sync::Mutex<()>,
     /// Every key below this was seen open, so no other copy can still claim one.
@@ -52,14 +52,20 @@ impl AddressBook {
             file.check_refunds(keys, bridge.quay.network().id)?;
         }
         write.commit().await?;
-        let directory =
-            |source| Directory { bridge: bridge.clone(), database: database.clone(), source };
+        let directory = |source| Directory::new(bridge.clone(), database.clone(), source);
         let (directories, (waiting, turn, settled_below)) =
             (sources.into_iter().map(directory).collect(), <_>::default());
-        let book =
-            Self { account, bridge: bridge.clone(), directories, waiting, turn, settled_below };
-        if let Err(why) = book.current().source.check(account, &policy) {
-            tracing::warn!("no address will be given: {why}");
+        let book = Self {
+            account,
+            bridge: bridge.clone(),
+            directories,
+            policy: Mutex::new(policy.clone()),
+            waiting,
+            turn,
+            settled_below,
+        };
+        if let Err(why) = book.check(&policy) {
+            tracing::warn!("no address or invoice will be given: {why}");
         }
         for directory in &book.directories {
             directory.catch_up(Customers::GAP_MAX + 1).await?;
@@ -71,14 +77,46 @@ impl AddressBook {
         self.directories.last().expect("a start stores a descriptor, or fails")
     }
 
-    /// Each reference's address to pay now. Quay is looking out for all of them when this returns.
-    pub async fn give(&self, references: &[String]) -> anyhow::Result<Vec<DepositAddress>> {
-        let directory = self.current();
-        directory.source.check(self.account, &self.bridge.policy(self.account).await?)?;
-        let roster = self.bridge.roster_to_pay().await?;
-        let numbers = self.numbers_of(roster, references).await?;
-        let customers = references.iter().map(|reference| (numbers[reference], reference.clone()));
-        open_labelled(directory, roster, customers.collect(), Labelling::Always).await
+    /// One for each descriptor. New addresses come from the last.
+    pub fn directories(&self) -> &[Directory] {
+        &self.directories
+    }
+
+    /// Fails unless new addresses and invoices may come from the descriptor, under this `policy`.
+    fn check(&self, policy: &Policy) -> anyhow::Result<()> {
+        *self.policy.lock() = policy.clone();
+        self.check_as_last_seen()
+    }
+
+    /// The same under the policy as it was some seconds ago. It makes no call to Quay.
+    pub fn check_as_last_seen(&self) -> anyhow::Result<()> {
+        self.current().source.check(self.account, &self.policy.lock())
+    }
+
+    /// The roster to make addresses under, unless the descriptor may give none.
+    pub async fn roster_to_give(&self) -> anyhow::Result<RosterId> {
+        self.check(&self.bridge.policy(self.account).await?)?;
+        Ok(self.bridge.roster_to_pay().await?)
+    }
+
+    /// Each reference's address to pay now, and its tag on Quay. Quay is looking out for all the
+    /// addresses when this returns.
+    pub async fn give(
+        &self,
+        references: &[String],
+        fast: bool,
+    ) -> anyhow::Result<Vec<(DepositAddress, u64)>> {
+        let (directory, roster) = (self.current(), self.roster_to_give().await?);
+        let numbers = self.numbers_of(roster, references, fast).await?;
+        let numbers = Vec::from_iter(references.iter().map(|reference| numbers[reference]));
+        let customers = numbers.iter().copied().zip(references.iter().cloned()).collect();
+        // The standard address has the label, which serves the customer's fast address and tag too.
+        let mut addresses = open_labelled(directory, roster, customers, Labelling::Always).await?;
+        if fast {
+            addresses = open_fast(directory, roster, numbers.clone()).await?;
+        }
+        let tags = numbers.into_iter().map(|number| directory.source.tag_of(number));
+        Ok(addresses.into_iter().zip(tags).collect())
     }
 
     /// Gives keys to the references that have none. Two copies may each claim one for a reference, and
@@ -87,6 +125,7 @@ impl AddressBook {
         &self,
         roster: RosterId,
         references: &[String],
+        fast: bool,
     ) -> anyhow::Result<HashMap<String, u32>> {
         let directory = self.current();
         loop {
@@ -101,14 +140,15 @@ impl AddressBook {
                 continue;
             }
             self.check_new(&new).await?;
-            self.waiting.lock().extend(new.iter().copied().cloned());
+            self.waiting.lock().extend(new.iter().map(|name| ((*name).clone(), fast)));
             let _turn = self.turn.lock().await;
             // A call's own go first, and in its order.
-            let mut wanted =
-                Vec::from_iter(new.into_iter().filter_map(|name| self.waiting.lock().take(name)));
+            let mut wanted = Vec::from_iter(
+                new.into_iter().filter_map(|name| self.waiting.lock().remove_entry(name)),
+            );
             if !wanted.is_empty() {
                 let room = (REFERENCES_MAX as usize).saturating_sub(wanted.len());
-                wanted.extend(self.waiting.lock().extract_if(|_| true).take(room));
+                wanted.extend(self.waiting.lock().extract_if(|_, _| true).take(room));
                 self.claim(roster, wanted).await?;
             }
         }
@@ -131,11 +171,17 @@ impl AddressBook {
 
     /// Opens the next keys' addresses, with these references as their labels. Quay takes only the first
     /// opening of an address, so a reference whose key another copy got first is left with none.
-    async fn claim(&self, roster: RosterId, mut references: Vec<String>) -> anyhow::Result<()> {
+    async fn claim(
+        &self,
+        roster: RosterId,
+        mut references: Vec<(String, bool)>,
+    ) -> anyhow::Result<()> {
         let directory = self.current();
         directory.catch_up(references.len() as u32).await?;
-        let known = directory.numbers_of(&references).await?;
-        references.retain(|reference| !known.contains_key(reference));
+        let known = directory
+            .numbers_of(&Vec::from_iter(references.iter().map(|(name, _)| name.clone())))
+            .await?;
+        references.retain(|(reference, _)| !known.contains_key(reference));
         let (next, most) =
             (directory.next_number().await?, self.bridge.settings().addresses_max / 2);
         let room = (most + 1).saturating_sub(next.into());
@@ -145,8 +191,18 @@ impl AddressBook {
         );
         references.truncate(room as usize);
         let numbers = next..next + references.len() as u32;
-        let customers = numbers.clone().zip(references).collect();
-        open_labelled(directory, roster, customers, Labelling::IfClosed).await?;
+        let (names, speeds): (Vec<_>, Vec<_>) = references.into_iter().unzip();
+        let fast = numbers.clone().zip(speeds).filter_map(|(number, fast)| fast.then_some(number));
+        // A fast address has no label, so it can be opened in the same block, whoever gets its key.
+        tokio::try_join!(
+            open_labelled(
+                directory,
+                roster,
+                numbers.clone().zip(names).collect(),
+                Labelling::IfClosed
+            ),
+            open_fast(directory, roster, fast.collect()),
+        )?;
         directory.learn(numbers.collect()).await.map(drop)
     }
 
@@ -162,8 +218,7 @@ impl AddressBook {
         Ok(())
     }
 
-    /// Keeps every customer's address under `roster` open and labelled, and reopens older addresses
-    /// that were paid.
+    /// Keeps every customer's address under `roster` open and labelled.
     pub async fn renew(&self, roster: RosterId) -> anyhow::Result<()> {
         for directory in &self.directories {
             let turn = self.turn.lock().await;
@@ -172,27 +227,14 @@ impl AddressBook {
             drop(turn);
             open_labelled(directory, roster, directory.all().await?, Labelling::Always).await?;
             open_unnamed(directory, roster, next).await?;
-            self.bridge.open_paid_addresses(&directory.source.customers, roster, 1..next).await?;
         }
         Ok(())
     }
 
-    /// What a search for strays covers: the next key's number and, if any is given, Keelchain's tip.
-    pub async fn extent(&self) -> anyhow::Result<(u32, Option<BlockHash>)> {
-        let next = self.current().next_number().await?;
-        if next == 1 && self.directories.len() == 1 {
-            return Ok((next, None));
-        }
-        Ok((next, Some(self.bridge.keelchain.tip().await?.hash)))
-    }
-
-    /// The payments to customers' addresses that will not be minted. Only Keelchain is asked.
-    pub async fn strays(&self) -> anyhow::Result<Strays> {
-        Strays::find(&self.directories).await
-    }
-
-    /// Learns of the customers that other copies have signed up.
+    /// Learns of the customers that other copies have signed up, and of the account's policy.
     pub async fn catch_up(&self) -> anyhow::Result<()> {
+        let policy = self.bridge.policy(self.account).await?;
+        *self.policy.lock() = policy;
         let _turn = self.turn.lock().await;
         self.current().catch_up(1).await
     }
@@ -217,6 +259,17 @@ async fn open_labelled(
     let label =
         |nth: usize| directory.source.label_key.seal(&addresses[nth].terms, &references[nth]);
     directory.bridge.open_labelled(&addresses, label, labelling).await?;
+    Ok(addresses)
+}
+
+async fn open_fast(
+    directory: &Directory,
+    roster: RosterId,
+    numbers: Vec<u32>,
+) -> anyhow::Result<Vec<DepositAddress>> {
+    let (bridge, customers) = (&directory.bridge, directory.source.customers.with_speed(true));
+    let addresses = bridge.customer_addresses(&customers, roster, numbers).await?;
+    bridge.open_all(&addresses).await?;
     Ok(addresses)
 }
 

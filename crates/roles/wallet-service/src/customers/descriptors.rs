@@ -4,8 +4,9 @@
 //! belongs to an owner of the account or to an outside wallet, and never to a hot or a replaced key.
 
 use anyhow::{bail, ensure};
-use quay_state::{AccountId, Policy};
+use quay_state::{AccountId, Blob, Policy};
 use sqlx::{SqliteConnection, SqliteExecutor, query, query_as, query_scalar};
+use tx_graph::DepositTerms;
 use wallet::{Customers, Descriptor, Keys};
 
 use super::label::LabelKey;
@@ -16,7 +17,7 @@ const CURE: &str =
 
 /// One row of the table `descriptors`.
 #[derive(Clone)]
-pub(super) struct Source {
+pub(crate) struct Source {
     pub id: u32,
     pub descriptor: Descriptor,
     pub customers: Customers,
@@ -28,6 +29,12 @@ pub(super) struct Source {
 }
 
 impl Source {
+    pub fn new(id: u32, account: AccountId, descriptor: Descriptor) -> anyhow::Result<Self> {
+        let customers = Customers::new(account, descriptor.clone())?;
+        let label_key = LabelKey::of(&customers);
+        Ok(Self { id, descriptor, customers, label_key, is_chosen: false, holder: None })
+    }
+
     /// All that the database has. New addresses come from the last.
     pub async fn all(
         from: impl SqliteExecutor<'_>,
@@ -37,13 +44,18 @@ impl Source {
         let rows: Vec<(u32, String, bool, Option<String>)> =
             query_as(select).fetch_all(from).await?;
         let source = |(id, text, is_chosen, holder): (_, String, _, Option<String>)| {
-            let descriptor: Descriptor = text.parse()?;
-            let customers = Customers::new(account, descriptor.clone())?;
             let holder = holder.as_deref().map(serde_json::from_str).transpose()?;
-            let label_key = LabelKey::of(&customers);
-            Ok(Self { id, descriptor, customers, label_key, is_chosen, holder })
+            Ok(Self { is_chosen, holder, ..Self::new(id, account, text.parse()?)? })
         };
         rows.into_iter().map(source).collect()
+    }
+
+    /// The reference that an address's `labels` give. Two copies can each label one key, under
+    /// different rosters. Such a key is nobody's.
+    pub fn reference_in(&self, labels: &[Blob], terms: &DepositTerms) -> Option<String> {
+        let mut read = labels.iter().filter_map(|label| self.label_key.open(terms, label));
+        let first = read.next()?;
+        read.all(|other| other == first).then_some(first)
     }
 
     pub fn is_of(&self, descriptor: &Descriptor) -> bool {

@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quay_state::{AccountId, Blob, Digest, bridge::AddressId, keys};
+use parking_lot::Mutex;
+use quay_state::{Blob, Digest, bridge::AddressId, keys};
 use sqlx::{SqliteConnection, query, query_as, query_scalar};
 use tx_graph::{DepositTerms, RosterId};
 use wallet::{Bridge, Customers};
@@ -14,9 +15,9 @@ use crate::{
     history::{CALLS_AT_ONCE, ROWS_A_READ},
 };
 
-/// Names a customer's addresses under every roster.
+/// Names a customer's addresses under every roster, fast or not.
 pub(crate) fn terms_id(terms: &DepositTerms) -> String {
-    Digest::of("wallet/terms", terms).to_string()
+    Digest::of("wallet/terms", &terms.standard()).to_string()
 }
 
 /// What Quay has of the addresses with the same terms, under all rosters.
@@ -54,39 +55,14 @@ impl Opened {
         }
         Ok(opened)
     }
-
-    /// Two copies can each label one key, under different rosters. Such a key is nobody's.
-    fn reference(&self, source: &Source, terms: &DepositTerms) -> Option<String> {
-        let mut read = self.labels.iter().filter_map(|label| source.label_key.open(terms, label));
-        let first = read.next()?;
-        read.all(|other| other == first).then_some(first)
-    }
 }
 
-/// The references of the deposits that have these `terms`, by [`terms_id`]. Quay is asked for those
-/// that the database lacks, which another copy may have given.
-pub(crate) async fn references_of(
-    database: &mut SqliteConnection,
-    (bridge, account): (&Bridge, AccountId),
-    terms: Vec<DepositTerms>,
-) -> anyhow::Result<HashMap<String, String>> {
-    let mut terms =
-        HashMap::<_, _>::from_iter(terms.into_iter().map(|terms| (terms_id(&terms), terms)));
-    let select =
-        "SELECT terms, reference FROM customers WHERE terms IN (SELECT value FROM json_each(?))";
-    let select = query_as(select).bind(json(&Vec::from_iter(terms.keys())));
-    let mut references = HashMap::from_iter(select.fetch_all(&mut *database).await?);
-    terms.retain(|id, _| !references.contains_key(id));
-    if terms.is_empty() {
-        return Ok(references);
-    }
-    let (unknown, sources) =
-        (Vec::from_iter(terms.into_values()), Source::all(database, account).await?);
-    for (terms, opened) in unknown.iter().zip(Opened::read(bridge, &unknown).await?) {
-        let reference = sources.iter().find_map(|source| opened.reference(source, terms));
-        references.extend(reference.map(|reference| (terms_id(terms), reference)));
-    }
-    Ok(references)
+/// The labels that Quay has for the addresses with each of these `terms`, under all rosters.
+pub(crate) async fn labels_of(
+    bridge: &Bridge,
+    terms: &[DepositTerms],
+) -> anyhow::Result<Vec<Vec<Blob>>> {
+    Ok(Opened::read(bridge, terms).await?.into_iter().map(|opened| opened.labels).collect())
 }
 
 /// Those of `references` that have an address.
@@ -101,13 +77,20 @@ pub(crate) async fn known_references(
 }
 
 /// The customers of one descriptor, by the numbers of their keys.
-pub(super) struct Directory {
+pub(crate) struct Directory {
     pub bridge: Bridge,
     pub database: Database,
     pub source: Source,
+    /// A number, and those below it that had no customer at the last look. No customer is ever deleted,
+    /// so the next look can skip all the others.
+    looked: Mutex<(u32, Vec<u32>)>,
 }
 
 impl Directory {
+    pub fn new(bridge: Bridge, database: Database, source: Source) -> Self {
+        Self { bridge, database, source, looked: Mutex::new((1, Vec::new())) }
+    }
+
     /// A number above all that this database knows to be taken.
     pub async fn next_number(&self) -> sqlx::Result<u32> {
         let select = query_scalar("SELECT next_number FROM descriptors WHERE id = ?");
@@ -131,16 +114,30 @@ impl Directory {
     /// The numbers below `next` that no customer is known to have: those of failed calls, and those
     /// that another copy gave with no label, or is giving now.
     pub async fn unnamed_below(&self, next: u32) -> sqlx::Result<Vec<u32>> {
-        let (id, readers) = (self.source.id, &self.database.readers);
-        let count =
-            query_scalar("SELECT COUNT(*) FROM customers WHERE descriptor = ? AND number < ?");
-        let count: u32 = count.bind(id).bind(next).fetch_one(readers).await?;
-        if count == next - 1 {
-            return Ok(Vec::new());
+        let (end, mut unnamed) = self.looked.lock().clone();
+        let select = "SELECT number FROM customers WHERE descriptor = ?1 AND number >= ?2 UNION ALL \
+            SELECT number FROM customers WHERE descriptor = ?1 AND number IN (SELECT value FROM json_each(?3))";
+        let select = query_scalar(select).bind(self.source.id).bind(end).bind(json(&unnamed));
+        let named = HashSet::<u32>::from_iter(select.fetch_all(&self.database.readers).await?);
+        unnamed.extend(end..next);
+        unnamed.retain(|number| !named.contains(number));
+        *self.looked.lock() = (end.max(next), unnamed.clone());
+        unnamed.retain(|number| *number < next);
+        Ok(unnamed)
+    }
+
+    /// The number of the key in `terms`, if that is one of this descriptor's which has been given.
+    pub async fn number_of(&self, terms: &DepositTerms) -> anyhow::Result<Option<u32>> {
+        let select =
+            query_scalar("SELECT number FROM customers WHERE descriptor = ? AND terms = ?");
+        let select = select.bind(self.source.id).bind(terms_id(terms));
+        if let Some(number) = select.fetch_optional(&self.database.readers).await? {
+            return Ok(Some(number));
         }
-        let select = query_scalar("SELECT number FROM customers WHERE descriptor = ?").bind(id);
-        let named = HashSet::<u32>::from_iter(select.fetch_all(readers).await?);
-        Ok((1..next).filter(|number| !named.contains(number)).collect())
+        let unnamed = self.unnamed_below(self.next_number().await?).await?;
+        let place =
+            self.terms(unnamed.clone()).await?.iter().position(|own| *own == terms.standard());
+        Ok(place.map(|place| unnamed[place]))
     }
 
     pub async fn terms(&self, numbers: Vec<u32>) -> anyhow::Result<Vec<DepositTerms>> {
@@ -176,7 +173,7 @@ impl Directory {
         );
         let Some(last) = open.iter().map(|((number, _), _)| *number).max() else { return Ok(0) };
         let rows = Vec::from_iter(open.iter().filter_map(|((number, terms), opened)| {
-            Some((number, opened.reference(&self.source, terms)?, terms_id(terms)))
+            Some((number, self.source.reference_in(&opened.labels, terms)?, terms_id(terms)))
         }));
         let (id, mut write) = (self.source.id, self.database.write().await?);
         let insert = "INSERT OR IGNORE INTO customers \
@@ -184,20 +181,20 @@ impl Directory {
         query(insert).bind(id).bind(json(&rows)).execute(&mut *write).await?;
         let pass = query("UPDATE descriptors SET next_number = MAX(next_number, ?) WHERE id = ?");
         pass.bind(last + 1).bind(id).execute(&mut *write).await?;
-        name_deposits(&mut write).await?;
+        name_entries(&mut write).await?;
         write.commit().await?;
         Ok(open.len())
     }
 }
 
-/// Gives their references to deposits that entered the feed before their customers were known, as
+/// Gives their references to credits that entered the feed before their customers were known, as
 /// when `statement` was the first to use a new database.
-async fn name_deposits(write: &mut SqliteConnection) -> sqlx::Result<()> {
+pub(crate) async fn name_entries(write: &mut SqliteConnection) -> sqlx::Result<()> {
     let name = "UPDATE entries SET reference = found.reference, \
             body = json_set(body, '$.reference', found.reference) \
-        FROM (SELECT entry, reference FROM unnamed_deposits CROSS JOIN customers USING (terms)) AS found \
+        FROM (SELECT entry, reference FROM unnamed_entries CROSS JOIN customers USING (terms)) AS found \
         WHERE entries.number = found.entry;
-        DELETE FROM unnamed_deposits \
-        WHERE EXISTS (SELECT 1 FROM customers WHERE customers.terms = unnamed_deposits.terms)";
+        DELETE FROM unnamed_entries \
+        WHERE EXISTS (SELECT 1 FROM customers WHERE customers.terms = unnamed_entries.terms)";
     query(name).execute(write).await.map(drop)
 }

@@ -2,6 +2,7 @@
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, aead::Aead};
 use quay_state::{Blob, Digest};
+use serde::Serialize;
 use tx_graph::DepositTerms;
 use wallet::Customers;
 
@@ -11,13 +12,18 @@ const PADDED_BYTES: usize = 32;
 
 /// What all who have a refund descriptor share.
 #[derive(Clone)]
-pub(super) struct LabelKey(DepositTerms);
+pub(crate) struct LabelKey(DepositTerms);
 
 impl LabelKey {
     /// The secret is the descriptor's last public key. No customer gets that, so Quay never sees it,
     /// and it is the same however the descriptor is written.
     pub fn of(customers: &Customers) -> Self {
         Self(customers.terms(Customers::INDEX_END - 1))
+    }
+
+    /// A secret for another `purpose`, which all who have the descriptor can work out for `subject`.
+    pub fn derive(&self, purpose: &str, subject: &impl Serialize) -> [u8; 32] {
+        Digest::of("wallet/secret", &(self.0.account, self.0.refund_key, purpose, subject)).0
     }
 
     /// Each address has a key of its own, so a label that is copied to another address is unreadable.

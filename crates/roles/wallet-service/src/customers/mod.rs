@@ -9,8 +9,8 @@ mod book;
 mod descriptors;
 mod directory;
 mod label;
-mod strays;
+mod tags;
 
 pub(crate) use book::{AddressBook, REFERENCES_MAX};
-pub(crate) use directory::{known_references, references_of, terms_id};
-pub(crate) use strays::{Stray, Strays};
+pub(crate) use descriptors::Source;
+pub(crate) use directory::{Directory, known_references, labels_of, name_entries, terms_id};

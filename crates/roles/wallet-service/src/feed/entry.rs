@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tx_graph::DepositTerms;
 use utoipa::ToSchema;
 
-/// One change of the balance. It is final, and is never removed. Only a deposit's missing `reference`
-/// can change, if its customer becomes known.
+/// One change of the balance. It is final, and is never removed. Only a credit's missing `reference`
+/// and `invoice` can change, if those become known.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Entry {
     /// Its place in the feed. Numbers only rise, by uneven steps, and are below 2^53.
@@ -35,18 +35,29 @@ pub(crate) struct Entry {
     /// A transfer's memo. Anyone can write any, so escape it before you show it.
     #[schema(required)]
     pub memo: Option<String>,
-    /// Your reference for the deposit's address, or for the payout.
+    /// Your reference for the customer whose address or invoice was paid, or for the payout.
     #[schema(required)]
     pub reference: Option<String>,
     /// The idempotency key of the payout that it belongs to.
     #[schema(required)]
     pub payout: Option<String>,
+    /// The id of the invoice that it pays.
+    #[schema(required)]
+    pub invoice: Option<String>,
     /// Whether it has a proof of its own. A fee or an adjustment has none, and rests on the sum of all
     /// changes. An entry with none has no address, memo or reference.
     pub proven: bool,
-    /// Of a deposit's address, for finding its reference.
     #[serde(skip)]
-    pub terms: Option<DepositTerms>,
+    pub origin: Option<Origin>,
+}
+
+/// What a deposit's proof shows of whose the deposit is, and of when it was made.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub terms: DepositTerms,
+    /// The Keelchain block that holds it. For an advance, which a reorg may follow, it is the newest
+    /// block that Quay had seen.
+    pub height: u32,
 }
 
 impl Entry {
@@ -60,6 +71,13 @@ impl Entry {
 
     /// What of it Quay and its indexers can confirm.
     pub fn public(&self) -> Self {
-        Self { number: 0, reference: None, payout: None, terms: None, ..self.clone() }
+        Self {
+            number: 0,
+            reference: None,
+            payout: None,
+            invoice: None,
+            origin: None,
+            ..self.clone()
+        }
     }
 }

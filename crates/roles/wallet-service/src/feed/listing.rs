@@ -9,9 +9,11 @@ use std::{
 };
 
 use anyhow::Context;
-use tx_graph::DepositTerms;
 
-use super::{doubt::Doubt, entry::Entry};
+use super::{
+    doubt::Doubt,
+    entry::{Entry, Origin},
+};
 
 #[derive(Default)]
 pub(crate) struct Listing {
@@ -45,7 +47,7 @@ impl Listing {
     fn set_aside(&mut self, part: &[Entry]) -> anyhow::Result<()> {
         let file = self.earlier.take().map_or_else(tempfile::tempfile, Ok)?;
         let mut writer = BufWriter::new(self.earlier.insert(file));
-        serde_json::to_writer(&mut writer, &Vec::from_iter(part.iter().map(|it| (it, it.terms))))?;
+        serde_json::to_writer(&mut writer, &Vec::from_iter(part.iter().map(|it| (it, it.origin))))?;
         Ok(writer.flush()?)
     }
 
@@ -56,8 +58,8 @@ impl Listing {
         self.earlier.iter_mut().try_for_each(Seek::rewind)?;
         let reader = |file| serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter();
         let (mut earlier, mut last) = (self.earlier.map(reader), Some(self.last));
-        let whole = |part: Vec<(Entry, Option<DepositTerms>)>| {
-            part.into_iter().map(|(entry, terms)| Entry { terms, ..entry }).collect()
+        let whole = |part: Vec<(Entry, Option<Origin>)>| {
+            part.into_iter().map(|(entry, origin)| Entry { origin, ..entry }).collect()
         };
         Ok(std::iter::from_fn(move || match earlier.as_mut().and_then(Iterator::next) {
             Some(part) => Some(part.map(whole).context("can't read a temporary file")),

@@ -10,6 +10,7 @@ mod counts;
 mod doubt;
 mod entry;
 mod listing;
+mod naming;
 mod numbers;
 mod proving;
 mod stored;

@@ -7,7 +7,8 @@ use bitcoin::{Address, Amount, OutPoint};
 use futures::{StreamExt, TryStreamExt, stream};
 use indexer::history::Cause;
 use quay_state::{
-    AccountAddress, AccountId, Action, Expiry, Nonce, Outcome, Request, RequestId, Signature,
+    AccountAddress, AccountId, Action, Expiry, Invoice, Nonce, Outcome, Request, RequestId,
+    Signature,
     bridge::{Deposit, DepositStatus, Withdrawal, WithdrawalId, WithdrawalStatus},
     keys,
 };
@@ -19,12 +20,12 @@ use super::{
     checkpoint::Checkpoint,
     counts::DuePayments,
     doubt::Doubt,
-    entry::Entry,
+    entry::{Entry, Origin},
     listing::Listing,
 };
 use crate::{
     database::{Database, json, parse_all},
-    history::{CALLS_AT_ONCE, Change, Changes, History, Subject, Transfer},
+    history::{CALLS_AT_ONCE, Change, Changes, History, ROWS_A_READ, Subject, Transfer},
     payouts::{Journal, KeyRows, Payout, PayoutState},
 };
 
@@ -236,7 +237,31 @@ impl Span<'_> {
             Ok(ids.into_iter().map(|id| (id, (header.height.0, header.time_ms))).collect())
         };
         let blocks = stream::iter(by_block).map(prove).buffer_unordered(CALLS_AT_ONCE);
-        Ok(blocks.try_concat().await?.into_iter().collect())
+        let mut accepted = HashMap::from_iter(blocks.try_concat().await?);
+        self.add_invoices_payments(changes, &mut accepted).await?;
+        Ok(accepted)
+    }
+
+    /// Quay keeps which request paid an invoice for two years, which can outlast the proof of its block.
+    async fn add_invoices_payments(
+        &self,
+        changes: &[Change],
+        accepted: &mut HashMap<RequestId, (u64, u64)>,
+    ) -> anyhow::Result<()> {
+        let rows = Vec::from_iter(changes.iter().filter_map(|change| match &change.subject {
+            Subject::Transfer(transfer)
+                if change.change > 0 && !accepted.contains_key(&transfer.request) =>
+            {
+                Some(Invoice::in_memo(&transfer.memo)?.ok()?.row())
+            }
+            _ => None,
+        }));
+        for rows in rows.chunks(ROWS_A_READ) {
+            let rows = self.bridge.quay.read_many(rows).await?.value.into_iter();
+            let payments = rows.filter_map(|row| row?.payment);
+            accepted.extend(payments.map(|paid| (paid.request, (paid.height.0, paid.time_ms))));
+        }
+        Ok(())
     }
 
     async fn prove(
@@ -247,7 +272,7 @@ impl Span<'_> {
     ) -> anyhow::Result<Entry> {
         let Change { height, time_ms, change, cause, .. } = *listed;
         let (id, request) = listed.subject.names();
-        let (address, memo, reference, payout, terms) = <_>::default();
+        let (address, memo, reference, payout, invoice, origin) = <_>::default();
         let (number, fee, proven) = (0, 0, false);
         let mut entry = Entry {
             number,
@@ -263,8 +288,9 @@ impl Span<'_> {
             memo,
             reference,
             payout,
+            invoice,
             proven,
-            terms,
+            origin,
         };
         let payout = request.and_then(|id| evidence.payouts.get(&id));
         match (&listed.subject, cause) {
@@ -366,7 +392,9 @@ impl Span<'_> {
         let address = self.bridge.address(row.roster, row.terms).await?.address();
         (entry.address, entry.proven) = (Some(address.to_string()), true);
         if entry.change > 0 && is_own {
-            (entry.fee, entry.terms) = (units(row.value) - entry.change, Some(row.terms));
+            let height = row.advance.map(|advance| advance.at).or(row.mined).map_or(0, |at| at.0);
+            entry.origin = Some(Origin { terms: row.terms, height });
+            entry.fee = units(row.value) - entry.change;
         }
         Ok(())
     }

@@ -6,19 +6,21 @@ use indexer::history::Cause;
 use quay_proof::CertifiedHeader;
 use quay_state::{AccountId, QuayHeight};
 use sqlx::{QueryBuilder, SqliteConnection, SqliteExecutor, query, query_scalar};
+use tx_graph::DepositTerms;
 use wallet::Bridge;
 
 use super::{
     checkpoint::Checkpoint,
     entry::Entry,
     listing::Listing,
+    naming::{name_again, name_all, note_names},
     numbers::{Count, Numbers},
     proving::Span,
 };
 use crate::{
-    customers::{references_of, terms_id},
     database::{BODIES_A_ROW, Database, json, parse_all, parse_joined},
     history::History,
+    owners::Owners,
     payouts::{Journal, PayoutState},
 };
 
@@ -66,13 +68,17 @@ impl Feed {
             let span = Span { bridge, history, account, from, to, journal: Some(journal) };
             let listed = match to.has_row_of(from) {
                 true => None,
-                false => Some(span.entries(Some(&self.database)).await?),
+                false => {
+                    let (listed, owners) =
+                        (span.entries(Some(&self.database)).await?, self.owners().await?);
+                    Some((name_all(&owners, listed).await?, owners))
+                }
             };
             let mut write = self.database.write().await?;
             // Another process may have extended it meanwhile.
             if newest(&mut *write).await?.height == from.height {
-                if let Some(listed) = listed {
-                    self.add_entries(&mut write, listed).await?;
+                if let Some((listed, owners)) = listed {
+                    self.add_entries(&mut write, listed, &owners).await?;
                 }
                 self.add_checkpoint(&mut write, to).await?;
                 write.commit().await?;
@@ -84,13 +90,14 @@ impl Feed {
         &self,
         write: &mut SqliteConnection,
         listed: Listing,
+        owners: &Owners,
     ) -> anyhow::Result<()> {
         let mut numbers = self.numbers(write, listed.first_height).await?;
         for part in listed.into_parts()? {
             let entries = part?.into_iter().filter_map(|entry| numbers.give(entry));
-            let mut entries = Vec::from_iter(entries.map(Entry::without_hearsay));
-            self.name_customers(write, &mut entries).await?;
+            let entries = Vec::from_iter(entries);
             append(write, &entries).await?;
+            note_names(write, owners, &entries).await?;
         }
         query("UPDATE service SET feed_count = ?")
             .bind(json(&numbers.count))
@@ -124,24 +131,19 @@ impl Feed {
         Ok(numbers)
     }
 
-    /// Gives deposits their references, and notes those that have none.
-    async fn name_customers(
-        &self,
-        write: &mut SqliteConnection,
-        entries: &mut [Entry],
-    ) -> anyhow::Result<()> {
-        let terms = entries.iter().filter_map(|entry| entry.terms).collect();
-        let references = references_of(write, (&self.bridge, self.account), terms).await?;
-        let mut unnamed = Vec::new();
-        for entry in entries {
-            if let Some(id) = entry.terms.as_ref().map(terms_id) {
-                entry.reference = references.get(&id).cloned();
-                unnamed.extend(entry.reference.is_none().then_some((entry.number, id)));
-            }
-        }
-        let note = "INSERT INTO unnamed_deposits SELECT value ->> 0, value ->> 1 FROM json_each(?)";
-        query(note).bind(json(&unnamed)).execute(write).await?;
-        Ok(())
+    /// Tries again to name the credits that have no customer or invoice: those to the addresses with
+    /// these `terms`, or else all.
+    pub async fn name_again(&self, terms: Option<&DepositTerms>) -> anyhow::Result<()> {
+        name_again(&self.owners().await?, &self.database, terms).await
+    }
+
+    async fn owners(&self) -> anyhow::Result<Owners> {
+        Owners::load(
+            (self.history.address_of(self.account), self.history.generation),
+            &self.bridge,
+            &self.database,
+        )
+        .await
     }
 
     /// Extends the feed to a block that is dated `time_ms` or later, and returns its checkpoint.
@@ -208,12 +210,6 @@ impl Feed {
     pub async fn has(&self, number: u64) -> anyhow::Result<bool> {
         let select = query_scalar("SELECT EXISTS (SELECT 1 FROM entries WHERE number = ?)");
         Ok(select.bind(clamped(number)).fetch_one(&self.database.readers).await?)
-    }
-
-    /// How many withdrawals have come back.
-    pub async fn count_reclaims(&self) -> anyhow::Result<u64> {
-        let count = query_scalar("SELECT COUNT(*) FROM entries WHERE cause = 'reclaim'");
-        Ok(count.fetch_one(&self.database.readers).await?)
     }
 
     /// Up to `limit` entries after the one numbered `after`, of one reference or of all.

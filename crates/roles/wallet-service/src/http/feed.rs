@@ -33,9 +33,9 @@ pub(super) struct Status {
     height: u64,
     /// That block's time.
     time_ms: u64,
-    /// How many payouts are `pending`, `accepted` and `unknown`.
+    /// How many payouts are `pending`, `held`, `accepted` and `unknown`.
     payouts: BTreeMap<String, u32>,
-    /// What needs attention: a halt of Quay, overdue payouts, deposits that have timed out, or whatever
+    /// What needs attention: a halt of Quay, held or overdue payouts, deposits that have timed out, or whatever
     /// holds the service up. `/health` answers 503 while there is anything.
     problems: Vec<String>,
 }

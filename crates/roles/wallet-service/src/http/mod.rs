@@ -2,8 +2,12 @@
 
 mod access;
 mod addresses;
+mod checkout;
+mod deposits;
 mod duties;
 mod feed;
+mod invoices;
+mod metrics;
 mod payouts;
 mod problem;
 mod service;
@@ -13,7 +17,7 @@ use std::sync::Arc;
 pub(crate) use access::Tokens;
 use axum::{Json, Router, http::StatusCode, middleware, routing::get};
 use problem::{Code, Problem};
-pub(crate) use service::{Service, Started};
+pub(crate) use service::{Service, Settings, Started};
 use utoipa::openapi::{
     ComponentsBuilder, InfoBuilder, OpenApiBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
@@ -37,8 +41,16 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(payouts::pay_many))
         .routes(routes!(payouts::payout))
         .routes(routes!(payouts::cancel))
+        .routes(routes!(payouts::reclaim))
+        .routes(routes!(payouts::unsigned))
         .routes(routes!(addresses::addresses))
-        .routes(routes!(addresses::strays))
+        .routes(routes!(deposits::list_deposits))
+        .routes(routes!(deposits::deposit))
+        .routes(routes!(deposits::refund_deposit))
+        .routes(routes!(invoices::create, invoices::list_invoices))
+        .routes(routes!(invoices::invoice))
+        .routes(routes!(invoices::link))
+        .routes(routes!(invoices::refund_invoice))
         .routes(routes!(feed::entries))
         .routes(routes!(feed::statement))
         .split_for_parts();
@@ -48,9 +60,16 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         false => StatusCode::SERVICE_UNAVAILABLE,
     };
     routes
+        .route("/metrics", get(metrics::metrics))
         .fallback(async || Problem::new(Code::NotFound, "there is no such route"))
         .layer(middleware::from_fn_with_state(tokens, access::admit))
         .route("/openapi.json", get(async move || Json(document)))
         .route("/health", get(health))
+        .merge(checkout::routes())
         .with_state(service)
+}
+
+/// The checkout alone, for a listener that strangers can reach.
+pub(crate) fn checkout_router(service: Arc<Service>) -> Router {
+    checkout::routes().with_state(service)
 }

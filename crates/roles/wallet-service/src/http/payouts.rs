@@ -3,6 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use axum::{Extension, Json, http::HeaderMap};
+use quay_state::{NetworkId, Request};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -13,7 +14,9 @@ use super::{
 };
 use crate::{
     names::{check_name, check_new_name},
-    payouts::{Conflict, KeyRows, Order, Origin, Payout, PayoutState, canonical_key},
+    payouts::{
+        Conflict, KeyRows, Order, Origin, Payout, PayoutState, canonical_key, unsigned_request,
+    },
 };
 
 /// How long a call waits for Quay to say whether its keys are new.
@@ -32,8 +35,8 @@ pub(super) struct Waiting {
 #[serde(deny_unknown_fields)]
 pub(super) struct KeyedOrder {
     /// Its idempotency key.
-    key: String,
-    order: Order,
+    pub key: String,
+    pub order: Order,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -90,7 +93,7 @@ pub(super) async fn pay_many(
     Ok(Json(Payouts { payouts: make(&service, access, orders.payouts, waiting).await? }))
 }
 
-async fn make(
+pub(super) async fn make(
     service: &Service,
     access: Access,
     orders: Vec<KeyedOrder>,
@@ -173,7 +176,7 @@ pub(super) async fn payout(service: Shared, Path(key): Path<String>) -> Answer<P
     })
 }
 
-/// Closes the key of a `pending` or `stopped` payout on Quay, and does nothing to any other.
+/// Closes the key of a `pending`, `held` or `stopped` payout on Quay, and does nothing to any other.
 ///
 /// It becomes `failed` once Quay has done so, unless a request that was on its way is quicker.
 #[utoipa::path(
@@ -192,7 +195,56 @@ pub(super) async fn cancel(
     Ok(Json(service.account.journal.cancel(found.key).await?))
 }
 
-fn watch_only() -> Problem {
+/// Takes back each withdrawal of an `accepted` payout that times out, and does nothing to any other.
+///
+/// It may be called early. The wish is on disk when this answers, and is carried out through any
+/// restart. An operator may still pay first, so the payout can end as `paid` or as `returned`.
+#[utoipa::path(
+    post,
+    path = "/v1/payouts/{key}/reclaim",
+    params(("key" = String, Path)),
+    responses((status = 200, body = Payout), (status = "default", body = Problem)),
+)]
+pub(super) async fn reclaim(
+    service: Shared,
+    Extension(access): Extension<Access>,
+    key: Path<String>,
+) -> Answer<Payout> {
+    service.sender.as_ref().filter(|_| access.may_pay).ok_or_else(watch_only)?;
+    let Json(found) = payout(service.clone(), key).await?;
+    Ok(Json(service.account.journal.reclaim(found.key).await?))
+}
+
+/// A file for `ferry wallet sign` and `ferry wallet submit`.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Unsigned {
+    #[schema(value_type = String)]
+    network: NetworkId,
+    devnet: bool,
+    #[schema(value_type = Object)]
+    request: Request,
+}
+
+/// A request that pays a `held`, `pending` or `stopped` payout, for the owners to sign offline.
+///
+/// It has the payout's key, so only one of this request and the service's own is ever paid. Each call
+/// gives another request, which lasts 72 hours, so have all owners sign the same file.
+#[utoipa::path(
+    get,
+    path = "/v1/payouts/{key}/unsigned",
+    params(("key" = String, Path)),
+    responses((status = 200, body = Unsigned), (status = "default", body = Problem)),
+)]
+pub(super) async fn unsigned(service: Shared, key: Path<String>) -> Answer<Unsigned> {
+    let (account, Json(found)) = (&service.account, payout(service.clone(), key).await?);
+    let request =
+        unsigned_request(&account.journal, &account.bridge, account.address.id(), found.key)
+            .await?;
+    let network = account.bridge.quay.network();
+    Ok(Json(Unsigned { network: network.id, devnet: network.devnet, request }))
+}
+
+pub(super) fn watch_only() -> Problem {
     Problem::new(Code::Forbidden, "this token or this service is watch-only")
 }
 
@@ -201,6 +253,9 @@ fn watch_only() -> Problem {
 #[into_params(parameter_in = Query)]
 pub(super) struct Listing {
     state: PayoutState,
+    /// With `accepted`: only those that are overdue.
+    #[serde(default)]
+    overdue: bool,
     /// The last key of the page before.
     after: Option<String>,
     #[param(maximum = 1000, default = 1000)]
@@ -216,6 +271,11 @@ pub(super) struct Listing {
 )]
 pub(super) async fn list(service: Shared, Query(listing): Query<Listing>) -> Answer<Payouts> {
     let (after, limit) = (listing.after.as_deref(), page_size(listing.limit)?);
-    let payouts = service.account.journal.in_state(listing.state, after, limit).await?;
+    let journal = &service.account.journal;
+    let payouts = match (listing.state, listing.overdue) {
+        (state, false) => journal.in_state(state, after, limit).await?,
+        (PayoutState::Accepted, true) => journal.overdue(after, limit).await?,
+        (_, true) => Vec::new(),
+    };
     Ok(Json(Payouts { payouts }))
 }

@@ -7,18 +7,24 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use wallet::Warning;
+use tokio::sync::watch;
+use wallet::{Keys, Warning};
 
 use super::problem::{Code, Problem, at_most};
 use crate::{
     account::Account,
-    customers::{AddressBook, Strays},
+    customers::AddressBook,
+    deposits::Deposits,
+    invoices::{self, Invoices, Issuers},
+    owners::Owners,
     payouts::{NewNames, Sender},
 };
 
 pub(super) const PAYOUTS: &str = "payouts";
-const START: &str = "start";
+pub(super) const START: &str = "start";
 const WAIT_S_MAX: u64 = 30;
+/// How long a call waits for a service that has just started to catch up.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 pub(super) const ITEMS_MAX: u32 = 1_000;
 
 pub(super) type Shared = axum::extract::State<Arc<Service>>;
@@ -27,24 +33,77 @@ pub(crate) struct Service {
     pub(super) account: Account,
     /// A watch-only service has none.
     pub(super) sender: Option<Arc<Sender>>,
+    /// Its own wallet's. They sign Refunds, if the refund descriptor is that wallet's.
+    pub(super) keys: Option<Keys>,
+    pub(super) settings: Settings,
+    pub(super) invoices: Invoices,
     started: OnceLock<Started>,
+    /// Whether the feed has caught up since the start, and deposits have been looked for since then.
+    pub(super) has_caught_up: watch::Sender<bool>,
     /// Why each duty last failed, until it works again.
     problems: Mutex<BTreeMap<&'static str, String>>,
     pub(super) deposit_warnings: Mutex<Vec<Warning>>,
-    /// As of the last search of Keelchain.
-    pub(super) strays: Mutex<Option<Strays>>,
+}
+
+/// What the service's owner has chosen.
+pub(crate) struct Settings {
+    /// The URL under which payers reach `/checkout`. It has no slash at its end.
+    pub checkout_url: OnceLock<String>,
+    pub shop_name: Option<String>,
+    pub webhook: Option<webhook::Receiver>,
+    pub low_balance: bitcoin::Amount,
 }
 
 /// What the service has once Quay has answered, and the checks of a start have passed.
 pub(crate) struct Started {
-    pub addresses: AddressBook,
-    pub new_names: NewNames,
+    pub(super) addresses: AddressBook,
+    pub(super) new_names: NewNames,
+    pub(super) issuers: Issuers,
+    pub(super) invoice_addresses: invoices::Addresses,
+    pub(super) deposits: Deposits,
+}
+
+impl Started {
+    /// Opening the `addresses` has stored the descriptors, which all the rest comes from.
+    pub async fn new(account: &Account, addresses: AddressBook) -> anyhow::Result<Self> {
+        let Account { address, bridge, database, .. } = account.clone();
+        let owners =
+            Owners::load((address, account.history.generation), &bridge, &database).await?;
+        let issuers = owners.issuers.clone();
+        let invoice_addresses = invoices::Addresses { bridge, database, issuers: issuers.clone() };
+        let deposits = Deposits::new(address.id(), owners, invoice_addresses.clone());
+        Ok(Self {
+            addresses,
+            new_names: account.new_names().await?,
+            issuers,
+            invoice_addresses,
+            deposits,
+        })
+    }
 }
 
 impl Service {
-    pub fn new(account: Account, sender: Option<Arc<Sender>>) -> Arc<Self> {
-        let (started, problems, deposit_warnings, strays) = <_>::default();
-        Arc::new(Self { account, sender, started, problems, deposit_warnings, strays })
+    /// A watch-only service has no `keys`.
+    pub fn new(account: Account, keys: Option<Keys>, settings: Settings) -> Arc<Self> {
+        let (started, has_caught_up, problems, deposit_warnings) = <_>::default();
+        let sender = keys.as_ref().map(|keys| account.sender(keys));
+        let invoices = Invoices::start(account.database.clone());
+        Arc::new(Self {
+            account,
+            sender,
+            keys,
+            settings,
+            invoices,
+            started,
+            has_caught_up,
+            problems,
+            deposit_warnings,
+        })
+    }
+
+    /// Says where payers reach the checkout, once the service listens.
+    pub fn set_checkout_url(&self, url: &str) {
+        self.settings.checkout_url.get_or_init(|| url.trim_end_matches('/').to_owned());
     }
 
     /// Takes in a try at starting. Until one succeeds, calls that need Quay get 503.
@@ -59,6 +118,21 @@ impl Service {
     pub(super) fn started(&self) -> Result<&Started, Problem> {
         let waiting = || Problem::new(Code::Unavailable, self.problems().join("; "));
         self.started.get().ok_or_else(waiting)
+    }
+
+    /// The same, once the service has caught up. Until then an old database would call a paid invoice new.
+    pub(super) async fn caught_up(&self) -> Result<&Started, Problem> {
+        let (started, mut has) = (self.started()?, self.has_caught_up.subscribe());
+        let behind = || format!("the service is catching up; {}", self.problems().join("; "));
+        match tokio::time::timeout(CATCH_UP_PATIENCE, has.wait_for(|has| *has)).await {
+            Ok(_) => Ok(started),
+            Err(_) => Err(Problem::new(Code::Unavailable, behind().trim_end_matches("; "))),
+        }
+    }
+
+    /// Why a deposit that is made now would probably wait.
+    pub(super) fn warnings(&self) -> Vec<String> {
+        self.deposit_warnings.lock().iter().map(ToString::to_string).collect()
     }
 
     pub(super) fn problems(&self) -> Vec<String> {

@@ -132,6 +132,14 @@ impl Journal {
         Ok(self.update(vec![key], |record, _| record.cancel()).await?.remove(0).payout)
     }
 
+    /// Asks for each of an accepted payout's withdrawals to be taken back once it has timed out.
+    pub async fn reclaim(&self, key: String) -> anyhow::Result<Payout> {
+        let ask = |record: &mut Record, _: &mut dyn FnMut() -> Nonce| {
+            record.payout.reclaims = record.payout.state == PayoutState::Accepted;
+        };
+        Ok(self.update(vec![key], ask).await?.remove(0).payout)
+    }
+
     /// Returns what `apply` did once that is on disk.
     async fn change<T: Send + 'static>(
         &self,
@@ -200,9 +208,18 @@ impl Journal {
         payouts_in(select.fetch_all(&self.database.readers).await?)
     }
 
+    /// The same, of the payouts that are overdue.
+    pub async fn overdue(&self, after: Option<&str>, limit: u32) -> anyhow::Result<Vec<Payout>> {
+        let select = "SELECT body FROM payouts WHERE state = 'accepted' AND body ->> '$.payout.overdue' \
+            AND number > COALESCE((SELECT number FROM payouts WHERE key = ?), 0) \
+            ORDER BY number LIMIT ?";
+        let select = query_scalar(select).bind(after.map(canonical_key)).bind(limit);
+        payouts_in(select.fetch_all(&self.database.readers).await?)
+    }
+
     /// The keys that Quay may have settled without this database's knowing.
     pub async fn unsettled_keys(&self) -> anyhow::Result<Vec<String>> {
-        let select = "SELECT key FROM payouts WHERE state IN ('pending', 'stopped')";
+        let select = "SELECT key FROM payouts WHERE state IN ('pending', 'stopped', 'held')";
         Ok(query_scalar(select).fetch_all(&self.database.readers).await?)
     }
 
@@ -232,7 +249,12 @@ impl Journal {
     pub async fn count_open(&self) -> anyhow::Result<BTreeMap<String, u32>> {
         let select = "SELECT value, (SELECT COUNT(*) FROM payouts WHERE state = value) \
             FROM json_each(?)";
-        let open = json(&[PayoutState::Pending, PayoutState::Accepted, PayoutState::Unknown]);
+        let open = json(&[
+            PayoutState::Pending,
+            PayoutState::Held,
+            PayoutState::Accepted,
+            PayoutState::Unknown,
+        ]);
         let counts = query_as(select).bind(open).fetch_all(&self.database.readers).await?;
         Ok(BTreeMap::from_iter(counts))
     }

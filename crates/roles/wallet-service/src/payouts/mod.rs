@@ -4,6 +4,7 @@
 //! its key there. So the database is a list of work and a copy of Quay's answers: an old copy, or a
 //! second one, can't pay a key twice. See `journal/payment-keys.md`.
 
+mod holding;
 mod journal;
 mod key_rows;
 mod new_names;
@@ -15,6 +16,7 @@ mod sender;
 mod tracking;
 mod unkeyed;
 
+pub(crate) use holding::{Holding, unsigned_request};
 pub(crate) use journal::{Conflict, Journal, Standing};
 pub(crate) use key_rows::KeyRows;
 pub(crate) use new_names::NewNames;
@@ -23,5 +25,5 @@ pub(crate) use outlook::{Fees, Outlook};
 pub(crate) use payout::{Payout, PayoutState};
 pub(crate) use record::Origin;
 pub(crate) use sender::Sender;
-pub(crate) use tracking::{Overdue, track};
+pub(crate) use tracking::{check_overdue, track};
 pub(crate) use unkeyed::check_unkeyed_payouts;

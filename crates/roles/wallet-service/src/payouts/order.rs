@@ -3,12 +3,12 @@
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, FeeRate};
 use quay_state::{
-    AccountAddress, AccountId, Action, BadAccount, MAX_MEMO_BYTES, Network, PaymentTerms,
+    AccountId, Action, BadAccount, MAX_MEMO_BYTES, Network, PaymentTerms,
     bridge::{BridgeAction, Settings, Traffic},
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wallet::Link;
+use wallet::{Link, LinkError, QuayPayee};
 
 use crate::names::check_name;
 
@@ -16,7 +16,8 @@ use crate::names::check_name;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Order {
-    /// A Quay account, for a transfer, or a Keelchain address, for a withdrawal.
+    /// For a transfer: a Quay account, a tagged address or an invoice. The last two become their
+    /// account and their memo. For a withdrawal: a Keelchain address.
     pub to: String,
     /// What the payee gets. Fees come on top.
     #[schema(minimum = 1)]
@@ -37,12 +38,12 @@ pub(crate) enum Payee {
 
 impl Payee {
     pub fn parse(text: &str, network: &Network) -> anyhow::Result<Self> {
-        match text.parse::<AccountAddress>() {
-            Err(BadAccount::NoPrefix) => {
+        match text.parse::<QuayPayee>() {
+            Err(LinkError::Quay(BadAccount::NoPrefix)) => {
                 ensure!(!text.contains(':'), "give a bare address, and not a link");
                 Ok(Self::Address(text.parse::<Link>()?.address))
             }
-            account => Ok(Self::Account(account?.on(network)?)),
+            payee => Ok(Self::Account(payee?.account().on(network)?)),
         }
     }
 }
@@ -56,6 +57,18 @@ impl Order {
         ensure!(largest <= Amount::MAX_MONEY, "that is more coins than there are");
         self.reference.as_deref().map_or(Ok(()), |it| check_name("a reference", it))?;
         self.memo.take_if(|memo| memo.is_empty());
+        if let Ok(payee) = self.to.trim().parse::<QuayPayee>()
+            && let Some(memo) = payee.memo()
+        {
+            ensure!(self.memo.replace(memo).is_none(), "that payee sets the memo, so give none");
+            if let QuayPayee::Invoice(invoice) = payee {
+                ensure!(
+                    amount == invoice.amount,
+                    "that invoice is for {} units",
+                    invoice.amount.to_sat()
+                );
+            }
+        }
         self.to = match Payee::parse(self.to.trim(), network)? {
             Payee::Account(id) => {
                 ensure!(id.has_an_owner(), "nobody could spend what is paid to that account");

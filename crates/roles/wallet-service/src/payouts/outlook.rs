@@ -6,8 +6,8 @@ use anyhow::{Context, ensure};
 use bitcoin::{Amount, FeeRate};
 use quay_client::{Client, Proven};
 use quay_state::{
-    Account, AccountId, Action, Blob, Expiry, Fate, Key, Policy, Request, bridge::Traffic, codec,
-    key_fee, keys, transfer_fee,
+    Account, AccountId, Action, Blob, Expiry, Fate, HotSpending, Key, Policy, Request,
+    bridge::Traffic, codec, key_fee, keys, transfer_fee,
 };
 use serde::de::DeserializeOwned;
 use wallet::Bridge;
@@ -19,6 +19,7 @@ pub(crate) struct Outlook {
     account: Option<Account>,
     deleted: Option<Expiry>,
     policy: Policy,
+    hot_spending: HotSpending,
     fee_rate: FeeRate,
     traffic: Traffic,
 }
@@ -36,7 +37,15 @@ impl Outlook {
         let (own, deleted) = (keys::accounts(&account), keys::deleted_accounts(&()));
         let (policy, chain, traffic) =
             (keys::policies(&account), keys::keelchain(&()), keys::traffic(&()));
-        let wanted = [own.bytes(), deleted.bytes(), policy.bytes(), chain.bytes(), traffic.bytes()];
+        let spending = keys::hot_spending(&account);
+        let wanted = [
+            own.bytes(),
+            deleted.bytes(),
+            policy.bytes(),
+            chain.bytes(),
+            traffic.bytes(),
+            spending.bytes(),
+        ];
         let Proven { value: rows, evidence } =
             quay.read_encoded(wanted.into_iter().cloned().collect()).await?;
         Ok(Self {
@@ -46,6 +55,7 @@ impl Outlook {
             policy: decode(&policy, &rows[2])?.unwrap_or(Policy::of_one_key(account)),
             fee_rate: decode(&chain, &rows[3])?.context("Quay has no bridge")?.fee_rate,
             traffic: decode(&traffic, &rows[4])?.unwrap_or_default(),
+            hot_spending: decode(&spending, &rows[5])?.unwrap_or_default(),
         })
     }
 
@@ -70,6 +80,19 @@ impl Outlook {
 
     pub fn balance(&self) -> Amount {
         self.account.as_ref().map_or(Amount::ZERO, |it| it.balance)
+    }
+
+    /// The hot key's daily limit and what is left of that, if the account has a hot key.
+    pub fn daily_limit(&self) -> Option<(Amount, Amount)> {
+        let limit = self.policy.hot_key.as_ref()?.daily_limit;
+        Some((limit, self.hot_spending.left_of(limit, self.time_ms)))
+    }
+
+    /// The most that `key` can spend now, fees included, where the least fee is `fee`.
+    pub fn allowance(&self, key: AccountId, fee: Amount) -> Amount {
+        let is_hot = self.policy.hot_key.as_ref().is_some_and(|hot| hot.key == key);
+        let Some((_, left)) = self.daily_limit().filter(|_| is_hot) else { return self.balance() };
+        self.balance().checked_sub(self.policy.rotation_fee(fee)).unwrap_or_default().min(left)
     }
 
     /// This machine's clock may be far ahead, and a request that is dated too early is only made again.
@@ -106,8 +129,9 @@ mod tests {
     #[test]
     fn a_request_is_dated_by_quays_clock_alone() {
         let (policy, fee_rate) = (Policy::of_one_key(AccountId([1; 32])), FeeRate::ZERO);
-        let (account, deleted, traffic) = <_>::default();
-        let outlook = Outlook { time_ms: 5_000, account, deleted, policy, fee_rate, traffic };
+        let (account, deleted, traffic, hot_spending) = <_>::default();
+        let outlook =
+            Outlook { time_ms: 5_000, account, deleted, policy, hot_spending, fee_rate, traffic };
         assert_eq!(outlook.expiry_after(Duration::from_secs(15)), Expiry(20));
     }
 }

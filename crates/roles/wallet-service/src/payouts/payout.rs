@@ -31,12 +31,21 @@ pub(crate) struct Payout {
     pub height: Option<u64>,
     /// Its withdrawals. A large one is paid in several parts, and a transfer has none.
     pub parts: Vec<Part>,
+    /// Whether any of those is still not mined after 12 blocks.
+    #[serde(default)]
+    #[schema(required)]
+    pub overdue: bool,
+    /// Whether this copy will take back each of those that times out.
+    #[serde(default)]
+    #[schema(required)]
+    pub reclaims: bool,
 }
 
 /// `pending` is not yet in a block of Quay. `accepted` is a withdrawal that waits for Keelchain.
 /// `paid`, `failed` (proven never to be paid), `returned` (reclaimed or cancelled) and
 /// `partly_returned` are final. `unknown` may have been paid, and is never sent again. `stopped` is a
-/// file's row that Quay would not take: it is sent again if a file or a call repeats it.
+/// file's row that Quay would not take: it is sent again if a file or a call repeats it. `held`
+/// lacks coins or the hot key's limit, and goes on by itself once there is enough.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, Display,
 )]
@@ -51,6 +60,7 @@ pub(crate) enum PayoutState {
     PartlyReturned,
     Unknown,
     Stopped,
+    Held,
 }
 
 /// One withdrawal.
@@ -60,15 +70,44 @@ pub(crate) struct Part {
     pub withdrawal: u64,
     /// `accepted`, `paid` or `returned`.
     pub state: PayoutState,
-    /// The buried transaction that paid it.
+    /// The transaction that pays it, from the mempool on. Until it is `paid`, a fee bump or a reorg
+    /// can replace that.
     #[schema(value_type = Option<String>, required)]
     pub txid: Option<Txid>,
+    /// How far it has come, while it is `accepted`.
+    #[schema(required)]
+    pub stage: Option<Stage>,
+    /// That transaction's confirmations, while it is `accepted`. It is 0 in the mempool.
+    #[schema(required)]
+    pub depth: Option<u32>,
+    /// The Keelchain block from which it can be reclaimed, while it is `accepted`.
+    #[schema(required)]
+    pub reclaim_height: Option<u32>,
+}
+
+/// `waiting` has no transaction yet, `sent` has one in the mempool, and `mined` in a block.
+/// `reclaimable` has timed out. `stalled` waits for the end of a deep reorg.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Stage {
+    Waiting,
+    Sent,
+    Mined,
+    Reclaimable,
+    Reclaiming,
+    Stalled,
+}
+
+impl Part {
+    pub(super) fn new(withdrawal: u64, state: PayoutState, txid: Option<Txid>) -> Self {
+        Self { withdrawal, state, txid, stage: None, depth: None, reclaim_height: None }
+    }
 }
 
 impl Payout {
     /// Takes in that Quay accepted it. `first` is the id of its first withdrawal, of `parts`.
     pub(super) fn accept(&mut self, height: u64, first: Option<u64>, parts: u64) {
-        let part = |withdrawal| Part { withdrawal, state: PayoutState::Accepted, txid: None };
+        let part = |withdrawal| Part::new(withdrawal, PayoutState::Accepted, None);
         self.parts = first.into_iter().flat_map(|it| it..it + parts).map(part).collect();
         self.state = if first.is_some() { PayoutState::Accepted } else { PayoutState::Paid };
         (self.height, self.reason) = (Some(height), None);
@@ -81,8 +120,8 @@ impl Payout {
             return;
         };
         match row.status {
-            WithdrawalStatus::Paid(by) => (part.state, part.txid) = (Paid, Some(by.txid)),
-            WithdrawalStatus::Reclaimed(_) => part.state = Returned,
+            WithdrawalStatus::Paid(by) => *part = Part::new(withdrawal, Paid, Some(by.txid)),
+            WithdrawalStatus::Reclaimed(_) => *part = Part::new(withdrawal, Returned, None),
             _ => {}
         }
         let has = |state| self.parts.iter().any(|part| part.state == state);
@@ -92,5 +131,8 @@ impl Payout {
             (false, true, false) => Paid,
             (false, false, _) => Returned,
         };
+        if self.state != Accepted {
+            (self.overdue, self.reclaims) = (false, false);
+        }
     }
 }

@@ -74,6 +74,8 @@ impl Record {
             request: None,
             height: None,
             parts: Vec::new(),
+            overdue: false,
+            reclaims: false,
         };
         Self { payout, origin, nonce, attempt: None, is_given_up: false, is_taken: false }
     }
@@ -125,9 +127,24 @@ impl Record {
 
     /// Asks for its key to be closed. A request that is on its way may be quicker.
     pub fn cancel(&mut self) {
-        if matches!(self.payout.state, PayoutState::Pending | PayoutState::Stopped) {
+        if matches!(
+            self.payout.state,
+            PayoutState::Pending | PayoutState::Stopped | PayoutState::Held
+        ) {
             (self.payout.state, self.origin) = (PayoutState::Pending, Origin::Api);
             (self.is_given_up, self.payout.reason) = (true, Some("it was cancelled".into()));
+        }
+    }
+
+    /// Nothing carries a file's row out by itself, so such a row stops instead.
+    fn can_be_held(&self) -> bool {
+        self.origin == Origin::Api && !self.is_given_up
+    }
+
+    /// Lets the sender try a held payout again.
+    pub fn release(&mut self) {
+        if self.payout.state == PayoutState::Held {
+            (self.payout.state, self.payout.reason) = (PayoutState::Pending, None);
         }
     }
 
@@ -143,7 +160,7 @@ impl Record {
     pub fn learn(&mut self, row: KeyUse, own: Option<PaymentTerms>, parts: u64) {
         use PayoutState::*;
         // A closed key says nothing of a request that had none.
-        if !matches!(self.payout.state, Pending | Stopped)
+        if !matches!(self.payout.state, Pending | Stopped | Held)
             || self.is_unkeyed() && row == KeyUse::Closed
         {
             return;
@@ -183,8 +200,10 @@ impl Record {
     /// Takes in news of the request `id`, unless the payout has moved on from that.
     pub fn hear(&mut self, id: Option<RequestId>, news: News, new_nonce: impl FnOnce() -> Nonce) {
         use PayoutState::*;
-        let is_open =
-            matches!((self.payout.state, &news), (Pending, _) | (Unknown, News::Landed { .. }));
+        let is_open = matches!(
+            (self.payout.state, &news),
+            (Pending, _) | (Unknown | Held, News::Landed { .. })
+        );
         if !is_open || self.payout.request != id || self.attempt.is_none() && !self.is_unkeyed() {
             return;
         }
@@ -198,13 +217,19 @@ impl Record {
             News::Landed { outcome: Outcome::Refused(why), .. } => {
                 self.explain(format!("the request {why}"));
                 (self.attempt, self.nonce) = (None, new_nonce());
-                if !passes_by_itself(&why, &self.payout.order) {
+                if lacks_funds(&why) && self.can_be_held() {
+                    self.payout.state = Held;
+                } else if !passes_by_itself(&why, &self.payout.order) {
                     self.give_up();
                 }
             }
             News::Rejected(why) => {
+                let is_held = is_for_lack_of_funds(&why) && self.can_be_held();
                 if let Some(attempt) = &mut self.attempt {
-                    attempt.fails_at_expiry = needs_the_payer(&why, &self.payout.order);
+                    attempt.fails_at_expiry = !is_held && needs_the_payer(&why, &self.payout.order);
+                }
+                if is_held {
+                    self.payout.state = Held;
                 }
                 self.explain(why.to_string());
             }
@@ -229,6 +254,17 @@ impl Record {
         if !self.is_given_up {
             self.payout.reason = Some(reason);
         }
+    }
+}
+
+fn lacks_funds(why: &Refusal) -> bool {
+    matches!(why, Refusal::Overdraft { .. } | Refusal::OverLimit { .. })
+}
+
+fn is_for_lack_of_funds(why: &Rejection) -> bool {
+    match why {
+        Rejection::WouldBeRefused(why) => lacks_funds(why),
+        _ => matches!(why, Rejection::FeeUnpayable { .. } | Rejection::OverLimit { .. }),
     }
 }
 
@@ -265,6 +301,7 @@ mod tests {
     const CLOSING: Attempt = Attempt { closes: true, ..ATTEMPT };
     const OVERDRAFT: Refusal =
         Refusal::Overdraft { balance: Amount::ZERO, amount: Amount::ONE_SAT };
+    const EXPIRED: Refusal = Refusal::Invoice(quay_state::InvoiceRefusal::Expired);
     const TERMS: PaymentTerms = PaymentTerms { payee: Digest([3; 32]), amount: Amount::ONE_SAT };
     const PAID: KeyUse =
         KeyUse::Paid { terms: TERMS, request: SECOND, height: QuayHeight(4), withdrawal: None };
@@ -282,13 +319,13 @@ mod tests {
 
     #[test]
     fn a_payout_fails_only_once_its_key_is_closed() {
-        let rejected = || News::Rejected(Rejection::WouldBeRefused(OVERDRAFT));
+        let rejected = || News::Rejected(Rejection::WouldBeRefused(EXPIRED));
         let accepted = || landed(Outcome::Accepted { number: None });
         assert!(!after([rejected()]).is_given_up);
         assert_eq!(after([rejected(), accepted()]).payout.state, Paid);
         let mut cancelled = after([]);
         cancelled.cancel();
-        let refused = after([landed(Outcome::Refused(OVERDRAFT))]);
+        let refused = after([landed(Outcome::Refused(EXPIRED))]);
         for mut record in [after([rejected(), News::NeverExecuted]), refused, cancelled] {
             record.begin(record.nonce, ATTEMPT, SECOND);
             assert_eq!((record.payout.state, record.payout.request), (Pending, Some(FIRST)));
@@ -297,6 +334,24 @@ mod tests {
             overtaken.learn(PAID, Some(TERMS), 1);
             record.hear(Some(SECOND), accepted(), || Nonce(3));
             assert_eq!((record.payout.state, overtaken.payout.state), (Failed, Paid));
+        }
+    }
+
+    #[test]
+    fn a_payout_that_lacks_funds_is_held_with_its_key_left_open() {
+        let over_limit = News::Rejected(Rejection::OverLimit { left: Amount::ZERO });
+        let rejected = News::Rejected(Rejection::WouldBeRefused(OVERDRAFT));
+        for news in [over_limit, rejected, landed(Outcome::Refused(OVERDRAFT))] {
+            let held = after([news]);
+            assert_eq!((held.payout.state, held.needs_a_request()), (Held, false));
+            let (mut released, mut approved, mut cancelled) = (held.clone(), held.clone(), held);
+            released.release();
+            released.hear(Some(FIRST), News::NeverExecuted, || Nonce(3));
+            assert!(released.is_owed() && released.needs_a_request());
+            approved.learn(PAID, Some(TERMS), 1);
+            assert_eq!(approved.payout.state, Paid);
+            cancelled.cancel();
+            assert!(cancelled.is_given_up && cancelled.needs_a_request());
         }
     }
 

@@ -7,7 +7,9 @@ use bitcoin::Amount;
 use parking_lot::Mutex;
 use quay_client::Error;
 use quay_state::{
-    AccountKey, Action, Fate, Rejection, Request, USUAL_LIFETIME, key_fee, transfer_fee,
+    AccountKey, Action, Fate, Rejection, Request, USUAL_LIFETIME,
+    bridge::{ReclaimForm, WithdrawalId},
+    key_fee, transfer_fee,
 };
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
@@ -38,7 +40,7 @@ const ROTATED_OUT: &str = "this key has been rotated out; start again with the n
 type Sighting = (Instant, Result<Arc<Outlook>, String>);
 
 pub(crate) struct Sender {
-    key: AccountKey,
+    pub(super) key: AccountKey,
     bridge: Bridge,
     history: History,
     journal: Journal,
@@ -103,6 +105,16 @@ impl Sender {
         let (outlook, clients) = (self.outlook().await?, (&self.bridge, &self.history));
         let news = unkeyed::news_of(record, self.key.id(), &outlook, clients).await?;
         self.hear(record, news).await
+    }
+
+    /// Takes withdrawals that have timed out back to Quay. Another copy may be quicker.
+    pub(super) async fn reclaim(&self, ids: &[WithdrawalId]) -> anyhow::Result<()> {
+        let signer = self.bridge.quay.signer(self.key.clone());
+        let reclaim = |id: &WithdrawalId| {
+            self.bridge.carry_out(self.bridge.reclaim(&signer, *id, ReclaimForm::OnQuay))
+        };
+        let answers = futures::future::join_all(ids.iter().map(reclaim)).await;
+        answers.into_iter().try_for_each(|answer| answer.map(drop).context("can't reclaim"))
     }
 
     /// Returns once it works on none of these.

@@ -2,102 +2,178 @@
 
 use std::collections::HashMap;
 
+use anyhow::bail;
+use bitcoin::Transaction;
 use params::Params;
 use quay_state::{
     Amount, Outcome, RequestId,
     bridge::{Settings, Withdrawal, WithdrawalId, WithdrawalStatus},
+    codec,
 };
 use wallet::{Bridge, WithdrawalProgress};
 
 use super::{
     journal::Journal,
-    payout::{Payout, PayoutState},
+    payout::{Part, Payout, PayoutState, Stage},
     record::News,
+    sender::Sender,
 };
 use crate::history::History;
 
 const PAYOUTS_A_PAGE: u32 = 1_000;
 
-/// The keys of the payouts that should have been mined by now, and are not.
-#[derive(Default)]
-pub(crate) struct Overdue(Vec<String>);
-
-impl Overdue {
-    /// Fails while there is any.
-    pub fn check(&self) -> anyhow::Result<()> {
-        let Some(oldest) = self.0.first() else { return Ok(()) };
-        anyhow::bail!(
-            "{} overdue after {} blocks, such as the payout {oldest:?}; `ferry wallet reclaim` takes \
-             back those that have timed out",
-            self.0.len(),
-            Params::PAYOUT_BLOCKS
-        )
-    }
-
-    /// Adds those of `payouts` that are overdue, given the `rows` of their parts.
-    async fn add(
-        &mut self,
-        bridge: &Bridge,
-        payouts: &[Payout],
-        rows: &HashMap<u64, Withdrawal>,
-    ) -> anyhow::Result<()> {
-        use WithdrawalProgress::{Reclaimable, Sent, Stalled, Waiting};
-        let tip = bridge.seen_by_quay().await?.tip.height;
-        for payout in payouts {
-            for id in payout.parts.iter().map(|part| part.withdrawal) {
-                let Some(row) = rows.get(&id).filter(|row| !has_ended(row)) else { continue };
-                if tip > row.requested + Params::PAYOUT_BLOCKS
-                    && (row.status == WithdrawalStatus::Queued
-                        || matches!(
-                            bridge.withdrawal_progress(WithdrawalId(id), row).await?,
-                            Waiting { .. } | Sent { .. } | Reclaimable | Stalled
-                        ))
-                {
-                    self.0.push(payout.key.clone());
-                    break;
-                }
-            }
-        }
-        Ok(())
-    }
+/// Fails while any payout should have been mined by now, and is not.
+pub(crate) async fn check_overdue(journal: &Journal) -> anyhow::Result<()> {
+    let overdue = journal.overdue(None, u32::MAX).await?;
+    let Some(oldest) = overdue.first() else { return Ok(()) };
+    bail!(
+        "{} overdue after {} blocks, such as the payout {:?}; /v1/payouts/KEY/reclaim takes one back \
+         once it has timed out",
+        overdue.len(),
+        Params::PAYOUT_BLOCKS,
+        oldest.key,
+    )
 }
 
 fn has_ended(row: &Withdrawal) -> bool {
     matches!(row.status, WithdrawalStatus::Paid(_) | WithdrawalStatus::Reclaimed(_))
 }
 
-/// Brings every accepted payout up to date. Given a `watcher`, it also finds the overdue ones.
+/// Brings every accepted payout up to date. Given a `watcher`, it also looks on Keelchain for those that
+/// have not ended, and has the watcher's sender make the reclaims that were asked for.
 pub(crate) async fn track(
     journal: &Journal,
     history: &History,
-    mut watcher: Option<(&Bridge, &mut Overdue)>,
+    watcher: Option<(&Bridge, Option<&Sender>)>,
 ) -> anyhow::Result<()> {
-    let mut after = None;
+    let (mut after, mut watched) = (None, Ok(()));
     loop {
         let page =
             journal.in_state(PayoutState::Accepted, after.as_deref(), PAYOUTS_A_PAGE).await?;
-        let Some(last) = page.last() else { return Ok(()) };
+        let Some(last) = page.last() else { return watched };
         after = Some(last.key.clone());
-        let parts = page.iter().flat_map(|it| &it.parts);
-        let ids = Vec::from_iter(parts.map(|it| WithdrawalId(it.withdrawal)));
+        let parts = page.iter().flat_map(|payout| &payout.parts);
+        let open = parts.filter(|part| part.state == PayoutState::Accepted);
+        let ids = Vec::from_iter(open.map(|part| WithdrawalId(part.withdrawal)));
         let rows = history.withdrawals(&ids).await?;
         let rows = ids.into_iter().zip(rows).filter_map(|(id, row)| Some((id.0, row?)));
-        let mut rows = HashMap::from_iter(rows);
-        if let Some((bridge, overdue)) = &mut watcher {
-            overdue.add(bridge, &page, &rows).await?;
-        }
-        rows.retain(|_, row| has_ended(row));
-        let has_news = |it: &Payout| it.parts.iter().any(|it| rows.contains_key(&it.withdrawal));
-        let keys = Vec::from_iter(page.into_iter().filter(has_news).map(|it| it.key));
-        if keys.is_empty() {
-            continue;
-        }
-        let seen = journal.update(keys, move |record, _| {
-            for id in Vec::from_iter(record.payout.parts.iter().map(|it| it.withdrawal)) {
-                rows.get(&id).into_iter().for_each(|row| record.payout.see(id, row));
+        let (ended, open): (HashMap<_, _>, HashMap<_, _>) =
+            rows.partition(|(_, row)| has_ended(row));
+        edit(journal, &page, move |payout| {
+            for id in Vec::from_iter(payout.parts.iter().map(|part| part.withdrawal)) {
+                ended.get(&id).into_iter().for_each(|row| payout.see(id, row));
             }
-        });
-        seen.await?;
+        })
+        .await?;
+        // Keelchain's being down must not keep later pages from ending.
+        if let Some((bridge, sender)) = watcher.filter(|_| watched.is_ok()) {
+            watched = watch(journal, (bridge, sender), &page, &open).await;
+        }
+    }
+}
+
+/// Applies `change` to those of `payouts` that it changes, as they are on disk.
+async fn edit(
+    journal: &Journal,
+    payouts: &[Payout],
+    change: impl Fn(&mut Payout) + Send + 'static,
+) -> anyhow::Result<()> {
+    let is_changed = |payout: &&Payout| {
+        let mut changed = (*payout).clone();
+        change(&mut changed);
+        changed != **payout
+    };
+    let keys = Vec::from_iter(payouts.iter().filter(is_changed).map(|payout| payout.key.clone()));
+    if !keys.is_empty() {
+        journal.update(keys, move |record, _| change(&mut record.payout)).await?;
+    }
+    Ok(())
+}
+
+/// Stores how far the withdrawals with these `rows` have come.
+async fn watch(
+    journal: &Journal,
+    (bridge, sender): (&Bridge, Option<&Sender>),
+    payouts: &[Payout],
+    rows: &HashMap<u64, Withdrawal>,
+) -> anyhow::Result<()> {
+    let (tip, mut look) = (bridge.seen_by_quay().await?.tip.height, Look::new(bridge));
+    let mut seen = HashMap::new();
+    for (id, row) in rows {
+        let part =
+            part_of(*id, row, look.progress(WithdrawalId(*id), row).await?, bridge.settings());
+        let is_under_way = matches!(part.stage, Some(Stage::Mined | Stage::Reclaiming));
+        seen.insert(*id, (part, tip > row.requested + Params::PAYOUT_BLOCKS && !is_under_way));
+    }
+    let asked = payouts.iter().filter(|payout| payout.reclaims).flat_map(|payout| &payout.parts);
+    let due = asked.filter_map(|part| seen.get(&part.withdrawal)).map(|(part, _)| part);
+    let due = due.filter(|part| part.stage == Some(Stage::Reclaimable));
+    let due = Vec::from_iter(due.map(|part| WithdrawalId(part.withdrawal)));
+    edit(journal, payouts, move |payout| {
+        payout.overdue = false;
+        for part in payout.parts.iter_mut().filter(|part| part.state == PayoutState::Accepted) {
+            if let Some((now, is_overdue)) = seen.get(&part.withdrawal) {
+                *part = now.clone();
+                payout.overdue |= is_overdue;
+            }
+        }
+    })
+    .await?;
+    match sender {
+        Some(sender) => sender.reclaim(&due).await,
+        None => Ok(()),
+    }
+}
+
+/// The part for a withdrawal that has not ended.
+fn part_of(id: u64, row: &Withdrawal, progress: WithdrawalProgress, settings: &Settings) -> Part {
+    let (stage, payout) = match progress {
+        WithdrawalProgress::Sent { payout, .. } => (Stage::Sent, Some((payout, 0))),
+        WithdrawalProgress::Mined { payout, depth } => (Stage::Mined, Some((payout, depth))),
+        WithdrawalProgress::Reclaimable => (Stage::Reclaimable, None),
+        WithdrawalProgress::Reclaiming { .. } => (Stage::Reclaiming, None),
+        WithdrawalProgress::Stalled => (Stage::Stalled, None),
+        _ => (Stage::Waiting, None),
+    };
+    let (txid, depth) = payout.unzip();
+    let reclaim_height = Some((row.requested + settings.params.reclaim_blocks).0);
+    Part { stage: Some(stage), depth, reclaim_height, ..Part::new(id, PayoutState::Accepted, txid) }
+}
+
+/// One look at many withdrawals. Those of one batch and age fare alike, so one of them is asked about.
+struct Look<'a> {
+    bridge: &'a Bridge,
+    /// By the encoding of what such withdrawals share. Each has the transaction that it names, if any.
+    known: HashMap<Vec<u8>, (WithdrawalProgress, Option<Transaction>)>,
+}
+
+impl<'a> Look<'a> {
+    fn new(bridge: &'a Bridge) -> Self {
+        Self { bridge, known: HashMap::new() }
+    }
+
+    async fn progress(
+        &mut self,
+        id: WithdrawalId,
+        row: &Withdrawal,
+    ) -> anyhow::Result<WithdrawalProgress> {
+        let kind = codec::encode(&(row.status, row.requested, row.reclaim));
+        // A partial Payout leaves some of its batch out.
+        let pays = |payout: &Transaction| payout.output.contains(&row.output());
+        if let Some((progress, _)) =
+            self.known.get(&kind).filter(|(_, payout)| payout.iter().all(pays))
+        {
+            return Ok(*progress);
+        }
+        let progress = self.bridge.withdrawal_progress(id, row).await?;
+        let payout = match progress {
+            WithdrawalProgress::Sent { payout, .. } | WithdrawalProgress::Mined { payout, .. } => {
+                self.bridge.keelchain.transaction(payout).await?.map(|found| found.transaction)
+            }
+            _ => None,
+        };
+        self.known.entry(kind).or_insert((progress, payout));
+        Ok(progress)
     }
 }
 

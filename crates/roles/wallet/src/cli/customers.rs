@@ -80,7 +80,10 @@ async fn refund(
     posted?;
     let tip = KeelHeight(bridge.keelchain.tip().await?.height);
     let (mut lines, mut waiting, mut failed) = (Vec::new(), 0, Vec::new());
-    for roster in rosters {
+    let speeds = [false, true].map(|fast| customers.with_speed(fast));
+    for (roster, customers) in
+        rosters.iter().flat_map(|roster| speeds.each_ref().map(|customers| (*roster, customers)))
+    {
         for stray in bridge.stray_payments(customers, roster, range.clone()).await? {
             let (index, deposit, amount) = (stray.index, stray.coin.outpoint, stray.coin.value);
             if tip < stray.refund_height {

@@ -51,7 +51,9 @@ impl Session {
                 let keypair = keys.keypair_at(index)?;
                 let terms =
                     DepositTerms { refund_key: keypair.x_only_public_key().0, ..keys.terms() };
-                owners.push((terms, Some(keypair)));
+                owners.extend(
+                    [false, true].map(|fast| (DepositTerms { fast, ..terms }, Some(keypair))),
+                );
             }
         }
         let roster_announcements = BTreeMap::from_iter(owners.iter().flat_map(|owner| {

@@ -23,7 +23,7 @@ impl Wording {
 
     /// All that a request does. It fails for any kind that a wallet doesn't make.
     pub(super) fn request(&self, request: &Request) -> anyhow::Result<String> {
-        let action = match &request.action {
+        let action = match request.action.plain() {
             Action::Transfer { to, amount, memo } => {
                 // Quoting shows control characters, which could otherwise rewrite the terminal's line.
                 let memo = if memo.is_empty() {
