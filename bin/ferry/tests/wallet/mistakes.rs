@@ -216,6 +216,21 @@ async fn a_payout_in_the_mempool_is_shown() {
     alice.until("status", |status| states(&status["withdrawals"]) == ["mined"]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_stays_sent_from_its_block_until_quay_hears_of_that() {
+    let town = Town::start().await;
+    let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
+    alice.run("deposit 2").await;
+    controls.set_pace(keel_client::MiningPace::OnDemand).await.unwrap();
+    alice.run("withdraw 1 --no-wait").await;
+    alice.until("status", |status| states(&status["withdrawals"]) == ["sent"]).await;
+    let (sent, cluster) = (alice.run("status").await, &town.bridge.cluster);
+    cluster.kill(&cluster.nodes_of(SEQUENCER)[..2]);
+    controls.mine(1).await.unwrap();
+    let [before, now] = [sent, alice.run("status").await].map(|mut it| it["withdrawals"][0].take());
+    assert_eq!([&now["state"], &now["payout"]], [&json!("sent"), &before["payout"]]);
+}
+
 /// Starts a Keelchain node that passes every call on to `url`, but says that it refused each
 /// transaction.
 async fn falsely_refusing_node(url: String) -> String {

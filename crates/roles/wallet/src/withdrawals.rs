@@ -2,21 +2,25 @@
 
 use std::fmt;
 
-use bitcoin::{Amount, Script, ScriptBuf, Txid};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Txid};
+use keel_client::Spender;
 use params::KeelHeight;
 use quay_state::{
     AccountId, Request, Signer,
     bridge::{
-        BridgeAction, BridgeRefusal, CrossingId, Finished, ReclaimForm, Withdrawal, WithdrawalId,
-        WithdrawalStatus,
+        BatchId, BridgeAction, BridgeRefusal, CrossingId, Finished, ReclaimForm, Withdrawal,
+        WithdrawalId, WithdrawalStatus,
     },
     keys,
 };
 use serde::Serialize;
+use tx_graph::Payout;
 
 use crate::{Bridge, Error, paying};
 
 const QUOTE_ROUNDS: usize = 6;
+/// More than a lane has unburied. It stops a Keelchain node that makes up an endless chain.
+const BATONS_FOLLOWED_MAX: usize = 32;
 
 /// How far a withdrawal has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -215,10 +219,17 @@ impl Bridge {
         }
         let progress = self.progress_on_quay(withdrawal).await?;
         if let WithdrawalProgress::Waiting { .. } = progress
-            && let Some(payout) = self.waiting_payout(withdrawal).await?
+            && let Some(payout) = self.sent_payout(id, withdrawal).await?
         {
             let fee_too_low = paying::is_stuck(&self.keelchain, payout).await?;
             return Ok(WithdrawalProgress::Sent { payout, fee_too_low });
+        }
+        // A batch's rows go as it is settled, which may have been since `withdrawal` was read.
+        if let WithdrawalStatus::Batched(_) = withdrawal.status
+            && let Some(now) = self.read_withdrawal(id).await?
+            && now.status != withdrawal.status
+        {
+            return self.progress_on_quay(&now).await;
         }
         Ok(progress)
     }
@@ -264,15 +275,44 @@ impl Bridge {
         })
     }
 
-    /// A transaction in the mempool that pays the withdrawal, and that Quay approved for its batch.
-    async fn waiting_payout(&self, withdrawal: &Withdrawal) -> Result<Option<Txid>, Error> {
+    /// A transaction that Quay approved and that pays the withdrawal. It follows the lane's batons, so
+    /// it also finds one that has left the mempool for a block that Quay has yet to hear of.
+    async fn sent_payout(
+        &self,
+        id: WithdrawalId,
+        withdrawal: &Withdrawal,
+    ) -> Result<Option<Txid>, Error> {
         let WithdrawalStatus::Batched(batch) = withdrawal.status else { return Ok(None) };
-        let arriving = self.arriving(withdrawal.script.clone()).await?;
-        for (outpoint, _) in arriving.iter().filter(|(_, value)| *value == withdrawal.amount) {
-            if self.quay.read(&keys::attempts(&(batch, outpoint.txid))).await?.value.is_some() {
-                return Ok(Some(outpoint.txid));
+        let Some(mut baton) = self.baton_before(batch).await? else { return Ok(None) };
+        for _ in 0..BATONS_FOLLOWED_MAX {
+            let Some(Spender { txid, .. }) = self.keelchain.spenders(&[baton]).await?[0] else {
+                break;
+            };
+            let (attempt, rest) =
+                (keys::attempts(&(batch, txid)), keys::remainders(&(batch, txid)));
+            let (attempt, rest) =
+                tokio::try_join!(self.quay.read(&attempt), self.quay.read(&rest))?;
+            if attempt.value.is_some()
+                && rest.value.is_none_or(|rest| !rest.withdrawals.contains(&id))
+                && let Some(found) = self.keelchain.transaction(txid).await?
+                && found.transaction.output.contains(&withdrawal.output())
+            {
+                return Ok(Some(txid));
             }
+            baton = OutPoint::new(txid, Payout::BATON_VOUT);
         }
         Ok(None)
+    }
+
+    /// A baton that the batch's payouts spend, or descend from.
+    async fn baton_before(&self, id: BatchId) -> Result<Option<OutPoint>, Error> {
+        let Some(batch) = self.quay.read(&keys::batches(&id)).await?.value else { return Ok(None) };
+        let lane = self.row(&keys::lanes(&batch.lane), "lane").await?;
+        let mined = match lane.batches.iter().take_while(|earlier| **earlier != id).last() {
+            Some(earlier) => self.quay.read(&keys::batches(earlier)).await?.value,
+            None => None,
+        };
+        let made = mined.and_then(|earlier| earlier.mined);
+        Ok(Some(made.map_or(lane.baton.outpoint, |by| OutPoint::new(by.txid, Payout::BATON_VOUT))))
     }
 }

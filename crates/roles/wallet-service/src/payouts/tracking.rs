@@ -98,7 +98,9 @@ async fn watch(
     rows: &HashMap<u64, Withdrawal>,
 ) -> anyhow::Result<()> {
     let (tip, mut look) = (bridge.seen_by_quay().await?.tip.height, Look::new(bridge));
-    let mut seen = HashMap::new();
+    let (mut seen, mut rows) = (HashMap::new(), Vec::from_iter(rows));
+    // A partial Payout takes the smallest first, so if that one waits then all of its batch do.
+    rows.sort_by_key(|(id, row)| (row.amount, **id));
     for (id, row) in rows {
         let part =
             part_of(*id, row, look.progress(WithdrawalId(*id), row).await?, bridge.settings());
