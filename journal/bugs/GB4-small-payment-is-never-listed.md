@@ -14,4 +14,4 @@ The service knew only of changes to the balance, and `refund` looked only at its
 
 ## Fix
 
-The service searches Keelchain for its customers' unspent payments after each block, and `/v1/stray-deposits` lists those that won't be minted. `refund` names the key of each such deposit of the account that it can't take back itself.
+The service searches Keelchain for its customers' unspent payments after each block, and `/v1/deposits` lists those that won't be minted. `refund` names the key of each such deposit of the account that it can't take back itself.
