@@ -6,14 +6,14 @@ deposit that is too small and of a held payout.
 
 import itertools
 import json
-import statistics
 import sys
 import time
 from collections.abc import Callable
 
 from ferrybridge import Client
 
-TIMES = 100
+# Each call is made this often, or for this long.
+TIMES, TIMING_MS = 100, 3_000
 PAYEE = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 
 url, token, run, paid, small, held = sys.argv[1:]
@@ -46,5 +46,7 @@ def timed(call: Callable[[int], object], nth: int) -> float:
 
 
 for name, call in calls.items():
-    times_ms = [timed(call, nth) for nth in range(TIMES)]
-    print(json.dumps([name, statistics.median(times_ms), statistics.quantiles(times_ms, n=100)[-1]]))
+    times_ms: list[float] = []
+    while len(times_ms) < TIMES and sum(times_ms) < TIMING_MS:
+        times_ms.append(timed(call, len(times_ms)))
+    print(json.dumps([name, times_ms]))

@@ -10,7 +10,8 @@ import { isMainThread, parentPort, Worker, workerData } from "node:worker_thread
 import { WalletService } from "../../src/service/index.ts";
 import { all, ferry, PAYEE, startService } from "../service.ts";
 
-const TIMES = 100;
+/** Each call is made this often, or for this long. */
+const [TIMES, TIMING_MS] = [100, 3_000];
 /** One Node thread can make about 2,000 calls a second without delaying its own clock. */
 const WORKERS = 4;
 const CALLS_A_WORKER = 32;
@@ -74,14 +75,26 @@ function inWorkers(load: Load): Promise<number[]> {
   return Promise.all(Array.from({ length: WORKERS }, work)).then((shares) => shares.flat());
 }
 
-function row(when: string, name: string, medianMs: number, p99Ms: number): void {
-  console.log(`| ${when} | ${name} | ${medianMs.toFixed(1)} | ${p99Ms.toFixed(1)} |`);
-}
-
-function report(when: string, name: string, timesMs: number[]): void {
+/** The median and the p99. */
+function summary(timesMs: number[]): string {
   const sorted = Float64Array.from(timesMs).sort();
   const at = (share: number) => sorted[Math.ceil(share * sorted.length) - 1]!;
-  row(when, name, at(0.5), at(0.99));
+  return [at(0.5), at(0.99)].map((ms) => ms.toFixed(ms < 9.95 ? 1 : 0)).join(", ");
+}
+
+/** Each call's summaries, by when it was timed. */
+const table = new Map<string, Map<string, string>>();
+
+function report(when: string, name: string, timesMs: number[]): void {
+  table.set(name, (table.get(name) ?? new Map()).set(when, summary(timesMs)));
+}
+
+function printTable(): void {
+  const columns = [...table.values().next().value!.keys()];
+  console.log(["median and p99, ms", ...columns].join(" | "));
+  console.log(["---", ...columns.map(() => "---")].join(" | "));
+  for (const [name, cells] of table)
+    console.log([name, ...columns.map((when) => cells.get(when) ?? "")].join(" | "));
 }
 
 async function until<T>(look: () => Promise<T | undefined>): Promise<T> {
@@ -117,11 +130,11 @@ async function main(customers: number, invoices: number, rate: number, seconds: 
       const calls: Record<string, (nth: number) => Promise<unknown>> = {
         "make an invoice": async (nth) => made.push(await create(`${when} ${nth}`)),
         "the longest invoice": (nth) => create(`${when} ${nth}`.padEnd(80, "k"), longest),
-        "get an invoice": (nth) => service.invoice(made[nth]!.invoice.id),
+        "get an invoice": (nth) => service.invoice(made[nth % made.length]!.invoice.id),
         "invoices by key": (nth) => all(service.invoices({ key: `${when} ${nth}` })),
         "a page of invoices": () => all(service.invoices({ state: "new" }), 1_000),
-        "a first link": (nth) => service.invoiceLink(made[nth]!.invoice.id),
-        "a checkout page": (nth) => page(made[nth]!.checkout_url),
+        "a first link": (nth) => service.invoiceLink(made[nth % made.length]!.invoice.id),
+        "a checkout, again": (nth) => page(made[nth % 5]!.checkout_url),
         "refund an invoice": () => service.refundInvoice(paid, {}, { waitS: 0 }),
         "a Quay address": (nth) => service.address(`customer ${nth % 10}`),
         "a new fast address": (nth) => service.address(`${when} ${nth}`, { fast: true }),
@@ -134,13 +147,10 @@ async function main(customers: number, invoices: number, rate: number, seconds: 
         metrics: () => page(`${url}/metrics`),
       };
       for (const [name, call] of Object.entries(calls)) {
-        const timesMs = [];
-        for (
-          let nth = 0, began = performance.now();
-          nth < TIMES;
-          nth++, began = performance.now()
-        ) {
-          await call(nth);
+        const [timesMs, end] = [[] as number[], performance.now() + TIMING_MS];
+        while (timesMs.length < TIMES && performance.now() < end) {
+          const began = performance.now();
+          await call(timesMs.length);
           timesMs.push(performance.now() - began);
         }
         report(when, name, timesMs);
@@ -151,34 +161,30 @@ async function main(customers: number, invoices: number, rate: number, seconds: 
       const env = { ...process.env, PYTHONPATH: "../python/src" };
       const { stdout } = await promisify(execFile)("python3", given, { env });
       for (const line of stdout.trim().split("\n"))
-        row(when, ...(JSON.parse(line) as [string, number, number]));
+        report(when, ...(JSON.parse(line) as [string, number[]]));
     };
-    const timed = async (what: string, count: number, work: () => Promise<unknown>) => {
+    const timed = async <T>(what: string, count: number, work: () => Promise<T>) => {
       const began = performance.now();
-      await work();
+      const result = await work();
       const tookS = (performance.now() - began) / 1_000;
       console.error(
         `${count} ${what} in ${tookS.toFixed(1)} s: ${Math.round(count / tookS)} a second`,
       );
+      return result;
     };
 
-    console.log("| when | call | median, ms | p99, ms |\n| --- | --- | ---: | ---: |");
     await timeTypeScript("small, TypeScript");
     await timePython("small, Python");
     await timed("customers", customers, () => signUp(customers));
     const load = { url, token, customers };
-    await timed("invoices, flat out,", invoices, async () => {
-      report(
-        "filling",
-        "make an invoice",
-        await inWorkers({ ...load, name: "fill", count: invoices }),
-      );
-    });
+    const fill = () => inWorkers({ ...load, name: "fill", count: invoices });
+    console.error(`each took ${summary(await timed("invoices", invoices, fill))} ms`);
     await timeTypeScript("large, TypeScript");
     await timePython("large, Python");
     const steady = inWorkers({ ...load, name: "steady", count: rate * seconds, rate });
     await Promise.all([steady, timeTypeScript("loaded, TypeScript")]);
-    report(`${rate} a second`, "make an invoice", await steady);
+    printTable();
+    console.error(`at ${rate} invoices a second, each took ${summary(await steady)} ms`);
     const memory = /VmHWM:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))![1];
     console.error(
       `database: ${statSync(database).size >> 20} MiB; peak memory: ${Number(memory) >> 10} MiB`,
