@@ -107,6 +107,17 @@ alone, and they can steal a deposit to one before it is swept.
 | A running operator vetoes their claims | operator: `a_claim_by_the_recovery_leaf_is_vetoed_and_so_is_each_spare` |
 | 3 sequencers can't use those leaves, even with every operator | tx-graph: `recovery_takes_4_sequencers_and_every_operator_and_neither_makes_up_for_the_other` |
 
+## A deposit's key path
+
+| statement | shown by |
+| --- | --- |
+| Of all 4,096 sets of sequencers, none can sign without an operator, and none under 9 with every operator. All operators together can't either | quay-state: `deposit_keys::only_nine_sequencers_with_an_operator_`; tx-graph: `deposit_keys::` |
+| A captured Quay can't show a wallet an operators' key of its own, or one that was dealt before a leaver left | quay-state: `deposit_keys::a_wallet_takes_no_`; TypeScript: `rosters.test.ts` |
+| Nor get a copy of the true one, or have it sign deposits into a lot that its holder doesn't guard | cosigner: `shared_keys::a_dealer_gives_no_copy_`, `shared_keys::a_captured_quay_cant_` |
+| With the veto on no roster has shared keys, even by a seated operator's signature | quay-state: `deposit_keys::with_the_veto_on_` |
+| A leaver holds none of a later roster's keys | quay-state: `deposit_keys::a_change_of_members_` |
+| An operator that signed a lot, and never got its graph, raises an alarm once the lot is mined | `trust::withheld_graphs::` |
+
 ## The operators change
 
 | statement | shown by |

@@ -56,5 +56,5 @@ Was that the crowd, or a regression? That machine was occupied, so each of these
 | d8d21989 | `bad-week` | 9, **14** | 17% |
 | d8d21989 | The same on slow disks | 8, 11 | 4% |
 
-That shows no regression, and no margin in either build: the scenario keeps about nine tenths of 8 cores busy. The cure is [cheaper signing](../pair-keys.md), which is not built.
+That shows no regression, and no margin in either build: the scenario keeps about nine tenths of 8 cores busy. [Cheaper signing](../pair-keys.md) was built later.
 Meanwhile the two run on the same 8 cores each, with the same limits, but no other timed test runs beside them.

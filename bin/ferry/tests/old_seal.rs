@@ -108,9 +108,9 @@ async fn three_least_deposits_to_an_old_address_stop_no_other_while_one_sequence
     let crew = Crew::new(Arc::new(bridge)).unwrap();
 
     // The harness founds a bridge with a FROST key, which the ceremony doesn't. So the roster with
-    // its seal in script is here the one that a first replacement makes.
+    // its seal in script is here the one that a first replacement makes, after that of its deposit keys.
     replace(&crew, 1).await;
-    let old = RosterId(1);
+    let old = RosterId(2);
     assert_eq!(now(&crew).await.roster_version(old).unwrap().roster().seal_key, None);
     crew.operator(3, "leave").await.unwrap();
     replace(&crew, 3).await;

@@ -55,7 +55,8 @@ pub enum Cheat {
     CensorChallenge,
     /// Pays the miner to leave a deposit's first Sweep out, and hangs a large child on it if it can.
     PinSweeps,
-    /// Answers with shares and signatures that don't verify.
+    /// Answers with shares and signatures that don't verify. In the simulation it also spoils its part
+    /// of the deposit keys.
     BadSignatures,
     /// Answers heartbeats and gives nonces, but signs nothing.
     WithholdSignatures,

@@ -3,7 +3,8 @@
 use bitcoin::Amount;
 use keelchain::Ledger;
 use quay_state::{
-    AccountId, AccountKey, Digest, Genesis, GenesisBuilder, Rules, State, bridge::Member,
+    AccountId, AccountKey, Digest, Genesis, GenesisBuilder, Rules, State,
+    bridge::{FoundersKeys, Member},
 };
 use testkit::{
     Cast,
@@ -99,6 +100,11 @@ pub(crate) fn found(scenario: &Scenario) -> anyhow::Result<Founded> {
         stake_trees,
     };
     endowment.found(&cast, &mut keelchain, &mut builder)?;
+    // Half of the seeds that start with a FROST key make their deposit keys on Quay, as after an upgrade.
+    let made_ahead = FoundersKeys::make(builder.state().latest_roster_version(), &cast.signers());
+    if let Some(keys) = made_ahead.filter(|_| scenario.seed.is_multiple_of(4)) {
+        builder.add_deposit_keys(&keys);
+    }
     let sequencers = scenario.seats().into_iter().take(scenario.sequencers.into()).map(account);
     let rules = Rules { sequencers: sequencers.collect(), turn_ms: 1, fee: FEE, devnet: true };
     let state = Genesis::new(rules, builder.state()).state()?;

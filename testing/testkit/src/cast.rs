@@ -38,7 +38,11 @@ pub struct Cast {
 
 impl Clone for Cast {
     fn clone(&self) -> Self {
-        let context = Context::new(self.context.roster().clone(), self.context.params().clone());
+        let mut context =
+            Context::new(self.context.roster().clone(), self.context.params().clone());
+        if let Some(keys) = self.context.deposit_keys() {
+            context = context.and_then(|context| context.with_deposit_keys(keys.clone()));
+        }
         Self {
             context: context.expect("it was built from these"),
             operators: self.operators.clone(),

@@ -152,20 +152,21 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
     let withdrawn = json(&organiser.run("wallet withdraw 2 --json --yes").await);
     assert!(withdrawn["withdrawals"][0]["payout"].is_string(), "{withdrawn}");
 
-    // The sequencers make their FROST key by themselves, and it seals the rescue of a deposit.
+    // The sequencers make their FROST key by themselves, and the members their deposit keys. A deposit
+    // then does without an operator.
     let public: wallet::Public = serde_json::from_str(&organiser.read("network.json")).unwrap();
     let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
     let user = wallet::Bridge::with_client(public, quay);
     let has_key = async || {
         let roster_version = user.roster(user.current_roster().await.unwrap()).await.unwrap();
-        roster_version.roster().seal_key.is_some()
+        roster_version.deposit_keys().is_some()
     };
     let made = async {
         while !has_key().await {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), made).await.expect("no FROST key was made");
+    tokio::time::timeout(Duration::from_secs(60), made).await.expect("no deposit keys were made");
     nodes.pop();
     organiser.run("wallet deposit 5 --yes").await;
 }

@@ -112,7 +112,7 @@ async fn with_every_member_down_a_newcomers_false_claim_is_killed_and_a_new_addr
         state.lots.iter().find(|(_, lot)| lot.is_free_for(cheat)).map(|(_, lot)| lot.clone())
     };
     let state = crew.until("it can claim a lot", |it| claimable(it).is_some()).await.unwrap();
-    assert_ne!(state.roster_id(), RosterId(0));
+    assert!(state.roster_id() > RosterId(1));
     let posted = RosterAnnouncement::of(state.latest_context());
     let announcement_script = RosterAnnouncement::announcement_script(state.founding_context());
     while !(keelchain

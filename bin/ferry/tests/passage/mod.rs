@@ -6,6 +6,7 @@ mod devnets;
 mod keepsakes;
 mod late_indexer;
 mod lots;
+mod old_addresses;
 mod payouts;
 mod refusals;
 mod stakes;

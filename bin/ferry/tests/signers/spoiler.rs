@@ -21,7 +21,10 @@ struct Spoiler(SignerService, Spoil);
 impl Respond for Spoiler {
     fn respond(&self, envelope: Envelope) -> BoxFuture<'_, Result<Answer, Refusal>> {
         async move {
-            let is_sweep = matches!(envelope.call, Call::Shares { part: Part::Sweep(_), .. });
+            let is_sweep = matches!(
+                envelope.call,
+                Call::Shares { part: Part::Sweep(_) | Part::SharedKeys { .. }, .. }
+            );
             match (self.0.respond(envelope).await?, self.1, is_sweep) {
                 (Answer::Shares(mut shares), Spoil::BadGraphShare, false) => {
                     let mut bytes = shares.bytes.to_vec();

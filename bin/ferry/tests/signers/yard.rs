@@ -14,7 +14,7 @@ use quay_state::{
 };
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use tx_graph::{DepositTerms, OperatorId};
+use tx_graph::{DepositTerms, OperatorId, RosterId};
 use wallet::DepositAddress;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -58,7 +58,18 @@ impl Yard {
         Self::with(|_| {}).await
     }
 
+    /// Its deposits pay an address of the founders' roster, as those that earlier releases gave out do.
+    /// That key path needs every operator, so it is the one that any failing operator affects.
     pub async fn with(adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        Self::paying(RosterId(0), adjust).await
+    }
+
+    /// Its deposits pay an address with deposit keys, as a wallet's do.
+    pub async fn with_deposit_keys(adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        Self::paying(RosterId(1), adjust).await
+    }
+
+    async fn paying(roster: RosterId, adjust: impl FnOnce(&mut Blueprint)) -> Self {
         let (folder, mut blueprint) =
             (tempfile::tempdir().unwrap(), Blueprint::new(4, 4, 0, 2_000));
         adjust(&mut blueprint);
@@ -71,7 +82,9 @@ impl Yard {
         let (signer, refund_key) = (quay.signer(Wallets::key(0)), Wallets::refund_key(0));
         let terms = DepositTerms::new(signer.id().0, refund_key.x_only_public_key().0);
         let user = wallet::Bridge::with_client(public, quay.clone());
-        let address = user.open_address(&signer, terms).await.unwrap();
+        assert_eq!(user.roster_to_pay().await.unwrap(), bridge.first_roster().0);
+        let address = user.address(roster, terms).await.unwrap();
+        user.carry_out(signer.sign(Amount::ZERO, address.opening())).await.unwrap();
         Self { bridge, quay, address, _folder: folder }
     }
 

@@ -13,6 +13,7 @@ mod quarantine;
 mod snapshots;
 mod unchecked_rows;
 mod undone_spends;
+mod withheld_graphs;
 
 use bitcoin::{BlockHash, hashes::Hash};
 use captors::{Captors, GUARD, LOT, open_replica};

@@ -23,7 +23,7 @@ async fn troubles_after(false_postings: usize) -> Vec<String> {
         Command::new(FERRY).args(["operator", "leave", "--config"]).arg(config).status().await;
     assert!(left.unwrap().success());
     bridge.quay.refresh().await.unwrap();
-    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(1)).await];
+    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(2)).await];
     let posting = RosterAnnouncement::of(later.unwrap().context().unwrap())
         .outputs(founders.unwrap().context().unwrap());
     controls.fund(&posting).await.unwrap();
@@ -38,7 +38,7 @@ async fn troubles_after(false_postings: usize) -> Vec<String> {
     let address = carol.attempt(&format!("deposit {by_relay}"), "").await;
 
     cluster.kill(&cluster.nodes_of(SEQUENCER));
-    let script_pubkey = bridge.address(RosterId(1), carol.keys().terms()).await.unwrap().script;
+    let script_pubkey = bridge.address(RosterId(2), carol.keys().terms()).await.unwrap().script;
     controls.fund(&[TxOut { value: Amount::ONE_BTC, script_pubkey }]).await.unwrap();
     controls.mine(48).await.unwrap();
     let restored = town.restore("carol again", &carol).await;

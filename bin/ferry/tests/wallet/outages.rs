@@ -26,7 +26,7 @@ async fn with_quay_down_a_restored_wallets_status_shows_the_deposit_that_refund_
     assert!(left.await.unwrap().success());
     let bridge = wallet::Bridge::new(town.bridge.public.clone()).unwrap();
     bridge.quay.refresh().await.unwrap();
-    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(1)).await];
+    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(2)).await];
     let posting = RosterAnnouncement::of(later.unwrap().context().unwrap())
         .outputs(founders.unwrap().context().unwrap());
     controls.fund(&posting).await.unwrap();

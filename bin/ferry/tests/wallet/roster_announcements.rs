@@ -29,16 +29,16 @@ async fn an_address_waits_for_its_signpost_and_is_refunded_through_a_relay_despi
         .await;
     assert!(left.unwrap().success());
     bridge.quay.refresh().await.unwrap();
-    assert_eq!(bridge.current_roster().await.unwrap(), RosterId(1));
+    assert_eq!(bridge.current_roster().await.unwrap(), RosterId(2));
     let shown = async || {
         let address = carol.run("deposit").await["address"].take();
         let address: Address<NetworkUnchecked> = serde_json::from_value(address).unwrap();
         address.assume_checked().script_pubkey()
     };
     let under = async |id| bridge.address(RosterId(id), carol.keys().terms()).await.unwrap().script;
-    assert_eq!(shown().await, under(0).await);
+    assert_eq!(shown().await, under(1).await);
 
-    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(1)).await];
+    let [founders, later] = [bridge.roster(RosterId(0)).await, bridge.roster(RosterId(2)).await];
     let posting = RosterAnnouncement::of(later.unwrap().context().unwrap())
         .outputs(founders.unwrap().context().unwrap());
     let dust = TxOut { value: Amount::from_sat(330), ..posting[0].clone() };
@@ -46,10 +46,10 @@ async fn an_address_waits_for_its_signpost_and_is_refunded_through_a_relay_despi
     controls.fund(&vec![dust; 15_000]).await.unwrap();
     controls.fund(&posting).await.unwrap();
     controls.mine(4).await.unwrap();
-    assert_eq!(shown().await, under(0).await, "one posting is unpaid, and the other not buried");
+    assert_eq!(shown().await, under(1).await, "one posting is unpaid, and the other not buried");
     controls.mine(1).await.unwrap();
     let script_pubkey = shown().await;
-    assert_eq!(script_pubkey, under(1).await);
+    assert_eq!(script_pubkey, under(2).await);
 
     cluster.kill(&cluster.nodes_of(SEQUENCER));
     controls.fund(&[TxOut { value: Amount::ONE_BTC, script_pubkey }]).await.unwrap();

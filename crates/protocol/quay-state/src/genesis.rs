@@ -224,6 +224,12 @@ impl GenesisBuilder {
         self.0.found_bridge(founding)
     }
 
+    /// Starts the founded bridge with a second roster, which has deposit keys. Wallets use it once its
+    /// announcement is buried.
+    pub fn add_deposit_keys(&mut self, keys: &crate::bridge::FoundersKeys) {
+        self.0.found_deposit_keys(keys);
+    }
+
     /// Adds coins that an earlier bridge has moved to the founders' escape script.
     pub fn add_escape_output(&mut self, coin: tx_graph::Coin) {
         self.0.add_escape_output(coin, tx_graph::EscapeScript::default());

@@ -135,7 +135,14 @@ impl Request {
 impl SweepPlan {
     fn work_us(&self) -> u64 {
         let signers = self.sweepers().count() as u64;
-        (DEPOSIT_US + SIGNING_US * signers) * self.inputs() as u64
+        let (mut shares, mut other_inputs) = (0, self.inputs() as u64);
+        for signing in &self.key_signings {
+            // Each sequencer signs with two pair keys.
+            shares += u64::from(signing.inputs) * (2 * signing.sequencers.len() as u64 + 1);
+            other_inputs = other_inputs.saturating_sub(signing.inputs.into());
+        }
+        DEPOSIT_US * self.inputs() as u64
+            + SIGNING_US * (shares + signers * other_inputs)
             + CLAIMANT_US * signers * signers * self.lots.len() as u64
     }
 }

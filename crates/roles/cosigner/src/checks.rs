@@ -9,11 +9,13 @@ use node_runtime::KEELCHAIN_LAG_BLOCKS_MAX;
 use params::KeelHeight;
 use quay_state::{
     OutputKey, State,
-    bridge::{Approval, LotId, Payer, RosterChain, Signers, SweepPlan, View},
+    bridge::{Approval, Lot, LotId, Payer, RosterChain, Signers, SweepPlan, View},
     codec,
 };
 use signing::Batch;
-use tx_graph::{Claimant, Coin, Draft, Sweep, SweptDeposit};
+use tx_graph::{
+    Claimant, Coin, Draft, GraphSignatures, RosterId, Sweep, SweptDeposit, output::DepositOutput,
+};
 
 use crate::Refusal;
 
@@ -64,11 +66,7 @@ pub fn roster_is_lawful(
     plan: &SweepPlan,
 ) -> Result<(), Refusal> {
     let id = plan.signers.roster;
-    while roster_chain.next_id() <= id {
-        let change =
-            state.roster_version(roster_chain.next_id())?.change().ok_or(Refusal::ForeignRoster)?;
-        roster_chain.extend(change.clone()).map_err(|_| Refusal::ForeignRoster)?;
-    }
+    replay_rosters(state, roster_chain, id)?;
     let named = [
         Some(id),
         plan.migration.as_ref().map(|migration| migration.signers.roster),
@@ -79,6 +77,20 @@ pub fn roster_is_lawful(
         it <= id && roster_chain.get(it).map(codec::encode) == shown.map(codec::encode)
     };
     named.into_iter().flatten().all(is_lawful).then_some(()).ok_or(Refusal::ForeignRoster)
+}
+
+/// Extends `roster_chain` as far as the roster `id`, by those of Quay's changes that are duly signed.
+pub(crate) fn replay_rosters(
+    state: &State,
+    roster_chain: &mut RosterChain,
+    id: RosterId,
+) -> Result<(), Refusal> {
+    while roster_chain.next_id() <= id {
+        let change =
+            state.roster_version(roster_chain.next_id())?.change().ok_or(Refusal::ForeignRoster)?;
+        roster_chain.extend(change.clone()).map_err(|_| Refusal::ForeignRoster)?;
+    }
+    Ok(())
 }
 
 /// The Sweep charges no deposit more than the cap that its address commits to. The signatures cover
@@ -97,13 +109,13 @@ pub fn fees_are_within_caps(roster_chain: &RosterChain, sweep: &Sweep) -> Result
     over.map_or(Ok(()), |deposit| Err(Refusal::OverFeeCap(deposit.coin.outpoint)))
 }
 
-/// Every output of the Sweep that holds coins is one of the plan's lots, so none goes without a graph.
-pub fn lots_match(state: &State, plan: &SweepPlan, sweep: &Draft) -> Result<(), Refusal> {
-    let is_output = |(vout, id)| {
+/// Each of the Sweep's `outputs` that holds coins is one of the plan's lots, so none goes without a graph.
+pub fn lots_match(state: &State, plan: &SweepPlan, outputs: &[Coin]) -> Result<(), Refusal> {
+    let is_output = |(output, id): (&Coin, _)| {
         let lot = state.lots.get(id).filter(|lot| lot.signers == plan.signers);
-        lot.is_some_and(|lot| Some(lot.output.coin()) == sweep.coin(vout))
+        lot.is_some_and(|lot| lot.output.coin() == *output)
     };
-    let matches = plan.lots.len() == plan.sweep.lots.len() && (0..).zip(&plan.lots).all(is_output);
+    let matches = plan.lots.len() == outputs.len() && outputs.iter().zip(&plan.lots).all(is_output);
     matches.then_some(()).ok_or(Refusal::WrongLots)
 }
 
@@ -129,7 +141,7 @@ pub fn plan_fits_chain(
             return Err(Refusal::Stale(*id));
         }
     }
-    sweep_is_unmined(view, plan, sweep)?;
+    sweep_is_unmined(view, &last_deposit(state, plan)?)?;
     // A deposit that is swept again after its timeout may be older than the view. It is then among
     // the `unseen_deposits`.
     let is_too_old = |coin: &Coin| {
@@ -140,16 +152,19 @@ pub fn plan_fits_chain(
     seen.try_for_each(|deposit| is_unspent(view, deposit))
 }
 
-/// Checks that the Sweep is not mined, as one unspent input shows, and returns the view's height.
+/// The Sweep's last deposit, with its output. Deposits are in the order of their blocks, so the last
+/// is the likeliest to be in a view.
+pub fn last_deposit(state: &State, plan: &SweepPlan) -> Result<(Coin, TxOut), Refusal> {
+    let last = plan.sweep.deposits.last().ok_or(Refusal::WrongLots)?;
+    let address = DepositOutput::new(state.context(last.roster)?, &last.terms);
+    Ok((last.coin, address.holding(last.coin.value)))
+}
+
+/// Checks that the Sweep is not mined, as its unspent [`last_deposit`] shows, and returns the view's height.
 /// If it were, its lots would have graphs already, whatever Quay says and whatever this node has
 /// forgotten.
-pub fn sweep_is_unmined(
-    view: &View,
-    plan: &SweepPlan,
-    sweep: &Draft,
-) -> Result<KeelHeight, Refusal> {
-    // Deposits are in the order of their blocks, so the last is the likeliest to be in the view.
-    is_unspent(view, deposits_of(plan, sweep).last().ok_or(Refusal::WrongLots)?)?;
+pub fn sweep_is_unmined(view: &View, deposit: &(Coin, TxOut)) -> Result<KeelHeight, Refusal> {
+    is_unspent(view, deposit.clone())?;
     view.tip().map(|tip| tip.height).ok_or(Refusal::Behind)
 }
 
@@ -178,11 +193,14 @@ fn is_unspent(view: &View, (coin, output): (Coin, TxOut)) -> Result<(), Refusal>
 pub fn graph_is_valid(state: &State, id: LotId, batch: &Batch) -> Result<(), Refusal> {
     let stored = state.graphs.get(&id).ok_or(Refusal::GraphNotStored(id))?;
     let lot = state.lots.get(&id).ok_or(Refusal::WrongLots)?;
+    signs_graph(stored, lot, batch).then_some(()).ok_or(Refusal::GraphInvalid(id))
+}
+
+/// Whether `stored` are valid signatures on the lot's graph, whose batch is `batch`.
+pub fn signs_graph(stored: &GraphSignatures, lot: &Lot, batch: &Batch) -> bool {
     let operators = stored.claims.keys().copied().map(Claimant::Operator);
     let claimants = operators.chain(stored.escapes.first().map(|_| Claimant::Quay));
-    let is_valid =
-        claimants.eq(lot.stake_outputs.keys().copied()) && batch.verify(&stored.in_order()).is_ok();
-    is_valid.then_some(()).ok_or(Refusal::GraphInvalid(id))
+    claimants.eq(lot.stake_outputs.keys().copied()) && batch.verify(&stored.in_order()).is_ok()
 }
 
 /// The coins that must be confirmed before `approval` is sealed: unconfirmed funding would let a

@@ -37,7 +37,10 @@ pub fn work_up_to(state: &State, plan: SweepPlanId) -> Duration {
     let work = |plan: &SweepPlan| {
         let graphs = plan.lots.iter().map(|lot| Part::Graph(*lot).signatures_max(state, plan));
         let sealed = plan.sealings.iter().map(|sealing| u32::from(sealing.inputs));
-        COVENANT_SIGNATURE * (graphs.sum::<usize>() + plan.inputs()) as u32
+        // A sequencer signs these twice, with two pair keys.
+        let shared: usize =
+            plan.key_signings.iter().map(|signing| usize::from(signing.inputs)).sum();
+        COVENANT_SIGNATURE * (graphs.sum::<usize>() + plan.inputs() + shared) as u32
             + SEAL_SIGNATURE * sealed.sum()
     };
     let place = state.signing_place(plan);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quay_state::{
-    State,
-    bridge::{LotId, Member, Migration, Sealing, SweepPlan, SweepPlanId},
+    SequencerIndex, State,
+    bridge::{KeySigning, Lot, LotId, Member, Migration, Sealing, SweepPlan, SweepPlanId},
 };
 use serde::{Deserialize, Serialize};
-use signing::{Batch, frost};
+use signing::{Batch, XOnlyPublicKey, frost};
 use tx_graph::{Covenant, Draft, RosterId, SweepPath};
 
 use crate::{Refusal, Task};
@@ -16,6 +16,10 @@ use crate::{Refusal, Task};
 /// round carries 600 bytes for each. In pieces this small it spreads over a signer's threads, and
 /// no call is large or slow.
 const INPUTS_PER_SEAL: usize = 32;
+/// The most inputs in one session with shared keys, which takes a sequencer about as long.
+const INPUTS_PER_KEY_SIGNING: usize = 128;
+/// A sequencer signs with two of its three pair keys.
+const KEYS_PER_SIGNER: usize = 2;
 /// For each claimant: one on its Take, two on its Challenge and one on its Veto.
 const SIGNATURES_PER_CLAIM: usize = 4;
 
@@ -35,14 +39,25 @@ pub enum Part {
         /// Where this session's inputs start, among those that name the sealing's key.
         first: usize,
     },
+    /// Some of the Sweep's inputs under shared keys, by the members of one of the plan's `key_signings`.
+    SharedKeys {
+        /// Which of the signings.
+        signing: usize,
+        /// The plan's revision, so that a late call about replaced signers spoils no later session.
+        revision: u32,
+        /// Where this session's inputs start, among those under the signing's keys.
+        first: usize,
+    },
 }
 
 impl Part {
     /// The sessions that the plan's Sweep needs. One session signs both old lots and deposits if
-    /// they are under one key. The pieces of a seal are in the order of its inputs.
+    /// they are under one key. The pieces for one key are in the order of its inputs.
     pub fn of_sweep(state: &State, plan: &SweepPlan) -> impl Iterator<Item = Self> + use<> {
         let by_covenant = plan.sweep.deposits.iter().filter(|it| it.path == SweepPath::Covenant);
-        let rosters: BTreeSet<_> = by_covenant.map(|deposit| deposit.roster).collect();
+        let mut rosters: BTreeSet<_> = by_covenant.map(|deposit| deposit.roster).collect();
+        rosters
+            .retain(|id| !state.context(*id).is_ok_and(|context| context.deposit_keys().is_some()));
         let key_of = |id: &RosterId| state.context(*id).ok().map(|it| it.covenant().key());
         let rosters: BTreeMap<_, _> = rosters.into_iter().map(|id| (key_of(&id), id)).collect();
         let migrated = (plan.sweep.migrated.as_ref()).filter(|it| {
@@ -54,7 +69,15 @@ impl Part {
                 let firsts = (0..usize::from(*inputs)).step_by(INPUTS_PER_SEAL);
                 firsts.map(move |first| Self::Seal { sealing, first })
             });
-        rosters.into_values().map(Self::Sweep).chain(migration).chain(seals.collect::<Vec<_>>())
+        let revision = plan.revision;
+        let shared = plan.key_signings.iter().enumerate().flat_map(
+            |(signing, KeySigning { inputs, .. })| {
+                let firsts = (0..usize::from(*inputs)).step_by(INPUTS_PER_KEY_SIGNING);
+                firsts.map(move |first| Self::SharedKeys { signing, revision, first })
+            },
+        );
+        let pieces = Vec::from_iter(seals.chain(shared));
+        rosters.into_values().map(Self::Sweep).chain(migration).chain(pieces)
     }
 
     /// Who signs it.
@@ -70,10 +93,11 @@ impl Part {
                 let sealing = plan.sealings.get(sealing).ok_or(Refusal::NotMine)?;
                 sealing.sequencers.iter().copied().map(Member::Sequencer).collect()
             }
+            Self::SharedKeys { signing, .. } => key_signing(plan, signing)?.members().collect(),
         })
     }
 
-    /// How many signatures it has at most, without the work of deriving them.
+    /// How many shares one member gives for it at most, without the work of deriving them.
     pub fn signatures_max(self, state: &State, plan: &SweepPlan) -> usize {
         match self {
             Self::Graph(_) => {
@@ -83,20 +107,18 @@ impl Part {
             }
             Self::Sweep(_) | Self::Migration(_) => plan.inputs(),
             Self::Seal { .. } => INPUTS_PER_SEAL,
+            Self::SharedKeys { .. } => INPUTS_PER_KEY_SIGNING * KEYS_PER_SIGNER,
         }
     }
 
     /// What they sign. `sweep` is the plan's draft.
     pub fn task(self, state: &State, plan: &SweepPlan, sweep: &Draft) -> Result<Task, Refusal> {
-        let by_all = |covenant: &Covenant, messages| {
+        let inputs_of = |covenant: &Covenant| {
+            let messages = sweep.messages(&covenant.key());
             Ok(Task::Covenant(Batch::new(covenant.signers(), messages)?.into()))
         };
-        let inputs_of = |covenant: &Covenant| by_all(covenant, sweep.messages(&covenant.key()));
         match self {
-            Self::Graph(lot) => {
-                let lot = state.lots.get(&lot).ok_or(Refusal::WrongLots)?;
-                by_all(&*state.covenant(&lot.signers)?, state.lot_graph(lot)?.messages())
-            }
+            Self::Graph(lot) => graph_task(state, lot),
             Self::Migration(id) => inputs_of(&*state.covenant(&migration_of(state, id)?.signers)?),
             Self::Sweep(roster) => inputs_of(state.context(roster)?.covenant()),
             Self::Seal { sealing, first } => {
@@ -109,8 +131,50 @@ impl Part {
                 let sighashes = messages.iter().map(|message| message.sighash).collect();
                 Ok(Task::Seal(frost::Batch::new(group, signers, sighashes)?))
             }
+            Self::SharedKeys { signing, first, .. } => {
+                let signing = key_signing(plan, signing)?;
+                let keys = state.context(signing.roster)?.deposit_signers();
+                let inputs = first..first.saturating_add(INPUTS_PER_KEY_SIGNING);
+                let batch = Batch::new(keys, sweep.messages_in(&keys.joint_key(), inputs))?;
+                let holders = holders_of(state, signing).ok_or(Refusal::WrongSigners)?;
+                Ok(Task::Covenant(batch.held_by(&holders)?.into()))
+            }
         }
     }
+
+    /// The roster whose deposit keys sign it, if any do.
+    pub(crate) fn deposit_keys_of(self, plan: &SweepPlan) -> Option<RosterId> {
+        let Self::SharedKeys { signing, .. } = self else { return None };
+        Some(plan.key_signings.get(signing)?.roster)
+    }
+}
+
+/// What the signers of a lot's graph sign.
+pub fn graph_batch(state: &State, lot: &Lot) -> Result<Batch, Refusal> {
+    Ok(Batch::new(state.covenant(&lot.signers)?.signers(), state.lot_graph(lot)?.messages())?)
+}
+
+/// The task of [`Part::Graph`], which needs no draft of the Sweep.
+pub(crate) fn graph_task(state: &State, lot: LotId) -> Result<Task, Refusal> {
+    let lot = state.lots.get(&lot).ok_or(Refusal::WrongLots)?;
+    Ok(Task::Covenant(graph_batch(state, lot)?.into()))
+}
+
+fn key_signing(plan: &SweepPlan, nth: usize) -> Result<&KeySigning, Refusal> {
+    plan.key_signings.get(nth).ok_or(Refusal::NotMine)
+}
+
+/// For each of a signing's deposit keys, the own key of the member that signs with it.
+fn holders_of(
+    state: &State,
+    signing: &KeySigning,
+) -> Option<BTreeMap<XOnlyPublicKey, XOnlyPublicKey>> {
+    let roster = state.roster_version(signing.roster).ok()?;
+    let present = Vec::from_iter(signing.sequencers.iter().map(|seat| seat.0));
+    let seats = roster.seat_groups()?.signers(&present)?.into_iter().map(SequencerIndex);
+    let members = seats.map(Member::Sequencer).chain([Member::Operator(signing.operator)]);
+    let holders = roster.deposit_keys()?.all().zip(members);
+    holders.map(|(key, member)| Some((key, roster.key_of(member)?))).collect()
 }
 
 fn migration_of(state: &State, id: SweepPlanId) -> Result<&Migration, Refusal> {

@@ -32,6 +32,8 @@ pub enum Alarm {
     EvidenceNotSaved,
     /// Damage took the graph of a lot that is in the vault, and Quay hasn't given it again.
     GraphLost,
+    /// A lot whose graph an operator signed is on Keelchain, and Quay never gave it the finished graph.
+    GraphWithheld,
     /// Another node has proved a block that no sequencer within reach holds.
     HistoryLost,
     /// An indexer lacks some blocks or finished crossings, or can't write its index.

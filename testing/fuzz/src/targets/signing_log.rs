@@ -3,10 +3,10 @@
 use std::num::NonZero;
 
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use cosigner::SigningStore;
+use cosigner::{SignedGraph, SigningStore};
 use operator::SigningLog;
 use params::KeelHeight;
-use quay_state::codec;
+use quay_state::{bridge::LotId, codec};
 use watcher::Mirror;
 
 use crate::Target;
@@ -36,7 +36,9 @@ pub fn entries() -> Target {
             let at = KeelHeight(tape.number(BEGAN_AT.0.into()) as u32);
             let is_due = at >= BEGAN_AT && *firsts[vout].get_or_insert(name) == name;
             let signing_log = signing_log.get_or_insert_with(&open);
-            assert_eq!(signing_log.keep_to_one_graph(lot, graph.unwrap(), at).is_ok(), is_due);
+            let (deposit, batch) = (OutPoint::null(), graph.unwrap());
+            let graph = SignedGraph { lot: LotId(inputs), outpoint: lot, deposit, batch };
+            assert_eq!(signing_log.keep_to_one_graph(graph, at).is_ok(), is_due);
         });
     })
 }

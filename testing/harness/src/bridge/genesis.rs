@@ -4,7 +4,7 @@ use anyhow::Context as _;
 use quay_state::Genesis;
 use quay_state::{
     GenesisBuilder,
-    bridge::{Founding, KeelBlockId},
+    bridge::{FoundersKeys, Founding, KeelBlockId},
 };
 use rayon::prelude::*;
 use tx_graph::Context;
@@ -18,6 +18,7 @@ pub(super) struct Makings<'a> {
     pub blueprint: &'a Blueprint,
     pub members: &'a Members,
     pub context: &'a Context,
+    pub deposit_keys: Option<&'a FoundersKeys>,
     pub endowment: Endowment,
     pub tip: KeelBlockId,
     pub buried: KeelBlockId,
@@ -25,7 +26,7 @@ pub(super) struct Makings<'a> {
 
 impl Makings<'_> {
     pub fn into_genesis(self) -> anyhow::Result<(Genesis, Wallets)> {
-        let Self { blueprint, members, context, endowment, tip, buried } = self;
+        let Self { blueprint, members, context, deposit_keys, endowment, tip, buried } = self;
         let seat = |(id, secret)| (id, (operator::account_key(secret).id(), blueprint.bond));
         let mut builder = GenesisBuilder::default();
         let founded = builder.found_bridge(Founding {
@@ -42,6 +43,7 @@ impl Makings<'_> {
             lots: endowment.lots,
         });
         founded.context("no bridge can be founded with these settings")?;
+        deposit_keys.into_iter().for_each(|keys| builder.add_deposit_keys(keys));
 
         // Holding every operator's key, one process can sign for the covenant with no rounds.
         let keypairs: Vec<_> = members.operators.iter().map(cosigner::keypair).collect();

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use node_runtime::Secret;
+use params::Params;
+use quay_state::bridge::{FoundersKeys, RosterVersion};
 use signing::frost::{Formation, Group};
 use tx_graph::{OperatorId, Roster};
 
@@ -36,6 +38,13 @@ impl Members {
 
     pub fn numbered_operators(&self) -> impl Iterator<Item = (OperatorId, &Secret)> {
         (0..).map(OperatorId).zip(&self.operators)
+    }
+
+    /// The deposit keys, made ahead so that the bridge has them from its first block.
+    pub fn deposit_keys(&self, params: &Params) -> Option<FoundersKeys> {
+        let secrets = self.committee.0.iter().chain(&self.operators).map(cosigner::keypair);
+        let founders = RosterVersion::new(self.roster(), params.clone());
+        FoundersKeys::make(&founders, &Vec::from_iter(secrets))
     }
 
     pub fn roster(&self) -> Roster {

@@ -12,7 +12,7 @@ mod roles;
 mod saved;
 mod wallets;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use bitcoin::TxOut;
@@ -26,9 +26,9 @@ pub use keelchain_nodes::{KeelchainNodes, NodeFault, controls_of};
 use layout::Layout;
 use members::Members;
 use params::KeelHeight;
-use quay_state::bridge::KeelBlockId;
+use quay_state::bridge::{Change, KeelBlockId, RosterVersion};
 pub use saved::SavedBridge;
-use tx_graph::{Coin, Context};
+use tx_graph::{Coin, Context, RosterAnnouncement, RosterId};
 use wallet::Public;
 pub use wallets::Wallets;
 
@@ -51,6 +51,8 @@ pub struct Bridge {
     pub wallets: Wallets,
     /// The Keelchain block that Quay starts from.
     pub founded_on: KeelBlockId,
+    /// The change that gave its genesis deposit keys, if it has any.
+    first_change: Option<Change>,
     /// Keelchain's miner, with no proxy on the way.
     pub keelchain: keel_client::Client,
     /// Keelchain's faucet, miner and reorgs.
@@ -74,6 +76,11 @@ impl Bridge {
 
         let gifts = endowment::fund(&controls, gifts).await?;
         let endowment = Endowment::fund(&controls, &blueprint, &context).await?;
+        let deposit_keys = members.deposit_keys(context.params());
+        if let Some(keys) = &deposit_keys {
+            let announcement = RosterAnnouncement::of(keys.roster.context()?);
+            endowment::fund(&controls, &announcement.outputs(&context)).await?;
+        }
         let buried = tip_of(&keelchain).await?;
         controls.mine(u32::from(context.params().burial_blocks) - 1).await?;
         let tip = tip_of(&keelchain).await?;
@@ -82,6 +89,7 @@ impl Bridge {
             blueprint: &blueprint,
             members: &members,
             context: &context,
+            deposit_keys: deposit_keys.as_ref(),
             endowment,
             tip,
             buried,
@@ -104,7 +112,30 @@ impl Bridge {
         std::fs::write(cluster.folder().join(GENESIS_FILE), genesis.to_file())?;
         std::fs::write(cluster.folder().join(PUBLIC_FILE), serde_json::to_vec_pretty(&public)?)?;
         let founded_on = tip;
-        Ok((Self { cluster, blueprint, public, wallets, founded_on, keelchain, controls }, gifts))
+        let first_change = deposit_keys.and_then(|keys| keys.roster.change().cloned());
+        Ok((
+            Self {
+                cluster,
+                blueprint,
+                public,
+                wallets,
+                founded_on,
+                first_change,
+                keelchain,
+                controls,
+            },
+            gifts,
+        ))
+    }
+
+    /// The roster that wallets make addresses under at the genesis.
+    pub fn first_roster(&self) -> (RosterId, Arc<RosterVersion>) {
+        let Public { roster, settings, .. } = &self.public;
+        let founders = RosterVersion::new(roster.clone(), settings.params.clone());
+        match self.first_change.clone().and_then(|change| founders.amend(change).ok()) {
+            Some(with_keys) => (RosterId(1), Arc::new(with_keys)),
+            None => (RosterId(0), Arc::new(founders)),
+        }
     }
 
     /// Starts every node but Keelchain's miner, and waits until all are ready. Keelchain

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use quay_state::bridge::KeelBlockId;
+use quay_state::bridge::{Change, KeelBlockId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -17,12 +17,18 @@ use crate::quay::RELAY;
 pub struct SavedBridge {
     cluster: SavedCluster,
     founded_on: KeelBlockId,
+    #[serde(default)]
+    first_change: Option<Change>,
 }
 
 impl Bridge {
     /// What [`SavedBridge::reopen`] needs.
     pub fn saved(&self) -> SavedBridge {
-        SavedBridge { cluster: self.cluster.saved(), founded_on: self.founded_on }
+        SavedBridge {
+            cluster: self.cluster.saved(),
+            founded_on: self.founded_on,
+            first_change: self.first_change.clone(),
+        }
     }
 }
 
@@ -42,6 +48,7 @@ impl SavedBridge {
             public: serde_json::from_slice(&std::fs::read(folder.join(PUBLIC_FILE))?)?,
             wallets: Wallets::new(blueprint.wallets, blueprint.locked),
             founded_on: self.founded_on,
+            first_change: self.first_change.clone(),
             keelchain: keel_client::Client::new(cluster.url(KEELCHAIN_NODE)),
             controls: controls_of(&cluster, KEELCHAIN_NODE)?,
             cluster,

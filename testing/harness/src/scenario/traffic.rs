@@ -31,6 +31,8 @@ pub struct Phase {
     pub withdrawal_coins: Amounts,
     /// The share of deposits whose owners ask for an advance.
     pub fast: f64,
+    /// The share of deposits that pay an address of the founders' roster, which has no deposit keys.
+    pub old_addresses: f64,
     /// Bad requests, as a share of all the others, on top of them.
     pub hostile: f64,
 }
@@ -61,6 +63,7 @@ impl Default for Phase {
             deposit_coins: Amounts { median: 0.4, sigma: 1.5, max: Some(500.0) },
             withdrawal_coins: Amounts { median: 0.2, sigma: 1.5, max: Some(500.0) },
             fast: 0.0,
+            old_addresses: 0.0,
             hostile: 0.0,
         }
     }
@@ -90,6 +93,7 @@ impl Phase {
         within("reads", self.reads, 0.0, RATE_MAX)?;
         within("zipf", self.zipf, 0.0, 100.0)?;
         within("fast", self.fast, 0.0, 1.0)?;
+        within("old_addresses", self.old_addresses, 0.0, 1.0)?;
         within("hostile", self.hostile, 0.0, 100.0)?;
         [self.deposit_coins, self.withdrawal_coins].iter().try_for_each(|amounts| {
             within("median", amounts.median, 1e-8, COINS_MAX)?;

@@ -59,6 +59,9 @@ pub(super) fn note_block(stage: &mut SimulationStage, height: usize) {
     if !block.state.mined_parts.is_empty() {
         paths.push("quay: sees a partial Payout mined");
     }
+    if parent.lacks_deposit_keys() && block.state.latest_roster_version().deposit_keys().is_some() {
+        paths.push("quay: adopts deposit keys");
+    }
     if block.state.lanes.len() > parent.lanes.len() {
         paths.push("quay: adds lanes");
     }

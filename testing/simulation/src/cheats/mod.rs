@@ -4,6 +4,7 @@
 mod challenges;
 mod claims;
 mod coins;
+mod deposit_keys;
 mod floor;
 mod parking;
 mod payouts;
@@ -12,6 +13,7 @@ mod sequencers;
 mod stocks;
 mod sweeps;
 
+pub(crate) use deposit_keys::spoil_deposit_keys;
 use operator::Duty;
 use quay_state::bridge::{Approval, BridgeAction, Member};
 pub(crate) use sequencers::{falsify, fish_for_nonces, slander};

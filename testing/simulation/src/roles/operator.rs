@@ -7,15 +7,19 @@ use crew::probe;
 use operator::{
     Briefing, Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer,
 };
+use params::KeelHeight;
 use quay_state::{
     State,
     bridge::{Approval, Member},
 };
-use tx_graph::{Draft, OperatorId};
+use tx_graph::{Draft, OperatorId, RosterId};
 
 use super::{Watch, replica::OperatorReplica};
 use crate::{
-    Disk, Trouble, Violation, cheats::Schemer, keel::Parcel, requests::Requests,
+    Disk, Trouble, Violation,
+    cheats::{self, Schemer},
+    keel::Parcel,
+    requests::Requests,
     stage::SimulationStage,
 };
 
@@ -27,6 +31,7 @@ pub(crate) struct OperatorRole {
     vetoer: Vetoer,
     trust: Trust,
     replica: OperatorReplica,
+    keys_made_for: Option<(KeelHeight, RosterId, Option<KeelHeight>)>,
     requests: Requests,
     sealed: BTreeMap<Txid, Transaction>,
     watch: Watch,
@@ -58,6 +63,7 @@ impl OperatorRole {
             trust: Trust::new(keys, State::clone(&stage.quay.log[0].state), record),
             replica,
             life: node.life,
+            keys_made_for: None,
             requests: Requests::default(),
             sealed: BTreeMap::new(),
             watch: Watch::new(stage, me.into()),
@@ -91,6 +97,7 @@ impl OperatorRole {
         self.check_quay(stage);
         self.level_wallet(stage);
         let mut duties = self.decide(stage);
+        self.make_deposit_keys(stage);
         if let Some(schemer) = &mut self.schemer {
             schemer.step(stage, &mut duties, &mut self.requests);
         }
@@ -135,6 +142,20 @@ impl OperatorRole {
                 && let Some(key) = stage.state_of(self.me).key_of(Member::Operator(*from))
             {
                 self.vetoer.hear_shares(key, shares);
+            }
+        }
+    }
+
+    /// Does its part for the operators' key, at most once for each state that could call for one.
+    fn make_deposit_keys(&mut self, stage: &mut SimulationStage) {
+        let (node, state) = (stage.node(self.me), stage.state_of(self.me));
+        let dealt = state.dealt_key(state.roster_id()).map(|dealt| dealt.dealt);
+        let occasion = (state.tip(), state.roster_id(), dealt);
+        let Some(cosigner) = node.cosigner.as_ref().filter(|_| node.is_ready) else { return };
+        if self.keys_made_for.replace(occasion) != Some(occasion) {
+            for action in cosigner.deposit_key_duties(&state).unwrap_or_default() {
+                let action = cheats::spoil_deposit_keys(stage, self.me, action);
+                stage.request(self.me, action.into());
             }
         }
     }

@@ -253,6 +253,10 @@ impl SequencerRole {
             stage.request(me, contribution);
             stage.coverage.reach("signing: a sequencer helps to make a FROST key");
         }
+        for post in state.pair_keys_to_post(&keypair) {
+            let post = cheats::spoil_deposit_keys(stage, me, post);
+            stage.request(me, post.into());
+        }
         for message in duties::seal_repair_messages(state, &keypair).flatten() {
             stage.request(me, message);
         }

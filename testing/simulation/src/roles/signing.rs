@@ -130,6 +130,12 @@ impl Signing {
         if !sweep.seal_sighashes().is_empty() {
             sweep = stage.seal(me, Approval::Sweep { plan: self.id }, vec![sweep])?.pop()?;
         }
+        if !self.plan.key_signings.is_empty() {
+            stage.coverage.reach(match self.plan.revision {
+                0 => "signing: shared keys sign a Sweep",
+                _ => "signing: shared keys sign a Sweep, after a signer is replaced",
+            });
+        }
         if !self.plan.sealings.is_empty() {
             stage.coverage.reach("signing: FROST seals a rescue");
         }

@@ -37,10 +37,10 @@ impl World {
         }
     }
 
-    /// The three others vote, and the old key is then lost for good.
+    /// The others vote until there is a quorum, and the old key is then lost for good.
     pub fn replace(&mut self, seat: u8) -> Result<(), CommitteeRefusal> {
         let candidacy = self.candidacy(seat);
-        for other in (0..4).filter(|other| *other != seat) {
+        for other in (0..).filter(|other| *other != seat).take(self.state.quorum()) {
             self.endorse(self.holder(SequencerIndex(other)), Some(&candidacy))?;
         }
         assert_eq!(self.state.rules().sequencers[usize::from(seat)], candidacy.successor.key);

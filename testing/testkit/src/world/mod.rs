@@ -8,6 +8,7 @@
 )]
 
 mod committing;
+mod dealing;
 mod electing;
 mod lending;
 mod listing;

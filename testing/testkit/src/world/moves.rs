@@ -77,12 +77,12 @@ impl World {
         }
         let mut draft = self.sealed(Approval::Sweep { plan: id }).remove(0);
         let rosters: BTreeSet<_> = plan.sweep.deposits.iter().map(|it| it.roster).collect();
-        let of_deposits = rosters.into_iter().map(|id| self.state.context(id).unwrap().covenant());
+        draft = rosters.into_iter().fold(draft, |draft, roster| self.sign_key_path(draft, roster));
         let of_lots = plan
             .migration
             .as_ref()
             .map(|migration| self.state.covenant(&migration.signers).unwrap());
-        for covenant in of_deposits.chain(of_lots.as_deref()) {
+        if let Some(covenant) = of_lots.as_deref() {
             let signatures = self.cast.session(covenant, draft.messages(&covenant.key())).unwrap();
             draft = draft.attach(&covenant.key(), &signatures).unwrap();
         }

@@ -172,6 +172,11 @@ fn show(genesis_spec: &GenesisSpec) -> anyhow::Result<()> {
     for (index, (party, _)) in genesis_spec.sequencers().enumerate() {
         println!("sequencer {index:<3} {:<20} {}", party.name, party.url);
     }
+    let context = genesis_spec.context()?;
+    let groups = tx_graph::DepositKeys::groups_of(context.roster(), context.params());
+    for seats in groups.into_iter().flat_map(tx_graph::SeatGroups::each) {
+        println!("group of sequencers {seats:?}: deposits cost more while two of these are down");
+    }
     for (id, party) in genesis_spec.operators() {
         println!("operator  {id:<3} {:<20} {}", party.name, party.url);
     }

@@ -21,7 +21,7 @@ const QUAY_FEE: Amount = Amount::from_sat(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Every founder's card.
+    /// Every founder's card. List one region's sequencers together, which puts them in different groups.
     #[arg(required = true)]
     cards: Vec<PathBuf>,
     /// The wallet that pays, from `ferry wallet new`. Its coins aren't returned.

@@ -90,7 +90,8 @@ impl State {
     }
 }
 
-/// Quay may replace a plan's sealers. Neither its Sweep nor its graphs are derived from them.
+/// Quay may replace the signers of a plan's Sweep. Neither its Sweep nor its graphs are derived from them.
 fn is_same_plan(old: &SweepPlan, plan: &SweepPlan) -> bool {
-    *old == SweepPlan { sealings: old.sealings.clone(), ..plan.clone() }
+    let (sealings, key_signings) = (old.sealings.clone(), old.key_signings.clone());
+    *old == SweepPlan { sealings, key_signings, revision: old.revision, ..plan.clone() }
 }

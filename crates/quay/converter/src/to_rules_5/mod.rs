@@ -6,6 +6,7 @@
 mod absences;
 mod bridge_scripts;
 mod deposit_terms;
+mod key_signings;
 mod payment_counts;
 
 use quay_state::Blob;
@@ -15,7 +16,8 @@ use crate::{Error, Rows, halt::Halt};
 type Step = fn(&mut Rows, Halt) -> Result<(), Error>;
 
 /// They run in this order.
-const STEPS: &[Step] = &[deposit_terms::convert, payment_counts::convert, absences::convert];
+const STEPS: &[Step] =
+    &[deposit_terms::convert, payment_counts::convert, absences::convert, key_signings::convert];
 
 pub(crate) fn convert(rows: &mut Rows, halt: Halt) -> Result<(), Error> {
     STEPS.iter().try_for_each(|step| step(rows, halt))?;

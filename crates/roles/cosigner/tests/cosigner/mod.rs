@@ -14,6 +14,7 @@ mod payout_relay;
 mod refusals;
 mod resweeps;
 mod rounds;
+mod shared_keys;
 pub(crate) mod table;
 mod wiretaps;
 mod workers;

@@ -11,19 +11,19 @@ use std::{
 };
 
 use anyhow::Context;
-use bitcoin::OutPoint;
-use cosigner::{Refusal, SigningStore};
+use cosigner::{Refusal, SignedGraph, SigningStore};
 use node_runtime::retry;
 use params::{KeelHeight, formats};
 use parking_lot::Mutex;
 use quay_state::{State, bridge::SweepPlan, codec};
-use signing::SigningBatchId;
 use store::{Store, Table};
 use watcher::Mirror;
 
 /// Each lot's outpoint, with the name of its graph. No row is ever dropped, so that nothing Quay
 /// says of Keelchain's height can make the operator forget one.
 const GRAPHS: Table = Table(1);
+/// Those of the graphs whose finished signatures the operator has yet to see.
+const AWAITED: Table = Table(2);
 const RETRY: Duration = Duration::from_millis(250);
 
 /// An operator's [`SigningStore`]. Clones share it.
@@ -89,15 +89,37 @@ impl SigningLog {
         self.begin_at(KeelHeight(retry::until_ok(RETRY, || keelchain.tip()).await.height));
     }
 
-    /// Whether `graph` is the lot's first, which is on the disk when this returns.
-    fn enter(&self, lot: OutPoint, graph: SigningBatchId) -> anyhow::Result<bool> {
+    pub(super) fn mirror(&self) -> &Mirror {
+        &self.mirror
+    }
+
+    /// The graphs that were signed, and are neither kept in the mirror nor ruled out.
+    pub(super) fn awaited(&self) -> anyhow::Result<Vec<SignedGraph>> {
+        self.store.rows(AWAITED, &[]).map(|row| Ok(codec::decode(&row?.1)?)).collect()
+    }
+
+    pub(super) fn stop_awaiting(&self, graphs: &[SignedGraph]) -> anyhow::Result<()> {
+        if !graphs.is_empty() {
+            self.store.write(|batch| {
+                let mut lots = graphs.iter().map(|graph| codec::encode(&graph.outpoint));
+                lots.try_for_each(|lot| batch.remove(AWAITED, &lot))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Whether `signed` is its lot's first graph, which is on the disk when this returns.
+    fn enter(&self, signed: SignedGraph) -> anyhow::Result<bool> {
         self.check_whole()?;
-        let (lot, graph) = (codec::encode(&lot), codec::encode(&graph));
+        let (lot, graph) = (codec::encode(&signed.outpoint), codec::encode(&signed.batch));
         let is_first = self.store.write(|batch| match batch.get(GRAPHS, &lot)? {
             Some(signed) => Ok(signed == graph),
             // This very look-up may have met the damage.
             None if !batch.is_whole()? => Ok(false),
-            None => batch.insert(GRAPHS, &lot, &graph).map(|()| true),
+            None => {
+                batch.insert(AWAITED, &lot, &codec::encode(&signed))?;
+                batch.insert(GRAPHS, &lot, &graph).map(|()| true)
+            }
         })?;
         self.store.check_saved()?;
         self.mirror.expect_signing_log(true)?;
@@ -106,18 +128,12 @@ impl SigningLog {
 }
 
 impl SigningStore for SigningLog {
-    fn keep_to_one_graph(
-        &self,
-        lot: OutPoint,
-        graph: SigningBatchId,
-        unmined_at: KeelHeight,
-    ) -> Result<(), Refusal> {
+    fn keep_to_one_graph(&self, graph: SignedGraph, unmined_at: KeelHeight) -> Result<(), Refusal> {
         if self.began_at.get().is_none_or(|began_at| unmined_at < *began_at) {
             return Err(Refusal::Behind);
         }
-        let is_first =
-            self.enter(lot, graph).map_err(|error| Refusal::Unkept(error.to_string()))?;
-        is_first.then_some(()).ok_or(Refusal::SecondGraph(lot))
+        let is_first = self.enter(graph).map_err(|error| Refusal::Unkept(error.to_string()))?;
+        is_first.then_some(()).ok_or(Refusal::SecondGraph(graph.outpoint))
     }
 
     fn keep_graphs(&self, state: &State, plan: &SweepPlan) -> Result<(), Refusal> {

@@ -41,8 +41,23 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
                 *bridge.sealed.lock() = wire::frames(&[listed]);
             }
         };
+        post_pair_keys(&bridge, &head);
         tokio::join!(report_fee_rate(&bridge, &head), make_seal_key(&bridge, &head), sending);
     }
+}
+
+/// Posts this sequencer's pair keys, and reports a partner that has posted another key than it did.
+fn post_pair_keys(bridge: &Bridge, head: &Head) {
+    for post in head.state().pair_keys_to_post(&bridge.me.keypair) {
+        bridge.offer(bridge.request(post.into()));
+    }
+    let disputed = head.state().posted_pair_keys().find(|(seats, [one, other])| {
+        seats.contains(&bridge.index) && one.zip(*other).is_some_and(|(one, other)| one != other)
+    });
+    let outcome = disputed.map_or(Ok(()), |([low, high], _)| {
+        Err(format!("sequencers {low} and {high} have posted different keys for their pair"))
+    });
+    bridge.signer_service.monitor.note_round("making the deposit keys", outcome);
 }
 
 /// Helps to make the new FROST key, and to give new sequencers their shares of earlier ones.

@@ -23,8 +23,8 @@ struct Task {
     /// Once the Sweep is signed, the task goes on even if Quay gives the plan up, since that Sweep
     /// may still be the one mined.
     is_signed: Arc<AtomicBool>,
-    /// How many sealings its plan has had. The signing begins again when Quay replaces one.
-    sealings: Option<usize>,
+    /// Its plan's revision. The signing begins again when Quay replaces one of the Sweep's signers.
+    revision: Option<u32>,
 }
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
@@ -35,11 +35,11 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let head = heads.borrow_and_update().clone();
         lag_grace.lock().note(head.state());
         let to_sign: Vec<_> = duties::plans_to_sign(head.state(), bridge.index).collect();
-        let sealings = |id: &_| head.state().plans.get(id).map(|plan| plan.sealings.len());
+        let revision = |id: &_| head.state().plans.get(id).map(|plan| plan.revision);
         tasks.retain(|id, task| {
             let is_wanted = match task.is_signed.load(Ordering::Relaxed) {
                 true => head.state().plans.contains(id),
-                false => to_sign.contains(id) && task.sealings == sealings(id),
+                false => to_sign.contains(id) && task.revision == revision(id),
             };
             if !is_wanted {
                 task.handle.abort();
@@ -56,7 +56,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
                 let signing = plan::sign(bridge.clone(), lag_grace.clone(), id, head.clone());
                 let task = coordinate(bridge.clone(), id, signing, is_signed.clone());
                 let handle = node_runtime::spawn(task).abort_handle();
-                Task { handle, is_signed, sealings: sealings(&id) }
+                Task { handle, is_signed, revision: revision(&id) }
             });
         }
     }

@@ -215,24 +215,16 @@ impl Copier {
         if gone.is_empty() { Ok(()) } else { self.store(Vec::new(), gone).await }
     }
 
-    /// Whether no reorg and no late Sweep can put this lot in the vault: its spend is buried, or one
-    /// that beats the Sweep which this node signed. Others' Sweeps count only once they are seen.
+    /// Whether this lot [is ruled out](Mirror::is_ruled_out). A lot that this node didn't sign counts
+    /// only once its Sweep is seen.
     async fn has_ended(
         &self,
         keelchain: &keel_client::Client,
         (id, lot): Listed,
     ) -> anyhow::Result<bool> {
         let deposit = self.on_disk(move |mirror| mirror.swept_from(id)).await?;
-        let burial_blocks = u32::from(self.mirror.state().params().burial_blocks);
-        let outpoints = Vec::from_iter([lot].into_iter().chain(deposit));
-        let spenders = keelchain.spenders(&outpoints).await?.into_iter().flatten();
-        for spender in spenders.filter(|it| it.txid != lot.txid) {
-            let spend = keelchain.transaction(spender.txid).await?;
-            if spend.is_some_and(|it| it.confirmations >= burial_blocks) {
-                return Ok(true);
-            }
-        }
-        Ok(deposit.is_none() && keelchain.transaction(lot.txid).await?.is_none())
+        Ok(self.mirror.is_ruled_out(keelchain, lot, deposit).await?
+            || (deposit.is_none() && keelchain.transaction(lot.txid).await?.is_none()))
     }
 
     /// Copies new rosters and trees, and returns the number of the next lot. Every earlier lot

@@ -30,6 +30,8 @@ pub(super) struct Payment {
     pub amount: Amount,
     /// Whether its owner asks for an advance.
     pub fast: bool,
+    /// Whether it pays an address of the founders' roster, in place of the newest.
+    pub is_old: bool,
 }
 
 /// What depositors do about one block.
@@ -51,12 +53,11 @@ fn terms(account: AccountId, rank: usize, fast: bool) -> DepositTerms {
     DepositTerms { fast, ..DepositTerms::new(account.0, refund_key) }
 }
 
-/// Gives the scripts of a wallet's two deposit addresses, under the founders' roster.
+/// Gives the scripts of a wallet's two deposit addresses, under the genesis' roster.
 pub(in crate::bench) fn deposit_scripts(
     bridge: &crate::bridge::Bridge,
 ) -> impl Fn(usize) -> [bitcoin::ScriptBuf; 2] {
-    let ((roster, version), accounts) =
-        (super::UserView::new(bridge).roster, &bridge.wallets.accounts);
+    let ((roster, version), accounts) = (bridge.first_roster(), &bridge.wallets.accounts);
     move |rank| {
         [false, true].map(|fast| {
             DepositAddress::new(roster, context(&version), terms(accounts[rank], rank, fast)).script
@@ -70,12 +71,13 @@ impl Users {
         &self,
         intent: Intent,
         rank: usize,
-        Payment { funding, amount, fast }: Payment,
+        Payment { funding, amount, fast, is_old }: Payment,
         open_at_depth: Option<u32>,
     ) {
         let ((roster, roster_version), sent) = {
             let user_view = self.user_view.read();
-            (user_view.roster.clone(), (user_view.tip(), user_view.fee_rate))
+            let roster = if is_old { &user_view.founders } else { &user_view.roster };
+            (roster.clone(), (user_view.tip(), user_view.fee_rate))
         };
 
         let terms = terms(self.account(rank), rank, fast);

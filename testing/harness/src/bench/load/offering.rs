@@ -83,9 +83,12 @@ impl Users {
                 tokio::time::sleep(CROWDED_PAUSE).await;
             }
             let amount = stream.deposit_amount(&arrival, self.settings());
-            let fast = || arrival.is_among(stream.phase.fast);
-            let payment = amount
-                .and_then(|amount| Some(Payment { funding: coins.next()?, amount, fast: fast() }));
+            let payment = amount.and_then(|amount| {
+                let fast = arrival.is_among(stream.phase.fast);
+                // One draw serves both shares, which are taken from its opposite ends.
+                let is_old = !arrival.is_among(1.0 - stream.phase.old_addresses);
+                Some(Payment { funding: coins.next()?, amount, fast, is_old })
+            });
             self.errands.spawn(self.clone().act(stream.clone(), arrival, payment));
             tokio::task::consume_budget().await;
         }

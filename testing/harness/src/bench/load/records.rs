@@ -73,6 +73,8 @@ pub(super) struct UserView {
     pub quoted_rate: FeeRate,
     /// The newest roster that has addresses.
     pub roster: (RosterId, Arc<RosterVersion>),
+    /// The first roster of all.
+    pub founders: (RosterId, Arc<RosterVersion>),
     /// Changes with the view.
     pub changes: watch::Sender<()>,
     pub(super) founded_on: KeelBlockId,
@@ -87,7 +89,8 @@ impl UserView {
             view: View::starting_at(bridge.founded_on.height + 1u32),
             fee_rate: params.normal_fee_rate,
             quoted_rate: params.normal_fee_rate,
-            roster: (RosterId::default(), Arc::new(founders)),
+            roster: bridge.first_roster(),
+            founders: (RosterId::default(), Arc::new(founders)),
             changes: watch::Sender::default(),
             founded_on: bridge.founded_on,
             burial_blocks: params.burial_blocks.into(),

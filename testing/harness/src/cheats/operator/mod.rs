@@ -39,6 +39,7 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let node = &rogue.node;
         let open_claims = watch_while_honest(node.watcher(), &me);
         node.serve(Arc::new(super::signer::Signer {
+            member: node.identity.member,
             honest: node.signer_service().into(),
             me: me.clone(),
         }))?;

@@ -33,7 +33,11 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let cheating = Arc::new(Equivocator::new(honest.clone(), node.setup, node.taps.clone())?);
         let proposer =
             Arc::new(Switch { how: Cheat::Equivocate, me: me.clone(), cheating, honest });
-        let signer = Arc::new(Signer { honest: bridge.signer_service.clone(), me: me.clone() });
+        let signer = Arc::new(Signer {
+            honest: bridge.signer_service.clone(),
+            me: me.clone(),
+            member: bridge.me.member,
+        });
         let routes = front::wrap(bridge.routes(&node, signer), &bridge, me);
         Ok(Extension { proposer, routes })
     })

@@ -51,7 +51,8 @@ impl State {
                 over.remove(&oldest.coin.outpoint);
             }
             let outpoints = pool.deposits.iter().map(|deposit| deposit.coin.outpoint);
-            pool = self.pool_of(outpoints.filter(|outpoint| !over.contains(outpoint)), by);
+            let within = outpoints.filter(|outpoint| !over.contains(outpoint));
+            pool = self.pool_of(within, by, pool.is_wary);
         }
     }
 }

@@ -226,7 +226,7 @@ impl Step<'_> {
 
     /// Gives up on a plan that is late, or has lost a signer or a deposit. Returns the work's cost.
     fn review_plan(&mut self, id: SweepPlanId, new_tip: bool) -> Option<usize> {
-        self.replace_lost_sealers(id);
+        self.replace_lost_signers(id);
         let (Some(plan), Some(&stage)) = (self.plans.get(&id).cloned(), self.open_plans.get(&id))
         else {
             return Some(READ);
@@ -275,8 +275,12 @@ impl Step<'_> {
                 plan.signers.substitutes.iter().chain(sealers),
                 plan.signers.roster,
             )
+            || self.lacks_key_signer(plan)
             || plan.old_covenant().is_some_and(|signers| self.has_lost_a_substitute(signers))
-            || self.still_awaited(plan).iter().any(|it| self.is_given_up_by(*it, plan.coordinator))
+            || self
+                .awaited_beside_key_signers(plan)
+                .iter()
+                .any(|it| self.is_given_up_by(*it, plan.coordinator))
     }
 
     /// Whether one of a plan's deposits is spent, or no longer mined. No honest signer would sign

@@ -163,6 +163,10 @@ pub struct SweepPlan {
     pub ordered_ms: u64,
     /// Exiting operators without which some of its inputs can't be spent.
     pub exiting_operators: BTreeSet<OperatorId>,
+    /// Who signs for the deposits that it spends by shared keys.
+    pub key_signings: Vec<KeySigning>,
+    /// How often Quay has replaced one of the Sweep's signers. All of them then draw new nonces.
+    pub revision: u32,
 }
 
 impl SweepPlan {
@@ -179,7 +183,7 @@ impl SweepPlan {
     /// Everyone whose refusal would end it before its graphs are stored.
     pub fn awaits(&self) -> impl Iterator<Item = Member> {
         let exiting = self.exiting_operators.iter().copied().map(Member::Operator);
-        self.depends_on()
+        (self.signers.members().chain(self.sealers()))
             .chain(exiting)
             .chain(self.old_covenant().into_iter().flat_map(Signers::members))
     }
@@ -196,9 +200,11 @@ impl SweepPlan {
         self.sweep.deposits.len() + self.sweep.escape_outputs.len() + migrated
     }
 
-    /// Its signers and its sealers, which may be the same sequencers.
+    /// Its graphs' signers, and the sequencers that sign its Sweep. Some may be listed twice.
     pub fn depends_on(&self) -> impl Iterator<Item = Member> {
-        self.signers.members().chain(self.sealers())
+        let pair_signers = self.key_signings.iter().flat_map(|signing| &signing.sequencers);
+        let pair_signers = pair_signers.copied().map(Member::Sequencer);
+        self.signers.members().chain(self.sealers()).chain(pair_signers)
     }
 
     pub(super) fn sealers(&self) -> impl Iterator<Item = Member> {
@@ -235,6 +241,27 @@ pub struct Sealing {
     pub sequencers: Vec<SequencerIndex>,
     /// How many of the Sweep's inputs name the key.
     pub inputs: u16,
+}
+
+/// The members that sign a plan's deposits with one set of [`tx_graph::DepositKeys`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySigning {
+    /// A roster that has those keys.
+    pub roster: RosterId,
+    /// Three sequencers of each group, which sign with the pair keys.
+    pub sequencers: Vec<SequencerIndex>,
+    /// The one that signs with the operators' key.
+    pub operator: OperatorId,
+    /// How many of the Sweep's inputs they sign.
+    pub inputs: u16,
+}
+
+impl KeySigning {
+    /// Everyone who signs.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let sequencers = self.sequencers.iter().copied().map(Member::Sequencer);
+        sequencers.chain([Member::Operator(self.operator)])
+    }
 }
 
 /// The old lots that a plan spends.

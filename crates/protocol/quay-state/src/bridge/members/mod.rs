@@ -10,7 +10,8 @@
 //! ```
 //!
 //! Each change of keys is a [`Change`], which makes the next roster version (`roster_version`,
-//! `rosters`, `roster_chain`). The sequencers' FROST key is one too (`seal_keys`).
+//! `rosters`, `roster_chain`). The sequencers' FROST key is one too (`seal_keys`), and so are the
+//! shared keys of addresses' key path (`deposit_keys`, `dealings`, `shared_secrets`).
 //!
 //! Each sequencer publishes a list of the members that it finds unavailable, and new plans leave those
 //! out (`availability`). A seat that has been away for weeks can lose its say in admissions (`retirement`).
@@ -27,6 +28,8 @@
 //! - A bond is lost only for a buried false claim. Being listed costs no coins.
 
 mod availability;
+mod dealings;
+mod deposit_keys;
 mod exits;
 mod member;
 mod membership;
@@ -38,9 +41,11 @@ mod rosters;
 mod rows;
 mod seal_keys;
 mod seal_repairs;
+mod shared_secrets;
 mod turnover;
 mod upgrades;
 
+pub use dealings::{Dealing, DealtKey, DepositKeyAction};
 pub use exits::ExitBlockers;
 pub use requests::{Newcomer, SeatAction};
 pub use roster_chain::RosterChain;
@@ -49,3 +54,4 @@ pub use rows::{
     Member, Nominee, Operator, OperatorStatus, PublishedList, RULES_VERSION, Schedule, SignerList,
     Signers, Suspicion, UnknownRules, Upgrades,
 };
+pub use shared_secrets::FoundersKeys;

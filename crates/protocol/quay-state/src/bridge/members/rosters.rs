@@ -72,9 +72,9 @@ impl State {
         Ok(())
     }
 
-    pub(crate) fn begin_roster_version(&mut self, next: RosterVersion) {
+    pub(crate) fn begin_roster_version(&mut self, next: impl Into<Arc<RosterVersion>>) {
         let id = RosterId(self.roster_id().0 + 1);
-        self.rosters.insert(id, Arc::new(next));
+        self.rosters.insert(id, next.into());
         self.roster_id.insert((), id);
         self.list_scripts_of_roster(id);
     }
