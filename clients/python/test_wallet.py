@@ -55,13 +55,14 @@ def test_embit_signs_a_deposit_and_a_refund_with_a_key_that_the_wallet_never_has
     own = wallet("new", "--no-passphrase", "--signer", signer)["keelchain_address"]
     assert own == Descriptor.from_string(signer).derive(0).address(REGTEST)
     fund(own)
+    change = [Descriptor.from_string(signer).derive(nth, branch_index=1).address(REGTEST) for nth in range(2)]
 
     def sign(exported):
         psbt = PSBT.from_string(exported["psbt"])
         assert psbt.sign_with(root) == len(psbt.inputs) and psbt.fee() == exported["fee"]
         # A hardware wallet hides the output that it can derive, so only the change may have a path.
         for output in psbt.outputs:
-            assert bool(output.taproot_bip32_derivations) == (output.script_pubkey.address(REGTEST) == own)
+            assert bool(output.taproot_bip32_derivations) == (output.script_pubkey.address(REGTEST) in [own, *change])
         return psbt
 
     # No deposit address is shown until the signer has signed for a refund leaf.
@@ -77,7 +78,7 @@ def test_embit_signs_a_deposit_and_a_refund_with_a_key_that_the_wallet_never_has
     fund(address, 50_000)
     [small] = unspent(f"addr({address})")
     wallet("broadcast", "--yes", str(sign(wallet("pay", "0.0005", own, "--psbt"))))
-    until(lambda: len(unspent(f"addr({own})")) == 2)
+    until(lambda: [len(unspent(f"addr({address})")) for address in [own, change[0]]] == [1, 1])
     assert "add --psbt" in wallet("deposit", "1", "--yes")["error"]
     (tmp_path / "signed.psbt").write_bytes(sign(wallet("deposit", "1", "--psbt")).serialize())
     wallet("broadcast", "--yes", str(tmp_path / "signed.psbt"))

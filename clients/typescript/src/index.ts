@@ -4,7 +4,7 @@
 export { accountOf, keyOf } from "./accounts.ts";
 export { formatCoins, parseCoins, UNITS_PER_COIN } from "./amounts.ts";
 export { jsonOf } from "./answers.ts";
-export { Bridge } from "./bridge.ts";
+export { Bridge, type FoundAccount } from "./bridge.ts";
 export { type DepositChoices, isFeeLarge, LargeFeeError, sweepFeeMax } from "./deposit-terms.ts";
 export { BadPayeeError } from "./payees.ts";
 export type { Options, Paging } from "./reader.ts";
@@ -36,7 +36,7 @@ export { spendOf } from "./keelchain/refunds.ts";
 export { scriptHexOf, scriptOf } from "./keelchain/scripts.ts";
 export type { Unsigned } from "./keelchain/transactions.ts";
 export type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
-export { Keys, newMnemonic } from "./keys.ts";
+export { ACCOUNTS_MAX, Keys, newMnemonic } from "./keys.ts";
 export { isLinkText, linkIn, type Payee, payeeIn, type PaymentLink, uriOf } from "./links.ts";
 export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";

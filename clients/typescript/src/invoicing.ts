@@ -6,12 +6,20 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { keyOf } from "./accounts.ts";
+import type { Addresses } from "./addresses.ts";
 import { formatCoins } from "./amounts.ts";
-import { ExpiredError, FerryError, RefusedError, UnreachableError } from "./errors.ts";
+import {
+  ExpiredError,
+  FerryError,
+  KeelchainError,
+  RefusedError,
+  UnreachableError,
+} from "./errors.ts";
 import { type Invoice, invoiceOf } from "./invoice.ts";
 import type { InvoiceState } from "./invoice-states.ts";
+import { scriptHexOf } from "./keelchain/scripts.ts";
 import type { ListedPayment } from "./keelchain/unburied.ts";
-import { type KnownInvoice, KnownInvoices } from "./known-invoices.ts";
+import type { KnownInvoice, KnownInvoices } from "./known-invoices.ts";
 import { invoiceLinkedBy, isLinkText, linkIn, type PaymentLink, uriOf } from "./links.ts";
 import { mapPaced } from "./pacing.ts";
 import type { Confirmed } from "./quay/client.ts";
@@ -51,6 +59,11 @@ export interface ListedInvoice extends PaymentLink {
   state: InvoiceState;
   /** The transaction by which this wallet has paid it on Keelchain. */
   txid?: Hex;
+  /**
+   * What this storage has seen paid to the Keelchain address of its own invoice, and how deep the newest
+   * of that is. It is null if nothing was, and missing if Keelchain doesn't answer.
+   */
+  keelchain?: { amount: number; confirmations: number } | null;
 }
 
 export interface Routing {
@@ -84,6 +97,7 @@ interface Owner {
   account: string;
   unanswered: SignedRequest[];
   keys: { address: string };
+  addresses: Addresses;
   balance(): Promise<number>;
   send(to: string, amount: number, memo: string, keyed: { key?: string }): Promise<Confirmed>;
   pay(address: string, amount: number, paying: { feeMax?: number }): Promise<string>;
@@ -104,9 +118,9 @@ export class Invoicing {
   constructor(
     private readonly bridge: Reader,
     private readonly owner: Owner,
+    known: KnownInvoices,
   ) {
-    const key = `${bridge.network.id}/invoices/${owner.account}`;
-    this.#known = new KnownInvoices(bridge.storage, key);
+    this.#known = known;
   }
 
   /** Makes an invoice to this wallet, and returns it with its link. It makes no request to Quay. */
@@ -123,9 +137,11 @@ export class Invoicing {
     const expiry_s = Math.ceil(Date.now() / 1000) + expiresInS;
     const reference = hex.encode(randomBytes(16));
     const invoice = invoiceOf({ payee: this.owner.account, amount, expiry_s, reference });
-    const address = quayOnly || amount < DUST_UNITS ? undefined : this.owner.keys.address;
+    const address = quayOnly || amount < DUST_UNITS ? undefined : await this.owner.addresses.next();
     const link = { address, amount, label, message, quay: invoice.code };
-    this.#known.entry(invoice.code, link, true);
+    const isFresh = address !== undefined && address !== this.owner.keys.address;
+    const watched = isFresh ? { script: scriptHexOf(address), expiry_s } : undefined;
+    this.#known.entry(invoice.code, link, { isOwn: true, watched });
     return { link: uriOf(link), invoice, address };
   }
 
@@ -136,10 +152,21 @@ export class Invoicing {
     const links = await mapPaced(known, ({ link }) => linkIn(link));
     const states = await this.bridge.invoices.states(links.map((link) => link.invoice!));
     const sent = known.every(({ isOwn }) => isOwn) ? [] : await this.owner.sent();
+    const receipts = await this.#receiptsOf(known).catch((error) => {
+      if (!(error instanceof KeelchainError)) throw error;
+    });
     const listed = known.map((one, nth) => {
       const [{ link, isOwn }, read] = [one, links[nth]!];
       const txid = one.txid ?? (isOwn ? undefined : this.#madeAmong(sent, read, one)?.txid);
-      return { ...read, invoice: read.invoice!, link, isOwn, state: states[nth]!, txid };
+      return {
+        ...read,
+        invoice: read.invoice!,
+        link,
+        isOwn,
+        state: states[nth]!,
+        txid,
+        keelchain: receipts?.[nth],
+      };
     });
     return listed.filter(({ isOwn, txid, state }) => isOwn || txid || this.#ownPaymentIn(state));
   }
@@ -194,7 +221,7 @@ export class Invoicing {
     const state = invoice && (await this.#stateFor(invoice, on));
     const paid = state && this.#ownPaymentIn(state);
     if (paid) return { ...onQuay, paid };
-    const known = invoice && this.#known.entry(invoice.code, link, false);
+    const known = invoice && this.#known.entry(invoice.code, link, { isOwn: false });
     const begun = await this.#begunOn({ ...link, amount }, payee, known, state);
     if (state && state.is !== "open")
       throw new InvoiceError(`that invoice ${WHY_NOT[state.is]}, so nothing was signed`);
@@ -210,11 +237,36 @@ export class Invoicing {
     return onKeelchain;
   }
 
+  /** What Keelchain still shows of the coins that were seen at these invoices' addresses. */
+  async #receiptsOf(listed: KnownInvoice[]) {
+    const [{ keelchain }, { addresses }] = [this.bridge, this.owner];
+    const depths = new Map<Hex, number | null>();
+    if (listed.some(({ watched }) => watched)) {
+      for (const { txid } of await addresses.unconfirmed().catch(() => [])) depths.set(txid, 0);
+      const { height: tip, unspents } = await addresses.scan();
+      for (const { txid, height } of unspents) depths.set(txid, tip - height! + 1);
+    }
+    const received = new Map(this.#known.newestFirst.map((known) => [known.code, known.received]));
+    const receipts = [];
+    for (const { code } of listed) {
+      let [amount, confirmations] = [0, Infinity];
+      for (const { txid, value } of received.get(code) ?? []) {
+        if (!depths.has(txid)) depths.set(txid, await keelchain.confirmations(txid));
+        const depth = depths.get(txid)!;
+        if (depth !== null)
+          [amount, confirmations] = [amount + value, Math.min(confirmations, depth)];
+      }
+      receipts.push(amount > 0 ? { amount, confirmations } : null);
+    }
+    return receipts;
+  }
+
   async #payOnQuay({ to, amount, paid }: Route, key?: string) {
     if (paid) return { ...paid, isRepeat: true };
     const { invoice } = quayPayeeIn(to);
     const mayLandUntil_s = this.bridge.quay.usualExpiry() + SIGNING_S_MAX;
-    const earlier = invoice && this.#known.entry(invoice.code, linkIn(to), false).mayLandUntil_s;
+    const earlier =
+      invoice && this.#known.entry(invoice.code, linkIn(to), { isOwn: false }).mayLandUntil_s;
     if (invoice) this.#known.change(invoice.code, { mayLandUntil_s });
     try {
       return { ...(await this.owner.send(to, amount, "", { key })), isRepeat: false };

@@ -7,48 +7,70 @@ import { p2tr } from "@scure/btc-signer";
 import { taprootTweakPrivKey } from "@scure/btc-signer/utils.js";
 import { FerryError } from "./errors.ts";
 import { type Answer, inBulk, type StartWorker } from "./keelchain/bulk.ts";
-import { type FirstKey, firstKeyOf, TEST_VERSIONS } from "./keelchain/descriptors.ts";
+import { type FirstKey, firstKeyOf, TEST_VERSIONS, withChecksum } from "./keelchain/descriptors.ts";
+import { FIRST, Keychain, type Place } from "./keelchain/keychain.ts";
 import { addressOf } from "./keelchain/scripts.ts";
 import type { Spent } from "./keelchain/sighash.ts";
 import { needsOf } from "./needs.ts";
+import { mapPaced } from "./pacing.ts";
 import type { Hex } from "./types.ts";
 import { mnemonicIn } from "./words.ts";
 
 export { newMnemonic } from "./needs.ts";
 
-/** BIP 86's first account, so that any Bitcoin wallet with the mnemonic sees the same coins. */
-const KEELCHAIN_ACCOUNT = "86'/1'/0'";
-/** The secret at this path seeds the account's ed25519 key. */
-const QUAY_PATH = "m/7829'/0'";
+/** How many accounts one set of words has. A search for them looks at all, so it can miss none. */
+export const ACCOUNTS_MAX = 10;
 
-/** One user's keys on both ledgers: the same that `ferry wallet` derives. */
+/** BIP 86's accounts, so that any Bitcoin wallet with the mnemonic sees the same coins. */
+const KEELCHAIN_PATH = "86'/1'";
+/** The secret at an account's number under this path seeds its ed25519 key. */
+const QUAY_PATH = "7829'";
+
+/** One account's keys on both ledgers: the same that `ferry wallet` derives. */
 export class Keys {
   /** The Quay account's id. {@link Wallet.account} is how people write it. */
   readonly accountKey: Hex;
-  /** The Keelchain key, which also takes deposits back. */
+  /** The first Keelchain key, which also takes deposits back. */
   readonly refundKey: Hex;
-  /** The user's plain Keelchain address. */
+  /** That key's address, which Quay links to the account. `wallet.addresses` gives fresh ones. */
   readonly address: string;
-  /** Describes the wallet whose first address that is. */
+  /** Describes the receiving addresses, of which that is the first. */
   readonly descriptor: string;
-  /** Where that wallet finds the key. */
+  /** Describes the addresses for change, unless an outside wallet has the keys. */
+  readonly changeDescriptor?: string;
+  /** Where that wallet finds the first key. */
   readonly origin: FirstKey["origin"];
-  /** False if an outside wallet has the Keelchain key. */
+  /** False if an outside wallet has the Keelchain keys. */
   readonly canSign: boolean;
+  readonly #first: FirstKey;
+  readonly #master: HDKey;
   readonly #publicKey: Hex;
   readonly #accountSeed: Uint8Array;
-  readonly #keelchainSecret: Uint8Array | null;
-  #tweakedSecret?: Uint8Array;
+  /** The parents of the receiving keys and of the keys for change. */
+  readonly #secretChains: HDKey[];
+  /** By script. */
+  readonly #tweakedSecrets = new Map<Hex, Uint8Array>();
+  #keychain?: Keychain;
 
-  private constructor(master: HDKey, signer?: string, accountKey?: Hex) {
-    const account = master.derive(`m/${KEELCHAIN_ACCOUNT}`);
+  private constructor(
+    master: HDKey,
+    /** Which of its words' accounts this is. */
+    readonly number: number,
+    signer?: string,
+    accountKey?: Hex,
+  ) {
+    const path = `${KEELCHAIN_PATH}/${number}'`;
+    const account = master.derive(`m/${path}`);
     const fingerprint = master.fingerprint.toString(16).padStart(8, "0");
-    const own = `tr([${fingerprint}/${KEELCHAIN_ACCOUNT}]${account.publicExtendedKey}/0/*)`;
-    const { descriptor, key, origin } = firstKeyOf(signer ?? own);
+    const own = (chain: number) =>
+      `tr([${fingerprint}/${path}]${account.publicExtendedKey}/${chain}/*)`;
+    [this.#master, this.#first] = [master, firstKeyOf(signer ?? own(0))];
+    const { descriptor, key, origin } = this.#first;
     [this.descriptor, this.origin, this.canSign] = [descriptor, origin, signer === undefined];
+    if (this.canSign) this.changeDescriptor = withChecksum(own(1));
     // A key that comes from a seed has its secret.
-    this.#accountSeed = master.derive(QUAY_PATH).privateKey!;
-    this.#keelchainSecret = this.canSign ? account.derive("m/0/0").privateKey! : null;
+    this.#accountSeed = master.derive(`m/${QUAY_PATH}/${number}'`).privateKey!;
+    this.#secretChains = this.canSign ? [0, 1].map((chain) => account.deriveChild(chain)) : [];
     this.#publicKey = hex.encode(ed25519.getPublicKey(this.#accountSeed));
     this.accountKey = accountKey ?? this.#publicKey;
     if (!/^[0-9a-f]{64}$/.test(this.accountKey)) {
@@ -75,7 +97,26 @@ export class Keys {
         "those words were made for a hardware wallet, so give its descriptor too",
       );
     const master = HDKey.fromMasterSeed(mnemonicToSeedSync(mnemonic), TEST_VERSIONS);
-    return new Keys(master, signer, accountKey);
+    return new Keys(master, 0, signer, accountKey);
+  }
+
+  /** Words with an outside signer, or that act for another account, have only the one account. */
+  get hasSiblings(): boolean {
+    return this.canSign && this.accountKey === this.#publicKey;
+  }
+
+  /** The keys of the same words' account with this number. `bridge.accountsOf` finds those in use. */
+  sibling(number: number): Keys {
+    if (number === this.number) return this;
+    if (!this.hasSiblings) throw new FerryError("these words have only the account with number 0");
+    if (!Number.isInteger(number) || number < 0 || number >= ACCOUNTS_MAX)
+      throw new FerryError(`an account's number is from 0 to ${ACCOUNTS_MAX - 1}`);
+    return new Keys(this.#master, number);
+  }
+
+  /** All of the account's Keelchain addresses. */
+  get keychain(): Keychain {
+    return (this.#keychain ??= new Keychain(this.#first, this.changeDescriptor));
   }
 
   /** The key that signs on Quay. */
@@ -87,30 +128,37 @@ export class Keys {
     return ed25519.sign(message, this.#accountSeed);
   }
 
-  /** Spends a coin at `address`. */
-  signPayment(sighash: Uint8Array): Uint8Array {
-    return schnorr.sign(sighash, this.#paymentSecret());
+  /** Spends a coin with this script, or else one at `address`. */
+  signPayment(sighash: Uint8Array, script?: Uint8Array): Uint8Array {
+    return schnorr.sign(sighash, this.#paymentSecret(script));
   }
 
-  /** Spends many such coins, in a worker. */
-  signPayments(unsigned: Uint8Array, spent: Spent[], start?: StartWorker): Promise<Answer<"sign">> {
-    return inBulk(
-      { name: "sign", given: { unsigned, spent, secret: this.#paymentSecret() } },
-      start,
-    );
+  /** Spends many coins, in a worker. */
+  async signPayments(
+    unsigned: Uint8Array,
+    spent: Spent[],
+    start?: StartWorker,
+  ): Promise<Answer<"sign">> {
+    const secrets = await mapPaced(spent, ({ script }) => this.#paymentSecret(script));
+    return inBulk({ name: "sign", given: { unsigned, spent, secrets } }, start);
   }
 
   /** Spends a deposit by its refund leaf. */
   signRefund(sighash: Uint8Array): Uint8Array {
-    return schnorr.sign(sighash, this.#secret());
+    return schnorr.sign(sighash, this.#secretAt(FIRST));
   }
 
-  #paymentSecret(): Uint8Array {
-    return (this.#tweakedSecret ??= taprootTweakPrivKey(this.#secret()));
+  #paymentSecret(script?: Uint8Array): Uint8Array {
+    const name = script ? hex.encode(script) : this.keychain.entryAt(FIRST).script;
+    const place = this.keychain.placeOf(name);
+    if (!place) throw new FerryError("that coin is not at one of this wallet's addresses");
+    const secret = this.#tweakedSecrets.get(name) ?? taprootTweakPrivKey(this.#secretAt(place));
+    this.#tweakedSecrets.set(name, secret);
+    return secret;
   }
 
-  #secret(): Uint8Array {
-    if (this.#keelchainSecret) return this.#keelchainSecret;
+  #secretAt({ chain, index }: Place): Uint8Array {
+    if (this.canSign) return this.#secretChains[chain]!.deriveChild(index).privateKey!;
     throw new FerryError("an outside wallet has the Keelchain key, so have it sign a PSBT");
   }
 }

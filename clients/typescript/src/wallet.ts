@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
 import { accountOf, keyOf } from "./accounts.ts";
+import { Addresses } from "./addresses.ts";
 import { forgottenDeposit } from "./crossings.ts";
 import {
   ALL_CHOICES,
@@ -32,6 +33,7 @@ import {
   type UnsignedRefund,
 } from "./keelchain/refunds.ts";
 import {
+  addressOf,
   type DepositOutput,
   depositOutput,
   scriptHexOf,
@@ -42,6 +44,7 @@ import { finalized } from "./keelchain/psbts.ts";
 import { exported, feeOf, refund, total, type Unsigned } from "./keelchain/transactions.ts";
 import type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
 import type { Keys } from "./keys.ts";
+import { KnownInvoices } from "./known-invoices.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
 import { checkDestination, checkPayee } from "./payees.ts";
@@ -71,16 +74,16 @@ const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
 const LIFETIME_S_MAX = 30 * 86_400 - 3_600;
 
 /**
- * A stream takes 64 scripts. It follows the standard deposit address under this many of the newest
+ * A stream takes 64 scripts, and 16 are the user's own. It follows the standard deposit address under this many of the newest
  * rosters, and the other five addresses under the newest few.
  */
-const [ROSTERS_FOLLOWED, ROSTERS_FOLLOWED_WHOLE] = [38, 5];
+const [ROSTERS_FOLLOWED, ROSTERS_FOLLOWED_WHOLE] = [23, 5];
 
 export interface Listening {
   /** From the last `cursor` news of an earlier run. Without one, only payments from now on are told. */
   cursor?: string;
   signal?: AbortSignal;
-  /** False keeps the user's own Keelchain address from the node, and takes no `coins` from it. */
+  /** False keeps the user's own Keelchain addresses from the node, and takes no `coins` from it. */
   coins?: boolean;
 }
 
@@ -118,6 +121,8 @@ export interface Withdrawing extends Keyed {
 export class Wallet {
   /** The user's Quay account, to give to whoever pays it. */
   readonly account: string;
+  /** Fresh Keelchain addresses, and the coins at all of them. */
+  readonly addresses: Addresses;
   /** Asks to be paid, and pays links. */
   readonly invoices: Invoicing;
   readonly #pending: Pending;
@@ -135,10 +140,16 @@ export class Wallet {
     readonly keys: Keys,
   ) {
     this.account = accountOf(keys.accountKey, bridge.network);
-    this.invoices = new Invoicing(bridge, this);
+    const known = new KnownInvoices(
+      bridge.storage,
+      `${bridge.network.id}/invoices/${this.account}`,
+    );
+    this.addresses = new Addresses(bridge, keys, known);
+    this.invoices = new Invoicing(bridge, this, known);
     this.#pending = new Pending(bridge.storage, `${bridge.network.id}/pending/${keys.accountKey}`);
     this.#payer = new Payer(bridge, {
       keys,
+      addresses: this.addresses,
       isAdvanced: (payment) => this.#isAdvanced(payment),
       isHeard: () => !this.#isAbandoned,
     });
@@ -153,15 +164,15 @@ export class Wallet {
     return this.bridge.balance(this.account);
   }
 
-  /** What is mined at the user's own address, and not being spent. */
+  /** What is mined at the user's own addresses, and not being spent. */
   async keelchainBalance(): Promise<number> {
-    const { unspents } = await this.bridge.keelchain.scan([scriptOf(this.keys.address)]);
+    const { unspents } = await this.addresses.scan();
     return total(unspents.filter((coin) => coin.spender === null));
   }
 
   /** That balance and what is on its way to it, at one moment. */
   keelchainHoldings(): Promise<Holdings> {
-    return holdingsOf(this.bridge.keelchain, scriptOf(this.keys.address));
+    return holdingsOf(this.bridge.keelchain, this.addresses);
   }
 
   /**
@@ -261,9 +272,9 @@ export class Wallet {
   async giveUpPsbt(
     { txid }: Pick<SentPayment, "txid">,
     { feeMax }: Paying = {},
-  ): Promise<Unsigned | null> {
+  ): Promise<(Unsigned & { /** The wallet's own address that it pays. */ to: string }) | null> {
     const draft = await this.#payer.inTurn((payer) => payer.giveUp(txid, feeMax));
-    return draft && exported(this.keys, draft);
+    return draft && { ...exported(this.keys, draft), to: addressOf(draft.outputs[0]!.script) };
   }
 
   /** Replaces a payment that waits in the mempool by one at the going rate, and returns its outpoint. */
@@ -317,7 +328,7 @@ export class Wallet {
   }
 
   /** With these another wallet can watch this one. Never pay a deposit address taken from here. */
-  async descriptors(): Promise<{ keelchain: string; deposits: string[] }> {
+  async descriptors(): Promise<{ keelchain: string; change: string | null; deposits: string[] }> {
     const { deposits, announcementError } = await this.#onKeelchain();
     if (announcementError) throw announcementError;
     // In the order of their scripts, as the command line lists them.
@@ -326,7 +337,11 @@ export class Wallet {
     );
     const scripts = [...addresses.keys()].sort();
     const watching = scripts.map((script) => withChecksum(`addr(${addresses.get(script)})`));
-    return { keelchain: this.keys.descriptor, deposits: watching };
+    return {
+      keelchain: this.keys.descriptor,
+      change: this.keys.changeDescriptor ?? null,
+      deposits: watching,
+    };
   }
 
   /**
@@ -454,7 +469,7 @@ export class Wallet {
         ),
       );
       const deposits = outputs.map(({ script }) => hex.encode(script));
-      return coins ? [scriptHexOf(this.keys.address), ...deposits] : deposits;
+      return coins ? [...this.addresses.followed(), ...deposits] : deposits;
     };
     const reopener = new Reopener(() => this.reopenPaid());
     for await (let news of listen(
@@ -699,7 +714,8 @@ export class Wallet {
 
   /** Throws if the coins are known to be lost there. The wallet knows its own addresses without Quay. */
   async #checkPayee(address: string, amount: number): Promise<void> {
-    if (address === this.keys.address) return;
+    await this.addresses.load();
+    if (this.addresses.has(scriptOf(address))) return;
     if (!this.isDepositAddress(address)) return checkPayee(this.bridge, address, amount);
     const { settings } = this.bridge.published;
     checkDestination({ bridgeScript: null, isDepositAddress: true }, amount, settings);

@@ -195,7 +195,10 @@ export function signedElsewhere(psbt: string): Uint8Array {
   );
   const [scripts, amounts] = [spent.map((it) => it.script), spent.map((it) => it.amount)];
   spent.forEach((_, at) => {
-    const tapKeySig = keys.signPayment(transaction.preimageWitnessV1(at, scripts, 0, amounts));
+    const tapKeySig = keys.signPayment(
+      transaction.preimageWitnessV1(at, scripts, 0, amounts),
+      scripts[at],
+    );
     transaction.updateInput(at, { tapKeySig }, true);
   });
   return transaction.toPSBT();

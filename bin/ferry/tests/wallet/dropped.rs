@@ -60,9 +60,12 @@ fn broadcast(user: &User, exported: &Value) -> String {
         Psbt::deserialize(&BASE64_STANDARD.decode(exported["psbt"].as_str().unwrap()).unwrap())
             .unwrap();
     let (keys, secp) = (user.keys(), Secp256k1::new());
-    let keypair = keys.keypair().unwrap();
-    let secret = PrivateKey::new(keypair.secret_key(), keel_client::NETWORK);
-    psbt.sign(&BTreeMap::from([(keypair.x_only_public_key().0, secret)]), &secp).unwrap();
+    let secrets = BTreeMap::from_iter(psbt.inputs.iter().map(|input| {
+        let place = keys.keychain().place_of(&input.witness_utxo.as_ref().unwrap().script_pubkey);
+        let keypair = keys.keypair_of(place.unwrap_or(wallet::Place::FIRST)).unwrap();
+        (keypair.x_only_public_key().0, PrivateKey::new(keypair.secret_key(), keel_client::NETWORK))
+    }));
+    psbt.sign(&secrets, &secp).unwrap();
     format!("broadcast {}", psbt.serialize_hex())
 }
 
@@ -172,7 +175,8 @@ async fn a_payment_that_gets_ahead_of_its_cancellation_is_not_made_anew() {
     let kept = sent(&town, txid_of(&alice.run(&pay).await)).await;
     let cancellation = broadcast(&alice, &alice.run("cancel --psbt").await);
     let cancellation = sent(&town, txid_of(&alice.run(&cancellation).await)).await;
-    assert_eq!(cancellation.output[0].script_pubkey, alice.script());
+    assert_eq!(cancellation.output[0].script_pubkey, kept.output[1].script_pubkey);
+    assert!(alice.keys().keychain().has(&cancellation.output[0].script_pubkey));
 
     lose_the_mempool(&town).await;
     keelchain.send(&kept).await.unwrap();

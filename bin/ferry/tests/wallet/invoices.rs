@@ -106,6 +106,15 @@ async fn a_link_that_is_paid_on_keelchain_is_not_paid_again_on_either_ledger() {
     }
     assert_eq!(alice.run("invoice list").await["invoices"][0]["txid"], txid);
 
+    // Keelchain stops listing the coin once it is spent, and the shop has not looked before that.
+    shop.run(&format!("pay all {}", alice.keelchain_address())).await;
+    town.bridge.controls.mine(1).await.unwrap();
+    let listed = shop.run("invoice list").await["invoices"].take();
+    assert_eq!(
+        [0, 1].map(|nth| &listed[nth]["keelchain"]["amount"]),
+        [&Value::Null, &json!(50_000_000)]
+    );
+
     let account = shop.account().parse().unwrap();
     let tagged = TaggedAddress { account, tag: 7 };
     assert!(alice.fail(&format!("send 0.1 {tagged} --memo hello")).await.contains("no --memo"));

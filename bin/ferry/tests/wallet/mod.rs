@@ -12,6 +12,7 @@ mod expiry;
 mod false_announcements;
 mod fees;
 mod files;
+mod fresh_addresses;
 mod invoices;
 mod lagging_indexer;
 mod large;

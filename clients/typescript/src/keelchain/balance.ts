@@ -1,5 +1,6 @@
 // A balance on Keelchain takes several calls, and payments and blocks can come between them.
 
+import type { Addresses } from "../addresses.ts";
 import type { Keelchain, Unspent } from "./client.ts";
 import { outpointOf, total } from "./transactions.ts";
 
@@ -19,12 +20,12 @@ export interface Holdings {
 const free = (coins: Unspent[]) => coins.filter((it) => it.spender === null);
 
 /** Reads again until the mempool and the tip were the same on both sides of the scan. */
-export async function holdingsOf(keelchain: Keelchain, script: Uint8Array): Promise<Holdings> {
+export async function holdingsOf(keelchain: Keelchain, own: Addresses): Promise<Holdings> {
   // Anyone can flood a script's mempool past what a relay passes on, and that mustn't hide the rest.
-  const waiting = () => keelchain.unconfirmed([script]).then(free, () => null);
+  const waiting = () => own.unconfirmed().then(free, () => null);
   const listed = (coins: Unspent[] | null) => coins?.map(outpointOf).sort().join();
   for (let [before, readings] = [await waiting(), 1]; ; readings++) {
-    const { height, unspents } = await keelchain.scan([script]);
+    const { height, unspents } = await own.scan();
     const after = await waiting();
     const isSteady = listed(before) === listed(after) && (await keelchain.height()) === height;
     if (isSteady || readings === READINGS_MAX) {

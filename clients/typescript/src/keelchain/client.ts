@@ -152,6 +152,15 @@ export class Keelchain {
     }
   }
 
+  /** How deep a transaction is. It is null if neither a block nor the mempool has it. */
+  confirmations(txid: Hex): Promise<number | null> {
+    return this.transaction(txid).then(
+      (found) => found.confirmations,
+      (error) =>
+        /No such mempool or blockchain/.test(error.message) ? null : Promise.reject(error),
+    );
+  }
+
   /** The mined outputs of these scripts, from `valueMin` up, and a height that the chain had reached. */
   async scan(
     scripts: Uint8Array[],

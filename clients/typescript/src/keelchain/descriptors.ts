@@ -46,6 +46,27 @@ export function firstKeyOf(text: string): FirstKey {
   );
 }
 
+/** The parent of a wildcard's keys, and where its wallet finds that. */
+export interface Chain {
+  parent: HDKey;
+  origin: FirstKey["origin"];
+}
+
+/** A good descriptor's chains: none without a wildcard, and one for each path of a multipath key. */
+export function chainsOf(descriptor: string): Chain[] {
+  const [, , toKey = "", xpub = "", fromKey = ""] = descriptor.split("#")[0]!.match(SINGLE_KEY)!;
+  if (!fromKey.endsWith("/*")) return [];
+  const { fingerprint } = firstKeyOf(descriptor).origin;
+  return (fromKey.match(/<(.*)>/)?.[1]?.split(";") ?? [""]).map((step) => {
+    const path = fromKey.slice(0, -"/*".length).replace(/<.*>/, step);
+    const parent = HDKey.fromExtendedKey(xpub, TEST_VERSIONS).derive(`m${path}`);
+    return {
+      parent,
+      origin: { fingerprint, path: bip32Path(`m${toKey.replaceAll("h", "'")}${path}`) },
+    };
+  });
+}
+
 export function withChecksum(body: string): string {
   const places = [...body].map((character) => INPUT_CHARACTERS.indexOf(character));
   const symbols = [];

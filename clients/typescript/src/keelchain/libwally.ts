@@ -8,24 +8,38 @@ import type { Spent } from "./sighash.ts";
 const wally = library as typeof library & Record<Constant, number>;
 type Constant =
   | ("EC_FLAG_SCHNORR" | "WALLY_NO_CODESEPARATOR" | "WALLY_SIGTYPE_SW_V1")
+  | ("BIP32_FLAG_KEY_PUBLIC" | "BIP32_FLAG_SKIP_HASH")
   | ("WALLY_SIGHASH_ALL" | "WALLY_SIGHASH_DEFAULT")
   | ("WALLY_PSBT_PARSE_FLAG_STRICT" | "WALLY_TX_FLAG_USE_WITNESS");
 
 /** The hashes that all of a transaction's inputs share are fewer than this. */
 const SHARED_HASHES_MAX = 16;
 
+/** The BIP 86 output keys of the first `count` children of each extended public key. */
+export function derive({ parents, count }: { parents: string[]; count: number }): Uint8Array[] {
+  const flags = wally.BIP32_FLAG_KEY_PUBLIC | wally.BIP32_FLAG_SKIP_HASH;
+  return parents
+    .map((text) => wally.bip32_key_from_base58(text))
+    .flatMap((parent) =>
+      Array.from({ length: count }, (_, index) => {
+        const key = wally.bip32_key_get_pub_key(wally.bip32_key_from_parent(parent, index, flags));
+        return Uint8Array.from(wally.ec_public_key_bip341_tweak(key, null, 0).subarray(1));
+      }),
+    );
+}
+
 /** A key spend's signature for each input. */
 export function sign(given: {
   unsigned: Uint8Array;
   spent: Spent[];
-  secret: Uint8Array;
+  secrets: Uint8Array[];
 }): Uint8Array[] {
   const sighash = sighashOf(wally.tx_from_bytes(given.unsigned, 0), given.spent);
   return given.spent.map((coin, at) => {
     const message = sighash(at, wally.WALLY_SIGHASH_DEFAULT);
     const noise = crypto.getRandomValues(new Uint8Array(32));
     const signature = wally.ec_sig_from_bytes_aux(
-      given.secret,
+      given.secrets[at]!,
       message,
       noise,
       wally.EC_FLAG_SCHNORR,

@@ -4,7 +4,6 @@
 // have paid the same key, and only the marker shows that.
 
 import { hex } from "@scure/base";
-import { equalBytes } from "@scure/btc-signer/utils.js";
 import type { Hex } from "../types.ts";
 import type { Keelchain } from "./client.ts";
 
@@ -24,12 +23,12 @@ export function markerIn([, second]: { script: Uint8Array; amount: bigint }[]): 
 
 /**
  * The txid of the first transaction, in a block or the mempool, that has `marker` and spends a coin of
- * the `own` script. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
+ * the wallet's `own`. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
  * cancellation, which may be of another try.
  */
 export async function findMarked(
   keelchain: Keelchain,
-  own: Uint8Array,
+  own: { has(script: Uint8Array): boolean },
   marker: Hex,
 ): Promise<Hex | null> {
   // The mempool is read first, so that one which is mined meanwhile is not missed by both.
@@ -41,8 +40,8 @@ export async function findMarked(
     const [coin, first] = [inputs[0]!, outputs[0]!];
     if (coin.txid.every((byte: number) => byte === 0)) continue;
     const spent = (await keelchain.transaction(hex.encode(coin.txid))).outputs[coin.index];
-    if (!spent || !equalBytes(spent.script, own)) continue;
-    if (!equalBytes(first.script, own)) return txid;
+    if (!spent || !own.has(spent.script)) continue;
+    if (!own.has(first.script)) return txid;
     cancellation ??= txid;
   }
   return cancellation;

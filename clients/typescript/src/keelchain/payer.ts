@@ -2,6 +2,7 @@
 
 import { hex } from "@scure/base";
 import { RawTx, Transaction } from "@scure/btc-signer";
+import type { Addresses } from "../addresses.ts";
 import { checkUnits, formatCoins } from "../amounts.ts";
 import {
   DroppedError,
@@ -60,6 +61,7 @@ interface Context {
 /** What a payer needs to know from its wallet. */
 interface Owner {
   keys: Keys;
+  addresses: Addresses;
   /** Whether a lender has paid early for this payment. */
   isAdvanced: (payment: SentPayment) => Promise<boolean>;
   /** Whether anybody still reads the results of calls. */
@@ -75,7 +77,7 @@ export interface Raising {
 
 export class Payer {
   readonly #unburied: Unburied;
-  readonly #script: Uint8Array;
+  readonly #own: Addresses;
   /** By the txid of each dearer version that was drafted, the payment that it may replace. */
   readonly #replacements = new Map<Hex, SentPayment>();
 
@@ -85,8 +87,8 @@ export class Payer {
   ) {
     const { storage, network, params, keelchain } = bridge;
     const keyOf = (name: string) => `${network.id}/${name}/${owner.keys.refundKey}`;
-    this.#script = scriptOf(owner.keys.address);
-    this.#unburied = new Unburied(storage, keyOf, params.burial_blocks, keelchain, this.#script);
+    this.#own = owner.addresses;
+    this.#unburied = new Unburied(storage, keyOf, params.burial_blocks, keelchain, this.#own);
   }
 
   /** A coin shows as free until its payment is sent, so all else here is called within a turn. */
@@ -119,7 +121,7 @@ export class Payer {
       throw outdated(`${spender} ${how}`);
     }
     const isCancellation =
-      sent.payee === hex.encode(this.#script) &&
+      this.#own.has(sent.payee) &&
       standing.lost.some((it) => it.isGivenUp && excludes(sent, it, standing));
     if (isCancellation) return this.#send(sent);
     const { reserved, replaced } = await this.#check(sent.payee);
@@ -154,8 +156,10 @@ export class Payer {
       const txid = standing.rivalsOf(sent)[0]?.txid;
       if (txid) {
         const transaction = hex.encode(RawTx.encode(await this.bridge.keelchain.transaction(txid)));
-        const payer = hex.encode(this.#script);
-        return { ...sent, rival: { txid, isCancellation: isCancellation({ transaction }, payer) } };
+        return {
+          ...sent,
+          rival: { txid, isCancellation: isCancellation({ transaction }, this.#own) },
+        };
       }
       if (!(await this.owner.isAdvanced(sent).catch(() => false))) return sent;
       const coins = standing.unspents.filter((coin) => sent.coins.includes(outpointOf(coin)));
@@ -221,10 +225,10 @@ export class Payer {
   }
 
   async sendAgain(sent: SentPayment): Promise<void> {
-    const isPayment = sent.payee !== hex.encode(this.#script);
+    await this.#own.load();
+    const isPayment = !this.#own.has(sent.payee);
     const { keelchain } = this.bridge;
-    const user =
-      isPayment && sent.marker && (await findMarked(keelchain, this.#script, sent.marker));
+    const user = isPayment && sent.marker && (await findMarked(keelchain, this.#own, sent.marker));
     if (user && user !== sent.txid)
       throw new FerryError(`${user} has used that payment's key, so give it up`);
     const spenders = await keelchain.spenders(sent.coins);
@@ -300,6 +304,9 @@ export class Payer {
     });
     const { outputs } = RawTx.decode(hex.decode(sent.transaction));
     const paid = total(required) - total(outputs.map((it) => ({ value: Number(it.amount) })));
+    // A second address for change would show anyone that both are the wallet's.
+    const { script } = outputs.at(-1)!;
+    if (this.#own.has(script)) funds = { ...funds, script };
     const outbidding = (draft: Draft) =>
       (1_000 * paid) / Math.min(old.vsize, feeAt(1_000, draft)) + 1_000;
     let draft = make(funds);
@@ -334,6 +341,8 @@ export class Payer {
       signedMs: old?.signedMs ?? Date.now(),
       isGivenUp: true,
     });
+    const { outputs } = RawTx.decode(hex.decode(sent.transaction));
+    if (outputs.length > 1) this.#own.passChange(outputs.at(-1)!.script);
     await this.#broadcast(sent);
     return sent.txid;
   }
@@ -367,8 +376,7 @@ export class Payer {
     }
     // Nothing says whether another address is the same payee's.
     const cancelled = standing.payments.filter(
-      (it) =>
-        it.isGivenUp && it.isCancelled && ![payee, hex.encode(this.#script)].includes(it.payee),
+      (it) => it.isGivenUp && it.isCancelled && it.payee !== payee && !this.#own.has(it.payee),
     );
     const revived = cancelled.find((it) => standing.isRevived(it));
     if (revived) {
@@ -417,14 +425,14 @@ export class Payer {
     for (const coin of mined) parents.delete(coin.txid);
     let ancestorsFee = 0;
     for (const parent of parents) ancestorsFee += await keelchain.feeLacking(parent, feeRate);
-    return { script: this.#script, required, others, feeRate, ancestorsFee };
+    return { script: this.#own.nextChange(unspents), required, others, feeRate, ancestorsFee };
   }
 
   /** The first of these that is the payer's and unspent, in a block or in the mempool. */
   async #firstFree(outpoints: string[]): Promise<Coin | null> {
     for (const outpoint of outpoints) {
       const coin = await this.bridge.keelchain.unspent(outpoint);
-      if (coin?.script === hex.encode(this.#script)) return coin;
+      if (coin && this.#own.has(coin.script)) return coin;
     }
     return null;
   }
@@ -446,7 +454,7 @@ export class Payer {
           `and they are too little for ${formatCoins(amount)} and the fee`,
       );
     }
-    const waiting = await this.bridge.keelchain.unconfirmed([this.#script]).catch(() => []);
+    const waiting = await this.#own.unconfirmed().catch(() => []);
     const arriving = waiting.filter((it) => !it.spender && !coins.has(outpointOf(it)));
     const largest = arriving.toSorted((one, other) => other.value - one.value)[0];
     const advice = !largest

@@ -26,13 +26,16 @@ const NOT_SIGNED =
 /** Some finalizers leave a part of an input's taproot fields behind, which no longer fit its script. */
 const OPTIONS = { allowUnknownInputs: true, allowUnknownOutputs: true, disableScriptCheck: true };
 
-/** A PSBT of version 0, whose inputs differ only in what they spend. The library is slow with many. */
+/** A PSBT of version 0, whose inputs' other fields follow from their scripts. The library is slow with many. */
 export function psbtOf(
   unsigned: Uint8Array,
-  { spent, shared }: { spent: Spent[]; shared: TransactionInput },
+  { spent, fieldsOf }: { spent: Spent[]; fieldsOf: (script: Uint8Array) => TransactionInput },
   outputs: TransactionOutput[],
 ): Uint8Array {
-  const rest = PSBTInputCoder.encode(shared as Parameters<typeof PSBTInputCoder.encode>[0]);
+  const scripts = new Map(spent.map(({ script }) => [hex.encode(script), script]));
+  const encoded = (script: Uint8Array) =>
+    PSBTInputCoder.encode(fieldsOf(script) as Parameters<typeof PSBTInputCoder.encode>[0]);
+  const rests = new Map([...scripts].map(([name, script]) => [name, encoded(script)]));
   return concatBytes(
     hex.decode(MAGIC + UNSIGNED_TRANSACTION_KEY),
     VarBytes.encode(unsigned),
@@ -40,7 +43,7 @@ export function psbtOf(
     ...spent.flatMap((it) => [
       hex.decode(WITNESS_UTXO_KEY),
       VarBytes.encode(RawOutput.encode(it)),
-      rest,
+      rests.get(hex.encode(it.script))!,
     ]),
     ...outputs.map((it) =>
       PSBTOutputCoder.encode(it as Parameters<typeof PSBTOutputCoder.encode>[0]),

@@ -4,13 +4,14 @@
 import { base64, hex } from "@scure/base";
 import { RawTx, SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
-import { RawPSBTV0, type TransactionInputUpdate } from "@scure/btc-signer/psbt.js";
-import { equalBytes, sha256x2 } from "@scure/btc-signer/utils.js";
+import type { TransactionInput } from "@scure/btc-signer/psbt.js";
+import { sha256x2 } from "@scure/btc-signer/utils.js";
 import { FerryError } from "../errors.ts";
 import type { Keys } from "../keys.ts";
 import { mapPaced } from "../pacing.ts";
 import type { Hex } from "../types.ts";
 import { BULK_INPUTS_MIN, type StartWorker } from "./bulk.ts";
+import { type Entry, FIRST } from "./keychain.ts";
 import { psbtOf } from "./psbts.ts";
 import { type DepositOutput, scriptOf, TAPSCRIPT } from "./scripts.ts";
 import { sighashOf } from "./sighash.ts";
@@ -27,6 +28,8 @@ export interface Coin {
   txid: Hex;
   vout: number;
   value: number;
+  /** Whose coin it is, where a draft spends those of several addresses. */
+  script?: Hex;
 }
 
 export function outpointOf({ txid, vout }: { txid: Hex; vout: number }): string {
@@ -38,9 +41,10 @@ interface Output {
   value: number;
 }
 
-/** Coins that are all spent in one way: by the user's key alone, or by a deposit's refund leaf. */
+/** Coins that are all spent in one way: by the user's keys alone, or by a deposit's refund leaf. */
 interface Spending {
   coins: Coin[];
+  /** That of each coin that names none. */
   script: Uint8Array;
   sequence: number;
   deposit?: DepositOutput;
@@ -62,7 +66,10 @@ export interface Unsigned {
 }
 
 function spentBy({ coins, script }: Spending) {
-  return coins.map(({ value }) => ({ script, amount: BigInt(value) }));
+  return coins.map((coin) => ({
+    script: coin.script ? hex.decode(coin.script) : script,
+    amount: BigInt(coin.value),
+  }));
 }
 
 function encoded({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[][]): Uint8Array {
@@ -97,52 +104,42 @@ export function txidOf(draft: Draft): Hex {
 
 export async function signed(keys: Keys, draft: Draft, start?: StartWorker): Promise<Transaction> {
   const { coins, deposit } = draft.from;
+  const spent = spentBy(draft.from);
   const signHere = () => {
-    const sighash = sighashOf(build(draft), spentBy(draft.from));
+    const sighash = sighashOf(build(draft), spent);
     return mapPaced(coins, (_, at) => {
       const message = sighash(at, SigHash.DEFAULT, deposit?.refundLeaf);
-      return deposit ? keys.signRefund(message) : keys.signPayment(message);
+      return deposit ? keys.signRefund(message) : keys.signPayment(message, spent[at]!.script);
     });
   };
   const isBulk = !deposit && coins.length >= BULK_INPUTS_MIN;
-  const fromWorker =
-    isBulk && (await keys.signPayments(encoded(draft), spentBy(draft.from), start));
+  const fromWorker = isBulk && (await keys.signPayments(encoded(draft), spent, start));
   const signatures = fromWorker || (await signHere());
   return withSignatures(draft, (at) => signatures[at]!);
 }
 
-/** The signer finds its key and its change by their BIP 32 path. */
-export function exported(keys: Keys, draft: Draft): Unsigned {
+/** The signer finds its keys and its change by their BIP 32 paths. */
+export function exported({ keychain }: Keys, draft: Draft): Unsigned {
   const { deposit } = draft.from;
-  const [key, ownScript] = [hex.decode(keys.refundKey), scriptOf(keys.address)];
-  type Derivation = [Uint8Array, { hashes: Uint8Array[]; der: Keys["origin"] }];
-  const derivation = (...hashes: Uint8Array[]): Derivation[] => [
-    [key, { hashes, der: keys.origin }],
-  ];
-  const own = { tapInternalKey: key, tapBip32Derivation: derivation() };
-  const byLeaf = ({
-    refundLeaf,
-    controlBlock,
-    merkleRoot,
-  }: DepositOutput): TransactionInputUpdate => {
+  const derivation = ({ key, origin }: Entry, ...hashes: Uint8Array[]) =>
+    [[key, { hashes, der: origin }]] as TransactionInput["tapBip32Derivation"];
+  const byKey = (script: Uint8Array) => {
+    const place = keychain.placeOf(hex.encode(script));
+    const entry = place && keychain.entryAt(place);
+    return entry ? { tapInternalKey: entry.key, tapBip32Derivation: derivation(entry) } : {};
+  };
+  const byLeaf = ({ refundLeaf, controlBlock, merkleRoot }: DepositOutput): TransactionInput => {
     const block = TaprootControlBlock.decode(controlBlock);
     return {
       tapInternalKey: block.internalKey,
       tapMerkleRoot: merkleRoot,
       tapLeafScript: [[block, Uint8Array.of(...refundLeaf, TAPSCRIPT)]],
-      tapBip32Derivation: derivation(tapLeafHash(refundLeaf)),
+      tapBip32Derivation: derivation(keychain.entryAt(FIRST), tapLeafHash(refundLeaf)),
     };
   };
-  // Inputs differ only in their amounts, and the library takes milliseconds to add one with keys.
-  const first = { ...draft.from, coins: draft.from.coins.slice(0, 1) };
-  const sample = build({ ...draft, from: first });
-  sample.updateInput(0, { witnessUtxo: spentBy(first)[0], ...(deposit ? byLeaf(deposit) : own) });
-  draft.outputs.forEach(({ script }, at) => {
-    if (equalBytes(script, ownScript)) sample.updateOutput(at, own);
-  });
-  const { inputs, outputs } = RawPSBTV0.decode(sample.toPSBT());
-  const { witnessUtxo: _, ...shared } = inputs[0]!;
-  const psbt = psbtOf(encoded(draft), { spent: spentBy(draft.from), shared }, outputs);
+  const fieldsOf = deposit ? () => byLeaf(deposit) : byKey;
+  const outputs = draft.outputs.map(({ script }) => byKey(script));
+  const psbt = psbtOf(encoded(draft), { spent: spentBy(draft.from), fieldsOf }, outputs);
   return { psbt: base64.encode(psbt), txid: txidOf(draft) };
 }
 
@@ -182,7 +179,7 @@ export function dustOf(script: Uint8Array): number {
 
 /** What a payment may spend. */
 export interface Funds {
-  /** The payer's script, which takes the change. */
+  /** The payer's script that takes the change. */
   script: Uint8Array;
   /** It spends all of these, so as to conflict with earlier payments. */
   required: Coin[];

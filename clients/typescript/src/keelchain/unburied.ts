@@ -3,6 +3,7 @@
 
 import { hex } from "@scure/base";
 import { RawTx, Transaction } from "@scure/btc-signer";
+import type { Addresses } from "../addresses.ts";
 import { FerryError } from "../errors.ts";
 import { Kept, type Storage } from "../storage.ts";
 import type { Hex } from "../types.ts";
@@ -105,9 +106,12 @@ export function areVersions(one: SentPayment, other: SentPayment): boolean {
 }
 
 /** Whether a transaction only sends coins back to the `payer`, with a marker or without. */
-export function isCancellation({ transaction }: Pick<SentPayment, "transaction">, payer: Hex) {
+export function isCancellation(
+  { transaction }: Pick<SentPayment, "transaction">,
+  payer: Addresses,
+) {
   const { outputs } = RawTx.decode(hex.decode(transaction));
-  return outputs.length === (markerIn(outputs) ? 2 : 1) && hex.encode(outputs[0]!.script) === payer;
+  return outputs.length === (markerIn(outputs) ? 2 : 1) && payer.has(outputs[0]!.script);
 }
 
 /** Each payment once, in its newest version. */
@@ -118,8 +122,7 @@ export function newestOf(all: SentPayment[]): SentPayment[] {
 /** Where the kept payments stood at one look at Keelchain. */
 export class Standing {
   constructor(
-    /** The payer's script. */
-    private readonly payer: Hex,
+    private readonly payer: Addresses,
     /** The payer's outputs that no block has spent, those in the mempool included. */
     readonly unspents: Unspent[],
     /** Parents come before their children. */
@@ -191,7 +194,7 @@ export class Standing {
    * up. It then counts as dropped even if no node was seen to take it, so that it gets cancelled.
    */
   #isStray(sent: SentPayment): boolean {
-    const isLive = !sent.isCancelled && sent.payee !== this.payer && this.isLost(sent);
+    const isLive = !sent.isCancelled && !this.payer.has(sent.payee) && this.isLost(sent);
     return isLive && this.elsewhere.has(sent.txid);
   }
 
@@ -200,10 +203,10 @@ export class Standing {
     const isNeedless = (sent: SentPayment) => {
       const rivals = this.rivalsOf(sent);
       const kept = this.payments.filter((it) => rivals.some(({ txid }) => txid === it.txid));
-      if (sent.payee !== this.payer) return kept.some((it) => termsOf(it) === termsOf(sent));
+      if (!this.payer.has(sent.payee)) return kept.some((it) => termsOf(it) === termsOf(sent));
       // Any spend of its coins does a cancellation's work.
       const isDirect = sent.coins.some((it) => this.spenders.get(it));
-      return isDirect || kept.some((it) => it.payee === this.payer);
+      return isDirect || kept.some((it) => this.payer.has(it.payee));
     };
     const isOpen = (it: SentPayment) => this.isLost(it) || !(this.madeBy(it) || isNeedless(it));
     return this.payments.filter((it) => (it.isGivenUp ? this.#isStray(it) : isOpen(it)));
@@ -211,7 +214,7 @@ export class Standing {
 
   /** Each payment to another address once, oldest first. */
   get listed(): SentPayment[] {
-    const toOthers = this.payments.filter((it) => it.payee !== this.payer && it.transaction);
+    const toOthers = this.payments.filter((it) => !this.payer.has(it.payee) && it.transaction);
     const isOutdated = (sent: SentPayment) =>
       toOthers.some((it) => it !== sent && it.txid === this.madeBy(sent)?.txid);
     return newestOf(toOthers.filter((it) => !isOutdated(it)));
@@ -269,13 +272,13 @@ export class Unburied {
   readonly #buried: Kept<Hex[]>;
   readonly #ended: Kept<ListedPayment[]>;
 
-  /** `script` is the payer's, and `keyOf` names its values in storage. */
+  /** `keyOf` names the payer's values in storage. */
   constructor(
     storage: Storage,
     keyOf: (name: string) => string,
     private readonly burialBlocks: number,
     private readonly keelchain: Keelchain,
-    private readonly script: Uint8Array,
+    private readonly payer: Addresses,
   ) {
     this.#kept = new Kept(storage, keyOf("unburied"), []);
     this.#buried = new Kept(storage, keyOf("buried"), []);
@@ -340,10 +343,7 @@ export class Unburied {
       }),
     );
     const rest = found.outputs.slice(1).map((it) => hex.encode(it.script));
-    if (
-      sent.txid === txid &&
-      rest.every((it) => it === sent.marker || it === hex.encode(this.script))
-    )
+    if (sent.txid === txid && rest.every((it) => it === sent.marker || this.payer.has(it)))
       return known ? { ...sent, firstAmount: known.firstAmount ?? known.amount } : sent;
     throw new FerryError("another kind of wallet sent that payment, so replace it there");
   }
@@ -353,8 +353,8 @@ export class Unburied {
     const asked = this.#kept.get();
     // The mempool is read first, so that an output which is mined meanwhile is not missed by both.
     // Anyone can flood it past what a relay passes on, and that mustn't stop payments.
-    const waiting = await this.keelchain.unconfirmed([this.script]).catch(() => []);
-    const { height, unspents: mined } = await this.keelchain.scan([this.script]);
+    const waiting = await this.payer.unconfirmed().catch(() => []);
+    const { height, unspents: mined } = await this.payer.scan();
     const unspents = [
       ...new Map([...waiting, ...mined].map((it) => [outpointOf(it), it])).values(),
     ];
@@ -362,13 +362,13 @@ export class Unburied {
     const found = await this.keelchain.spenders(coins);
     const spenders = new Map(coins.map((coin, at) => [coin, found[at]]));
     const [elsewhere, buried] = [new Map<Hex, Other>(), this.#buried.get()];
-    const payer = hex.encode(this.script);
+    const { payer } = this;
     const standing = new Standing(payer, unspents, asked, spenders, elsewhere, buried);
     for (const sent of asked.filter((it) => !standing.madeBy(it))) {
       const rivals = new Set(sent.coins.flatMap((it) => spenders.get(it)?.txid ?? []));
       // An earlier payment of the payer's is no version of this one, however equal.
       for (const txid of [...buried, ...asked.map((it) => it.txid)]) rivals.delete(txid);
-      const marked = sent.marker && (await findMarked(this.keelchain, this.script, sent.marker));
+      const marked = sent.marker && (await findMarked(this.keelchain, payer, sent.marker));
       for (const txid of marked ? [marked, ...rivals] : rivals) {
         const other = await this.#compare(txid, sent);
         if (txid === marked || other.amount !== undefined) elsewhere.set(sent.txid, other);

@@ -17,6 +17,7 @@ import {
 } from "../../src/index.ts";
 import { invoiceRow } from "../../src/invoice-states.ts";
 import { finalized } from "../../src/keelchain/psbts.ts";
+import { addressOf } from "../../src/keelchain/scripts.ts";
 
 const path = new URL("../../../../../testing/wallet-vectors.json", import.meta.url);
 const vectors = JSON.parse(readFileSync(path, "utf8"));
@@ -33,6 +34,22 @@ const READERS: Record<string, (text: string) => object> = {
     return JSON.parse(
       JSON.stringify({ written, ...rest, account, memo, expiry_s, reference, row }),
     );
+  },
+  keychains: async (text) => {
+    const [words = "", which = ""] = text.split("\n");
+    const isNumber = /^\d+$/.test(which);
+    const keys = isNumber
+      ? Keys.fromMnemonic(words).sibling(+which)
+      : Keys.fromMnemonic(words, which);
+    const scripts = await keys.keychain.load();
+    const sampled = [0, 1, 499, 500, 999].flatMap((nth) => scripts[nth] ?? []);
+    // The worker has derived those, and the other library derives each again.
+    const again = sampled.map(
+      (script) => keys.keychain.entryAt(keys.keychain.placeOf(script)!).script,
+    );
+    assert.deepEqual(again, sampled);
+    const addresses = sampled.map((script) => addressOf(hex.decode(script)));
+    return { account: keys.accountKey, count: scripts.length, addresses };
   },
   descriptors: (text) => {
     const { key, origin } = firstKeyOf(text);

@@ -1,7 +1,7 @@
 // Coins that the wallet has received on Keelchain. A scan lists only what is unspent, so this browser
 // remembers the newest transactions that it has seen paying the wallet.
 
-import { type Bridge, scriptHexOf, scriptOf, type Wallet } from "@ferrybridge/client";
+import type { Bridge, Wallet } from "@ferrybridge/client";
 
 const REMEMBERED_MAX = 20;
 
@@ -19,10 +19,10 @@ export interface Receipt {
 
 /** The newest mined payments from others, newest first. */
 export async function followReceipts(bridge: Bridge, wallet: Wallet): Promise<Receipt[]> {
-  const [{ keelchain, storage, network, params }, { address }] = [bridge, wallet.keys];
+  const [{ storage, network, params }, { address }] = [bridge, wallet.keys];
   const key = `ferrybridge/${network.id}/receipts/${address}`;
   const known: Receipt[] = JSON.parse(storage.getItem(key) ?? "[]");
-  const { height: tip, unspents } = await keelchain.scan([scriptOf(address)]);
+  const { height: tip, unspents } = await wallet.addresses.scan();
   const heights = new Map([...known, ...unspents].map(({ txid, height }) => [txid, height ?? tip]));
   const newest = [...heights].sort((one, other) => other[1] - one[1]).slice(0, REMEMBERED_MAX);
   const receipts = [];
@@ -33,7 +33,7 @@ export async function followReceipts(bridge: Bridge, wallet: Wallet): Promise<Re
     const receipt =
       earlier && isSure
         ? { ...earlier, height }
-        : await read(bridge, address, txid, tip).catch(() => earlier);
+        : await read(bridge, wallet, txid, tip).catch(() => earlier);
     if (receipt) receipts.push(receipt);
   }
   storage.setItem(key, JSON.stringify(receipts));
@@ -41,9 +41,9 @@ export async function followReceipts(bridge: Bridge, wallet: Wallet): Promise<Re
 }
 
 /** Null if a reorg has taken the transaction out of the chain. */
-async function read({ keelchain }: Bridge, address: string, txid: string, tip: number) {
+async function read({ keelchain }: Bridge, { addresses }: Wallet, txid: string, tip: number) {
   const isWallets = (output?: { script: Uint8Array }) =>
-    output !== undefined && hexOf(output.script) === scriptHexOf(address);
+    output !== undefined && addresses.has(output.script);
   const found = await keelchain.transaction(txid).catch((error) => {
     if (!/No such mempool or blockchain/.test(error.message)) throw error;
   });

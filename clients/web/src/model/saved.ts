@@ -1,10 +1,11 @@
 // What this browser remembers. A wallet is its words, and on a second line any outside signer's
 // descriptor. That text is stored encrypted, unless its user has chosen no passphrase.
 
-import { Keys } from "@ferrybridge/client";
+import { ACCOUNTS_MAX, Keys } from "@ferrybridge/client";
 
 const WORDS = "ferrybridge/words";
 const LOCKED = "ferrybridge/locked";
+const ACCOUNT = "ferrybridge/account-number";
 const NODE = "ferrybridge/keelchain-node";
 const YEAR_SECONDS = 365 * 86_400;
 
@@ -58,6 +59,18 @@ export function lastLock(): string | null {
 
 export function lockEveryTab(): void {
   localStorage.setItem(LOCKED, crypto.randomUUID());
+}
+
+/** Which account of the words whose first has these keys was open last. */
+export function chosenAccount(first: Keys): number {
+  const number = Number(localStorage.getItem(`${ACCOUNT}/${first.accountKey}`));
+  return first.hasSiblings && Number.isInteger(number) && number >= 0 && number < ACCOUNTS_MAX
+    ? number
+    : 0;
+}
+
+export function chooseAccount(first: Keys, number: number): void {
+  localStorage.setItem(`${ACCOUNT}/${first.accountKey}`, String(number));
 }
 
 export function chosenNode(): string | null {

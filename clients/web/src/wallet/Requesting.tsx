@@ -4,8 +4,8 @@ import { isLinkText, type ListedInvoice } from "@ferrybridge/client";
 import { useEffect, useState } from "preact/hooks";
 import { InvoiceFacts, SaveProof } from "../explorer/InvoiceFacts.tsx";
 import { explain } from "../model/errors.ts";
-import { coins, date } from "../model/format.ts";
-import { INVOICE_STANDINGS } from "../model/invoice.ts";
+import { coins, count, date } from "../model/format.ts";
+import { standingOf } from "../model/invoice.ts";
 import { useSite } from "../site.ts";
 import { Choice, Field, Form, useInput } from "../ui/Form.tsx";
 import { useInterval, useLive, useTask } from "../ui/hooks.ts";
@@ -117,7 +117,7 @@ interface Props {
 
 function OwnInvoice({ item, account, isOpen, onChange }: Props) {
   const [{ invoice, state, link, message }, task] = [item, useTask()];
-  const [status, tone] = INVOICE_STANDINGS[state.is];
+  const [status, tone] = standingOf(item, useSite().bridge.params.burial_blocks);
   // A QR code takes a while to draw, so only an opened row has one.
   const [isShown, show] = useState(isOpen);
   const close = async () => {
@@ -144,6 +144,15 @@ function OwnInvoice({ item, account, isOpen, onChange }: Props) {
           <div class="stack">
             {state.is === "open" && <Payable link={link} />}
             <InvoiceFacts {...{ invoice, state }} />
+            {item.keelchain && (
+              <p>
+                Its Keelchain address has received {coins(item.keelchain.amount)},{" "}
+                {count(item.keelchain.confirmations, "block")} deep. Quay can't see that.
+              </p>
+            )}
+            {item.keelchain === undefined && (
+              <p class="hint">Keelchain doesn't answer, so a payment there isn't shown.</p>
+            )}
             <SaveProof {...{ invoice, state }} />
             {state.is === "open" && (
               <div class="row">

@@ -6,6 +6,7 @@ import { useTask } from "../ui/hooks.ts";
 import { Icon } from "../ui/Icon.tsx";
 import { Button, Copyable, Outcome } from "../ui/parts.tsx";
 import type { Account } from "./account.ts";
+import { Accounts } from "./Accounts.tsx";
 import { download } from "./files.ts";
 import { useNewPassphrase } from "./Passphrase.tsx";
 import { Words } from "./Welcome.tsx";
@@ -20,12 +21,17 @@ export interface Keeping {
   onForget: () => void;
 }
 
-export function Settings({ keeping, account }: { keeping: Keeping; account: Account }) {
+export function Settings(props: {
+  keeping: Keeping;
+  account: Account;
+  onChoose: (number: number) => void;
+}) {
+  const { keeping, account, onChoose } = props;
   return (
     <details class="card settings">
       <summary>
         <h2>Settings</h2>
-        <span class="hint">Words, passphrase, Keelchain node, exports</span>
+        <span class="hint">Words, passphrase, accounts, Keelchain node, exports</span>
         <Icon name="chevron" />
       </summary>
       <div class="columns">
@@ -35,6 +41,12 @@ export function Settings({ keeping, account }: { keeping: Keeping; account: Acco
           <ChangePassphrase {...keeping} />
         </div>
         <div class="stack">
+          {account.keys.hasSiblings && (
+            <>
+              <Accounts keys={account.keys} onChoose={onChoose} />
+              <hr />
+            </>
+          )}
           <KeelchainNode />
           <hr />
           <Parameters />

@@ -20,7 +20,7 @@ export async function giveUp({ wallet, refresh }: Account, txid: string, feeMax:
   try {
     if (wallet.keys.canSign) return void (await wallet.giveUp({ txid }, { feeMax }));
     const unsigned = await wallet.giveUpPsbt({ txid }, { feeMax });
-    return unsigned ? { unsigned, to: wallet.keys.address } : undefined;
+    return unsigned ? { unsigned, to: unsigned.to } : undefined;
   } finally {
     refresh();
   }

@@ -1,8 +1,10 @@
-import { isEncrypted } from "@ferrybridge/client";
+import { isEncrypted, type Keys } from "@ferrybridge/client";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { DevnetControls } from "../DevnetControls.tsx";
 import { linkToPayIn } from "../model/invoice.ts";
 import {
+  chooseAccount,
+  chosenAccount,
   forgetWords,
   keysIn,
   lastLock,
@@ -119,16 +121,41 @@ function HeldWallet({ link }: { link?: string }) {
   );
 }
 
-function OpenWallet(props: { keeping: Keeping; isFresh: boolean; link?: string }) {
-  const { keeping, isFresh, link } = props;
+interface Opened {
+  keeping: Keeping;
+  isFresh: boolean;
+  link?: string;
+}
+
+function OpenWallet(opened: Opened) {
+  const first = useMemo(() => keysIn(opened.keeping.secret), []);
+  const [number, setNumber] = useState(() => chosenAccount(first));
+  const [hasChosen, setChosen] = useState(false);
+  const onChoose = (chosen: number) => {
+    chooseAccount(first, chosen);
+    setNumber(chosen);
+    setChosen(true);
+  };
+  const keys = useMemo(() => first.sibling(number), [number]);
+  const isFresh = opened.isFresh || hasChosen;
+  return <OpenAccount key={number} {...{ ...opened, isFresh, keys, onChoose }} />;
+}
+
+function OpenAccount(props: Opened & { keys: Keys; onChoose: (number: number) => void }) {
+  const { keeping, isFresh, link, keys, onChoose } = props;
   const { hasControls } = useSite();
-  const account = useAccount(useMemo(() => keysIn(keeping.secret), []));
+  const account = useAccount(keys);
   const { crossings, clock, unlisted } = useCrossings(account);
   return (
     <>
       <h1 class="visually-hidden" tabIndex={-1} ref={useFocus(isFresh)}>
         Your wallet
       </h1>
+      {keys.number > 0 && (
+        <Notice tone="neutral" title={`Account ${keys.number} is open.`}>
+          The others are under Settings.
+        </Notice>
+      )}
       <UnderWay crossings={crossings} />
       <Troubles account={account} />
       <Due crossings={crossings} />
@@ -148,7 +175,7 @@ function OpenWallet(props: { keeping: Keeping; isFresh: boolean; link?: string }
         </div>
       </div>
       {hasControls && <DevnetControls />}
-      <Settings keeping={keeping} account={account} />
+      <Settings {...{ keeping, account, onChoose }} />
     </>
   );
 }

@@ -28,7 +28,7 @@ import { type Trial, useTrial } from "./Trial.tsx";
 
 const PAGE_SIZE = 20;
 const PAGE_SIZE_MAX = 100;
-/** Quay is read this often with no news, so a node that keeps some back can't do so for long. */
+/** Each ledger is read this often with no news, so a node that keeps some back can't do so for long. */
 const UNPROMPTED_MS = 300_000;
 const AWAITED = [
   "signing",
@@ -108,7 +108,7 @@ export function useAccount(keys: Keys): Account {
   batched.current = lists.value?.withdrawals.filter((it) => it.state === "batched") ?? [];
   const coins = useLive(
     () => readKeelchain(bridge, wallet, settled.current, batched.current),
-    untilNews(1),
+    (hasFailed) => (hasFailed ? pollMs : UNPROMPTED_MS),
     [wallet],
     () => isAwaited.current,
   );
@@ -153,7 +153,7 @@ export function useAccount(keys: Keys): Account {
     sent.some((it) => !["buried", "given_up"].includes(it.state)) ||
     payments.some((it) => (it.spender?.confirmations ?? 0) <= refund_blocks);
   useEffect(() => {
-    if (isMoving) coins.refresh();
+    if (isMoving || !wallet.addresses.areAllFollowed) coins.refresh();
     if (keeper.isStandIn) address.refresh();
   }, [pulse?.coins_height, settled.current.size]);
   // No stream tells of the going fee, or of the address that a withdrawal pays. Some tell of no coins.

@@ -18,7 +18,10 @@ test("a browser deposits, sends and withdraws, and its words restore it elsewher
     // The command line derives the same account and addresses from the words.
     const twin = await devnet.wallet("twin", ["restore"], words);
     assert.equal(await alice.read("Quay account"), twin.account);
-    assert.equal(await alice.read("Keelchain address"), twin.keelchain_address);
+    assert.equal(
+      await alice.read("Keelchain address"),
+      (await devnet.wallet("twin", ["address"])).address,
+    );
     const { address } = await devnet.wallet("twin", ["deposit"]);
     assert.equal(await alice.read("Deposit address"), address);
     assert.equal(await scanQrCode(alice.page), `bitcoin:${address}`);

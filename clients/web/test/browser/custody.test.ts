@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { decryptWords, Keys, newMnemonic, parseCoins } from "@ferrybridge/client";
+import { decryptWords, Keys, newMnemonic, scriptHexOf, parseCoins } from "@ferrybridge/client";
 import { checkAccessible, PHONE } from "../support/browser.ts";
 import { signPsbt } from "../support/signer.ts";
 import { User } from "../support/user.ts";
@@ -95,7 +95,8 @@ test("an outside wallet signs a deposit and its refund, with a key that the page
     const outside = Keys.fromMnemonic(outsideWords);
     const user = await arrive(devnet.webUrl);
     const words = await user.createWallet({ signer: outside.descriptor });
-    assert.equal(await user.read("Keelchain address"), outside.address);
+    const fresh = outside.keychain.entryAt({ chain: 0, index: 1 });
+    assert.equal(scriptHexOf(await user.read("Keelchain address")), fresh.script);
     const forgetful = await arrive(devnet.webUrl);
     await forgetful.restore(words);
     await forgetful.sees(/made for a hardware wallet, so give its descriptor too/);

@@ -75,6 +75,17 @@ test("a phone makes, pays and proves invoices, and a shop's words stay text", (t
     await user.sees(/^This wallet has paid that invoice on Keelchain/);
     assert.equal(await user.page.title(), "Wallet · Ferrybridge");
 
+    await user.openTab("Receive");
+    await user.type("Amount to ask for", "0.7");
+    await user.press("Make an invoice");
+    const slow = user.crossing("Invoice for 0.7 coins");
+    const slowLink = await slow
+      .getByRole("group", { name: "Invoice link" })
+      .locator("code")
+      .innerText();
+    await rich("pay", slowLink, "--on", "keelchain");
+    await user.sees("Paid on Keelchain", slow);
+
     const stranger = await arrive(`${devnet.webUrl}/#explorer`, "mouse", PHONE);
     await stranger.type("Search", small.link);
     await stranger.press("Search");
@@ -90,4 +101,35 @@ test("a phone makes, pays and proves invoices, and a shop's words stay text", (t
     await open(forged);
     await stranger.sees(/^That proof shows nothing/);
     assert.equal(await stranger.region("Check an invoice's proof").getByText("Paid").count(), 0);
+  }));
+
+test("a paid address gives way to a new one, and another browser finds each account", (t) =>
+  inWorld(t, async ({ devnet, arrive }) => {
+    const user = await arrive(devnet.webUrl, "mouse", PHONE);
+    const words = await user.createWallet();
+    const firstAccount = await user.read("Quay account");
+    await user.openSettings();
+    await user.page.getByLabel("Open account").selectOption("Account 7");
+    await user.sees("Account 7 is open.");
+    assert.notEqual(await user.read("Quay account"), firstAccount);
+    const paid = await user.read("Keelchain address");
+    await devnet.wallet("devnet/alice", ["pay", "1.5", paid]);
+    await user.waitForNewAddress(paid);
+    await user.balance("Keelchain", (units) => units === parseCoins("1.5"));
+    const unpaid = await user.read("Keelchain address");
+    await user.page.reload();
+    assert.equal(await user.read("Keelchain address"), unpaid);
+    await user.press("Show a new address");
+    await user.waitForNewAddress(unpaid);
+
+    const elsewhere = await arrive(devnet.webUrl, "mouse", PHONE);
+    await elsewhere.restore(words);
+    await elsewhere.openSettings();
+    await elsewhere.press("Find my accounts");
+    await elsewhere.sees("0 coins on Quay, 1.5 coins on Keelchain");
+    await elsewhere.sees("These words have no other account in use.");
+    await checkAccessible(elsewhere.page);
+    await devnet.wallet("twin", ["restore"], words);
+    const { accounts } = await devnet.wallet("twin", ["account", "list"]);
+    assert.equal(accounts[1].account, await user.read("Quay account"));
   }));

@@ -28,9 +28,9 @@ pub struct InvoiceProof {
 pub enum BadInvoiceProof {
     #[error("that proof is from another network")]
     OtherNetwork,
-    #[error("that proof's invoice is not for this network: {0}")]
+    #[error("that proof's invoice is not for this network")]
     OtherKind(#[from] BadAccount),
-    #[error("that proof is false: {0}")]
+    #[error("that proof is false")]
     False(#[from] ProofError),
     #[error("too many of the sequencers who certified that proof have retired: make a new one")]
     Retired,

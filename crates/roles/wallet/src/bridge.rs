@@ -10,7 +10,7 @@ use quay_state::{
     keys,
 };
 use serde::de::DeserializeOwned;
-use tx_graph::{Coin, RosterId};
+use tx_graph::RosterId;
 
 use crate::{Error, Keys, Public, indexers::Indexers, paying};
 
@@ -103,11 +103,6 @@ impl Bridge {
             Outcome::Accepted { number } => Ok(number),
             Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
         }
-    }
-
-    /// The user's confirmed Keelchain coins that no waiting transaction spends, largest first.
-    pub async fn coins(&self, keys: &Keys) -> Result<Vec<Coin>, Error> {
-        paying::coins(&self.keelchain, keys).await
     }
 
     /// The outputs to `script` that wait in the mempool and that nothing there spends.

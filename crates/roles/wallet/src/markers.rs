@@ -4,10 +4,10 @@
 //! one (see `journal/keelchain-keys.md`), but a wallet's file may still hold a marked payment that is
 //! not buried. Another copy of the wallet may have paid the same id, and only the marker shows that.
 
-use bitcoin::{Amount, Script, ScriptBuf, Transaction, TxOut};
+use bitcoin::{Amount, ScriptBuf, Transaction, TxOut};
 use keel_client::{Client, Located};
 
-use crate::Error;
+use crate::{Error, Keychain};
 
 /// The least that nodes relay to a P2WSH output.
 const VALUE: Amount = Amount::from_sat(330);
@@ -17,12 +17,12 @@ pub(crate) fn carried_by(transaction: &Transaction) -> Option<&TxOut> {
     transaction.output.get(1).filter(|it| it.value == VALUE && it.script_pubkey.is_p2wsh())
 }
 
-/// The first transaction, in a block or the mempool, that has `marker` and spends a coin of the `own`
-/// script. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
+/// The first transaction, in a block or the mempool, that has `marker` and spends a coin of the wallet's
+/// `own`. Anyone can pay a marker, so the rest count for nothing. A payment counts before any
 /// cancellation, which may be of another try.
 pub(crate) async fn find(
     keelchain: &Client,
-    own: &Script,
+    own: &Keychain,
     marker: &TxOut,
 ) -> Result<Option<Located>, Error> {
     let scripts: [ScriptBuf; 1] = [marker.script_pubkey.clone()];
@@ -43,8 +43,8 @@ pub(crate) async fn find(
         }
         let parent =
             keelchain.transaction(coin.txid).await?.ok_or(Error::ChainChanging)?.transaction;
-        if parent.output.get(coin.vout as usize).is_some_and(|it| it.script_pubkey == *own) {
-            if found.transaction.output.first().is_some_and(|it| it.script_pubkey != *own) {
+        if parent.output.get(coin.vout as usize).is_some_and(|it| own.has(&it.script_pubkey)) {
+            if found.transaction.output.first().is_some_and(|it| !own.has(&it.script_pubkey)) {
                 return Ok(Some(found));
             }
             cancellation.get_or_insert(found);

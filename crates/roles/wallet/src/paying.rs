@@ -10,9 +10,12 @@ use bitcoin::{
 };
 use keel_client::{Client, MempoolEntry, Spender};
 use params::fee_at;
-use tx_graph::{Coin, Draft, Payment};
+use tx_graph::{Draft, Payment};
 
-use crate::{Error, Keys};
+use crate::{
+    Error, Keychain, Keys, Place,
+    keychain::{Cursors, OwnCoin},
+};
 
 /// A hundred times the normal rate. Above it a wallet would rather wait than take its node's word.
 const FEE_RATE_MAX: FeeRate = FeeRate::from_sat_per_vb_u32(1_000);
@@ -62,14 +65,47 @@ pub(crate) async fn spenders(
     Ok(spenders)
 }
 
-/// The confirmed coins that nothing spends, largest first.
-pub(crate) async fn coins(keelchain: &Client, keys: &Keys) -> Result<Vec<Coin>, Error> {
-    let mut found = keelchain.scan(&[keys.script()]).await?.unspents;
+/// What a wallet has on Keelchain.
+pub(crate) struct Holdings {
+    /// The confirmed coins that nothing spends, largest first.
+    pub(crate) free: Vec<OwnCoin>,
+    /// Every output of the wallet's that no block has spent.
+    pub(crate) outputs: Vec<(OutPoint, TxOut)>,
+}
+
+impl Holdings {
+    /// The change address after the `cursors` and after these outputs, that is not `in_use`.
+    pub(crate) fn next_change(
+        &self,
+        keychain: &Keychain,
+        mut cursors: Cursors,
+        in_use: &BTreeSet<Place>,
+    ) -> Place {
+        let held = self.outputs.iter().map(|(_, output)| &output.script_pubkey);
+        let held = BTreeSet::from_iter(held.filter_map(|script| keychain.place_of(script)));
+        held.iter().for_each(|place| cursors.note(*place));
+        keychain.next_change(cursors, |place| held.contains(&place) || in_use.contains(&place))
+    }
+}
+
+/// Anyone can flood a script's mempool past what a relay passes on. That only hides from the result
+/// which addresses are about to hold coins.
+pub(crate) async fn holdings(keelchain: &Client, keys: &Keys) -> Result<Holdings, Error> {
+    let waiting = arriving_outputs(keelchain, &keys.keychain().scripts()).await.unwrap_or_default();
+    let mut holdings = confirmed(keelchain, keys).await?;
+    holdings.outputs.extend(waiting);
+    Ok(holdings)
+}
+
+async fn confirmed(keelchain: &Client, keys: &Keys) -> Result<Holdings, Error> {
+    let keychain = keys.keychain();
+    let mut found = keelchain.scan(&keychain.scripts()).await?.unspents;
     found.sort_by_key(|coin| (Reverse(coin.output.value), coin.height, coin.outpoint));
-    let outpoints: Vec<_> = found.iter().map(|unspent| unspent.outpoint).collect();
-    let spenders = spenders(keelchain, &outpoints).await?;
-    let free = found.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
-    Ok(free.map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value }).collect())
+    let outputs = Vec::from_iter(found.into_iter().map(|coin| (coin.outpoint, coin.output)));
+    let spenders = spenders(keelchain, &Vec::from_iter(outputs.iter().map(|coin| coin.0))).await?;
+    let free = outputs.iter().zip(spenders).filter(|(_, spender)| spender.is_none());
+    let free = free.filter_map(|((outpoint, output), _)| keychain.own_coin(*outpoint, output));
+    Ok(Holdings { free: free.collect(), outputs })
 }
 
 pub(crate) async fn arriving(
@@ -94,13 +130,13 @@ pub(crate) async fn arriving_outputs(
 /// What is confirmed and not being spent, and what waits for a block. A payment that another program
 /// sends during a reading hides its change from that one, so it reads until two agree.
 pub async fn balance(keelchain: &Client, keys: &Keys) -> Result<(Amount, Amount), Error> {
-    let mut last_total = None;
+    let (scripts, mut last_total) = (keys.keychain().scripts(), None);
     for _ in 0..BALANCE_READINGS_MAX {
         // The mempool is read first, so that an output which is mined meanwhile is not missed by both.
-        let mut arriving = BTreeMap::from_iter(arriving(keelchain, &[keys.script()]).await?);
-        let confirmed = coins(keelchain, keys).await?;
-        for coin in &confirmed {
-            arriving.remove(&coin.outpoint);
+        let mut arriving = BTreeMap::from_iter(arriving(keelchain, &scripts).await?);
+        let confirmed = confirmed(keelchain, keys).await?.free;
+        for own in &confirmed {
+            arriving.remove(&own.coin.outpoint);
         }
         let (confirmed, arriving) = (worth(&confirmed), arriving.into_values().sum());
         if last_total.replace(confirmed + arriving) == Some(confirmed + arriving) {
@@ -110,19 +146,20 @@ pub async fn balance(keelchain: &Client, keys: &Keys) -> Result<(Amount, Amount)
     Err(Error::BalanceChanging)
 }
 
-fn worth(coins: &[Coin]) -> Amount {
-    coins.iter().map(|coin| coin.value).sum()
+fn worth(coins: &[OwnCoin]) -> Amount {
+    coins.iter().map(|own| own.coin.value).sum()
 }
 
 /// Signs a payment whose first outputs are `outputs`, at the going fee rate, and doesn't send it.
+/// Its change goes to the address after the last that holds change.
 pub async fn payment(
     keelchain: &Client,
     keys: &Keys,
     outputs: Vec<TxOut>,
 ) -> Result<Transaction, Error> {
-    let (coins, fee_rate) = (coins(keelchain, keys).await?, fee_rate(keelchain).await?);
-    let draft = Order::new(coins, Outputs::Exactly(&outputs), fee_rate).draft(keys)?;
-    Ok(draft.sign(keys.keypair()?)?.finish()?)
+    let (holdings, fee_rate) = (holdings(keelchain, keys).await?, fee_rate(keelchain).await?);
+    let change = holdings.next_change(keys.keychain(), Cursors::default(), &BTreeSet::new());
+    keys.sign(Order::new(holdings.free, Outputs::Exactly(&outputs), change, fee_rate).draft(keys)?)
 }
 
 /// What a transaction pays.
@@ -139,10 +176,12 @@ pub(crate) enum Outputs<'a> {
 /// All that decides a transaction of the wallet's.
 pub(crate) struct Order<'a> {
     /// The coins that it must spend.
-    pub(crate) required: Vec<Coin>,
+    pub(crate) required: Vec<OwnCoin>,
     /// Those that it may add, largest first. It adds none that costs as much as it holds.
-    pub(crate) spare: Vec<Coin>,
+    pub(crate) spare: Vec<OwnCoin>,
     pub(crate) outputs: Outputs<'a>,
+    /// Where any change goes.
+    pub(crate) change: Place,
     /// The [marker](crate::markers) of the payment that it replaces, which is its second output.
     pub(crate) marker: Option<TxOut>,
     pub(crate) fee_rate: FeeRate,
@@ -152,11 +191,17 @@ pub(crate) struct Order<'a> {
 
 impl<'a> Order<'a> {
     /// A payment's first version.
-    pub(crate) fn new(spare: Vec<Coin>, outputs: Outputs<'a>, fee_rate: FeeRate) -> Self {
+    pub(crate) fn new(
+        spare: Vec<OwnCoin>,
+        outputs: Outputs<'a>,
+        change: Place,
+        fee_rate: FeeRate,
+    ) -> Self {
         Self {
             required: Vec::new(),
             spare,
             outputs,
+            change,
             marker: None,
             fee_rate,
             earlier: BTreeSet::new(),
@@ -166,7 +211,7 @@ impl<'a> Order<'a> {
     pub(crate) fn draft(&self, keys: &Keys) -> Result<Draft, Error> {
         use tx_graph::Error::{Dust, InsufficientFunds};
         let fee_each = fee_at(self.fee_rate, COIN_VBYTES);
-        let spare = self.spare.iter().filter(|coin| coin.value > fee_each);
+        let spare = self.spare.iter().filter(|own| own.coin.value > fee_each);
         let coins = Vec::from_iter(self.required.iter().chain(spare).copied());
         let fewest = match self.outputs {
             Outputs::All(_) => coins.len().min(COINS_A_PAYMENT_MAX).max(self.required.len()),
@@ -211,17 +256,20 @@ impl<'a> Order<'a> {
         }
     }
 
-    fn draft_from(&self, keys: &Keys, coins: &[Coin]) -> Result<Draft, tx_graph::Error> {
-        let (wallet, fee_rate) = (keys.output(), self.fee_rate);
-        let inputs = || wallet.spend_all(coins).collect();
+    fn draft_from(&self, keys: &Keys, coins: &[OwnCoin]) -> Result<Draft, tx_graph::Error> {
+        let (keychain, fee_rate) = (keys.keychain(), self.fee_rate);
+        let inputs = || coins.iter().map(|own| keychain.spend(own)).collect();
         let marked = |outputs: &[TxOut]| {
             let (first, rest) = outputs.split_at(outputs.len().min(1));
             [first, self.marker.as_slice(), rest].concat()
         };
         let mut draft = match self.outputs {
             Outputs::Exactly(outputs) => {
-                Payment { funding: coins.to_vec(), outputs: marked(outputs), fee_rate }
-                    .draft(&wallet)?
+                // Inputs are of one size, so the change is the same as if its address held them all.
+                let funding = coins.iter().map(|own| own.coin).collect();
+                let priced = Payment { funding, outputs: marked(outputs), fee_rate };
+                let priced = priced.draft(keychain.output(self.change))?;
+                Draft::v2(inputs(), priced.unsigned().output.clone())?
             }
             Outputs::Rest(to) | Outputs::All(to) => {
                 let paying = |value| {
@@ -258,13 +306,18 @@ mod tests {
     #[test]
     fn all_spends_the_largest_coins_that_fit_in_one_transaction() {
         let keys = Keys::from_mnemonic(&Keys::new_mnemonic());
-        let coin = |vout| Coin {
-            outpoint: OutPoint::new(Txid::hash(b"gifts"), vout),
-            value: Amount::from_sat(1_000_000 - u64::from(vout)),
+        let coin = |vout| OwnCoin {
+            coin: tx_graph::Coin {
+                outpoint: OutPoint::new(Txid::hash(b"gifts"), vout),
+                value: Amount::from_sat(1_000_000 - u64::from(vout)),
+            },
+            place: Place { chain: vout as usize % 2, index: vout / 4 },
         };
         let (coins, script) = (Vec::from_iter((0..2_000).map(coin)), keys.script());
-        let order = Order::new(coins.clone(), Outputs::All(&script), FeeRate::BROADCAST_MIN);
+        let order =
+            Order::new(coins.clone(), Outputs::All(&script), Place::FIRST, FeeRate::BROADCAST_MIN);
         let draft = order.draft(&keys).unwrap();
         assert_eq!(draft.unsigned().output[0].value + draft.fee(), worth(&coins[..1_700]));
+        assert_eq!(keys.sign(draft).unwrap().input.len(), 1_700);
     }
 }

@@ -6,12 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use keel_client::Client;
 use serde::{Deserialize, Serialize};
-use tx_graph::Coin;
 
-use crate::{Error, markers, paying};
+use crate::{Error, Keychain, Place, keychain::OwnCoin, markers, paying};
 
 /// The versions of one payment, oldest first. There is always one.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -97,28 +96,35 @@ impl Versions {
         coins_of(other).any(|coin| shared.contains(&coin))
     }
 
-    /// What the newest version that isn't a cancellation pays. `own` is the wallet's script.
-    pub(crate) fn payments(&self, own: &Script) -> Vec<TxOut> {
+    /// What the newest version that isn't a cancellation pays.
+    pub(crate) fn payments(&self, own: &Keychain) -> Vec<TxOut> {
         payments_of(self.0.iter().rfind(|it| self.pays(it, own)).unwrap_or(&self.0[0]), own)
     }
 
     /// Whether a version pays the payees, as a cancellation doesn't.
-    pub(crate) fn pays(&self, version: &Transaction, own: &Script) -> bool {
+    pub(crate) fn pays(&self, version: &Transaction, own: &Keychain) -> bool {
         let is_paid =
             |to: &TxOut| version.output.iter().any(|it| it.script_pubkey == to.script_pubkey);
         payments_of(&self.0[0], own).iter().all(is_paid)
     }
 
-    pub(crate) fn is_cancelled(&self, own: &Script) -> bool {
+    pub(crate) fn is_cancelled(&self, own: &Keychain) -> bool {
         !self.pays(self.last(), own)
+    }
+
+    /// Where its newest version sends coins back to the wallet, as change or by cancelling.
+    pub(crate) fn change(&self, own: &Keychain) -> Option<Place> {
+        let (paid, last) = (self.payments(own), self.last().output.last()?);
+        let is_payee = paid.iter().any(|output| output.script_pubkey == last.script_pubkey);
+        own.place_of(&last.script_pubkey).filter(|_| !is_payee)
     }
 
     /// The wallet's own shared coins that still exist, in a block or in the mempool.
     pub(crate) async fn funding(
         &self,
         keelchain: &Client,
-        own: &Script,
-    ) -> Result<Vec<Coin>, Error> {
+        own: &Keychain,
+    ) -> Result<Vec<OwnCoin>, Error> {
         let (shared, mut parents) = (self.shared(), BTreeMap::new());
         for txid in BTreeSet::from_iter(shared.iter().map(|coin| coin.txid)) {
             parents.insert(txid, keelchain.transaction(txid).await?);
@@ -126,7 +132,7 @@ impl Versions {
         let coin = |outpoint: OutPoint| {
             let parent = &parents[&outpoint.txid].as_ref()?.transaction;
             let output = parent.output.get(outpoint.vout as usize)?;
-            (output.script_pubkey == *own).then_some(Coin { outpoint, value: output.value })
+            own.own_coin(outpoint, output)
         };
         Ok(shared.into_iter().filter_map(coin).collect())
     }
@@ -147,7 +153,7 @@ impl Versions {
     pub(crate) async fn standing(
         &self,
         keelchain: &Client,
-        (own, earlier): (&Script, &[Txid]),
+        (own, earlier): (&Keychain, &[Txid]),
         burial_blocks: u32,
     ) -> Result<Standing, Error> {
         let spenders = paying::spenders(keelchain, &self.shared()).await?.into_iter().flatten();
@@ -195,7 +201,7 @@ impl Versions {
     }
 
     /// What a transaction does to it, given that it spends one of its coins or has its marker.
-    fn effect_of(&self, other: &Transaction, own: &Script) -> Effect {
+    fn effect_of(&self, other: &Transaction, own: &Keychain) -> Effect {
         let is_own = self.get(other.compute_txid()).is_some();
         let other_marker = markers::carried_by(other);
         if other_marker.is_some_and(|marker| Some(marker) != self.marker()) && !is_own {
@@ -214,7 +220,7 @@ impl Versions {
                 ([rest], [asked]) if rest.value < asked.value);
         if self.pays(other, own) && (is_own || pays_as_much || pays_less) {
             Effect::Pays
-        } else if outputs.iter().all(|it| it.script_pubkey == *own) {
+        } else if outputs.iter().all(|it| own.has(&it.script_pubkey)) {
             Effect::Cancels
         } else {
             Effect::Displaces
@@ -226,11 +232,11 @@ pub(crate) fn coins_of(transaction: &Transaction) -> impl Iterator<Item = OutPoi
     transaction.input.iter().map(|input| input.previous_output)
 }
 
-/// The outputs that are neither change nor a marker. A payment to the wallet's `own` script has its
+/// The outputs that are neither change nor a marker. A payment to the wallet itself has its
 /// amount first.
-pub(crate) fn payments_of(transaction: &Transaction, own: &Script) -> Vec<TxOut> {
+pub(crate) fn payments_of(transaction: &Transaction, own: &Keychain) -> Vec<TxOut> {
     let marker = markers::carried_by(transaction);
     let outputs = transaction.output.iter().filter(|it| Some(*it) != marker).cloned();
-    let to_others = Vec::from_iter(outputs.clone().filter(|it| it.script_pubkey != *own));
+    let to_others = Vec::from_iter(outputs.clone().filter(|it| !own.has(&it.script_pubkey)));
     if to_others.is_empty() { outputs.take(1).collect() } else { to_others }
 }

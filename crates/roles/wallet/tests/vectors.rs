@@ -84,6 +84,23 @@ fn links_for_quay_are_read_and_written_as_in_typescript() {
 }
 
 #[test]
+fn each_account_and_signer_has_the_same_addresses_as_in_typescript() {
+    check("keychains", &["account", "count", "addresses"], |text| {
+        let (words, which) = text.split_once('\n').unwrap();
+        let keys = Keys::from_mnemonic(&words.parse().unwrap());
+        let keys = match which.parse() {
+            Ok(number) => keys.sibling(number),
+            Err(_) => Some(keys.with_signer(which.parse().unwrap())),
+        };
+        let Some(keys) = keys else { return json!({ "refused": "number" }) };
+        let (keychain, scripts) = (keys.keychain(), keys.keychain().scripts());
+        let sampled = [0, 1, 499, 500, 999].into_iter().filter_map(|nth| scripts.get(nth));
+        let addresses = sampled.map(|script| keychain.address(keychain.place_of(script).unwrap()));
+        json!({ "account": keys.account.id(), "count": scripts.len(), "addresses": Vec::from_iter(addresses) })
+    });
+}
+
+#[test]
 fn descriptors_give_their_first_key_and_its_origin() {
     check("descriptors", &["key", "fingerprint", "path"], |text| {
         let Ok(descriptor) = text.parse::<Descriptor>() else {

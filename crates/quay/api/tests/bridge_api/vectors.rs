@@ -42,6 +42,8 @@ async fn every_state_is_reached_and_the_vectors_are_written() {
             "refundKey": keys.terms().refund_key,
             "address": keys.address(),
             "descriptor": keys.descriptor.to_string(),
+            "changeDescriptor": keys.change_descriptor.as_ref().unwrap().to_string(),
+            "number": 0,
         },
         "requests": requests(&keys, served.replica.network()),
         "heads": crate::heads::vectors(served.replica.network()),

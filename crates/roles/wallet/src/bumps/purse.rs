@@ -8,9 +8,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use keel_client::{Client, MempoolEntry, Refusal};
 use params::fee_at;
-use tx_graph::{Bump, Coin, Draft, output::anchor};
+use tx_graph::{Bump, Draft, output::anchor};
 
-use crate::{Error, Keys, paying::rate_above};
+use crate::{Error, Keys, keychain::OwnCoin, paying::rate_above};
 
 /// One run pays for this much at most: the largest parked Payout with its child, which is 11,000,
 /// and then a few lots' Escapes.
@@ -138,14 +138,15 @@ impl Purse {
         let draft = self.draft(&parent, replaced, &coins)?;
         let fee = draft.fee();
         self.charge(parent.first_input(), fee)?;
-        let child = draft.sign(self.keys.keypair()?)?.finish()?;
+        let child = self.keys.sign(draft)?;
         self.keelchain.send_package(&[parent.transaction, child]).await?;
         Ok(Some(Added { parent: txid, fee }))
     }
 
     /// The confirmed coins that are free. Those of a child that is to be `replaced` come first.
-    async fn coins(&self, replaced: &[Txid]) -> Result<Vec<Coin>, Error> {
-        let coins = self.keelchain.scan(&[self.keys.script()]).await?.unspents;
+    async fn coins(&self, replaced: &[Txid]) -> Result<Vec<OwnCoin>, Error> {
+        let keychain = self.keys.keychain();
+        let coins = self.keelchain.scan(&keychain.scripts()).await?.unspents;
         let outpoints = Vec::from_iter(coins.iter().map(|it| it.outpoint));
         let spenders = self.keelchain.spenders(&outpoints).await?;
         let mut free = Vec::from_iter(coins.iter().zip(spenders));
@@ -153,30 +154,45 @@ impl Purse {
         free.sort_by_key(|(it, by)| (by.is_none(), Reverse(it.output.value), it.outpoint));
         Ok(free
             .iter()
-            .map(|(it, _)| Coin { outpoint: it.outpoint, value: it.output.value })
+            .filter_map(|(coin, _)| keychain.own_coin(coin.outpoint, &coin.output))
             .collect())
     }
 
     /// A child that brings `parent` to the rate, and with it pays more than the `replaced` fees.
-    fn draft(&self, parent: &Parent, replaced: Amount, coins: &[Coin]) -> Result<Draft, Error> {
+    /// Quay shows whose reclaim the parent is, so the change goes to the first address.
+    fn draft(&self, parent: &Parent, replaced: Amount, coins: &[OwnCoin]) -> Result<Draft, Error> {
         let Parent { transaction, fee: parent_fee } = parent;
         let (wallet, vbytes) = (self.keys.output(), transaction.vsize() as u64);
         // A child must pay a higher rate than its parent, to be let in with it.
         let least = self.fee_rate.max(rate_above(*parent_fee, vbytes));
         for count in 1..=coins.len() {
             let at = |fee_rate| {
-                let funding = coins[..count].to_vec();
+                let funding = coins[..count].iter().map(|own| own.coin).collect();
                 Bump { parent: transaction, parent_fee: *parent_fee, funding, fee_rate }
                     .draft(&wallet)
             };
             let outbid = |it: Draft| at(least.max(rate_above(replaced, vbytes + it.vbytes())));
             match at(least).and_then(outbid) {
                 Err(tx_graph::Error::InsufficientFunds { .. } | tx_graph::Error::Dust { .. }) => {}
-                draft => return Ok(draft?),
+                draft => return self.with_own_inputs(&draft?, transaction, &coins[..count]),
             }
         }
-        let held = coins.iter().map(|coin| coin.value).sum();
+        let held = coins.iter().map(|own| own.coin.value).sum();
         Err(Error::TooFewCoins { held, needed: fee_at(least, vbytes).max(replaced) })
+    }
+
+    /// A child that was priced as if the first address held its `funding`, with each coin's own key.
+    fn with_own_inputs(
+        &self,
+        priced: &Draft,
+        parent: &Transaction,
+        funding: &[OwnCoin],
+    ) -> Result<Draft, Error> {
+        let (Transaction { version, lock_time, output, .. }, keychain) =
+            (priced.unsigned().clone(), self.keys.keychain());
+        let inputs =
+            anchor::spend(parent).into_iter().chain(funding.iter().map(|own| keychain.spend(own)));
+        Ok(Draft::new(version, lock_time, inputs.collect(), output)?)
     }
 
     /// Counts a child against the limit, before it is signed.

@@ -9,6 +9,7 @@ use quay_state::{AccountAddress, Invoice, bridge::WithdrawalId};
 
 use super::{
     NetworkOptions,
+    accounts::AccountCommand,
     amounts::parse_coins,
     customers::Addresses,
     invoice_arguments::{InvoiceCommand, NewInvoice},
@@ -65,6 +66,11 @@ pub enum Command {
     Decrypt,
     /// Show the coins on both ledgers.
     Balance,
+    /// Show a new Keelchain address, for one payer.
+    Address,
+    /// Find or open the other accounts of this wallet's words. Nothing on either ledger links them.
+    #[command(subcommand)]
+    Account(AccountCommand),
     /// Move coins to Quay. With no amount, show the address for another wallet to pay.
     Deposit(Deposit),
     /// Pay another account on Quay.
@@ -80,7 +86,7 @@ pub enum Command {
     },
     /// Move coins to Keelchain: to an address, or else to this wallet's own.
     Withdraw(Withdraw),
-    /// Ask to be paid: make an invoice, and print its link. It needs no network.
+    /// Ask to be paid: make an invoice, and print its link. It makes no request to Quay.
     Request(NewInvoice),
     /// List or close invoices, and prove or check what became of one.
     #[command(subcommand)]

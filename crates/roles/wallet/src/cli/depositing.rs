@@ -129,7 +129,7 @@ impl Session {
 
     /// The address that an interrupted run of this command paid, which may not be the one now `asked` for.
     async fn address_paid_before(&self, asked: DepositAddress) -> anyhow::Result<DepositAddress> {
-        let paid = self.own_versions()?.payments(&self.keys.script());
+        let paid = self.own_versions()?.payments(self.keys.keychain());
         let is_paid =
             |own: &DepositAddress| paid.iter().any(|output| output.script_pubkey == own.script);
         let paid = self.addresses().await?.into_iter().rfind(is_paid).unwrap_or(asked.clone());

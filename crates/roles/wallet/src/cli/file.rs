@@ -30,11 +30,14 @@ pub struct WalletFile {
     /// The account that it acts for, if that is not the one whose id is its key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     account: Option<AccountId>,
+    /// Which of the words' accounts it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    number: Option<u32>,
     #[serde(default)]
     pub(super) networks: BTreeMap<NetworkId, Memory>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Words {
     Mnemonic(String),
@@ -65,20 +68,48 @@ impl WalletFile {
         passphrase: Option<&Passphrase>,
         (signer, account): (Option<Descriptor>, Option<AccountId>),
     ) -> anyhow::Result<Keys> {
-        std::fs::create_dir_all(folder_of(path)).with_context(|| unwritable(path))?;
-        let _lock = Self::lock_name(path)?;
-        Self::check_absent(path)?;
         let (words, signer) = (Words::new(mnemonic, passphrase), signer.map(|it| it.to_string()));
         let wallet = Self {
             version: WALLET_FILE.version,
             words,
             signer,
             account,
+            number: None,
             networks: BTreeMap::new(),
         };
-        wallet.write_beside(path)?.persist_noclobber(path)?;
-        File::open(folder_of(path))?.sync_all()?;
+        wallet.write_new(path)?;
         wallet.keys(mnemonic)
+    }
+
+    /// Writes a wallet for another account of the words of this one, which is at `own_path`.
+    pub(super) fn create_sibling(
+        &self,
+        own_path: &Path,
+        number: u32,
+        path: &Path,
+    ) -> anyhow::Result<Keys> {
+        ensure!(
+            self.signer.is_none() && self.account.is_none(),
+            "words that were made with --signer or --account have only the one account"
+        );
+        let sibling = Self {
+            version: WALLET_FILE.version,
+            words: self.words.clone(),
+            signer: None,
+            account: None,
+            number: Some(number).filter(|number| *number > 0),
+            networks: BTreeMap::new(),
+        };
+        let keys = sibling.keys(&self.mnemonic(own_path)?)?;
+        sibling.write_new(path).map(|()| keys)
+    }
+
+    fn write_new(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::create_dir_all(folder_of(path)).with_context(|| unwritable(path))?;
+        let _lock = Self::lock_name(path)?;
+        Self::check_absent(path)?;
+        self.write_beside(path)?.persist_noclobber(path)?;
+        Ok(File::open(folder_of(path))?.sync_all()?)
     }
 
     pub(super) fn check_absent(path: &Path) -> anyhow::Result<()> {
@@ -136,7 +167,8 @@ impl WalletFile {
     }
 
     fn keys(&self, mnemonic: &Mnemonic) -> anyhow::Result<Keys> {
-        let mut keys = Keys::from_mnemonic(mnemonic);
+        let keys = Keys::from_mnemonic(mnemonic).sibling(self.number.unwrap_or(0));
+        let mut keys = keys.context("no account has its number")?;
         if let Some(account) = self.account {
             keys.account = keys.account.acting_for(account);
         }

@@ -12,7 +12,7 @@ use super::{
     named::NamedPayments,
     record::{Asked, Made, Record},
 };
-use crate::versions::Versions;
+use crate::{keychain::Cursors, versions::Versions};
 
 const BURIED_KEPT: usize = 1_000;
 
@@ -53,6 +53,9 @@ pub(super) struct Memory {
     /// The payments that were given an `--id`.
     #[serde(default)]
     pub(super) named: NamedPayments,
+    /// How far it has come along its Keelchain addresses.
+    #[serde(default)]
+    pub(super) cursors: Cursors,
     /// The newest invoices that it has made or paid.
     #[serde(default)]
     pub(super) invoices: KnownInvoices,

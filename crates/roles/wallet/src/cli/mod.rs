@@ -1,5 +1,6 @@
 //! `ferry wallet`: one command for each thing that a user does.
 
+mod accounts;
 mod amounts;
 mod arguments;
 mod asking;
@@ -27,6 +28,7 @@ mod policies;
 mod policy_arguments;
 mod proposal_file;
 mod proposals;
+mod receiving;
 mod record;
 mod replacing;
 mod report;
@@ -45,6 +47,7 @@ use std::{
     time::Duration,
 };
 
+use accounts::AccountCommand;
 pub use amounts::parse_coins;
 use anyhow::Context;
 use arguments::Target;
@@ -114,6 +117,10 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         Command::Invoice(InvoiceCommand::Check { file, invoice, offline }) => {
             invoice_proofs::check(&Bridge::new(network.load()?)?, &file, invoice, offline).await?
         }
+        Command::Account(AccountCommand::Open { number, file }) => {
+            let keys = accounts::open(&wallet, number, &file)?;
+            Report::identity(network.address_of(keys.account.id()), &keys)
+        }
         Command::New(making) => {
             let needs = needs_of(&making);
             let mnemonic = needs.new_mnemonic();
@@ -154,12 +161,15 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<Report> {
     match command {
-        Command::Request(asked) => session.request(asked),
+        Command::Address => session.new_address().await,
+        Command::Account(AccountCommand::List) => session.list_accounts().await,
+        Command::Request(asked) => session.request(asked).await,
         Command::Invoice(InvoiceCommand::List { all }) => session.list_invoices(all).await,
         Command::Invoice(InvoiceCommand::Close { invoice }) => {
             session.online().await?.close_invoice(invoice).await
         }
-        Command::Invoice(_)
+        Command::Account(_)
+        | Command::Invoice(_)
         | Command::New(_)
         | Command::Restore(_)
         | Command::Encrypt
@@ -231,6 +241,7 @@ fn restore(path: &Path, network: &NetworkOptions, making: Making) -> anyhow::Res
             "If an earlier release made these words with --account or --signer, this is another \
              wallet, and will lack your coins. Restore them with the same option."
         );
+        eprintln!("These words may have more accounts, which `ferry wallet account list` finds.");
     }
     Ok(report)
 }

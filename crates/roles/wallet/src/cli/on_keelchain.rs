@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, FeeRate, Script, TxOut, Txid};
 use serde_json::json;
-use tx_graph::{Coin, Draft};
+use tx_graph::Draft;
 
 use super::{Report, Session, Size, coins};
 use super::{
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Error,
-    paying::{self, Order, Outputs},
+    paying::{self, Holdings, Order, Outputs},
     versions::{Depth, Effect, Standing, Versions},
 };
 
@@ -34,7 +34,7 @@ impl Session {
         let (output, draft) = self.draft(size, &script, None).await?;
         let is_begun = !as_psbt && self.resume(payment(output.value))?.is_some();
         let (txid, amount) = if is_begun {
-            (self.send_again().await?, self.own_versions()?.payments(&self.keys.script())[0].value)
+            (self.send_again().await?, self.own_versions()?.payments(self.keys.keychain())[0].value)
         } else {
             self.check_payee(&output).await?;
             self.check_settled(&[script]).await?;
@@ -56,18 +56,19 @@ impl Session {
     async fn check_payee(&self, output: &TxOut) -> anyhow::Result<()> {
         if self.addresses().await?.iter().any(|address| address.script == output.script_pubkey) {
             return self.check_deposit(output.value);
-        } else if self.keys.script() != output.script_pubkey {
+        } else if !self.keys.keychain().has(&output.script_pubkey) {
             let verdicts = self.bridge.check_payees(std::slice::from_ref(output)).await;
             verdicts.into_iter().try_for_each(|verdict| verdict.map_err(Error::from))?;
         }
         Ok(())
     }
 
-    /// The wallet's confirmed coins that no payment has claimed, largest first.
-    pub(super) async fn free_coins(&self) -> Result<Vec<Coin>, Error> {
-        let (mut coins, reserved) = (self.bridge.coins(&self.keys).await?, self.reserved_coins());
-        coins.retain(|coin| !reserved.contains(&coin.outpoint));
-        Ok(coins)
+    /// What the wallet has on Keelchain. A coin that a payment has claimed is not free.
+    pub(super) async fn holdings(&self) -> Result<Holdings, Error> {
+        let mut holdings = paying::holdings(&self.bridge.keelchain, &self.keys).await?;
+        let reserved = self.reserved_coins();
+        holdings.free.retain(|own| !reserved.contains(&own.coin.outpoint));
+        Ok(holdings)
     }
 
     /// The output that pays `to`, and the unsigned payment. The payment's error is returned
@@ -79,14 +80,15 @@ impl Session {
         to: &Script,
         fee_rate: Option<FeeRate>,
     ) -> anyhow::Result<(TxOut, anyhow::Result<Draft>)> {
-        let (coins, fee_rate) = (
-            self.free_coins().await?,
+        let (holdings, fee_rate) = (
+            self.holdings().await?,
             paying::rate_or_going(&self.bridge.keelchain, fee_rate).await?,
         );
+        let (change, coins) = (self.next_change(&holdings), holdings.free);
         let count = coins.len();
         let earlier = self.memories().flat_map(|it| &it.buried).copied().collect();
         let draft = |outputs: Outputs| {
-            let order = Order { earlier, ..Order::new(coins, outputs, fee_rate) };
+            let order = Order { earlier, ..Order::new(coins, outputs, change, fee_rate) };
             match order.draft(&self.keys) {
                 Err(error) if self.open_payments().next().is_some() => {
                     Err(error).context(IS_RESERVED)
@@ -116,7 +118,14 @@ impl Session {
     /// Signs this command's payment, saves it, and sends it.
     pub(super) async fn send_first(&mut self, draft: Draft) -> anyhow::Result<Txid> {
         self.raise_floors(&[draft.txid()]).await?;
-        let signed = draft.sign(self.keys.keypair()?)?.finish()?;
+        let spent = draft.prevouts();
+        let signed = self.keys.sign(draft)?;
+        let change = signed.output.get(1);
+        if let Some(place) = change.and_then(|to| self.keys.keychain().place_of(&to.script_pubkey))
+        {
+            self.pass(place);
+        }
+        self.note_signed(&signed, spent);
         let (payment, began_ms) = (self.payment.clone().context("it is begun")?, now_ms());
         let made = Some(Made::OnKeelchain(Versions::new(signed.clone())));
         let record = Record::new(payment, made, began_ms, self.asked);
@@ -155,7 +164,7 @@ impl Session {
                 )
             }
             _ => ensure!(
-                !versions.is_cancelled(&self.keys.script()),
+                !versions.is_cancelled(self.keys.keychain()),
                 "the payment is being cancelled; see `ferry wallet status`"
             ),
         }

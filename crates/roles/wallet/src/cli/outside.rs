@@ -22,19 +22,23 @@ impl Session {
         let addresses = roster_announcements.keys().flat_map(|script| watch(script.as_script()));
         let deposits = Vec::from_iter(addresses.map(|it| descriptor::watching(&it)));
         let own = self.keys.descriptor.to_string();
+        let change = self.keys.change_descriptor.as_ref().map(ToString::to_string);
+        let second = change
+            .as_ref()
+            .map_or_else(String::new, |change| format!("\n\nTheir change:\n  {change}"));
         Ok(Report {
             text: format!(
-                "Keelchain coins:\n  {own}\n\nDeposits, only to watch. `ferry wallet deposit` shows \
+                "Keelchain coins:\n  {own}{second}\n\nDeposits, only to watch. `ferry wallet deposit` shows \
                  the address to pay:\n  {}",
                 deposits.join("\n  ")
             ),
-            json: json!({ "keelchain": own, "deposits": deposits }),
+            json: json!({ "keelchain": own, "change": change, "deposits": deposits }),
         })
     }
 
     pub(super) fn export(&self, draft: &Draft) -> Report {
         eprintln!("Have this PSBT signed, and give the result to `ferry wallet broadcast`.");
-        let text = BASE64_STANDARD.encode(self.keys.descriptor.psbt(draft).serialize());
+        let text = BASE64_STANDARD.encode(self.keys.keychain().psbt(draft).serialize());
         Report { json: json!({ "psbt": text, "txid": draft.txid(), "fee": draft.fee() }), text }
     }
 
@@ -51,11 +55,12 @@ impl Session {
         let rival = self.open_payments().map(|it| it.0).find(|it| it.conflicts_with(&transaction));
         match rival.cloned().filter(|_| is_exported) {
             Some(versions) => {
-                let own = self.keys.script();
-                let is_wanted = !(versions.is_cancelled(&own) && versions.pays(&transaction, &own));
+                let own = self.keys.keychain();
+                let is_wanted = !(versions.is_cancelled(own) && versions.pays(&transaction, own));
                 ensure!(is_wanted, "nothing was sent: that payment has been cancelled since");
                 self.check_not_advanced(&versions).await?;
                 self.confirm(&self.describe_version(&versions, &transaction, fee))?;
+                self.note_signed(&transaction, spent);
                 self.add_version(&versions, transaction).await?;
             }
             None => self.broadcast_new(Signed { transaction, spent, fee }).await?,
@@ -67,12 +72,12 @@ impl Session {
     }
 
     async fn broadcast_new(&mut self, signed: Signed) -> anyhow::Result<()> {
-        let (Signed { transaction, spent, fee }, own) = (signed, self.keys.script());
+        let (Signed { transaction, spent, fee }, own) = (signed, self.keys.keychain());
         // A Refund spends no coin of the wallet's own, and may be meant to replace another.
-        let is_payment = spent.iter().any(|it| it.script_pubkey == own);
+        let is_payment = spent.iter().any(|it| own.has(&it.script_pubkey));
         if is_payment {
             self.check_unspent(&transaction).await?;
-            let payees = payments_of(&transaction, &own).into_iter().map(|it| it.script_pubkey);
+            let payees = payments_of(&transaction, own).into_iter().map(|it| it.script_pubkey);
             self.check_settled(&Vec::from_iter(payees)).await?;
             let reserved = self.reserved_coins();
             ensure!(!coins_of(&transaction).any(|it| reserved.contains(&it)), IS_RESERVED);
@@ -81,6 +86,7 @@ impl Session {
         self.confirm(&format!("Pay {outputs}, with a fee of {}.", coins(fee)))?;
         if is_payment {
             self.raise_floors(&[transaction.compute_txid()]).await?;
+            self.note_signed(&transaction, spent);
             self.memory().unburied.push(Versions::new(transaction.clone()));
             self.save()?;
         }
@@ -106,7 +112,7 @@ impl Session {
     pub(super) fn describe(&self, outputs: &[TxOut]) -> String {
         let describe = |TxOut { value, script_pubkey }: &TxOut| {
             let payee = match Address::from_script(script_pubkey, keel_client::NETWORK) {
-                _ if *script_pubkey == self.keys.script() => "this wallet".into(),
+                _ if self.keys.keychain().has(script_pubkey) => "this wallet".into(),
                 Ok(address) => address.to_string(),
                 Err(_) => script_pubkey.to_string(),
             };

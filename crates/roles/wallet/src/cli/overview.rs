@@ -36,6 +36,8 @@ impl Session {
             let shown = shown.unwrap_or_else(|error| format!("unknown: {error:#}"));
             report.text += &format!("\n{label:20}{shown}");
         }
+        report.text +=
+            "\nThat address is publicly this account's. `ferry wallet address` gives a new one.";
         let (confirmed, arriving) = keelchain.ok().unzip();
         (report.json["quay"], report.json["keelchain"]) = (json!(quay.ok()), json!(confirmed));
         report.json["keelchain_arriving"] = json!(arriving);

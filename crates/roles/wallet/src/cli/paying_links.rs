@@ -152,7 +152,8 @@ impl Session {
         let assigned = BTreeSet::from_iter(known_invoices.filter_map(|other| other.txid));
         let open = self.open_payments().map(|(versions, _)| versions);
         let mut open = open.filter(|versions| !assigned.contains(&versions.id()));
-        let open = open.find(|versions| versions.payments(&self.keys.script()).iter().any(pays_it));
+        let open =
+            open.find(|versions| versions.payments(self.keys.keychain()).iter().any(pays_it));
         match known.and_then(|known| known.txid).or(open.map(|versions| versions.id())) {
             Some(txid) if self.asked.again == 0 => bail!(
                 "nothing was sent: this wallet has paid that invoice on Keelchain, in {txid}. If \

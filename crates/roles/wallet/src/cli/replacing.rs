@@ -46,7 +46,7 @@ impl Session {
         self.adopt_waiting(txid).await?;
         let versions = self.payment_named(txid).await?;
         // A deposit may get ahead of its cancellation, and be advanced.
-        let is_cancelled = versions.is_cancelled(&self.keys.script())
+        let is_cancelled = versions.is_cancelled(self.keys.keychain())
             && !matches!(self.advanced(&versions).await, Ok(Some(_)));
         let aim = if is_cancelled { Aim::Cancel } else { aim };
         let fee_rate = asked.fee_rate.map(FeeRate::from_sat_per_vb_u32);
@@ -106,7 +106,7 @@ impl Session {
         let mut standing = self.standing(versions).await?;
         if standing == Standing::Dropped {
             let version = self.advanced(versions).await?.unwrap_or(versions.last());
-            if versions.pays(version, &self.keys.script()) == wants_paid {
+            if versions.pays(version, self.keys.keychain()) == wants_paid {
                 match keelchain.send(version).await {
                     Err(refusal @ keel_client::Error::Refused(..)) => eprintln!("{refusal}"),
                     sent => _ = sent?,
@@ -141,7 +141,7 @@ impl Session {
     async fn check_id_is_unused(&self, versions: &Versions) -> anyhow::Result<()> {
         if let Some(marker) = versions.marker()
             && let Some(found) =
-                markers::find(&self.bridge.keelchain, &self.keys.script(), marker).await?
+                markers::find(&self.bridge.keelchain, self.keys.keychain(), marker).await?
             && !versions.conflicts_with(&found.transaction)
         {
             let (txid, id) = (found.transaction.compute_txid(), versions.id());
@@ -159,9 +159,9 @@ impl Session {
         rival: Option<Txid>,
     ) -> anyhow::Result<Draft> {
         self.check_not_advanced(versions).await?;
-        let (keelchain, own) = (&self.bridge.keelchain, self.keys.script());
+        let (keelchain, own) = (&self.bridge.keelchain, self.keys.keychain());
         let (payments, required) =
-            (versions.payments(&own), versions.funding(keelchain, &own).await?);
+            (versions.payments(own), versions.funding(keelchain, own).await?);
         ensure!(!required.is_empty(), "a reorg has undone its coins; see `ferry wallet status`");
         let marker = versions.marker().filter(|_| aim != Aim::Cancel).cloned();
         ensure!(
@@ -170,15 +170,18 @@ impl Session {
              this again once they are back, or `ferry wallet cancel` it"
         );
         let has_change = versions.last().output.len() > 1 + marker.iter().len();
+        let holdings = self.holdings().await?;
+        let change = versions.change(own).unwrap_or_else(|| self.next_change(&holdings));
         let outputs = match (aim, &payments[..]) {
-            (Aim::Cancel, _) => Outputs::Rest(&own),
+            (Aim::Cancel, _) => Outputs::Rest(own.output(change).script_pubkey()),
             (Aim::PayLess, [only]) if !has_change => Outputs::Rest(&only.script_pubkey),
             (Aim::Pay | Aim::PayLess, _) => Outputs::Exactly(&payments),
         };
         let order = Order {
             required,
-            spare: self.free_coins().await?,
+            spare: holdings.free,
             outputs,
+            change,
             marker,
             fee_rate: paying::rate_or_going(keelchain, fee_rate).await?,
             earlier: versions
@@ -216,9 +219,11 @@ impl Session {
         versions: &Versions,
         draft: Draft,
     ) -> anyhow::Result<Txid> {
-        let keypair = self.keys.keypair()?;
+        self.keys.keypair()?;
         self.confirm(&self.describe_version(versions, draft.unsigned(), draft.fee()))?;
-        let version = draft.sign(keypair)?.finish()?;
+        let spent = draft.prevouts();
+        let version = self.keys.sign(draft)?;
+        self.note_signed(&version, spent);
         self.add_version(versions, version).await
     }
 
@@ -228,11 +233,11 @@ impl Session {
         new: &Transaction,
         fee: Amount,
     ) -> String {
-        let (name, own, fee) = (self.name_of(versions), self.keys.script(), coins(fee));
-        match versions.pays(new, &own) {
+        let (name, own, fee) = (self.name_of(versions), self.keys.keychain(), coins(fee));
+        match versions.pays(new, own) {
             true => format!(
                 "Replace {name}, by a payment of {}, for a fee of {fee}.",
-                self.describe(&payments_of(new, &own))
+                self.describe(&payments_of(new, own))
             ),
             false => {
                 format!("Cancel {name}, by sending its coins to this wallet, for a fee of {fee}.")
@@ -284,7 +289,7 @@ impl Session {
     }
 
     async fn is_deposit(&self, versions: &Versions) -> Result<bool, Error> {
-        let (addresses, paid) = (self.addresses().await?, versions.payments(&self.keys.script()));
+        let (addresses, paid) = (self.addresses().await?, versions.payments(self.keys.keychain()));
         let is_own = |it: &TxOut| addresses.iter().any(|own| own.script == it.script_pubkey);
         Ok(paid.iter().any(is_own))
     }

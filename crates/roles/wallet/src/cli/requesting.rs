@@ -3,6 +3,8 @@
 use std::io::{IsTerminal, stderr};
 
 use anyhow::{bail, ensure};
+use bitcoin::{Address, Amount};
+use futures::{StreamExt, TryStreamExt, stream};
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use quay_state::{Invoice, InvoiceState};
 use serde_json::json;
@@ -13,20 +15,35 @@ use super::{
     invoice_report::{date, own_words, standing},
     known_invoices::{INVOICES_KEPT, KnownInvoice},
 };
-use crate::PaymentLink;
+use crate::{Error, PaymentLink, Place, paying};
 
 const INVOICES_SHOWN: usize = 20;
+const CALLS_AT_ONCE: usize = 8;
 /// Black on bright white, whatever the terminal's theme: many scanners read nothing else.
 const QR_COLOURS: [&str; 2] = ["\x1b[30;107m", "\x1b[0m"];
 
+/// What an invoice's Keelchain address has been paid.
+#[derive(Clone, Copy, serde::Serialize)]
+struct Receipt {
+    amount: Amount,
+    /// Those of its newest payment.
+    confirmations: u32,
+}
+
 impl Session {
-    pub(super) fn request(&mut self, asked: NewInvoice) -> anyhow::Result<Report> {
+    pub(super) async fn request(&mut self, asked: NewInvoice) -> anyhow::Result<Report> {
         let invoice = self.bridge.new_invoice(self.signer.id(), asked.amount, asked.expires_in)?;
         let link = PaymentLink::for_invoice(invoice, None).described(asked.label, asked.message)?;
         let is_relayed = asked.amount >= self.keys.script().minimal_non_dust();
-        let keelchain = (is_relayed && !asked.quay_only).then(|| self.keys.address());
+        let place = match is_relayed && !asked.quay_only {
+            true => Some(self.give_out_address().await?),
+            false => None,
+        };
+        let keelchain = place.map(|place| self.keys.keychain().address(place));
+        let fresh = keelchain.as_ref().filter(|_| place != Some(Place::FIRST));
+        let script = fresh.map(Address::script_pubkey);
         let link = PaymentLink { keelchain, ..link };
-        self.memory().invoices.entry(invoice, &link, true);
+        self.memory().invoices.entry(invoice, &link, true).script = script;
         self.save()?;
         if asked.qr || stderr().is_terminal() {
             draw(&QrCode::new(link.to_string())?);
@@ -50,7 +67,13 @@ impl Session {
         known.truncate(most);
         let invoices = Vec::from_iter(known.iter().map(|known| known.invoice));
         let states = self.bridge.quay.invoices(&invoices).await?.value;
-        let lines = known.iter().zip(states).map(|(known, state)| line_of(known, state));
+        let (receipts, trouble) = match self.receipts_of(most).await {
+            Ok(receipts) => (receipts, None),
+            Err(error) => (Vec::new(), Some(error)),
+        };
+        let receipts = receipts.into_iter().chain(std::iter::repeat(None));
+        let lines = known.iter().zip(states).zip(receipts);
+        let lines = lines.map(|((known, state), receipt)| line_of(known, state, receipt));
         let lines = lines.collect::<anyhow::Result<_>>()?;
         let mut report =
             Report::list("invoices", lines, "This wallet has made and paid no invoice.");
@@ -58,7 +81,34 @@ impl Session {
             report.text += "\nThere are older ones; `invoice list --all` shows them.";
         }
         report.json["more_invoices"] = json!(has_more);
-        Ok(report)
+        if let Some(error) = trouble {
+            report.text += &format!("\nPayments on Keelchain can't be shown: {error}");
+            report.json["keelchain_error"] = json!(error.to_string());
+        }
+        self.save().map(|()| report)
+    }
+
+    /// What Keelchain has paid each of the newest invoices.
+    async fn receipts_of(&mut self, most: usize) -> Result<Vec<Option<Receipt>>, Error> {
+        if self.memory().invoices.newest_first().any(|known| known.script.is_some()) {
+            let holdings = paying::holdings(&self.bridge.keelchain, &self.keys).await?;
+            self.note_coins(&holdings.outputs);
+        }
+        let known = Vec::from_iter(self.memory().invoices.newest_first().take(most).cloned());
+        let receipts = Vec::from_iter(known.iter().map(|known| self.receipt_of(known)));
+        stream::iter(receipts).buffered(CALLS_AT_ONCE).try_collect().await
+    }
+
+    /// What Keelchain still shows of the coins that were seen at an invoice's address.
+    async fn receipt_of(&self, known: &KnownInvoice) -> Result<Option<Receipt>, Error> {
+        let mut receipt = Receipt { amount: Amount::ZERO, confirmations: u32::MAX };
+        for coin in &known.received {
+            if let Some(found) = self.bridge.keelchain.transaction(coin.outpoint.txid).await? {
+                receipt.amount += coin.value;
+                receipt.confirmations = receipt.confirmations.min(found.confirmations);
+            }
+        }
+        Ok((receipt.amount > Amount::ZERO).then_some(receipt))
     }
 
     pub(super) async fn close_invoice(&mut self, invoice: Invoice) -> anyhow::Result<Report> {
@@ -82,12 +132,23 @@ impl Session {
     }
 }
 
-fn line_of(known: &KnownInvoice, state: InvoiceState) -> anyhow::Result<Report> {
+fn line_of(
+    known: &KnownInvoice,
+    state: InvoiceState,
+    receipt: Option<Receipt>,
+) -> anyhow::Result<Report> {
     let link: PaymentLink = known.link.parse()?;
     let Report { mut text, mut json } = Report::of_invoice(&known.invoice, state);
     if let Some(words) = own_words(&link) {
         text += &format!("\n  Its link says {words}.");
     }
+    if let Some(Receipt { amount, confirmations }) = receipt {
+        text += &format!(
+            "\n  Its Keelchain address has received {}, {confirmations} blocks deep.",
+            coins(amount)
+        );
+    }
+    json["keelchain"] = json!(receipt);
     if let Some(txid) = known.txid {
         text += &format!("\n  This wallet sent its payment on Keelchain, in {txid}.");
     }

@@ -173,10 +173,18 @@ impl Session {
 
     /// This wallet's addresses, with all terms, under each roster that it knows.
     pub(super) async fn addresses(&self) -> Result<Vec<DepositAddress>, Error> {
+        self.addresses_of(self.keys.terms()).await
+    }
+
+    /// The same for any account's `usual` terms.
+    pub(super) async fn addresses_of(
+        &self,
+        usual: DepositTerms,
+    ) -> Result<Vec<DepositAddress>, Error> {
         let mut addresses = Vec::new();
         for roster in (0..self.bridge.roster_chain().next_id().0).map(RosterId) {
             // A roster with too few operators left has no addresses.
-            for terms in self.keys.terms().variants() {
+            for terms in usual.variants() {
                 addresses.extend(self.bridge.address(roster, terms).await.ok());
             }
         }

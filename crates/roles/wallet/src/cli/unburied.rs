@@ -60,7 +60,7 @@ impl Session {
     pub(super) async fn standing(&self, versions: &Versions) -> anyhow::Result<Standing> {
         let burial_blocks = self.bridge.settings().params.burial_blocks.into();
         let earlier = Vec::from_iter(self.memories().flat_map(|it| &it.buried).copied());
-        let wallet = (&*self.keys.script(), &earlier[..]);
+        let wallet = (self.keys.keychain(), &earlier[..]);
         Ok(versions.standing(&self.bridge.keelchain, wallet, burial_blocks).await?)
     }
 
@@ -109,7 +109,7 @@ impl Session {
     }
 
     async fn news(&self, versions: &Versions, standing: Standing) -> anyhow::Result<Option<News>> {
-        let is_cancelled = versions.is_cancelled(&self.keys.script());
+        let is_cancelled = versions.is_cancelled(self.keys.keychain());
         Ok(Some(match standing {
             Standing::Dropped | Standing::Undone
                 if matches!(self.advanced(versions).await, Ok(Some(_))) =>
@@ -137,7 +137,7 @@ impl Session {
     /// mined. That is so of any to the same address, and of any at all while Keelchain has dropped one
     /// and the user has yet to choose between `bump` and `cancel`.
     pub(super) async fn check_settled(&mut self, payees: &[ScriptBuf]) -> anyhow::Result<()> {
-        let (standings, own) = (self.standings().await?, self.keys.script());
+        let standings = self.standings().await?;
         for (versions, record) in self.open_payments() {
             if record.is_some_and(|it| self.asked.passes_over(it.asked)) {
                 continue;
@@ -145,8 +145,10 @@ impl Session {
             let Some(news) = self.news(versions, standings[&versions.id()]).await? else {
                 continue;
             };
-            let has_payee =
-                versions.payments(&own).iter().any(|it| payees.contains(&it.script_pubkey));
+            let has_payee = versions
+                .payments(self.keys.keychain())
+                .iter()
+                .any(|it| payees.contains(&it.script_pubkey));
             let holds_up = match news {
                 News::Dropped => true,
                 News::Undone | News::NodeBehind | News::Contested(_) | News::MadeAnyway(_) => {
@@ -175,8 +177,8 @@ impl Session {
     /// As [`Session::check_settled`], for a withdrawal. It needs Keelchain only if this wallet has
     /// paid that address there.
     pub(super) async fn check_settled_with(&mut self, payee: &ScriptBuf) -> anyhow::Result<()> {
-        let own = self.keys.script();
-        let mut paid = self.open_payments().flat_map(|(versions, _)| versions.payments(&own));
+        let mut paid =
+            self.open_payments().flat_map(|(versions, _)| versions.payments(self.keys.keychain()));
         let has_paid = paid.any(|it| it.script_pubkey == *payee);
         drop(paid);
         if has_paid { self.check_settled(std::slice::from_ref(payee)).await } else { Ok(()) }
@@ -228,7 +230,7 @@ impl Session {
     pub(super) async fn adopt_waiting(&mut self, wanted: Option<Txid>) -> anyhow::Result<()> {
         let keelchain = self.bridge.keelchain.clone();
         let mut own_inputs = BTreeMap::<Txid, usize>::new();
-        for spend in keelchain.activity(&[], &[self.keys.script()], true).await? {
+        for spend in keelchain.activity(&[], &self.keys.keychain().scripts(), true).await? {
             if let Some(txid) = spend.spent_by.filter(|it| wanted.is_none_or(|txid| txid == *it)) {
                 *own_inputs.entry(txid).or_default() += 1;
             }
@@ -273,7 +275,7 @@ impl Session {
 
     /// Such as "4a5e…, of 1 coin to bcrt1…".
     pub(super) fn name_of(&self, versions: &Versions) -> String {
-        let payments = versions.payments(&self.keys.script());
+        let payments = versions.payments(self.keys.keychain());
         format!("{}, of {}", versions.id(), self.describe(&payments))
     }
 
@@ -286,7 +288,7 @@ impl Session {
                 None,
                 format!("its fee is too low for the next block. Raise it with {bump}."),
             ),
-            News::Dropped if versions.is_cancelled(&self.keys.script()) => (
+            News::Dropped if versions.is_cancelled(self.keys.keychain()) => (
                 "dropped",
                 None,
                 format!(
