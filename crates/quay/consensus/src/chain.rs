@@ -36,6 +36,8 @@ pub struct Status {
     /// The view that peers and witnesses proved the network had reached when this node entered the
     /// epoch, once they have answered.
     pub frontier: Option<u64>,
+    /// The last epoch in which it saw a block confirmed at or after every vote that it may have forgotten.
+    pub doubt_ended_in: Option<u64>,
     /// What keeps it from voting, apart from the want of a quorum.
     pub lack: Option<Lack>,
     /// The height of the newest block that it knows to be confirmed. It may lack earlier ones.
@@ -79,6 +81,11 @@ impl Status {
     /// Whether the tip was confirmed after this node started, so that it can't be stale.
     pub fn has_rejoined(&self) -> bool {
         self.frontier.is_some_and(|frontier| self.tip_round > (self.epoch, frontier))
+    }
+
+    /// Whether it has rejoined, and no vote that its disk may lack can matter any more.
+    pub fn has_no_doubt(&self) -> bool {
+        self.has_rejoined() && self.doubt_ended_in == Some(self.epoch)
     }
 }
 

@@ -2,16 +2,17 @@
 
 use crate::closing::Closing;
 use crate::pace::EnginePace;
-use crate::rejoin::Guard;
+use crate::rejoin::{Guard, Haste};
 use crate::{Member, Timing};
 
-/// One sequencer in one epoch. Clones share the closing, the guard and the pace.
+/// One sequencer in one epoch. Clones share the closing, the guard, the haste and the pace.
 #[derive(Clone)]
 pub(crate) struct EpochContext {
     pub member: Member,
     pub timing: Timing,
     pub closing: Closing,
     pub guard: Guard,
+    pub haste: Haste,
     pub pace: EnginePace,
     /// The time by which fetches of blocks run out.
     pub fetch_pace: EnginePace,

@@ -137,6 +137,12 @@ impl<R: Runtime> Observer<R> {
             Activity::Nullification(skip) => self.advance(Certificate::Nullification(skip)),
             Activity::Finalization(finalization) => {
                 self.guard.update(|doubt| doubt.confirmed(finalization.view()));
+                if self.guard.may_endorse(finalization.view().next()) {
+                    let epoch = self.committee.epoch();
+                    let end =
+                        |status: &mut Status| status.doubt_ended_in.replace(epoch) != Some(epoch);
+                    self.status.send_if_modified(end);
+                }
                 self.pacer.confirmed();
                 self.advance(Certificate::Finalization(finalization));
             }

@@ -26,7 +26,7 @@ use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
 use crate::pace::{EnginePace, Paced, measure_round_trips};
 use crate::rejoin::{
-    Answers, Doubt, Exchange, Guard, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
+    Answers, Doubt, Exchange, Guard, Haste, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
 };
 use crate::scheme::UnsavedVote;
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
@@ -75,7 +75,7 @@ impl Voter {
         blocker: impl Blocker<PublicKey = PublicKey>,
     ) -> Result<(), StartError> {
         let [votes, (to_peers, from_peers), repair, rejoin, echoes] = channels;
-        let standing = RejoinStanding::genesis(self.timing.views_a_turn());
+        let standing = RejoinStanding::genesis(self.timing.reach());
         let unsaved_vote = UnsavedVote::default();
         let (epoch, memory) = (self.member.committee.epoch(), self.memory.clone());
         let log = VoteLog::open(
@@ -96,8 +96,9 @@ impl Voter {
             standing.learn(Certificate::Finalization(self.epochs.import(confirmed)));
         }
         let standing = Arc::new(Mutex::new(standing));
+        let (guard, haste) = (Guard::default(), Haste::default());
         let Some(Rejoined { proven, from_intact_peers, serving }) =
-            self.rejoin(&mut context, &standing, rejoin).await
+            self.rejoin(&mut context, &standing, rejoin, (&guard, &haste)).await
         else {
             return Ok(());
         };
@@ -112,9 +113,10 @@ impl Voter {
             engine: to_engine,
             status: self.status.clone(),
         };
-        let guard = self.guard(&context, logged, proven.clone(), inquiry);
+        self.loosen(guard.clone(), &context, logged, proven.clone(), inquiry);
         let Self { member, timing, closing, pace, fetch_pace, .. } = self;
-        let epoch_context = EpochContext { member, timing, closing, guard, pace, fetch_pace };
+        let epoch_context =
+            EpochContext { member, timing, closing, guard, haste, pace, fetch_pace };
         let EpochContext { member, closing, guard, .. } = epoch_context.clone();
         let (committee, stores) = (&member.committee, self.stores);
         let turns = Turns::new(self.application, epoch_context.clone());
@@ -188,6 +190,7 @@ impl Voter {
         context: &mut impl Runtime,
         own: &Arc<Mutex<RejoinStanding>>,
         (sender, receiver): Subchannel<impl Sender<PublicKey = PublicKey>>,
+        (guard, haste): (&Guard, &Haste),
     ) -> Option<Rejoined> {
         let (committee, memory) = (self.member.committee.clone(), self.memory.clone());
         let mut answers = Answers::new(context, own.lock().clone());
@@ -196,6 +199,7 @@ impl Voter {
             committee: committee.clone(),
             own,
             memory: memory.clone(),
+            haste: haste.clone(),
             sender,
             receiver,
         };
@@ -206,43 +210,42 @@ impl Voter {
         let is_enough = move |it: &Answers| it.makes_up_for(&memory, &committee);
         let (tell, told) = oneshot::channel();
         let from_intact_peers = (!is_enough(&answers)).then_some(told);
+        let guard = guard.clone();
         let serving = context.child("rejoin").spawn(async move |mut context| {
             if exchange.ask(&mut context, &mut answers, is_enough).await.is_some() {
                 let _may_be_unneeded = tell.send(answers.best);
-                exchange.serve().await;
+                exchange.serve(&context, guard).await;
             }
         });
         Some(Rejoined { proven, from_intact_peers, serving })
     }
 
-    /// The guard on the key, which a task loosens step by step. `logged` is what the disk showed.
-    fn guard(
+    /// Starts a task that loosens the guard on the key step by step. `logged` is what the disk showed.
+    fn loosen(
         &self,
+        guard: Guard,
         context: &impl Runtime,
         logged: RejoinStanding,
         mut proven: RejoinStanding,
         inquiry: Inquiry,
-    ) -> Guard {
+    ) {
         let (committee, status) = (&self.member.committee, self.status.clone());
         let (timing, fetch_round) = (self.timing, Timing::fetch_round(committee.seats().len()));
-        let guard = Guard::default();
-        let loosened = guard.clone();
         context.child("patience").spawn(async move |mut context| {
             inquiry.run(&mut context, &mut proven).await;
             // Only now can a block beyond the frontier show that this node has caught up.
             status.send_modify(|status| status.frontier = Some(proven.view().get()));
-            loosened.set(Doubt::new(proven.view(), timing.views_a_turn()));
+            guard.set(Doubt::new(proven.view(), timing.reach()));
             let is_level = logged.is_level_with(&proven);
             tracing::info!(frontier = %proven.view(), is_level, "voting");
             if !is_level {
                 context.sleep(timing.patience()).await;
-                loosened.update(Doubt::trust_log);
+                guard.update(Doubt::trust_log);
                 // A forgotten run has likely voted to finalize a block that was notarized. If any
                 // peer serves that block, its view ends with no vote from this node.
                 context.sleep(fetch_round).await;
             }
-            loosened.update(|doubt| doubt.trust_log_from(proven.open_view()));
+            guard.update(|doubt| doubt.trust_log_from(proven.open_view()));
         });
-        guard
     }
 }

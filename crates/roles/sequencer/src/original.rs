@@ -176,7 +176,7 @@ impl Provenance {
                 _ = disks.changed() => {}
                 true = async { tips.wait_for(|it| it.tip_height != height).await.is_ok() } => {}
                 () = tokio::time::sleep(CONSENT_GAP), if has_failed => {}
-                true = async { status.wait_for(Status::has_rejoined).await.is_ok() }, if is_waiting => {
+                true = async { status.wait_for(Status::has_no_doubt).await.is_ok() }, if is_waiting => {
                     memory.restore();
                 }
                 () = take_consent(&consent_file), if is_waiting => {

@@ -63,7 +63,7 @@ pub(crate) struct Pacer {
     strikes: Vec<usize>,
     /// The furthest view that each sequencer has voted to skip.
     skips: BTreeMap<Seat, View>,
-    /// The last view in which each sequencer voted for a block.
+    /// The furthest view in which each sequencer has voted for a block.
     endorsements: BTreeMap<Seat, View>,
     /// For each seat: when the first call since its last echo went out.
     unanswered_since: Vec<Option<SystemTime>>,
@@ -160,7 +160,8 @@ impl Pacer {
         }
         let turn_of = |view: View| view.term_index(self.timing.views_a_turn());
         let turns_passed = turn_of(view) - turn_of(self.view);
-        (self.view, self.entered, self.owes_block) = (view, now, leader == self.me);
+        let owes_block = leader == self.me && !self.has_endorsed(self.me, view);
+        (self.view, self.entered, self.owes_block) = (view, now, owes_block);
         self.split_since = None;
         if turns_passed == 0 {
             return self.is_lost();
@@ -239,7 +240,7 @@ impl Pacer {
     /// Returns whether to give the view up now, because its leader has vanished without proposing.
     pub fn has_lost_its_leader(&mut self, now: SystemTime) -> bool {
         let Some(LeaderTurn { leader, .. }) = self.turn else { return false };
-        if self.endorsements.get(&leader) == Some(&self.view) {
+        if self.has_endorsed(leader, self.view) {
             return false;
         }
         let seats = (0..self.strikes.len() as u16).map(Seat);
@@ -257,7 +258,8 @@ impl Pacer {
 
     /// `voter` has voted for a block in `view`. Returns whether to give the view up now.
     pub fn endorsed(&mut self, voter: Seat, view: View) -> bool {
-        self.endorsements.insert(voter, view);
+        let furthest = self.endorsements.entry(voter).or_insert(view);
+        *furthest = view.max(*furthest);
         let is_own = (voter, view) == (self.me, self.view);
         is_own && std::mem::take(&mut self.owes_block) && self.is_lost()
     }
@@ -269,16 +271,23 @@ impl Pacer {
     /// Cheats can cause it too, with slow voters. Such turns count as failed, so the timeouts grow,
     /// and at their longest the rule is off.
     pub fn stays_split(&mut self, now: SystemTime) -> bool {
-        let voters = |votes: &BTreeMap<Seat, View>| -> BTreeSet<Seat> {
-            votes.iter().filter(|(_, view)| **view == self.view).map(|(seat, _)| *seat).collect()
-        };
-        let (endorsers, skippers) = (voters(&self.endorsements), voters(&self.skips));
+        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let endorsers =
+            BTreeSet::from_iter(seats.clone().filter(|seat| self.has_endorsed(*seat, self.view)));
+        let skippers =
+            BTreeSet::from_iter(seats.filter(|seat| self.skips.get(seat) == Some(&self.view)));
         let quorum = self.strikes.len() - self.spare;
         let is_split = endorsers.len() < quorum && endorsers.union(&skippers).count() >= quorum;
         is_split
             && !skippers.contains(&self.me)
             && self.stretch() < STRETCH_MAX
             && now >= *self.split_since.get_or_insert(now) + self.leader_timeout()
+    }
+
+    /// A vote for a later block of the same turn comes only after one for the block of `view`.
+    fn has_endorsed(&self, voter: Seat, view: View) -> bool {
+        let turn = view..view.next_term_start(self.timing.views_a_turn());
+        self.endorsements.get(&voter).is_some_and(|furthest| turn.contains(furthest))
     }
 
     /// Whether too many have voted to skip the view for the rest to confirm a block in it. One of

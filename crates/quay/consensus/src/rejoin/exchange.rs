@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use commonware_codec::{Buf, Decode, Encode, EncodeSize, Error, Read, ReadExt, Write};
 use commonware_consensus::Epochable;
+use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_parallel::Sequential;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
-use super::{Memory, RejoinStanding};
+use super::{Guard, Haste, Memory, RejoinStanding};
 use crate::{Certificate, Committee, Scheme, Timing};
 
 /// A finalization, and the certificate that led into the current view.
@@ -30,6 +31,14 @@ pub struct Message {
     pub certificates: Option<Vec<Certificate>>,
     /// In an answer, whether the sender's [`Memory`] is intact. In a question it means nothing.
     pub is_intact: bool,
+    /// Whether this is a request for blocks, from a sender that votes once some views have passed.
+    pub wants_blocks: bool,
+}
+
+impl Message {
+    fn question(nonce: [u8; 16], wants_blocks: bool) -> Self {
+        Self { nonce, certificates: None, is_intact: false, wants_blocks }
+    }
 }
 
 impl Write for Message {
@@ -37,12 +46,14 @@ impl Write for Message {
         self.nonce.write(buffer);
         self.certificates.write(buffer);
         self.is_intact.write(buffer);
+        self.wants_blocks.write(buffer);
     }
 }
 
 impl EncodeSize for Message {
     fn encode_size(&self) -> usize {
-        self.nonce.encode_size() + self.certificates.encode_size() + self.is_intact.encode_size()
+        let flags = self.is_intact.encode_size() + self.wants_blocks.encode_size();
+        self.nonce.encode_size() + self.certificates.encode_size() + flags
     }
 }
 
@@ -53,7 +64,8 @@ impl Read for Message {
     fn read_cfg(buffer: &mut impl Buf, sequencers: &usize) -> Result<Self, Error> {
         let nonce = <[u8; 16]>::read(buffer)?;
         let certificates = Option::read_cfg(buffer, &((..=CERTIFICATES_MAX).into(), *sequencers))?;
-        Ok(Self { nonce, certificates, is_intact: bool::read(buffer)? })
+        let (is_intact, wants_blocks) = (bool::read(buffer)?, bool::read(buffer)?);
+        Ok(Self { nonce, certificates, is_intact, wants_blocks })
     }
 }
 
@@ -91,6 +103,7 @@ pub(crate) struct Exchange<S, R> {
     pub committee: Committee,
     pub own: Arc<Mutex<RejoinStanding>>,
     pub memory: Memory,
+    pub haste: Haste,
     pub sender: S,
     pub receiver: R,
 }
@@ -105,7 +118,7 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
         is_enough: impl Fn(&Answers) -> bool,
     ) -> Option<()> {
         let nonce = answers.nonce;
-        let question = Message { nonce, certificates: None, is_intact: false }.encode();
+        let question = Message::question(nonce, false).encode();
         let scheme = Scheme::verifier(&self.committee);
         let mut ask_at = context.current();
         while !is_enough(answers) {
@@ -138,21 +151,40 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Excha
         Some(())
     }
 
-    /// Answers questions until the links close.
-    pub async fn serve(mut self) {
+    /// Answers questions until the links close, and asks for blocks while `guard` waits for them.
+    pub async fn serve(mut self, clock: &impl Clock, guard: Guard) {
+        let mut look_at = clock.current();
+        while !guard.may_endorse(self.view()) {
+            tokio::select! {
+                biased;
+                () = clock.sleep_until(look_at) => {
+                    if guard.awaits_views(self.view()) {
+                        let request = Message::question([0; 16], true).encode();
+                        self.sender.send(Recipients::All, request, true);
+                    }
+                    look_at = clock.current() + Timing::RETRY;
+                }
+                answer = self.next_answer() => if answer.is_none() { return },
+            }
+        }
         while self.next_answer().await.is_some() {}
+    }
+
+    fn view(&self) -> View {
+        self.own.lock().view()
     }
 
     async fn next_answer(&mut self) -> Option<(PublicKey, Message)> {
         loop {
             let (peer, bytes) = self.receiver.recv().await.ok()?;
             match Message::decode_cfg(bytes, &self.committee.seats().len()) {
+                Ok(Message { wants_blocks: true, .. }) => self.haste.request(self.view()),
                 Ok(Message { nonce, certificates: None, .. }) => {
                     // Read first, so that it never vouches for certificates from before it was true.
                     let is_intact = self.memory.is_intact();
                     let certificates = Some(self.own.lock().certificates());
-                    let answer = Message { nonce, certificates, is_intact }.encode();
-                    self.sender.send(Recipients::One(peer), answer, true);
+                    let answer = Message { nonce, certificates, is_intact, wants_blocks: false };
+                    self.sender.send(Recipients::One(peer), answer.encode(), true);
                 }
                 Ok(answer) => return Some((peer, answer)),
                 Err(error) => tracing::debug!(%peer, %error, "a malformed rejoin message"),

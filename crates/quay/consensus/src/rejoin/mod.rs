@@ -13,11 +13,15 @@
 //! takes. And every sequencer asks its [`Witnesses`], and signs nothing until enough of them have
 //! answered, and it holds the newest block that any of them proves.
 //!
-//! `journal/rejoin.md` has the argument, and the one case that it leaves open.
+//! `journal/rejoin.md` has the argument, and the case that it leaves open.
+//! `journal/pipelined-views.md` widens its bounds for votes that run ahead of the current view.
 
 mod exchange;
 mod guard;
+mod haste;
 mod memory;
+#[cfg(test)]
+mod model;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -25,7 +29,8 @@ mod witnesses;
 
 pub use exchange::Message;
 pub(crate) use exchange::{Answers, Exchange, Primed};
-pub(crate) use guard::{Doubt, Guard};
+pub(crate) use guard::{Doubt, Guard, Reach};
+pub(crate) use haste::Haste;
 pub use memory::{Disk, LogEnd, Memory};
 pub(crate) use standing::RejoinStanding;
 pub(crate) use witnesses::Inquiry;

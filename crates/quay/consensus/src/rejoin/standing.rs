@@ -2,12 +2,13 @@
 
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::Artifact;
-use commonware_consensus::types::{TermLength, View};
+use commonware_consensus::types::View;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::{Metrics, ReadOptions, Storage};
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
+use super::Reach;
 use crate::stores::{BUFFER_BYTES, Stores};
 use crate::vote_log::VIEWS;
 use crate::{Certificate, Finalization, Scheme};
@@ -15,14 +16,14 @@ use crate::{Certificate, Finalization, Scheme};
 /// The newest certificates that a sequencer knows.
 #[derive(Clone, Debug)]
 pub(crate) struct RejoinStanding {
-    views_a_turn: TermLength,
+    reach: Reach,
     entry: Option<Certificate>,
     finalization: Option<Finalization>,
 }
 
 impl RejoinStanding {
-    pub fn genesis(views_a_turn: TermLength) -> Self {
-        Self { views_a_turn, entry: None, finalization: None }
+    pub fn genesis(reach: Reach) -> Self {
+        Self { reach, entry: None, finalization: None }
     }
 
     /// Adds what the engine's log shows. The engine can't start before the peers have answered,
@@ -80,10 +81,14 @@ impl RejoinStanding {
     }
 
     /// The earliest view that may never end without this node's vote. A notarization ends its view
-    /// only for those who get its block, which a cheat may keep and a power cut may destroy.
+    /// only for those who get its block, which a cheat may keep and a power cut may destroy. Its
+    /// signers may still be in earlier views, whose notarizations only that cheat holds.
     pub fn open_view(&self) -> View {
         match &self.entry {
-            Some(Certificate::Notarization(notarization)) => notarization.view(),
+            Some(Certificate::Notarization(notarization)) => {
+                let confirmed = self.finalization.as_ref().map_or(View::zero(), Viewable::view);
+                self.reach.earliest_voter(notarization.view()).max(confirmed.next())
+            }
             _ => self.view(),
         }
     }
@@ -106,7 +111,7 @@ impl RejoinStanding {
 
     fn entered_by(&self, certificate: &Certificate) -> View {
         match certificate {
-            Certificate::Nullification(skip) => skip.view().next_term_start(self.views_a_turn),
+            Certificate::Nullification(skip) => self.reach.next_turn(skip.view()),
             other => other.view().next(),
         }
     }

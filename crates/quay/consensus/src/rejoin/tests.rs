@@ -1,11 +1,12 @@
-use commonware_consensus::types::{TermLength, View};
+use commonware_consensus::types::{TermLength, View, ViewDelta};
 use commonware_utils::NZU32;
 
-use super::{Doubt, Guard};
+use super::{Doubt, Guard, Reach};
 
-/// Turns are views 1 to 10, 11 to 20, and so on.
+/// Turns are views 1 to 10, 11 to 20, and so on. Votes run up to two views ahead.
 fn doubt_at(frontier: u64) -> Doubt {
-    Doubt::new(View::new(frontier), TermLength::new(NZU32!(10)))
+    let reach = Reach { views_a_turn: TermLength::new(NZU32!(10)), lookahead: ViewDelta::new(2) };
+    Doubt::new(View::new(frontier), reach)
 }
 
 fn first(allowed: impl Fn(View) -> bool) -> Option<u64> {
@@ -27,18 +28,21 @@ fn no_block_is_endorsed_in_the_frontiers_turn_or_the_next() {
 
 #[test]
 fn only_a_block_confirmed_beyond_the_frontier_ends_the_doubt_early() {
-    let mut doubt = doubt_at(15);
+    let mut doubt = doubt_at(13);
     doubt.confirmed(View::new(15));
     assert_eq!(first(|view| doubt.may_endorse(view)), Some(31));
     doubt.confirmed(View::new(16));
     doubt.confirmed(View::new(25));
-    assert_eq!(first(|view| doubt.may_endorse(view)), Some(17));
+    assert_eq!(first(|view| doubt.may_endorse(view)), Some(19));
+    let mut doubt = doubt_at(13);
+    doubt.confirmed(View::new(21));
+    assert_eq!(first(|view| doubt.may_endorse(view)), Some(24));
 }
 
 #[test]
 fn the_frontier_is_skipped_only_on_the_word_of_the_log() {
     let mut doubt = doubt_at(15);
-    assert_eq!(first(|view| doubt.may_skip(view)), Some(16));
+    assert_eq!(first(|view| doubt.may_skip(view)), Some(18));
     doubt.trust_log();
     assert_eq!(first(|view| doubt.may_skip(view)), Some(15));
 }

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use crate::closing::Closing;
 use crate::epoch_context::EpochContext;
 use crate::pace::EnginePace;
-use crate::rejoin::Guard;
+use crate::rejoin::{Guard, Haste};
 use crate::{Block, Committee, Scheme, Seat, Timing};
 
 /// A block, then its parent, and so on back. Some of them may not be confirmed yet.
@@ -136,16 +136,18 @@ pub(crate) struct Turns {
     committee: Committee,
     closing: Closing,
     guard: Guard,
+    haste: Haste,
     pace: EnginePace,
     clock: Arc<Mutex<TurnClock>>,
 }
 
 impl Turns {
     pub fn new(application: Arc<dyn Application>, epoch_context: EpochContext) -> Self {
-        let EpochContext { member, timing, closing, guard, pace, .. } = epoch_context;
+        let EpochContext { member, timing, closing, guard, haste, pace, .. } = epoch_context;
         let (committee, never) = (member.committee, SystemTime::UNIX_EPOCH);
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
-        Self { application, committee, closing, guard, pace, clock: Arc::new(Mutex::new(clock)) }
+        let clock = Arc::new(Mutex::new(clock));
+        Self { application, committee, closing, guard, haste, pace, clock }
     }
 
     fn stage(&self, context: &Context<Digest, PublicKey>, now: SystemTime) -> ViewStage {
@@ -182,6 +184,8 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             self.application.linger(erase([parent], ancestry), until).await;
             return None;
         };
+        let opening =
+            if self.haste.covers(view) { Opening { until: now, heartbeat: true } } else { opening };
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
         let block = self
