@@ -92,8 +92,13 @@ pub fn peer_messages() -> Target {
     let chain = Chain::new();
     let block = blocks::encode(&chain.next.blocks[0]);
     let (framed, forwarded) = (block.encode(), codec::encode(&chain.requests));
-    let question =
-        consensus::rejoin::Message { nonce: [7; 16], certificates: None, is_intact: true, wants_blocks: false }.encode();
+    let question = consensus::rejoin::Message {
+        nonce: [7; 16],
+        certificates: None,
+        is_intact: true,
+        wants_blocks: false,
+    }
+    .encode();
     // One finalization in view 2, by three of four signers.
     let certificate = [&[1, 1, 2, 0, 2, 1][..], &[9; 32], &4_u64.to_be_bytes(), &[7, 3], &[8; 192]];
     let answer = [&question[..16], &certificate.concat(), &[1]].concat();
