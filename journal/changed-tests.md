@@ -897,3 +897,12 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `each_contest_gets_the_answer_in_the_table` | It gains a row. | Stricter |
 | The helpers of `old_seal`, `recovery::old_images` and `bridge_api::indexers` | Each is split or widened for a new test. | The same |
 | The forged facts of the adversary, and of `simulated::facts` | They have no late donations. | The same. Neither forges one |
+
+## Pipelined views, and fresh addresses
+
+| test | change | review |
+| --- | --- | --- |
+| `simulated::frontier` | The private notarization is made at each depth from 1 to 5, by leaders that run ahead. The set-up then cuts the faulty off both ways, so that the depth stays. | Not yet |
+| `rejoin::tests` | The bounds are those of a lookahead of 2. | Not yet |
+| `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | Not yet |
+| The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | Not yet |

@@ -1,10 +1,8 @@
 # Pipelined views, and the rejoin rule
 
-**Status: designed, and not built.** It lands after [request streams](request-streams.md), since alone it made refusals no rarer. The figures are from an independent review's prototype, which left the rejoin rule unchanged.
-
 ## The problem
 
-A leader proposes only once its last block is notarized, so blocks come every round trip: 287 ms with a far quorum. With the engine's optimistic views at `k` = 8, they came every 56 ms, and the median confirmation fell from 809–1,487 ms to 643–788.
+A leader proposes only once its last block is notarized, so blocks come every round trip: 287 ms with a far quorum. In an independent review's prototype, with the engine's optimistic views at `k` = 8, they came every 56 ms, and the median confirmation fell from 809–1,487 ms to 643–788. Without [request streams](request-streams.md), that made refusals no rarer.
 
 But [the rejoin rule](rejoin.md) rests on a node never voting ahead of its current view.
 
@@ -15,7 +13,7 @@ With a lookahead of `k`, a node in view `c` may vote to notarize up to view `c +
 As before, the frontier `F` is the furthest view that the certificates of eight peers lead into, and every certificate that the forgotten run held has an honest signer among those eight.
 That signer was at most `k` views behind its vote, and in the same turn. So:
 
-| the forgotten run | today | with lookahead `k` |
+| the forgotten run | with no lookahead | with lookahead `k` |
 | --- | --- | --- |
 | held certificates up to | `F` | `F + k`, in `F`'s turn |
 | voted to finalize up to | `F` | `F + k` |
@@ -27,30 +25,56 @@ That signer was at most `k` views behind its vote, and in the same turn. So:
 - The doubt still ends after `F`'s turn and the next, at the latest.
 - A block that is confirmed in `F`'s turn, beyond `F + k`, shows that no forgotten skip led to `S`. The doubt then ends after view `F + 2k + 1`.
 - One that is confirmed in the next turn ends it after `S + k`, and after that block's own view.
-- The node may skip any view beyond `F + k`. It falls back on its log, after the same wait as today, from there down to the highest of: `k` below the notarization that led to `F`, that turn's first view, and the view after the newest finalization.
+- The node may skip any view beyond `F + k`. It falls back on its log, after the same wait as before, from there down to the highest of: `k` below the notarization that led to `F`, that turn's first view, and the view after the newest finalization.
 - Its folder counts as intact again only once a block is confirmed at or after the last doubted view.
 
 So the open views go from two to `2k + 2`. The vote that is open in each is a skip in a view at or below a forgotten vote to finalize. It forks nothing, by the same count. Two quorums share six signers, and three cheats and two forgetful nodes are five.
 
-A restarted node stays silent for `2k` more views, which is 0.9 s. A node in doubt reports that something waits, or an idle Quay would take a minute to pass those views. Handoffs between turns stay unpipelined. `k` must be a constant of the links' version, since the bound needs the largest that any honest peer uses.
+A restarted node stays silent for `2k` more views. So it asks for blocks, and the leader then makes one in every slot (`rejoin/haste.rs`). An idle Quay would otherwise take a minute to pass those views. A cheat that asks gains no more than by sending requests.
+Handoffs between turns stay unpipelined. `k` is a constant of the links' version, since the bound needs the largest that any honest peer uses.
 
-## What its tests must show
+## How deep, and when
 
-A model of the rule, checked exhaustively for four nodes and `k` up to 2, which fails when any bound is lowered by one. It must check liveness too, against cheats that answer with certificates that nobody else has. Then the storms of lost and old disks at each depth, with a wiped leader that comes back inside its own lookahead.
+**`k` is 4.** Five blocks in flight cover a round trip of 250 ms at one a slot. Eight would gain only on longer trips, and nearly doubles both the open views and a restarted node's silence.
 
-## Pipelining the node
+**A leader runs ahead only if its quorum is far away, or its last block was crowded.** Close together, votes are slow only for want of CPU. Waiting for them then makes blocks larger and fewer, which is the cure, and a pipeline would only queue five of them. Voters always allow it.
 
-The engine verifies one block at a time. So executing block `n + 1` while block `n` is hashed is our own speculation, allowed only for the turn's leader, and one block a view. Requests stay shared bytes, hashed once. Submissions stream, and each batch is answered with one multiproof.
-The ledger alone ran 196,000 transfers a second that way on 8 cores. To leave a quarter of them idle, all else must fall from 19 µs a transfer to about 8.
+Three runs each, in turn, on a quiet 32-core machine that ran all three loads at once. Seed 9601, with request streams in both builds:
+
+| | no lookahead | pipelined | pipelined, always ahead |
+| --- | --- | --- | --- |
+| `lost-region` on 16 cores: refused | 30,324, 0, 0 | 0, 0, 0 | |
+| its median confirmation, s | 3.1, 1.4, 1.8 | 1.6, 1.5, 0.9 | |
+| its p99, s | 9.8, 3.2, 4.6 | 5.7, 4.4, 2.1 | |
+| its longest stall, s | 1.6, 1.1, 1.5 | **3.1**, 1.0, 0.9 | |
+| 25 blocks of the peak, starved on 8 cores: ms a crossing | 15.8 to 18.5 (six runs) | 16.7, 17.1, 15.5 | 16.5, 17.1, 15.6 |
+| its median confirmation, s | 1.7 to 2.3 | 2.5, 3.8, 2.0 | 2.4, 3.5, 1.9 |
+
+The gain far apart is real in the medians, but the ranges overlap, and one stall in three missed 1.5 s. We had guessed that always running ahead would hurt the starved peak, and it made no difference. A starved peak's blocks are probably all crowded, so both builds ran ahead.
+The wait for votes therefore rests on reasoning alone, for small blocks on a starved machine. The 3.8 and 3.5 come from a run whose host took 40 s of CPU away.
+
+## The model
+
+`rejoin/model.rs` lets four sequencers cast every vote that the engine could, and receive each certificate as late as they like. It checks the real `Doubt` against every reachable world, for turns of 1 to 7 views and `k` up to 2. It shows that:
+
+- no vote that the rule allows contradicts a forgotten one;
+- each of the three kinds of conflict appears once the bounds fall by one view, or once the rule assumes no lookahead;
+- a notarization that only a cheat holds halts Quay if the rule assumes too small a lookahead, and not otherwise.
+
+It has no blocks, so it says nothing of forks within a view, which are the engine's to prevent. It has one lost disk and no second one, and no cheat beside it, as four sequencers allow. It leaves out the fallback on the log, handovers and time.
+The simulated tests cover those on the real engine with twelve sequencers, and `simulated::frontier` halts Quay on a private notarization at each depth from 1 to `k + 1`. `scripts/bugs` plants the halt.
 
 ## What an attack on paper found
 
 An independent review redid the table from the engine's source, and confirmed it. But **the first draft let three cheats and one ordinary restart halt Quay for good**, since we had bounded the doubt only from above.
 A cheating leader gathers notarizations up to `c + k` in private, and goes silent. Eight honest nodes vote to skip `c`. The ninth restarts, is shown the last notarization, and may no longer skip `c`. A model of safety alone would have passed that draft.
-The draft also counted a wiped node as intact while it still had forgotten votes ahead. The rule above has both mends, which nobody has attacked yet.
+The draft also counted a wiped node as intact while it still had forgotten votes ahead. The rule above has both mends.
 
-Three things in today's code also assume no lookahead:
+Other code also assumed no lookahead:
 
-- A leader stops at 4 MiB of unconfirmed blocks, which followers' runs need. Far apart, that caps Quay near 73,000 transfers a second.
-- A node holds 4 blocks for each peer, and needs `2k + 2`.
-- The proposer learns the time from a block's parent, as if a quorum had voted for it.
+| assumed | now |
+| --- | --- |
+| A node held 4 blocks for each peer, and a link's burst was 8. | Both are `2k + 2`. |
+| The proposer learned the time from a block's parent, as if a quorum had voted for it. | Only from a notarized parent, and otherwise from its confirmed head. |
+| The pacer kept each voter's last endorsement, and took a leader with none in the current view for lost. | It keeps the furthest in the turn. |
+| A leader stops at 4 MiB of unconfirmed blocks, which followers' runs need. | Unchanged. Far apart, that caps Quay near 73,000 transfers a second (derived). |

@@ -66,8 +66,8 @@ Only 3 peers go unheard, so one of the 4 answered. It voted in *u*, and saved ho
   view's notarization, and by the same count one of its signers answered. So it finalized nothing
   after *F*, and skipping after *F* is safe.
 
-This rests on the engine never voting ahead of its current view, so optimistic views and pipelined
-handoffs are off. With 4 sequencers the same count allows one cheat, or one lost disk, but not both.
+This argument has the engine never voting ahead of its current view. [Pipelined views](pipelined-views.md)
+widen each bound by the lookahead. With 4 sequencers the same count allows one cheat, or one lost disk, but not both.
 
 ## The one vote that is left open
 

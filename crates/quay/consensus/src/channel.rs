@@ -3,6 +3,8 @@
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
 
+use crate::Timing;
+
 /// One kind of traffic, with a rate limit of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
@@ -54,7 +56,7 @@ impl Channel {
         let (a_second, burst) = match self {
             Self::Votes | Self::Certificates => (NZU32!(2000), NZU32!(128)),
             Self::CertificateRepair => (NZU32!(500), NZU32!(32)),
-            Self::Blocks | Self::Proposals => (NZU32!(200), NZU32!(8)),
+            Self::Blocks | Self::Proposals => (NZU32!(200), NZU32!(Timing::BLOCKS_AHEAD_MAX)),
             Self::BlockRepair => (NZU32!(500), NZU32!(16)),
             Self::Requests => (NZU32!(200), NZU32!(16)),
             Self::Rejoin | Self::Echoes => (NZU32!(50), NZU32!(16)),

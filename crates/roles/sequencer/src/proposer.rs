@@ -66,11 +66,11 @@ pub(crate) struct Proposer<E> {
 impl<E: Runtime> Application for Proposer<E> {
     fn propose(
         &self,
-        _: ViewStage,
+        stage: ViewStage,
         parent: Ancestry,
         opening: Opening,
     ) -> BoxFuture<'_, Option<consensus::Block>> {
-        self.build(parent, opening).boxed()
+        self.build(stage, parent, opening).boxed()
     }
 
     fn linger(&self, parent: Ancestry, until: SystemTime) -> BoxFuture<'_, ()> {
@@ -100,11 +100,20 @@ impl<E: Runtime> Application for Proposer<E> {
 }
 
 impl<E: Runtime> Proposer<E> {
-    async fn build(&self, parent: Ancestry, opening: Opening) -> Option<consensus::Block> {
+    async fn build(
+        &self,
+        stage: ViewStage,
+        parent: Ancestry,
+        opening: Opening,
+    ) -> Option<consensus::Block> {
         // As a voter, this node may have left its peers' batches unchecked for a while.
         self.streaming.press();
         let (unconfirmed_bytes, parent) = self.unconfirmed(parent).await;
         let parent = self.execute(parent).await?;
+        if parent.requests() < CROWDED_REQUESTS {
+            self.await_votes(stage, opening.until).await;
+        }
+        self.hear_time(stage, &parent);
         let unsent = self.unsent.lock().take();
         if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
             return Some(block);
@@ -170,6 +179,26 @@ impl<E: Runtime> Proposer<E> {
         block
     }
 
+    /// Waits until the parent is notarized, or until `latest`, unless the voters are far away. Close
+    /// together, votes are slow only for want of CPU, which more blocks would make worse.
+    async fn await_votes(&self, stage: ViewStage, latest: SystemTime) {
+        let mut status = self.chain.status();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.is_far || stage.has_notarized_parent(status)) => {}
+            () = self.context.sleep_until(latest) => {}
+        }
+    }
+
+    /// Shows the clock the newest time that a quorum has voted for. In a pipeline, the parent may
+    /// have only this node's vote.
+    fn hear_time(&self, stage: ViewStage, parent: &Executed) {
+        let is_notarized = stage.has_notarized_parent(&self.chain.status().borrow());
+        let head = self.replica.head().executed;
+        let certified = if is_notarized { parent } else { &head };
+        self.block_time.hear_certified(certified.header().time_ms);
+    }
+
     /// Waits after a busy block so that requests can gather. It stops at `latest`, or at new facts
     /// from Keelchain, since a Sweep plan's time to be signed begins with those.
     async fn gather(&self, parent: &Executed, latest: SystemTime) {
@@ -213,6 +242,7 @@ impl<E: Runtime> Proposer<E> {
             return Some(Err("it adds to too many bytes that have no certificate".to_owned()));
         }
         let parent = self.execute(ancestry).await?;
+        self.hear_time(stage, &parent);
         // No block may be older than its parent, so a leader isn't to blame for a parent's time.
         if block.header.time_ms > parent.header().time_ms
             && let Err(reason) = self.block_time.check(block.header.proposer, block.header.time_ms)
@@ -265,7 +295,7 @@ impl<E: Runtime> Proposer<E> {
     }
 
     /// The state after the first block of `ancestry`, executing whichever of its blocks this node
-    /// didn't vote on. A quorum has voted for each, so their signatures have been checked.
+    /// didn't vote on. A quorum has voted for each or for a descendant, so their signatures have been checked.
     async fn execute(&self, mut ancestry: Ancestry) -> Option<Arc<Executed>> {
         if self.streaming.is_far_behind() {
             return None;
@@ -300,7 +330,6 @@ impl<E: Runtime> Proposer<E> {
             executed = child?;
             self.replica.check_rules(executed.state()).ok()?;
         }
-        self.block_time.hear_certified(executed.header().time_ms);
         Some(executed)
     }
 }

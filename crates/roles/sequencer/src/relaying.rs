@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use consensus::{Channel, Inbox, Outbox, Relay, Runtime, Seat};
+use consensus::{Channel, Inbox, Outbox, Relay, Runtime, Seat, Timing};
 use futures::{FutureExt, StreamExt};
 use node_runtime::{Counter, Metrics};
 use parking_lot::Mutex;
@@ -17,9 +17,8 @@ use crate::proposals::{Layout, Message, ThinProposal, Unbuilt};
 use crate::streaming::Streaming;
 use crate::streams::{Lack, Reach};
 
-/// How many of a leader's proposals are kept, by the leader and by each voter. It leaves room for
-/// pipelined views.
-const PROPOSALS_KEPT: usize = 10;
+/// How many of a leader's proposals are kept, by the leader and by each voter.
+const PROPOSALS_KEPT: usize = Timing::BLOCKS_AHEAD_MAX as usize;
 /// A voter waits this long, and a round trip, for requests that are still on their way. That is what TCP
 /// takes to repair a lost packet, and asking the leader sooner would only send them twice.
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);

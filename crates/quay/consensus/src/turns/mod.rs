@@ -27,7 +27,7 @@ use crate::closing::Closing;
 use crate::epoch_context::EpochContext;
 use crate::pace::EnginePace;
 use crate::rejoin::{Guard, Haste};
-use crate::{Block, Committee, Scheme, Seat, Timing};
+use crate::{Block, Committee, Scheme, Seat, Status, Timing};
 
 /// A block, then its parent, and so on back. Some of them may not be confirmed yet.
 pub type Ancestry = BoxStream<'static, Block>;
@@ -45,6 +45,13 @@ pub struct ViewStage {
     pub parent_view: u64,
     /// How long the turn has lasted, by this node's clock. It is zero for a turn's first block.
     pub turn_age: Duration,
+}
+
+impl ViewStage {
+    /// Whether a node with this `status` has left the parent's view. Until then it is running ahead.
+    pub fn has_notarized_parent(&self, status: &Status) -> bool {
+        (status.epoch, status.view) > (self.epoch, self.parent_view)
+    }
 }
 
 /// A leader's chance to make a block.
