@@ -903,6 +903,8 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | test | change | review |
 | --- | --- | --- |
 | `simulated::frontier` | The private notarization is made at each depth from 1 to 5, by leaders that run ahead. The set-up then cuts the faulty off both ways, so that the depth stays. | Not yet |
+| The simulated Quay's `start` | A newcomer waits until some replica has its handover, as a process does. After a kill, a lazily flushed replica lacks a handover that was confirmed just before. | Not yet |
+| The fuzz target `bridge_requests` | A refused request may also add to the count of blocks' bytes, and its fee may make an attestation due. | Not yet |
 | `rejoin::tests` | The bounds are those of a lookahead of 2. | Not yet |
 | `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | Not yet |
 | The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | Not yet |

@@ -209,8 +209,16 @@ impl Fork {
             let tally = quay_state::keys::tallies(&(request.account, Tallied::RequestFees));
             let dated = (request.account, (Tallied::RequestFees, params::KeelHeight(0)));
             let tallies = [tally.bytes()[0], quay_state::keys::dated_tallies(&dated).bytes()[0]];
+            // Its size counts towards the next attestation.
+            let sizes = quay_state::keys::body_bytes(&());
+            // A fee is activity, which is attested. The log's hash only repeats the other writes.
+            let due = (request.fee > Amount::ZERO).then(|| quay_state::keys::attesting(&()));
+            let log = quay_state::keys::bridge_log(&());
             let is_cost = |key: &[u8]| {
                 fees.contains(&key[0])
+                    || **sizes.bytes() == *key
+                    || **log.bytes() == *key
+                    || due.as_ref().is_some_and(|it| **it.bytes() == *key)
                     || (tallies.contains(&key[0]) && key[1..].starts_with(&tally.bytes()[1..]))
                     || queued.as_ref().is_some_and(|it| **it.bytes() == *key)
             };

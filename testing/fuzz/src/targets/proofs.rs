@@ -101,7 +101,7 @@ pub fn peer_messages() -> Target {
     .encode();
     // One finalization in view 2, by three of four signers.
     let certificate = [&[1, 1, 2, 0, 2, 1][..], &[9; 32], &4_u64.to_be_bytes(), &[7, 3], &[8; 192]];
-    let answer = [&question[..16], &certificate.concat(), &[1]].concat();
+    let answer = [&question[..16], &certificate.concat(), &[1, 0]].concat();
     consensus::rejoin::Message::decode_cfg(Bytes::from(answer.clone()), &4).unwrap();
     Box::new(move |tape| match tape.below(3) {
         0 => {

@@ -160,7 +160,10 @@ impl SimulatedQuay {
             data_dir: disk.folder.path().to_owned(),
         };
         if machine >= NEWCOMER && setup.member().is_err() {
-            // A process would have asked the members' APIs for these.
+            // A process would have asked the members' APIs for these, until one had them.
+            let is_known =
+                |quay: &Self| quay.furthest().succession().epoch() >= self.record.epoch();
+            self.until("a replica with the handover", is_known).await;
             setup.replica.learn(self.furthest().succession().since(0)).unwrap();
         }
         let links = self.network.join(machine, &setup.member().unwrap()).await;

@@ -52,7 +52,7 @@ pub struct Serve {
     /// Also listen here, for the checkout pages alone. Open this one to payers, and keep --listen private.
     #[arg(long, value_name = "ADDRESS")]
     checkout_listen: Option<SocketAddr>,
-    /// The URL under which payers reach the service's /checkout, such as https://pay.example.com. By
+    /// The URL under which payers reach the service's /checkout, such as `https://pay.example.com`. By
     /// default it is that of the listener.
     #[arg(long, value_name = "URL", value_parser = web_url)]
     checkout_url: Option<String>,

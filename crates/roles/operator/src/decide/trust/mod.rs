@@ -292,7 +292,7 @@ impl Trust {
         self.trusted.as_deref().filter(|_| self.is_linked)
     }
 
-    /// The checked and the trusted state, for an [`Observation`](super::Observation).
+    /// The checked and the trusted state, for an [`Observation`].
     pub fn states(&self) -> (Arc<State>, Option<Arc<State>>) {
         (self.facts.share_checked(), self.trusted.clone().filter(|_| self.is_linked))
     }
