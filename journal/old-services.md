@@ -32,3 +32,8 @@ Leaping at a fixed block, such as the first under rules 5, was a wrong guess of 
 ## 2212981f beside this release
 
 Its payouts have keys, and it gives a key to a customer only if it was first to open that address, so neither can clash. On a shared file its next write fails, since the migration renames a table.
+
+## Checking the fixes
+
+The independent scripts for VA1 and VA3 can't set themselves up any more. Each has b1c5baa3's service go on working after Quay's upgrade. They vote for rules 4 and then start today's programs, whose Quay is under rules 5, which that service can't read. That is from reading them.
+So three patches in `scripts/bugs` take the fixes out instead, and the test that each names was seen to fail: `take-a-payout-with-no-key`, `trust-an-old-check-of-nonces` and `number-on-past-a-change-of-nothing`.
