@@ -54,7 +54,7 @@ def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> 
         schemas = json.load(answer)["components"]["schemas"]
     for name in [
         *("Order", "Part", "Payout", "Entry", "Status", "Deposit", "DepositRefund"),
-        *("Invoice", "Payment", "Created", "InvoiceLink"),
+        *("Invoice", "Payment", "Created", "InvoiceLink", "Quote"),
     ]:
         assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
     for name in ["PayoutState", "Stage", "Cause", "DepositState", "InvoiceState", "Ledger"]:
@@ -72,7 +72,7 @@ def test_any_text_is_a_key_and_names_one_payout(client: Client, about: dict[str,
     with pytest.raises(TimeoutError, match="held"):
         client.pay(key, order)
         client.wait(key, timeout_s=0)
-    assert [payout.key for payout in client.payouts("held")] == [key]
+    assert [payout.key for payout in client.payouts("held")] == [key] and client.quote(order).would_be_held
     assert json.loads(client.unsigned(key))["request"]["action"]["keyed"]
     assert not client.reclaim(key).reclaims
     assert client.cancel(key).key == key

@@ -10,7 +10,7 @@ import sys
 import time
 from collections.abc import Callable
 
-from ferrybridge import Client
+from ferrybridge import Client, Order
 
 # Each call is made this often, or for this long.
 TIMES, TIMING_MS = 100, 3_000
@@ -34,6 +34,7 @@ calls: dict[str, Callable[[int], object]] = {
     "deposits by customer": lambda _: list(wallet.deposits(reference="customer 0")),
     "a page of deposits": lambda _: list(itertools.islice(wallet.deposits(), 1_000)),
     "refund a deposit": lambda _: wallet.refund_deposit(small, PAYEE),
+    "a quote": lambda _: wallet.quote(Order(PAYEE, 200_000)),
     "an unsigned payout": lambda _: wallet.unsigned(held),
     "reclaim": lambda _: wallet.reclaim(held),
 }

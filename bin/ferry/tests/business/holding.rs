@@ -4,7 +4,10 @@ use serde_json::{Value, json};
 use tokio::process::Command;
 
 use super::firm::{ADDRESS, FUNDS, Firm, Server, key_of, payee, until};
-use crate::operating::site::{in_repository, run};
+use crate::{
+    operating::site::{in_repository, run},
+    wallet::user::Town,
+};
 
 fn is(state: &'static str) -> impl Fn(&Value) -> bool {
     move |payout| payout["state"] == state
@@ -93,4 +96,28 @@ async fn every_shipped_alert_of_the_service_passes_a_test() {
     for name in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(tests.contains(&format!("- alertname: {name}\n")), "{name}");
     }
+}
+
+/// The one lane can promise three batches of a tenth of a coin.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_too_large_to_promise_is_paid_only_if_its_order_gives_up_the_deadline() {
+    let town = Town::with(|blueprint| {
+        (blueprint.lanes, blueprint.adds_lanes) = (2, false);
+        blueprint.settings.batch_max = bitcoin::Amount::ONE_BTC / 10;
+    })
+    .await;
+    town.bridge.start_mining().await.unwrap();
+    let firm = Firm::within(town).await;
+    let server = Server::start(&firm.user, "").await;
+    let (api, mut order) = (&server.api, json!({ "to": ADDRESS, "amount": 50_000_000 }));
+    let quote = api.post("/v1/quotes", order.clone()).await;
+    assert!(quote["message"].to_string().contains("no_deadline"), "{quote}");
+    api.pay("a", &order).await.unwrap();
+
+    order["no_deadline"] = true.into();
+    assert!(api.post("/v1/quotes", order.clone()).await["fee"].is_u64());
+    assert_eq!(api.pay("a", &order).await.unwrap()["code"], "key_reused");
+    api.pay("b", &order).await.unwrap();
+    api.payout_when("a", is("failed")).await;
+    api.payout_when("b", is("paid")).await;
 }

@@ -66,7 +66,7 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     other.token = "0".repeat(64);
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
     assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
-    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 17);
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 18);
     other.token =
         std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");
@@ -185,4 +185,31 @@ async fn withdrawals_wait_for_room_and_can_be_cancelled_meanwhile() {
     let feed = api.feed_of(1 + keys.len()).await;
     assert!(feed.iter().all(|it| it["payout"] != "huge"));
     assert!((FUNDS - 51_000_000..FUNDS - 50_000_000).contains(&firm.balance().await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quote_is_what_the_payout_then_costs() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    let quote = async |order: &Value| server.api.post("/v1/quotes", order.clone()).await;
+    let transfer = json!({ "to": payee(0), "amount": 1_000, "memo": "for a longer request" });
+    let withdrawal = json!({ "to": ADDRESS, "amount": 10_000_000 });
+    for (key, order) in [("transfer", &transfer), ("withdrawal", &withdrawal)] {
+        let (quoted, before) = (quote(order).await, firm.balance().await);
+        assert_eq!(quoted["would_be_held"], false);
+        assert_eq!(quoted["expected_blocks"].is_u64(), key == "withdrawal", "{quoted}");
+        server.api.pay(key, order).await.unwrap();
+        server.api.payout_when(key, |payout| payout["state"] != "pending").await;
+        let cost = before - firm.balance().await - order["amount"].as_u64().unwrap();
+        let [fee, most] = ["fee", "fee_at_most"].map(|name| quoted[name].as_u64().unwrap());
+        assert!(cost <= most && cost.abs_diff(fee) <= most - fee, "{cost} for {quoted}");
+    }
+    assert_eq!(quote(&json!({ "to": payee(0), "amount": FUNDS })).await["would_be_held"], true);
+
+    let bridge = wallet::Bridge::new(firm.town.bridge.public.clone()).unwrap();
+    let founders = bridge.roster(tx_graph::RosterId(0)).await.unwrap();
+    let lot = founders.context().unwrap().covenant().lot();
+    let vault = bitcoin::Address::from_script(lot.script_pubkey(), keel_client::NETWORK).unwrap();
+    let refusal = quote(&json!({ "to": vault, "amount": 10_000_000 })).await;
+    assert_eq!(refusal["code"], "invalid", "{refusal}");
 }

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict
 from datetime import date
 from typing import TypeVar
-from urllib.parse import quote
+from urllib.parse import quote as escape
 
 from .errors import ServiceError
 from .models import (
@@ -25,6 +25,7 @@ from .models import (
     Order,
     Payout,
     PayoutState,
+    Quote,
     Statement,
     Status,
     known_fields,
@@ -147,6 +148,10 @@ class Client:
         path = _path("invoices", invoice_id, "refund")
         return Payout.from_json(self._call(path, {"wait_s": wait_s}, {"to": to, "amount": amount}))
 
+    def quote(self, order: Order) -> Quote:
+        """What paying `order` would cost now, and how long it would take."""
+        return Quote(**known_fields(Quote, self._call("/v1/quotes", body=asdict(order))))
+
     def pay(self, key: str, order: Order, *, wait_s: int = _WAIT_S) -> Payout:
         """Pays once for each `key`. It waits up to `wait_s` for Quay, and may return one that is pending."""
         return self.pay_all({key: order}, wait_s=wait_s)[0]
@@ -227,7 +232,7 @@ class Client:
 
 
 def _path(kind: str, name: str, *rest: str) -> str:
-    return "/".join(("/v1", kind, quote(name, safe=""), *rest))
+    return "/".join(("/v1", kind, escape(name, safe=""), *rest))
 
 
 def _in_calls(items: Iterable[_Item]) -> Iterator[list[_Item]]:

@@ -40,6 +40,7 @@ class Order:
     memo: str | None = None
     fee_max: int | None = None
     reference: str | None = None
+    no_deadline: bool = False
 
 
 @dataclass(frozen=True)
@@ -181,6 +182,17 @@ class InvoiceLink:
 
     link: str
     address: str | None
+    warnings: list[str]
+
+
+@dataclass(frozen=True)
+class Quote:
+    """What a payout would cost on top of its amount, and how long it would take."""
+
+    fee: int
+    fee_at_most: int
+    would_be_held: bool
+    expected_blocks: int | None
     warnings: list[str]
 
 

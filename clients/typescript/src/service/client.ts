@@ -15,6 +15,7 @@ import type {
   Order,
   Payout,
   PayoutState,
+  Quote,
   Statement,
   Status,
 } from "./models.ts";
@@ -129,6 +130,11 @@ export class WalletService {
     { waitS = WAIT_S } = {},
   ): Promise<Payout> {
     return this.#transport.call(path("invoices", id, "refund"), { wait_s: waitS }, order);
+  }
+
+  /** What paying `order` would cost now, and how long it would take. */
+  quote(order: Order): Promise<Quote> {
+    return this.#transport.call("/v1/quotes", {}, order);
   }
 
   /** Pays once for each `key`. It waits up to `waitS` for Quay, and may return one that is pending. */

@@ -35,6 +35,16 @@ export interface Order {
   memo?: string | null;
   fee_max?: number | null;
   reference?: string | null;
+  no_deadline?: boolean;
+}
+
+/** What a payout would cost on top of its amount, and how long it would take. */
+export interface Quote {
+  fee: number;
+  fee_at_most: number;
+  would_be_held: boolean;
+  expected_blocks: number | null;
+  warnings: string[];
 }
 
 /** One of a payout's withdrawals. Its `txid` can be replaced until it is `paid`. */

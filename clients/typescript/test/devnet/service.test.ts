@@ -23,6 +23,7 @@ test("the client of the wallet service does all that the service offers", async 
 
   const [key, order] = ["zoë/1?a=%2F#", { to: strangersAccount(), amount: 1_000 }];
   assert.equal(await service.payout(key), undefined);
+  assert((await service.quote(order)).would_be_held);
   assert.equal((await service.pay(key, order)).state, "held");
   await assert.rejects(service.pay(key, { ...order, amount: 2 }), { code: "key_reused" });
   await service.pay("unwanted", { ...order, amount: 1e12 });

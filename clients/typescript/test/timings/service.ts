@@ -141,6 +141,7 @@ async function main(customers: number, invoices: number, rate: number, seconds: 
         "deposits by customer": () => all(service.deposits({ reference: "customer 0" })),
         "a page of deposits": () => all(service.deposits(), 1_000),
         "refund a deposit": () => service.refundDeposit(small, { to: PAYEE }),
+        "a quote": () => service.quote({ to: PAYEE, amount: AMOUNT }),
         "an unsigned payout": () => service.unsigned("held"),
         reclaim: () => service.reclaim("held"),
         status: () => service.status(),

@@ -133,7 +133,7 @@ impl Record {
             let parts = || cell.split([char::from(delimiter), '\n']).map(str::trim);
             let is_payee = |to: &str| {
                 let (to, amount) = (to.to_owned(), Amount::ONE_BTC.to_sat());
-                check(Order { to, amount, memo: None, fee_max: None, reference: None }).is_ok()
+                check(Order { to, amount, ..Order::default() }).is_ok()
             };
             parts().any(|it| coins_in(it, delimiter).is_ok()) && parts().any(is_payee)
         };
@@ -186,6 +186,7 @@ impl Columns {
             amount: coins_in(cell(self.coins), self.delimiter)?.to_sat(),
             memo: optional(self.memo),
             fee_max: None,
+            no_deadline: false,
             reference: optional(self.reference),
         })
     }

@@ -10,6 +10,7 @@ mod invoices;
 mod metrics;
 mod payouts;
 mod problem;
+mod quotes;
 mod service;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(payouts::cancel))
         .routes(routes!(payouts::reclaim))
         .routes(routes!(payouts::unsigned))
+        .routes(routes!(quotes::quote))
         .routes(routes!(addresses::addresses))
         .routes(routes!(deposits::list_deposits))
         .routes(routes!(deposits::deposit))

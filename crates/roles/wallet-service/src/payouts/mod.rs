@@ -20,7 +20,7 @@ pub(crate) use holding::{Holding, unsigned_request};
 pub(crate) use journal::{Conflict, Journal, Standing};
 pub(crate) use key_rows::KeyRows;
 pub(crate) use new_names::NewNames;
-pub(crate) use order::{Order, canonical_key};
+pub(crate) use order::{Order, Payee, canonical_key};
 pub(crate) use outlook::{Fees, Outlook};
 pub(crate) use payout::{Payout, PayoutState};
 pub(crate) use record::Origin;

@@ -29,6 +29,10 @@ pub(crate) struct Order {
     pub fee_max: Option<u64>,
     /// Your own name for the customer. It is put on the feed's entries, and is never sent to Quay.
     pub reference: Option<String>,
+    /// For a withdrawal that the bridge can't promise to pay in 2 hours. It waits
+    /// behind all others, and can be reclaimed if nobody pays it.
+    #[serde(default)]
+    pub no_deadline: bool,
 }
 
 pub(crate) enum Payee {
@@ -97,7 +101,12 @@ impl Order {
         Ok(match self.payee(network)? {
             Payee::Account(to) => Action::Transfer { to, amount, memo },
             Payee::Address(to) => {
-                BridgeAction::Withdraw { script: to.script_pubkey(), amount, fee_max }.into()
+                let script = to.script_pubkey();
+                match self.no_deadline {
+                    true => BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max },
+                    false => BridgeAction::Withdraw { script, amount, fee_max },
+                }
+                .into()
             }
         })
     }

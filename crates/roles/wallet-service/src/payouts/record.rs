@@ -102,7 +102,8 @@ impl Record {
     pub fn is_repeated_by(&self, order: &Order, origin: Origin) -> bool {
         let own = &self.payout.order;
         (&own.to, own.amount, &own.memo) == (&order.to, order.amount, &order.memo)
-            && (origin == Origin::File || own.reference == order.reference)
+            && (origin == Origin::File
+                || (&own.reference, own.no_deadline) == (&order.reference, order.no_deadline))
             && ([origin, self.origin].contains(&Origin::File) || own.fee_max == order.fee_max)
     }
 
