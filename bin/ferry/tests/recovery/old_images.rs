@@ -4,7 +4,7 @@ use bitcoin::{Amount, SignedAmount, Transaction};
 use harness::bridge::{OPERATOR, SEQUENCER};
 use harness::cluster::{Cluster, Disk, NodeId};
 use keel_client::Reorg;
-use quay_state::{SequencerIndex, keys};
+use quay_state::{SequencerIndex, bridge::DepositStatus, keys};
 
 use super::{resuming::site, users::Users};
 use crate::membership::crew::Crew;
@@ -166,11 +166,15 @@ async fn members_on_images_from_before_a_returning_depositors_next_address_wait_
     let first = imaged.users.address(0).await;
     let crew = Crew::new(imaged.site.bridge.clone()).unwrap();
     seat_a_newcomer(&crew, 3).await;
-    // The Voids that move the batons would show the later blocks by themselves.
+    // The Voids that move the batons would show the later blocks by themselves. So would the Sweep of
+    // a migration fee that no migration needed.
     let have_moved = async || {
         let state = crew.until("Quay answers", |_| true).await.unwrap();
         let has_moved = |(_, lane): (_, &quay_state::bridge::Lane)| lane.roster.0 > 0;
-        state.batches.is_empty() && state.lanes.iter().all(has_moved) && state.seal_margin() == 1
+        state.batches.is_empty()
+            && state.lanes.iter().all(has_moved)
+            && state.seal_margin() == 1
+            && state.deposits.iter().all(|(_, deposit)| deposit.status != DepositStatus::Waiting)
     };
     imaged.users.mine_until(have_moved).await;
     imaged.settle().await;

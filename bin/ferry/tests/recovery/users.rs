@@ -100,10 +100,9 @@ impl Users {
         at: &DepositAddress,
         coin: Coin,
     ) -> bitcoin::Transaction {
-        let Public { roster, settings, .. } = bridge.public.clone();
-        let context = tx_graph::Context::new(roster, settings.params).unwrap();
+        let (_, roster) = bridge.first_roster();
         let (key, rate) = (Wallets::refund_key(rank), FeeRate::from_sat_per_vb_u32(20));
-        at.refund(&context, coin, (&key, script(rank)), rate).unwrap()
+        at.refund(roster.context().unwrap(), coin, (&key, script(rank)), rate).unwrap()
     }
 
     pub async fn send(&self, from: usize, to: usize, amount: Amount) {

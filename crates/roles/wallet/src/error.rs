@@ -19,7 +19,10 @@ pub enum Error {
     Graph(#[from] tx_graph::Error),
     #[error("Quay has no {0}; check that the network file is this bridge's")]
     Missing(&'static str),
-    #[error("Quay names a roster that the operators never agreed to; don't deposit")]
+    #[error(
+        "Quay names a roster that the network file's operators never agreed to, so that or the file \
+         may be forged; don't deposit"
+    )]
     ForeignRoster,
     #[error(
         "the operators have changed, and Keelchain doesn't show that yet; deposit in a few blocks"
