@@ -71,3 +71,16 @@ Triggers queue each event in the transaction of its change, so no path can forge
 | A Refund that is signed early races a Sweep | Only a deposit that won't be minted can be refunded. |
 | A committee retires, and a new copy can't prove an old payment's memo | The invoice's row on Quay proves that payment for two years. |
 | A refounded bridge's feed calls an old invoice unpaid | The cipher's key depends on the generation, so that invoice is unknown. |
+
+## What was measured
+
+The aim is 1,000 invoices a second with 100,000 customers and a million invoices, and no call's p99 over 100 ms. **Only the rate was shown.** `scripts/bench-wallet-service` had one run, on a development build and a 32-core machine whose load rose from 90 to 350. It was stopped before it printed the times of each call.
+
+| | |
+| --- | --- |
+| Signing up 100,000 customers | 84 s |
+| Making a million invoices, with 128 calls at a time | 348 s, or 2,878 a second. The median was 29 ms, and the p99 232 ms. |
+| A checkout at a phone's width, from the date of a payment's block on Quay | 188 ms, in one run of the browser test |
+
+An invoice's first link and a customer's first address each wait for a block of Quay, so we expect those two to miss 100 ms on any machine.
+The seeded test of faults passed on seeds 0 to 5.
