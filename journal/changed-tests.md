@@ -4,7 +4,7 @@ The credit rule, the second lock and the budgets changed many tests with them. A
 the simulation's books or the second checker, and each change to the reviews' tests. All of those keep their names and assertions.
 The shared scenarios that the project ships are unchanged to the byte.
 
-[The changes that came with rules 5](runs/changed-tests-rules-5.md) have a page of their own.
+[The changes that came with rules 5](runs/changed-tests-rules-5.md) have a page of their own, and so have [those of the redesigns](runs/changed-tests-redesigns.md).
 
 ## Looser, and made strict again
 
@@ -882,10 +882,10 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| `three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns` | Replaced by `simulated::censors::`, which allow 5 s in place of 20, and add padding and sitting on blocks. | Not yet checked |
-| `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` | Their rule is gone. `turn_watch_tests` plays the same leaders against the new one, and the last is no longer expected to fail (K19). | Not yet checked |
-| `blocks_shrink_only_when_the_links_are_clogged`, `far_apart_a_block_holds_what_fits_its_time_and_each_lost_turn_makes_it_smaller`, `of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again`, and those of `forward_targets` | Deleted with what they tested. `streams::tests` covers thin links, cold connections and lost messages. | Not yet checked |
-| `a_repeat_is_welcome_and_a_rival_is_not` | A second sequencer's copy is now held too, so it asserts that a block takes only one, and that both leave. | Not yet checked |
+| `three_censors_delay_a_transfer_by_a_sixth_of_their_three_long_turns` | Replaced by `simulated::censors::`, which allow 5 s in place of 20, and add padding and sitting on blocks. | Stricter |
+| `a_block_that_takes_one_of_a_hundred_overdue_requests_has_passed_over_the_rest`, `a_leader_that_works_through_a_backlog_in_the_smallest_blocks_keeps_its_turn`, `padding_does_not_excuse_a_trickle` | Their rule is gone. `turn_watch_tests` plays the same leaders against the new one, and the last is no longer expected to fail (K19). | The rule is gone, and the new tests have each leader |
+| `blocks_shrink_only_when_the_links_are_clogged`, `far_apart_a_block_holds_what_fits_its_time_and_each_lost_turn_makes_it_smaller`, `of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again`, and those of `forward_targets` | Deleted with what they tested. `streams::tests` covers thin links, cold connections and lost messages. | The mechanism is gone |
+| `a_repeat_is_welcome_and_a_rival_is_not` | A second sequencer's copy is now held too, so it asserts that a block takes only one, and that both leave. | As strict |
 
 ## Changes that had no row
 
@@ -902,9 +902,9 @@ An independent review read every change to an existing test from `f72f98c4` to `
 
 | test | change | review |
 | --- | --- | --- |
-| `simulated::frontier` | The private notarization is made at each depth from 1 to 5, by leaders that run ahead. The set-up then cuts the faulty off both ways, so that the depth stays. | Not yet |
-| The simulated Quay's `start` | A newcomer waits until some replica has its handover, as a process does. After a kill, a lazily flushed replica lacks a handover that was confirmed just before. | Not yet |
-| The fuzz target `bridge_requests` | A refused request may also add to the count of blocks' bytes, and its fee may make an attestation due. | Not yet |
-| `rejoin::tests` | The bounds are those of a lookahead of 2. | Not yet |
-| `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | Not yet |
-| The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | Not yet |
+| `simulated::frontier` | The private notarization is made at each depth from 1 to 5, by leaders that run ahead. The set-up then cuts the faulty off both ways, so that the depth stays. | Stricter |
+| The simulated Quay's `start` | A newcomer waits until some replica has its handover, as a process does. After a kill, a lazily flushed replica lacks a handover that was confirmed just before. | Looser, and no further than a process waits |
+| The fuzz target `bridge_requests` | A refused request may also add to the count of blocks' bytes, and its fee may make an attestation due. | Looser by three named keys, as the rules are |
+| `rejoin::tests` | The bounds are those of a lookahead of 2. | As exact, for the new rule |
+| `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | As strict |
+| The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | As strict |

@@ -8,6 +8,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [Speed in January 2027](speed-2027-01.md) | The peak against the release `bb0feab3`, and the targets for Quay, withdrawals and deposits |
 | [What the fixes cost](cost-of-fixes.md) | The peak at b1c5baa3 and under rules 4, three times each |
 | [Tests that changed with rules 5](changed-tests-rules-5.md) | Each changed fault test and checker, and an independent reading of them |
+| [Tests that changed with the redesigns](changed-tests-redesigns.md) | An independent reading of each, and the few that are looser |
 | [An independent test of rules 5](independent-test-rules-5.md) | Commitments and fee caps on real processes, and what it found |
 | [The growth test](growth.md) | How far each flood grows a sequencer, 20 times in a row |
 | [Quay alone](quay-alone.md) | Transfers with no bridge, up to 30,000 a second |
