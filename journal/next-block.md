@@ -12,7 +12,7 @@ The two have one cause: Quay didn't know how many withdrawals to expect.
 | option | why, or why not |
 | --- | --- |
 | A timer | With Poisson blocks, long gaps use up the lanes. A review's model of an 8 s timer made the peak worse, 79% for 89%. And Quay makes no block while it has no request. |
-| Grow a Payout by replacing it | About 99%, but Voids, reclaims and the audit all rest on a batch being fixed. |
+| Grow a Payout by replacing it | About 99%, but Voids, reclaims and the audit all rest on a batch being fixed. [A quiet bridge now does it](growing-batches.md). |
 | Make each batch of a block a little larger than the last | It needs no history, but takes 14 Payouts for 100 withdrawals and over 25 for 1,000 (derived). |
 | **A sixth of a usual block** | Chosen. On average half a batch, a twelfth of the withdrawals, is still queued when the block comes. |
 

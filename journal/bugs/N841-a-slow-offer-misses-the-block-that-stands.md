@@ -2,7 +2,7 @@
 
 Component: operator
 Status: open
-Tests: `a_short_batch_is_paid_in_time_though_only_its_first_block_stands` (expected to fail)
+Tests: `and_on_a_busy_bridge` (expected to fail), `a_short_batch_is_paid_in_time_though_only_its_first_block_stands`
 
 ## How it shows
 
@@ -28,4 +28,8 @@ A Keelchain block that found nobody queued gave its short batch to the first wit
 The rule also cut a batch between blocks whose 4,289 units of fees didn't pay for its Payout, which `at_any_load_most_withdrawals_are_batched_before_the_block_and_those_batches_pay_their_way` forbids. It was undone.
 
 Cutting any batch whose fees do pay would also pass the test. But that is a withdrawal or two of usual size, so busy blocks would use all 95 spare lanes in place of about 6 (reasoned).
-What would shrink the gap to one round trip at no cost in bytes is a Payout that grows by replacement, and that needs batches that aren't fixed.
+
+## What is left
+
+With up to 96 withdrawals a block, [the first is now batched at once and the batch grows](../growing-batches.md), so the gap is one round trip, and the first test passes.
+It remains on a busier bridge, for a withdrawal whose fee doesn't cover a replacement, and for those that follow a batch that is full or closed.

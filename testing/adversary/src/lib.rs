@@ -26,8 +26,8 @@ pub use claims::{Raid, Timelock, impostor};
 pub use forgery::{FalseFact, Flaw, false_mint};
 pub use gang::{Bribe, Bribed, Gang};
 pub use payouts::{
-    MARGIN, Purse, batches_behind_parts, crooked_payout, double_spend, is_contested, offer,
-    paid_batches, rate_to_double_spend,
+    MARGIN, Purse, batches_behind_parts, crooked_payout, double_spend, is_contested,
+    is_outgrown_payout_mined, offer, paid_batches, rate_to_double_spend,
 };
 pub use pins::{ballast, padded, payouts_to_keep_out};
 pub use storm::{Killer, Storm, Volley};

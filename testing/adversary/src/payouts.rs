@@ -162,3 +162,9 @@ pub fn batches_behind_parts(state: &State) -> Vec<OpenBatch<'_>> {
     });
     behind.collect()
 }
+
+/// Whether Quay shows a Payout as mined that its batch had outgrown.
+pub fn is_outgrown_payout_mined(state: &State) -> bool {
+    let mut parts = state.mined_parts.iter();
+    parts.any(|(id, parts)| parts.iter().any(|part| state.is_outgrown(*id, part.by.txid)))
+}

@@ -64,6 +64,9 @@ impl Game {
         if !self.world().state.mined_parts.is_empty() {
             self.coverage.reach("Quay: a batch is partly paid");
         }
+        if adversary::is_outgrown_payout_mined(&self.world().state) {
+            self.coverage.reach("Quay: an outgrown Payout is mined");
+        }
         // A fork's sides are held against the vault together, when they have both caught up.
         if self.other_side.is_some() {
             return Ok(());

@@ -29,7 +29,9 @@ use std::ops::Range;
 
 pub use books::Fault;
 use rayon::prelude::*;
-pub use rules::{FIRST_PART_GAME, FIRST_REDEEM_GAME, FIRST_RESCUE_GAME, Miners, Rules};
+pub use rules::{
+    FIRST_GROWTH_GAME, FIRST_PART_GAME, FIRST_REDEEM_GAME, FIRST_RESCUE_GAME, Miners, Rules,
+};
 use simulation::Coverage;
 
 /// Plays one game to its end, or to its first fault. A panic in any role's code is one too.

@@ -53,6 +53,13 @@ const PARTS: [(&str, Move); 4] = [
     ("a cheat has a partial Payout approved", Game::pay_part),
     ("users withdraw with no deadline", Game::withdraw_in_a_crowd),
 ];
+/// Half of the moves in a game with growth.
+const GROWTH: [(&str, Move); 4] = [
+    ("users withdraw one after another", Game::withdraw_in_turn),
+    ("users withdraw one after another", Game::withdraw_in_turn),
+    ("a cheat adds to a batch", Game::grow),
+    ("a cheat has a partial Payout approved", Game::pay_part),
+];
 
 impl Game {
     pub(crate) fn request(&mut self) {
@@ -60,6 +67,8 @@ impl Game {
         let (name, make) = if self.fancies(rare.0) { rare } else { self.pick(COMMON).unwrap() };
         let is_of_parts = self.rules.has_parts && self.dice.bool();
         let (name, make) = if is_of_parts { self.pick(PARTS).unwrap() } else { (name, make) };
+        let is_of_growth = self.rules.has_growth && self.dice.bool();
+        let (name, make) = if is_of_growth { self.pick(GROWTH).unwrap() } else { (name, make) };
         if make(self, cheat).is_some() {
             self.note(name, cheat);
         }
@@ -163,6 +172,41 @@ impl Game {
         Some(())
     }
 
+    /// Each is answered before the next comes, by a cheat if the growing batch is one's.
+    fn withdraw_in_turn(&mut self, _: u16) -> Option<()> {
+        for _ in 0..self.dice.u8(2..=4) {
+            let amount = self.dice.u64(1..=3);
+            self.withdraw(amount)?;
+            self.work();
+            for cheat in CHEATS {
+                self.grow(cheat);
+            }
+        }
+        Some(())
+    }
+
+    /// Offers for the newest batch as it is, or with the queue. Quay must refuse the latter unless the
+    /// batch is the cheat's and still grows.
+    fn grow(&mut self, cheat: u16) -> Option<()> {
+        let state = self.world().state.clone();
+        let batch = *state.batches.iter().next_back()?.0;
+        state.baton_for(batch)?;
+        let funding = self.some_coin(cheat)?;
+        let payout = match state.queued.is_empty() {
+            true => self.crew.world.payout(cheat, batch, funding),
+            false => self.crew.world.grown_payout(cheat, batch, funding),
+        };
+        self.hoard.keep(PAYOUT, payout.ok()?);
+        Some(())
+    }
+
+    fn some_coin(&mut self, cheat: u16) -> Option<Coin> {
+        let wallet = self.world().state.latest_context().wallet(OperatorId(cheat)).unwrap();
+        let own = self.world().keelchain.chain().coins_of(wallet.script_pubkey());
+        let own = Vec::from_iter(own.map(|(outpoint, it, _)| Coin { outpoint, value: it.value }));
+        self.pick(own)
+    }
+
     fn pay_part(&mut self, cheat: u16) -> Option<()> {
         let count = self.dice.u16(1..=2);
         self.offer(cheat, Some(count))
@@ -180,10 +224,7 @@ impl Game {
                 .is_some_and(|baton| count.is_none_or(|it| state.divide(*id, baton, it).is_ok()))
         });
         let batch = self.pick(payable)?;
-        let wallet = state.latest_context().wallet(OperatorId(cheat)).unwrap();
-        let own = self.world().keelchain.chain().coins_of(wallet.script_pubkey());
-        let own = Vec::from_iter(own.map(|(outpoint, it, _)| Coin { outpoint, value: it.value }));
-        let funding = self.pick(own)?;
+        let funding = self.some_coin(cheat)?;
         let payout = self.crew.world.payout_to(cheat, batch, funding, count).ok()?;
         self.hoard.keep(PAYOUT, payout);
         Some(())

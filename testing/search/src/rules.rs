@@ -16,6 +16,8 @@ pub const FIRST_PART_GAME: u64 = 2_000;
 
 /// From this game on, the cheats refuse migrations in those with the veto off.
 pub const FIRST_RESCUE_GAME: u64 = 3_000;
+/// From this game on, withdrawals come one after another in half of them, so that batches grow.
+pub const FIRST_GROWTH_GAME: u64 = 4_000;
 
 /// How much of Keelchain the adversary owns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +49,8 @@ pub struct Rules {
     pub refuses_migrations: bool,
     /// Whether withdrawals come in crowds, some with no deadline, and cheats pay parts of batches.
     pub has_parts: bool,
+    /// Whether batches grow within a block, and the adversary keeps their Payouts of every size.
+    pub has_growth: bool,
 }
 
 impl Rules {
@@ -64,6 +68,7 @@ impl Rules {
             has_redeems: veto_operators == 0 && seed >= FIRST_REDEEM_GAME && dice.bool(),
             refuses_migrations: veto_operators == 0 && seed >= FIRST_RESCUE_GAME,
             has_parts: (FIRST_PART_GAME..FIRST_RESCUE_GAME).contains(&seed) && dice.bool(),
+            has_growth: seed >= FIRST_GROWTH_GAME && dice.bool(),
         }
     }
 

@@ -4,7 +4,9 @@ use bitcoin::{Amount, FeeRate};
 
 /// What a Payout has beside its users.
 const PAYOUT_VBYTES: u64 = 500;
-/// A usual block's withdrawals share this many Payouts.
+/// A usual block's withdrawals share one Payout for each so many of them, and at least one.
+const SHARERS: u64 = 16;
+/// They share this many at most.
 const PAYOUTS_A_BLOCK: u64 = 6;
 /// A usual block is the mean of about this many.
 const BLOCKS_AVERAGED: u64 = 8;
@@ -37,8 +39,11 @@ impl Tariff {
 
     /// The fee for one output's bytes, where operators have this many lanes.
     pub fn fee(&self, rate: FeeRate, output_vbytes: u64, lanes: u64) -> Amount {
-        let shared = (PAYOUT_VBYTES * PAYOUTS_A_BLOCK * BLOCKS_AVERAGED)
-            .div_ceil(self.recent.max(1))
+        let share_of =
+            |payouts: u64| (PAYOUT_VBYTES * payouts * BLOCKS_AVERAGED).div_ceil(self.recent.max(1));
+        let shared = PAYOUT_VBYTES
+            .div_ceil(SHARERS)
+            .clamp(share_of(1), share_of(PAYOUTS_A_BLOCK))
             .max(PAYOUT_VBYTES.div_ceil(BATCH_WITHDRAWALS));
         let half_a_round = lanes.min(BLOCK_BATCHES) * BATCH_WITHDRAWALS / 2;
         let load = self.so_far.max(self.recent.div_ceil(BLOCKS_AVERAGED));

@@ -63,6 +63,18 @@ mod search {
         );
     }
 
+    #[test]
+    fn nor_of_growing_batches() {
+        play_100(
+            (::search::FIRST_GROWTH_GAME..).filter(|it| ::search::Rules::draw(*it).has_growth),
+            &[
+                "Quay: an outgrown Payout is mined",
+                "a cheat adds to a batch",
+                "rules: Quay is forked",
+            ],
+        );
+    }
+
     fn play_100(games: impl Iterator<Item = u64>, paths: &[&str]) {
         let play =
             |game| ::search::play(game).unwrap_or_else(|fault| panic!("game {game}: {fault}"));

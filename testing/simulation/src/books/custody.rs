@@ -168,7 +168,7 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
         let lasting = recent.map(|(_, rate)| *rate).fold(*going, Ord::min);
         scale(state.params().normal_fee_rate, percent).clamp(lasting, *going)
     });
-    let vbytes = state.attempt_draft(batch, payer).ok()?.vbytes();
+    let vbytes = state.approved_attempt(number, it.txid).ok()?.vbytes();
     let believed = believed.max().filter(|_| !batch.withdrawals.is_empty());
     let asked = believed.map(|rate| fee_at(scale(rate, BID_PERCENT), vbytes));
     // A block that another's partial Payout took was missed too.
@@ -177,7 +177,11 @@ fn forced_fee(stage: &SimulationStage, id: OperatorId, it: &Verified) -> Option<
     let earlier = parts.map(|part| part.transaction.body.input[0].previous_output);
     let batons = BTreeSet::from_iter(earlier.chain([payer.baton().outpoint]));
     let bids = batch.made.0..stage.keel.tip().0;
-    let rung = bids.map(|tip| rung_at(stage, (id, batch), &batons, KeelHeight(tip))).max();
+    // An outgrown rival could take one of the blocks that are left.
+    let mut rivals = state.attempts_at(number).filter(|(_, it)| it.payer.baton() == payer.baton());
+    let at_risk = u32::from(rivals.any(|(txid, _)| state.is_outgrown(number, txid)));
+    let rung =
+        bids.map(|tip| rung_at(stage, (id, batch), (&batons, at_risk), KeelHeight(tip))).max();
     let share = CLIMB_STEP.pow(MISSES_TO_CEILING.saturating_sub(rung.unwrap_or(0)));
     asked.max(Some((PAYOUT_FEE_MAX / share * BID_PERCENT / 100).min(PAYOUT_FEE_MAX)))
 }
@@ -201,7 +205,7 @@ fn used_blocks(stage: &SimulationStage, batch: &Batch, tip: KeelHeight) -> u32 {
 fn rung_at(
     stage: &SimulationStage,
     (id, batch): (OperatorId, &Batch),
-    batons: &BTreeSet<OutPoint>,
+    (batons, at_risk_blocks): (&BTreeSet<OutPoint>, u32),
     tip: KeelHeight,
 ) -> u32 {
     let state = stage.quay.state();
@@ -215,5 +219,5 @@ fn rung_at(
     let ages = rows.map(|it| tip.since(it.requested));
     let hurried =
         ages.filter(|age| missed >= MISSES_TO_HURRY && *age < Params::PAYOUT_BLOCKS.into());
-    hurried.map(|age| age.saturating_sub(1)).fold(missed, u32::max)
+    hurried.map(|age| (age + at_risk_blocks).saturating_sub(1)).fold(missed, u32::max)
 }

@@ -62,6 +62,9 @@ pub(super) fn note_block(stage: &mut SimulationStage, height: usize) {
     if parent.lacks_deposit_keys() && block.state.latest_roster_version().deposit_keys().is_some() {
         paths.push("quay: adopts deposit keys");
     }
+    if adversary::is_outgrown_payout_mined(&block.state) {
+        paths.push("quay: sees an outgrown Payout mined");
+    }
     if block.state.lanes.len() > parent.lanes.len() {
         paths.push("quay: adds lanes");
     }
@@ -128,6 +131,8 @@ fn of_action(action: &BridgeAction) -> Option<&'static str> {
             "quay: a rotated-to key sends its old key credit"
         }
         BridgeAction::Pass { .. } => "quay: a batch is passed on",
+        BridgeAction::PayMore { .. } => "quay: a batch grows",
+        BridgeAction::CloseBatch { .. } => "quay: an operator closes a batch",
         BridgeAction::PayPart { .. } => "quay: approves a partial Payout",
         BridgeAction::WithdrawWithoutDeadline { .. } => "quay: takes a withdrawal with no deadline",
         BridgeAction::Split { .. } => "quay: a batch is split",

@@ -104,7 +104,11 @@ fn is_paying(duty: &Duty) -> bool {
     matches!(
         duty,
         Duty::Request(
-            BridgeAction::Pay { .. } | BridgeAction::PayPart { .. } | BridgeAction::Pass { .. }
+            BridgeAction::Pay { .. }
+                | BridgeAction::PayPart { .. }
+                | BridgeAction::PayMore { .. }
+                | BridgeAction::CloseBatch { .. }
+                | BridgeAction::Pass { .. }
         ) | Duty::SendSealed { approval: Approval::Attempt { .. }, .. }
     )
 }

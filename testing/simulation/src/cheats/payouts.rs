@@ -56,6 +56,7 @@ impl Payouts {
         };
         for open in open {
             if self.held.contains_key(&open.baton.outpoint) {
+                outgrow(stage, &state, (id, cheat), open, requests);
                 continue;
             }
             if let Some(approved) = self.unsealed(&state, id, open) {
@@ -159,6 +160,24 @@ impl Held {
         let rest =
             change.value.checked_sub(stage.keel.fee_rate(1).fee_vb(PADDING_BYTES as u64)?)?;
         Draft::v3(vec![wallet.spend(change)], padded(wallet.holding(rest), PADDING_BYTES)).ok()
+    }
+}
+
+/// Adds the queue to a cheat's growing batch, so that the Payout that it holds leaves those users out.
+fn outgrow(
+    stage: &SimulationStage,
+    state: &State,
+    (id, cheat): (OperatorId, Cheat),
+    open: OpenBatch,
+    requests: &mut Requests,
+) {
+    if open.batch.assigned == Some(id)
+        && requests.pending().iter().all(|it| it.offer().is_none())
+        && let Some((&last, _)) = state.queued.iter().next_back()
+        && let Ok(batch) = state.grown(open.id, last)
+        && let Some(offer) = offer(stage, state, (id, cheat), OpenBatch { batch: &batch, ..open })
+    {
+        requests.add(BridgeAction::PayMore { batch: open.id, offer, last });
     }
 }
 

@@ -264,6 +264,29 @@ fn cheats_that_pay_in_parts_get_nobody_paid_twice_or_late() {
     );
 }
 
+/// Small withdrawals come one at a time, at every moment of a block, among the seed's own reorgs.
+fn trickling(seed: u64, cheat: Cheat) -> Scenario {
+    let scenario = staged(seed, all_operators_but_one(), cheat);
+    let withdraw = |nth: u32| Withdrawal {
+        user: nth as usize % 3,
+        amount: scenario.settings.batch_max / (30 + u64::from(nth % 7)),
+        tick: nth * TICKS_PER_BLOCK * 3 / 11,
+        reclaim: nth.is_multiple_of(5).then_some(ReclaimForm::OnQuay),
+    };
+    let mut faults = Scenario::draw(seed).faults;
+    faults.retain(|(_, fault)| matches!(fault, Fault::Reorg { .. }));
+    Scenario { lanes: 16, withdrawals: (0..48).map(withdraw).collect(), faults, ..scenario }
+}
+
+#[test]
+fn payouts_that_their_batch_has_outgrown_get_nobody_paid_twice_or_late() {
+    let cheats = [Cheat::PayLate, Cheat::PayParts, Cheat::Cycle, Cheat::Pin];
+    assert_reached(
+        &[run_all((0..12).map(|seed| trickling(seed, cheats[seed as usize % 4])))],
+        &["quay: a batch grows", "quay: sees an outgrown Payout mined"],
+    );
+}
+
 #[test]
 fn offers_in_vain_hold_up_neither_withdrawals_nor_new_lanes() {
     let growing = |seed, cheat| Scenario { adds_lanes: true, ..neglected(seed, cheat) };

@@ -169,15 +169,8 @@ impl World {
         funding: Coin,
         count: Option<u16>,
     ) -> Result<Transaction, BridgeRefusal> {
-        let baton = self.state.baton_for(batch).unwrap();
-        let offer = Offer {
-            baton,
-            funding: vec![funding],
-            receipt_value: Amount::from_sat(20_000),
-            fee_rate: RATE,
-            signatures: Vec::new(),
-        };
-        let payer = Payer::Operator(OperatorId(operator), offer.clone());
+        let offer = self.offer(batch, funding);
+        let baton = offer.baton;
         let (action, paid) = match count {
             None => (
                 BridgeAction::Pay { batch, offer },
@@ -188,8 +181,42 @@ impl World {
                 self.state.divide(batch, baton, count)?.0,
             ),
         };
+        self.approved_payout(operator, action, &paid)
+    }
+
+    /// The same, of a growing batch and all of the queue.
+    pub fn grown_payout(
+        &mut self,
+        operator: u16,
+        batch: BatchId,
+        funding: Coin,
+    ) -> Result<Transaction, BridgeRefusal> {
+        let last = *self.state.queued.iter().next_back().ok_or(BridgeRefusal::AlreadyDone)?.0;
+        let (paid, offer) = (self.state.grown(batch, last)?, self.offer(batch, funding));
+        self.approved_payout(operator, BridgeAction::PayMore { batch, offer, last }, &paid)
+    }
+
+    /// An unsigned offer at the usual rate.
+    pub fn offer(&self, batch: BatchId, funding: Coin) -> Offer {
+        Offer {
+            baton: self.state.baton_for(batch).unwrap(),
+            funding: vec![funding],
+            receipt_value: Amount::from_sat(20_000),
+            fee_rate: RATE,
+            signatures: Vec::new(),
+        }
+    }
+
+    fn approved_payout(
+        &mut self,
+        operator: u16,
+        action: BridgeAction,
+        paid: &quay_state::bridge::Batch,
+    ) -> Result<Transaction, BridgeRefusal> {
+        let (batch, offer) = action.offer().unwrap();
+        let payer = Payer::Operator(OperatorId(operator), offer.clone());
         self.ask(By::Operator(operator), action)?;
-        let txid = self.state.attempt_draft(&paid, &payer)?.txid();
+        let txid = self.state.attempt_draft(paid, &payer)?.txid();
         let draft = self.sealed(Approval::Attempt { batch, txid }).remove(0);
         Ok(self.signed(draft, operator).finish().unwrap())
     }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use bitcoin::{Amount, OutPoint};
 
 use super::{
-    BridgeAction, LotId, Mined, SPLIT_COST, Subject, SweepPlan, SweepPlanId, settings::PARTS_MAX,
+    BridgeAction, GROWN_WITHDRAWALS_MAX, LotId, Mined, SPLIT_COST, Subject, SweepPlan, SweepPlanId,
+    settings::PARTS_MAX,
 };
 use crate::budget::{ARCHIVE, DERIVE, READ, WRITE};
 use crate::{AccountId, State};
@@ -55,6 +56,13 @@ impl State {
             }
             PayPart { batch, .. } => {
                 WRITE * self.batches.get(batch).map_or(0, |it| it.withdrawals.len())
+            }
+            PayMore { batch, .. } if self.growing_batch() == Some(*batch) => {
+                let each_attempt = 2 * WRITE + READ * GROWN_WITHDRAWALS_MAX;
+                let backlog = READ * (self.lanes.len() + self.batches.len());
+                each_attempt * self.attempts_at(*batch).count()
+                    + 2 * WRITE * self.queued.len().min(GROWN_WITHDRAWALS_MAX)
+                    + backlog
             }
             PublishList(list) => {
                 READ * (list.mentioned().count() + self.operators.len() * self.lists.len())

@@ -101,6 +101,8 @@ pub enum BridgeRefusal {
     NotAway,
     #[error("would retire a seat, and with the veto on every seat counts")]
     VetoNeedsEverySeat,
+    #[error("names a batch that has stopped growing, or has no room for those withdrawals")]
+    NotGrowing,
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

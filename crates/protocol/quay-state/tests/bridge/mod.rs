@@ -27,6 +27,7 @@ mod escape_outputs;
 mod facts;
 mod fee_caps;
 mod forks;
+mod growth;
 mod held_up_changes;
 mod invariants;
 mod key_signers;

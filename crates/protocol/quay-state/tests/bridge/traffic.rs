@@ -52,11 +52,27 @@ fn quote(world: &World, amount: Amount) -> Amount {
 }
 
 /// Asks for withdrawals one at a time, with no Keelchain block between them. Each batch gets an
-/// offer at once, which is never sent.
+/// offer at once, which is never sent, and its operator won't let it grow.
 fn trickle(world: &mut World, count: usize) {
     for _ in 0..count {
         let id = world.withdraw(LEAST);
         offer_for(world, id);
+    }
+}
+
+/// The same, but each batch takes the queue in whenever that is enough for a batch of its own.
+fn trickle_into_growing_batches(world: &mut World, count: usize) {
+    for _ in 0..count {
+        let id = world.withdraw(LEAST);
+        let is_enough = world.state.queued.len() >= world.state.traffic().batch_withdrawals();
+        let Some((&batch, row)) = world.state.batches.iter().next_back() else { continue };
+        let outpoint = OutPoint { vout: batch.0 as u32, ..OutPoint::null() };
+        let (operator, funding) = (row.assigned.unwrap().0, Coin { outpoint, value: coins(1_000) });
+        if world.status(id) != WithdrawalStatus::Queued {
+            world.payout(operator, batch, funding).unwrap();
+        } else if is_enough {
+            world.grown_payout(operator, batch, funding).unwrap();
+        }
     }
 }
 
@@ -65,6 +81,9 @@ fn offer_for(world: &mut World, id: WithdrawalId) {
         let operator = world.state.batches.get(&batch).unwrap().assigned.unwrap();
         let outpoint = OutPoint { vout: batch.0 as u32, ..OutPoint::null() };
         world.payout(operator.0, batch, Coin { outpoint, value: coins(1_000) }).unwrap();
+        if world.state.growing_batch() == Some(batch) {
+            world.ask(By::Operator(operator.0), BridgeAction::CloseBatch { batch }).unwrap();
+        }
     }
 }
 
@@ -79,7 +98,7 @@ fn a_lone_withdrawal_is_batched_at_once_and_pays_for_its_whole_payout() {
 #[test]
 fn at_any_load_most_withdrawals_are_batched_before_the_block_and_those_batches_pay_their_way() {
     for (mut world, count) in [10, 100, 1_000].map(|count| (used_to(count), count)) {
-        trickle(&mut world, count);
+        trickle_into_growing_batches(&mut world, count);
         assert!(world.state.queued.len() <= count / 6, "{count}");
         assert!(world.state.batches.len() <= 6, "{count}");
         for (_, batch) in world.state.batches.iter() {
@@ -87,6 +106,19 @@ fn at_any_load_most_withdrawals_are_batched_before_the_block_and_those_batches_p
             let cost = 11 * (497 + 43 * batch.withdrawals.len() as u64) + 330;
             assert!((cost..cost * 4 / 3).contains(&batch.fees.to_sat()), "{batch:?}");
         }
+    }
+}
+
+#[test]
+fn a_block_of_several_grown_batches_pays_its_way_too() {
+    for count in [20, 40, 60, 80, 96] {
+        let mut world = used_to(count);
+        trickle_into_growing_batches(&mut world, count);
+        let batches = Vec::from_iter(world.state.batches.iter().map(|(_, it)| it));
+        assert!(batches.len() <= count.div_ceil(16) && world.state.queued.len() <= count / 6);
+        let costs = batches.iter().map(|it| 11 * (497 + 43 * it.withdrawals.len() as u64) + 330);
+        let (cost, fees) = (costs.sum::<u64>(), batches.iter().map(|it| it.fees.to_sat()).sum());
+        assert!((cost..cost * 3 / 2).contains(&fees), "{count} pay {fees} of {cost}");
     }
 }
 

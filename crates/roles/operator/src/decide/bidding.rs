@@ -10,7 +10,7 @@ use params::{Market, Params, scale};
 
 use super::{
     Rival,
-    fees::{Ladder, believed, minus, plus, replacing},
+    fees::{Ladder, believed, just_over, minus, plus, replacing},
 };
 
 #[cfg(test)]
@@ -75,11 +75,13 @@ pub(super) struct Contest {
 pub(super) enum Role {
     /// Its own Payout, signed at `fee_rate`. Replacing it evicts any others that its change funds.
     Own { fee_rate: FeeRate, funds_others: bool },
+    /// Its own Payout, signed at `fee_rate`, which its larger offer is about to replace.
+    Outgrown { fee_rate: FeeRate },
     /// A Void, though some of the batch's users still want to be paid. They would wait for its
     /// burial before they were even queued again. Or one that the queue waits behind: a bribe just
     /// before each block could hold it back after it has displaced the Payout.
     UnwantedVoid,
-    /// Another's partial Payout, which pays fewer than this operator could.
+    /// A partial or outgrown Payout, which pays fewer than this operator could.
     NeedlessPart,
     /// Another's Payout, or a Void that every user has asked for and nobody waits behind.
     Other,
@@ -107,6 +109,7 @@ impl Contest {
         let Some((rival, role)) = self.rival else { return false };
         let wanted = match role {
             Role::Own { funds_others: true, .. } if self.open_blocks == 0 => self.going(),
+            Role::Outgrown { .. } => return false,
             Role::UnwantedVoid => self.needed().max(self.ceiling()),
             Role::NeedlessPart => scale(self.needed(), NEEDLESS_PART_PERCENT),
             Role::Own { .. } | Role::Other => self.needed(),
@@ -125,6 +128,9 @@ impl Contest {
             Some((rival, Role::Own { fee_rate, .. })) => {
                 let shortfall = minus(self.needed(), rival.mining_rate());
                 rival.replaced_at(vbytes).max(replacing(plus(fee_rate, shortfall)).min(most))
+            }
+            Some((rival, Role::Outgrown { fee_rate })) => {
+                rival.outgrown_at(vbytes).max(just_over(fee_rate))
             }
             Some((rival, _)) => rival.replaced_at(vbytes),
         };

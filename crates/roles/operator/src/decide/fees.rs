@@ -213,11 +213,23 @@ impl Rival {
     pub(super) fn replaced_at(&self, vbytes: u64) -> FeeRate {
         replacing(rate_of(self.family_fee, vbytes).max(self.mining_rate()))
     }
+
+    /// The same with next to no margin, for a Payout that is replaced many times. The bytes that
+    /// it gains pay towards its relay, so its rate need hardly rise.
+    pub(super) fn outgrown_at(&self, vbytes: u64) -> FeeRate {
+        let relayed = plus(rate_of(self.family_fee, vbytes), FeeRate::BROADCAST_MIN);
+        just_over(relayed.max(self.mining_rate()))
+    }
 }
 
 /// The least rate that replaces a transaction of the same size.
 pub(super) fn replacing(rate: FeeRate) -> FeeRate {
     plus(rate, REPLACEMENT_STEP)
+}
+
+/// A rate that is still higher than `rate` once a fee is rounded.
+pub(super) fn just_over(rate: FeeRate) -> FeeRate {
+    plus(rate, FeeRate::from_sat_per_kwu(5))
 }
 
 pub(super) fn plus(rate: FeeRate, more: FeeRate) -> FeeRate {

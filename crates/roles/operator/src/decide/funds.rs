@@ -246,10 +246,9 @@ impl<'a> Funds<'a> {
 
 pub(super) fn funding_of(action: &BridgeAction) -> &[Coin] {
     match action {
-        BridgeAction::Pay { offer, .. } | BridgeAction::PayPart { offer, .. } => &offer.funding,
         BridgeAction::Release { release, .. } => &release.funding,
         BridgeAction::Merge(merge) => &merge.funding,
         BridgeAction::Cash(cash) => &cash.funding,
-        _ => &[],
+        _ => action.offer().map_or(&[], |(_, offer)| &offer.funding),
     }
 }

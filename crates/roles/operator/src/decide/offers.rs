@@ -30,7 +30,7 @@ const PAYOUT_VBYTES_MAX: u64 = 10_000;
 const BARE_PAYOUT_VBYTES_MAX: u64 = 2_000;
 const USER_VBYTES_MAX: u64 = 43;
 
-/// This operator's best-paying approved Payout that could be mined on this branch.
+/// This operator's best-paying approved Payout that could be mined on this branch, and isn't outgrown.
 pub(super) fn best_offer<'a>(
     turn: &DecisionTurn<'a>,
     open: OpenBatch,
@@ -45,7 +45,8 @@ pub(super) fn best_offer<'a>(
     };
     let own =
         state.attempts_at(open.id).filter_map(|(txid, it)| Some((txid, it.payer.offer_by(me)?)));
-    own.filter(|(_, offer)| offer.baton == open.baton && offer.funding.iter().all(is_still_funded))
+    own.filter(|(txid, _)| !state.is_outgrown(open.id, *txid))
+        .filter(|(_, offer)| offer.baton == open.baton && offer.funding.iter().all(is_still_funded))
         .max_by_key(|(_, offer)| offer.fee_rate)
 }
 
@@ -79,8 +80,7 @@ pub(super) fn make_offer(
     vbytes: u64,
     (fee_rate, going): (FeeRate, Option<FeeRate>),
 ) -> Outcome {
-    let is_offer = |it: &BridgeAction| matches!(it, Pay { batch, .. } | PayPart { batch, .. } if *batch == open.id);
-    if turn.is_pending(is_offer) {
+    if is_offering(turn, open.id) {
         return Ok(());
     }
     if let Some(offer) = funded(turn, open, vbytes, fee_rate)? {
@@ -98,8 +98,13 @@ pub(super) fn make_offer(
     Ok(())
 }
 
+/// Whether an offer for this batch has no answer yet.
+pub(super) fn is_offering(turn: &DecisionTurn, id: BatchId) -> bool {
+    turn.is_pending(|it| it.offer().is_some_and(|(batch, _)| batch == id))
+}
+
 /// A signed offer to pay all of `open`, if the float has the coins.
-fn funded(
+pub(super) fn funded(
     turn: &DecisionTurn,
     open: OpenBatch,
     vbytes: u64,
@@ -166,14 +171,16 @@ fn signed(turn: &DecisionTurn, open: OpenBatch, offer: Offer) -> Result<Offer, t
 }
 
 /// Whether `amount` leaves enough for stake outputs, and for withdrawals that come first. Always true
-/// for a batch that the operator has already offered to pay.
+/// for a batch that the operator has already offered to pay, unless it is adding to that.
 fn leaves_enough(turn: &DecisionTurn, open: OpenBatch, funding: &[Coin], amount: Amount) -> bool {
+    let row = turn.observation.state.batches.get(&open.id);
+    let is_growing = row.is_some_and(|it| it.amount < open.batch.amount);
     let others = turn.funds.uncommitted().filter(|coin| !funding.contains(coin));
     let held: Amount = others.chain(funding.iter().copied()).map(|coin| coin.value).sum();
     let mut attempts = turn.observation.state.attempts_at(open.id);
     let spare = held.checked_sub(stake_outputs::kept_back(turn, open.batch)).unwrap_or_default();
     spare >= amount + triage::kept_from(turn, open.batch, spare)
-        || attempts.any(|(_, it)| it.payer.offer_by(turn.keys.id).is_some())
+        || (!is_growing && attempts.any(|(_, it)| it.payer.offer_by(turn.keys.id).is_some()))
 }
 
 /// Asks Quay to split a batch that nobody has offered to pay, so that this operator's idle coins

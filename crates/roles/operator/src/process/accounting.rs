@@ -40,7 +40,9 @@ impl Node {
 /// Logs a request of its own that Quay accepted, if it commits coins.
 pub(super) fn log_accepted(action: &BridgeAction) {
     match action {
-        BridgeAction::Pay { batch, offer } | BridgeAction::PayPart { batch, offer, .. } => {
+        BridgeAction::Pay { batch, offer }
+        | BridgeAction::PayPart { batch, offer, .. }
+        | BridgeAction::PayMore { batch, offer, .. } => {
             let units_a_vbyte = offer.fee_rate.to_sat_per_vb_ceil();
             info!(%batch, units_a_vbyte, "offered to pay a batch");
         }

@@ -22,13 +22,22 @@ fn a_withdrawal_is_paid_in_time_though_reorgs_leave_no_block_standing() {
     assert!(is_in_time, "it is unpaid after 12 blocks");
 }
 
-/// Four withdrawals are too few for a batch of their own, so theirs is cut only with the next block.
+#[test]
+fn a_short_batch_is_paid_in_time_though_only_its_first_block_stands() {
+    only_the_first_block_stands_for_four_after_blocks_of(60);
+}
+
+/// No batch grows, and four are too few for one of their own, so theirs is cut with the next block.
 #[test]
 #[should_panic(expected = "they are unpaid after 12 blocks")] // Known issue N841.
-fn a_short_batch_is_paid_in_time_though_only_its_first_block_stands() {
+fn and_on_a_busy_bridge() {
+    only_the_first_block_stands_for_four_after_blocks_of(300);
+}
+
+fn only_the_first_block_stands_for_four_after_blocks_of(usual: usize) {
     let mut crew = Crew::small();
     for _ in 0..10 {
-        crew.world.withdraw_together(&[coins(1) / 100; 60]);
+        crew.world.withdraw_together(&vec![coins(6) / 10 / usual as u64; usual]);
         crew.run(1);
     }
     crew.run(2);

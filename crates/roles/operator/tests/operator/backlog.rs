@@ -115,6 +115,11 @@ fn a_full_burst_behind_tiny_withdrawals_on_a_quiet_bridge_is_paid_in_time_throug
     for _ in 0..40 {
         all.push(crew.world.withdraw(coins(1) / 10_000));
         crew.ticks(2);
+        // Batches that don't grow take the most lanes.
+        if let Some(batch) = crew.world.state.growing_batch() {
+            let operator = crew.world.state.batches.get(&batch).unwrap().assigned.unwrap();
+            crew.world.ask(By::Operator(operator.0), BridgeAction::CloseBatch { batch }).unwrap();
+        }
     }
     all.extend((0..6 * ROUND).map_while(|_| ask_for(&mut crew, PART).ok()));
     assert_eq!(all.len(), 40 + 3 * ROUND - ROUND.div_ceil(2));

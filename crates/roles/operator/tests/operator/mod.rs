@@ -12,6 +12,7 @@ mod faulty_nodes;
 mod few_claimants;
 mod floats;
 mod going_on;
+mod growth;
 mod guarding;
 mod hard_times;
 mod large_vaults;

@@ -53,8 +53,11 @@ impl Conduct for Shirker {
 
 /// With an offer's signatures, the sequencers would make the Payout that its cheat means to hold back.
 fn withhold_signatures(duty: &mut Duty) {
-    if let Duty::Request(BridgeAction::Pay { offer, .. } | BridgeAction::PayPart { offer, .. }) =
-        duty
+    if let Duty::Request(
+        BridgeAction::Pay { offer, .. }
+        | BridgeAction::PayPart { offer, .. }
+        | BridgeAction::PayMore { offer, .. },
+    ) = duty
     {
         offer.signatures.clear();
     }
@@ -70,10 +73,10 @@ impl Shirker {
         let has_own_way = self.me.does(Cheat::Pin) || self.me.does(Cheat::PayWrong);
         let (never_pays, is_late) = (self.me.does(Cheat::NeverPay), self.me.does(Cheat::PayLate));
         match duty {
-            Duty::Request(BridgeAction::Pass { .. }) => !(has_own_way || never_pays || is_late),
-            Duty::Request(BridgeAction::Pay { .. } | BridgeAction::PayPart { .. }) => {
-                !has_own_way || is_late
+            Duty::Request(BridgeAction::Pass { .. } | BridgeAction::CloseBatch { .. }) => {
+                !(has_own_way || never_pays || is_late)
             }
+            Duty::Request(action) if action.offer().is_some() => !has_own_way || is_late,
             &Duty::SendSealed { approval: Approval::Attempt { batch, .. }, .. } => {
                 if is_late && is_contested(observation.state, id, batch) {
                     self.count(batch, Cheat::PayLate);

@@ -204,6 +204,7 @@ impl Step<'_> {
         let new_tip = facts.tip != self.keelchain().tip;
         let risen_blocks = facts.tip.height.since(self.tip());
         let completes_tip = !facts.is_partial && (new_tip || self.has_partial_facts());
+        self.stop_growth();
         self.forget_deep_reorg();
         self.note_donations(facts);
         self.note_settled(facts);

@@ -87,6 +87,15 @@ impl State {
         for (key, _) in self.remainders.iter() {
             agrees(self.attempts.contains(key), Row::Batch(key.0))?;
         }
+        for (key, _) in self.outgrown.iter() {
+            agrees(self.remainders.contains(key), Row::Batch(key.0))?;
+        }
+        if let Some(id) = self.growing_batch() {
+            let batch = present(self.batches.get(&id), Row::Batch(id))?;
+            let last = self.lanes.get(&batch.lane).and_then(|lane| lane.batches.last());
+            let is_unmined = batch.mined.is_none() && self.parts_of(id).is_empty();
+            agrees(is_unmined && last == Some(&id), Row::Batch(id))?;
+        }
         let voiding = self.voiding_since.iter().map(|(id, _)| id);
         for id in self.mined_parts.iter().map(|(id, _)| id).chain(voiding) {
             present(self.batches.get(id), Row::Batch(*id))?;

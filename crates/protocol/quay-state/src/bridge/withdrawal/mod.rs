@@ -7,7 +7,7 @@
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
-//! | `Queued` | a batch is cut | `Batched` |
+//! | `Queued` | a batch is cut, or grows | `Batched` |
 //! | `Batched` | the batch's payout is buried | `Paid` |
 //! | `Batched` | its Void is buried, or it is reclaimed and no Payout of it can be mined | `Queued`, or where a reclaim asked |
 //! | `Batched` | a split leaves it no lane | `Queued` |
@@ -38,8 +38,8 @@
 //!  +------- a reorg takes it --------+
 //! ```
 //!
-//! A late batch may be paid a part at a time (`partial`). An escape batch goes round twice: first
-//! its announcement is buried, then its payout.
+//! A new batch may grow (`growth`), and a late one may be paid a part at a time (`partial`). An
+//! escape batch goes round twice: first its announcement is buried, then its payout.
 //!
 //! # Invariants
 //!
@@ -49,6 +49,7 @@
 //! - A batch earns exactly its withdrawals' escrow, and its lane lists it.
 //! - Every baton that a lane has or may get is watched, and so is every escape output. One that a
 //!   rogue seal took is excused: that has its own alarm.
+//! - A growing batch is the last of its lane, and Quay has seen none of its attempts mined.
 //! - An escape output pays one batch at most, and none while Quay waits for a Sweep of it.
 //!
 //! Kept by the transitions:
@@ -65,6 +66,7 @@ mod escapes;
 mod floats;
 mod forecast;
 mod funding_locks;
+mod growth;
 mod invariants;
 mod lanes;
 mod load;
@@ -82,10 +84,10 @@ pub use backlog::{Backlog, LanePace};
 pub use forecast::{Demand, FORECAST_BLOCKS_MAX, Forecast};
 pub use new_lanes::{BLOCK_BATCHES, LANES};
 pub use payouts::FUNDING_COINS_MAX;
-pub(crate) use rows::ESCAPE_LANE;
 pub use rows::{
     Asked, Attempt, Batch, EscapeOutput, Float, FundingLock, Lane, MinedPart, Offer, Payer,
     PayerTurn, ReclaimForm, Withdrawal, WithdrawalStatus, Withdrawing,
 };
+pub(crate) use rows::{ESCAPE_LANE, GROWN_WITHDRAWALS_MAX};
 pub(crate) use splits::SPLIT_COST;
 pub use traffic::Traffic;

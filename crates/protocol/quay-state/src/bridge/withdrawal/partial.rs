@@ -73,9 +73,13 @@ impl State {
             return Err(BridgeRefusal::Unbuildable);
         }
         let paid = &self.smallest_first(open)[..count];
-        let rest = self.subset(open, |it| !paid.contains(it));
-        let rest = Batch { baton_roster: open.roster, mined: None, ..rest };
+        let rest = self.remainder(open, |it| !paid.contains(it));
         Ok((self.subset(open, |it| paid.contains(it)), rest))
+    }
+
+    /// What a Payout of the others leaves of `open`, to be paid from the baton that it makes.
+    pub(super) fn remainder(&self, open: &Batch, is_owed: impl Fn(&WithdrawalId) -> bool) -> Batch {
+        Batch { baton_roster: open.roster, mined: None, ..self.subset(open, is_owed) }
     }
 
     /// What a Payout of `part` from `baton` has in place of the withdrawals that it leaves.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
+use bitcoin::{Amount, OutPoint, TxOut, Txid, hashes::Hash};
 use params::fee_at;
 use tx_graph::{Coin, Draft, EscapePayout, OperatorId, Payout};
 
@@ -21,9 +21,25 @@ const ATTEMPT_BLOCKS_MAX: u32 = 32;
 /// What each Payout puts back into a baton that timeouts have drawn on, as a size at the normal rate.
 const REFILL_VBYTES: u64 = 100;
 
+impl Attempt {
+    pub(super) fn of(payer: Payer, draft: &Draft) -> Result<Self, BridgeRefusal> {
+        let next_baton = draft.coin(Payout::BATON_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
+        Ok(Self { payer, next_baton })
+    }
+}
+
 impl State {
     /// The transaction with which `payer` would settle `batch`.
     pub fn attempt_draft(&self, batch: &Batch, payer: &Payer) -> Result<Draft, tx_graph::Error> {
+        self.padded_draft(batch, payer, self.padding(batch, payer.baton()))
+    }
+
+    fn padded_draft(
+        &self,
+        batch: &Batch,
+        payer: &Payer,
+        padding: Option<TxOut>,
+    ) -> Result<Draft, tx_graph::Error> {
         let (old, context) = (self.context(batch.baton_roster)?, self.context(batch.roster)?);
         let rows = batch.withdrawals.iter().filter_map(|id| self.withdrawals.get(id));
         let mut users: Vec<_> = rows.map(|withdrawal| withdrawal.output()).collect();
@@ -54,7 +70,7 @@ impl State {
                     let baton = context.baton().holding(self.settings().baton_value);
                     (vec![baton; self.lanes_opened_by(batch)], Amount::ZERO)
                 } else {
-                    users.extend(self.padding(batch, baton));
+                    users.extend(padding);
                     (users, batch.escrow())
                 };
                 let next_baton_value =
@@ -82,11 +98,16 @@ impl State {
         }
     }
 
-    /// The transaction of an approved attempt.
+    /// The transaction of an approved attempt. It is derived afresh from rows that may have changed,
+    /// so one with another txid is refused: a seal on that would be a rogue seal.
     pub fn approved_attempt(&self, id: BatchId, txid: Txid) -> Result<Draft, BridgeRefusal> {
         let approved = self.settled_by(id, txid).zip(self.attempts.get(&(id, txid)));
         let (batch, attempt) = approved.ok_or(BridgeRefusal::Unknown)?;
-        Ok(self.attempt_draft(&batch, &attempt.payer)?)
+        let draft = match self.is_outgrown(id, txid) {
+            true => self.padded_draft(&batch, &attempt.payer, None)?,
+            false => self.attempt_draft(&batch, &attempt.payer)?,
+        };
+        (draft.txid() == txid).then_some(draft).ok_or(BridgeRefusal::Unbuildable)
     }
 
     /// Every approved attempt at a batch.
@@ -115,6 +136,38 @@ impl State {
             Some(assigned) if assigned != operator => self.wait_for(batch.made + 1u32),
             _ => Ok(()),
         }
+    }
+
+    /// What every offer must meet, whomever it pays.
+    pub(super) fn check_offer(
+        &self,
+        operator: OperatorId,
+        id: BatchId,
+        offer: &Offer,
+    ) -> Result<(), BridgeRefusal> {
+        let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
+        self.may_pay(operator, batch)?;
+        if !self.is_baton_for(id, batch.lane, offer.baton) {
+            return Err(BridgeRefusal::WrongBaton);
+        }
+        if !offer.funding.iter().all(|coin| self.may_fund(operator, coin.outpoint, id)) {
+            return Err(BridgeRefusal::FundingLocked);
+        }
+        if offer.funding.len().max(offer.signatures.len()) > FUNDING_COINS_MAX {
+            return Err(BridgeRefusal::TooMany);
+        }
+        Ok(())
+    }
+
+    /// Whether an operator may make another attempt at a batch. Outgrown ones don't count, or growth
+    /// would use up those that it needs to raise its fee.
+    fn check_allowance(&self, operator: OperatorId, id: BatchId) -> Result<(), BridgeRefusal> {
+        let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
+        let own = self.attempts_at(id).filter(|(_, it)| it.payer.offer_by(operator).is_some());
+        let made = own.filter(|(txid, _)| !self.is_outgrown(id, *txid)).count();
+        let allowed =
+            ATTEMPTS_PER_BLOCK * (1 + self.tip().since(batch.made).min(ATTEMPT_BLOCKS_MAX));
+        (made < allowed as usize).then_some(()).ok_or(BridgeRefusal::TooMany)
     }
 
     /// Whether a Payout of this batch may spend `baton`. The baton made by any attempt that ends
@@ -146,29 +199,18 @@ impl Step<'_> {
         offer: &Offer,
         count: Option<u16>,
     ) -> Result<(), BridgeRefusal> {
-        let batch = self.batches.get(&id).ok_or(BridgeRefusal::Unknown)?;
-        self.may_pay(operator, batch)?;
-        if !self.is_baton_for(id, batch.lane, offer.baton) {
-            return Err(BridgeRefusal::WrongBaton);
-        }
-        if !offer.funding.iter().all(|coin| self.may_fund(operator, coin.outpoint, id)) {
-            return Err(BridgeRefusal::FundingLocked);
-        }
-        let is_own = |it: &Attempt| matches!(it.payer, Payer::Operator(by, _) if by == operator);
-        let made = self.attempts_at(id).filter(|(_, attempt)| is_own(attempt)).count();
-        let allowed =
-            ATTEMPTS_PER_BLOCK * (1 + self.tip().since(batch.made).min(ATTEMPT_BLOCKS_MAX));
-        if offer.funding.len().max(offer.signatures.len()) > FUNDING_COINS_MAX
-            || made >= allowed as usize
-        {
-            return Err(BridgeRefusal::TooMany);
-        }
+        self.check_offer(operator, id, offer)?;
+        self.check_allowance(operator, id)?;
         self.approve_attempt(id, Payer::Operator(operator, offer.clone()), count)?;
+        self.lock_funding(operator, id, offer);
+        Ok(())
+    }
+
+    pub(super) fn lock_funding(&mut self, operator: OperatorId, id: BatchId, offer: &Offer) {
         for coin in &offer.funding {
             let funding_lock = FundingLock { batch: id, baton: offer.baton.outpoint };
             self.funding_locks.insert((operator, coin.outpoint), funding_lock);
         }
-        Ok(())
     }
 
     pub(super) fn approve_attempt(
@@ -181,15 +223,19 @@ impl Step<'_> {
         let divided = count.map(|count| self.divide(id, payer.baton(), count));
         let (part, rest) = divided.transpose()?.unzip();
         let (lane, draft) = (open.lane, self.attempt_draft(part.as_ref().unwrap_or(open), &payer)?);
-        let next_baton = draft.coin(Payout::BATON_VOUT).ok_or(BridgeRefusal::Unbuildable)?;
+        let attempt = Attempt::of(payer, &draft)?;
         if !self.attempts.contains(&(id, draft.txid())) {
-            self.attempts.insert((id, draft.txid()), Attempt { payer, next_baton });
-            self.watch(next_baton.outpoint, Subject::Baton(lane));
+            self.insert_attempt((id, draft.txid()), lane, attempt);
             if let Some(rest) = rest {
                 self.remainders.insert((id, draft.txid()), rest);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn insert_attempt(&mut self, key: (BatchId, Txid), lane: LaneId, attempt: Attempt) {
+        self.watch(attempt.next_baton.outpoint, Subject::Baton(lane));
+        self.attempts.insert(key, attempt);
     }
 
     /// Notes that a baton's spender changed from `old` to `new`.
@@ -255,6 +301,7 @@ impl Step<'_> {
         for (txid, attempt) in attempts {
             self.attempts.remove(&(id, txid));
             self.remainders.remove(&(id, txid));
+            self.outgrown.remove(&(id, txid));
             if Some(txid) != winner {
                 self.watches.remove(&attempt.next_baton.outpoint);
             }

@@ -18,6 +18,9 @@ pub(super) const USER_BYTES_MAX: usize = 9_000;
 const USER_BYTES: usize = 43;
 /// A batch has room for this many withdrawals, whatever their scripts.
 pub(super) const BATCH_WITHDRAWALS: usize = USER_BYTES_MAX / USER_BYTES;
+/// A batch grows to this many withdrawals at most. Each replacement pays to relay the whole Payout
+/// again, so beyond that a second Payout is cheaper.
+pub(crate) const GROWN_WITHDRAWALS_MAX: usize = 32;
 /// Kept for escape payouts, which must get through when every other lane is stuck.
 pub(crate) const ESCAPE_LANE: LaneId = LaneId(0);
 

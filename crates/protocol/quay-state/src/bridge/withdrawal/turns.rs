@@ -26,6 +26,11 @@ impl State {
         Some(last? + 1)
     }
 
+    /// Whether the turn would still be short of a lot with `amount` more.
+    pub(super) fn is_within_turn(&self, amount: Amount) -> bool {
+        self.open_turn().is_some_and(|turn| turn.given + amount < self.params().lot_max)
+    }
+
     fn open_turn(&self) -> Option<PayerTurn> {
         let turn = self.turn.get(&()).copied();
         turn.filter(|it| self.tip() <= it.until && it.given < self.params().lot_max)

@@ -148,10 +148,9 @@ impl Trust {
         operator: &Operator,
         observation: &Observation,
     ) -> Option<BridgeAction> {
-        use BridgeAction::{AskForAttestation, Attest, Pay, PayPart};
+        use BridgeAction::{AskForAttestation, Attest};
         let (state, pending) = (observation.state, observation.pending);
-        let is_offering =
-            pending.iter().any(|action| matches!(action, Pay { .. } | PayPart { .. }));
+        let is_offering = pending.iter().any(|action| action.offer().is_some());
         // Forged entries could show no target, while the operator fronts their withdrawals.
         if state.is_light() && is_offering {
             self.rota.await_attestation();
