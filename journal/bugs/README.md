@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 149
+[Operator](#operator) | 26 | 150
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 4 | 63
 [Signing](#signing) | 3 | 13
@@ -413,6 +413,7 @@ component | open | in all
 - [V1](V1-spoiled-plans.md): A cheating sequencer burns every operator's stake outputs by spoiling its own plans
 - [WX2](WX2-cashed-credit-has-no-entry.md): Cashed credit has no entry in the books
 - [WX3](WX3-lost-bond-has-no-date.md): A lost bond is left out of the last day's profit
+- [YG1](YG1-no-hurry-after-an-outage.md): After an outage, small bribes can keep overdue withdrawals unpaid for over 12 more blocks
 
 ## Rules
 
