@@ -81,11 +81,13 @@ The second row is the third with `least_batch` always a sixth of a block, and an
 
 The target of 195 is missed by this change alone. Of the 164,000 vbytes, 43,000 are Payouts, 53,000 deposits and Sweeps, 20,000 Quay's commitments, 30,000 claims with their stake branches, and 19,000 the rest.
 
+`bank-run` and `bank-run-one-honest` passed on seed 6302, each alone on a quiet machine. We spoilt four other runs by starting them together on 32 cores: the peak collapsed both before and after (372 and 380 vbytes a crossing), `bribed-miners` had a wait of 14 blocks, and `thin-capital` ran out of time.
+
 ### Checks
 
 In the simulation, a cheat that holds a sealed Payout now also grows its batch, so that what it holds is short. In the search, half of the games from 4,000 on have withdrawals that come one after another, and the adversary keeps every size of Payout.
 
-| planted bug | found by |
+| planted bug | aimed at |
 | --- | --- |
 | `pay-an-outgrown-payout-again`: what follows a short Payout pays the whole batch | the simulation, and the search |
 | `overlook-an-outgrown-rival`: the bid climbs no sooner | a test of the price of lateness |
