@@ -887,6 +887,14 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 | `blocks_shrink_only_when_the_links_are_clogged`, `far_apart_a_block_holds_what_fits_its_time_and_each_lost_turn_makes_it_smaller`, `of_a_long_queue_only_the_front_and_what_was_passed_over_is_sent_again`, and those of `forward_targets` | Deleted with what they tested. `streams::tests` covers thin links, cold connections and lost messages. | The mechanism is gone |
 | `a_repeat_is_welcome_and_a_rival_is_not` | A second sequencer's copy is now held too, so it asserts that a block takes only one, and that both leave. | As strict |
 
+## Lists and resting
+
+| test | change | review |
+| --- | --- | --- |
+| `scenarios/rolling.toml` | Its drain may take 30 blocks, not 9. A claim takes 13, so its first whole run failed on 7 lots that were claimed and not yet taken. It had never reached its audit before. The load, the faults and the limits are the same. | Not yet checked |
+| `a_stalling_leader_holds_a_long_turn_for_under_three_seconds`, three of `simulated::last_block::`, and `blocks_gained` in `quay::slow_to_read::` and `quay::questions::` | They count empty blocks with the traffic paused, so they now keep Quay awake for that part. Their limits are the same. `simulated::resting::` has a leader that vanishes, and one that cheats, in a rest. | Not yet checked |
+| `while_quay_is_slow_to_show_offers_few_operators_make_one` | It gains an assertion that a rest is not taken for slowness. | Stricter |
+
 ## Changes that had no row
 
 An independent review read every change to an existing test from `f72f98c4` to `0f90deba`, and ran nothing. It gave the verdicts on those above, and found these besides. No scenario's file, audit rule or planted bug changed.

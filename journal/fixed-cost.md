@@ -44,7 +44,7 @@ only three are held after each unanimous confirmation. The test is unchanged.
 - **One view in a short turn.** The second view of a 100 ms turn is nearly always skipped, which is one ballot in three. But real turns of 30 s gain nothing, and a stored vote log
   depends on the number of views.
 - **Fewer empty blocks.** Nearly all that is left is paid for each block, so this would cut the idle figure by two thirds. It would gain nothing at the peak, and real turns
-  already make an empty block only every 600 ms.
+  already make an empty block only every 600 ms. It was [built later](resting.md), for those turns.
 - **Encoding a block once for all its followers.** That is 0.2% of the peak's profile.
 - **Dropping the sequencer's own check of the engine's certificate**: 0.02 cores. It is what shows that clients will accept the certificate.
 - **Fewer flushes.** Each vote is flushed before it is sent, and that is inside the engine.

@@ -81,6 +81,17 @@ The example had rotted: its genesis gave Quay no stake outputs, so it planned no
 
 The waits were the same in all three. We took the shortest that leaves no figure worse, since a machine that was broken and is mended serves it too.
 
+### On real processes
+
+One run each, on a machine that was overloaded by other work. `left_out_blocks_max` counts the Keelchain blocks in a row that found a sound member in any sequencer's list.
+
+| scenario | with benching | `left_out_blocks_max` | strikes | longest deposit, in blocks |
+| --- | --- | ---: | ---: | ---: |
+| `blips`: 11 stalls of 3 s, a day apart | 505 blocks on the eighth day | 0 | 11 | 9 |
+| `rolling`: 8 operators and 12 sequencers restart in turn | 7 of 8 operators suspended | 0 | 0 | 7 |
+
+That run of `rolling` failed its audit for another reason: [its drain was shorter than a claim](changed-tests.md#lists-and-resting).
+
 ## What attacks on paper found
 
 An independent review stalled deposits under the first draft, in three ways.

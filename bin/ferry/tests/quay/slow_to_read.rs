@@ -49,13 +49,18 @@ fn full_of_keys(quay: &Quay) -> Request {
     request
 }
 
-/// The heights that `node` gains in each of some spells of ten seconds.
+/// The heights that `node` gains in each of some spells of ten seconds, in which Quay is kept awake.
 pub async fn blocks_gained(quay: &Quay, node: NodeId, spells: usize) -> Vec<u64> {
     let client = quay.client(&[node]).unwrap();
+    let waker =
+        quay_client::Client::new(quay.quay.network.clone(), [quay.cluster.url(node)]).unwrap();
     let mut gained = Vec::new();
     let mut height = client.survey().await;
     for _ in 0..spells {
-        tokio::time::sleep(Duration::from_secs(10)).await;
+        for _ in 0..10 {
+            waker.wake();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         let now = client.survey().await;
         gained.push(now.0.saturating_sub(std::mem::replace(&mut height, now).0));
     }

@@ -3,6 +3,7 @@
 mod no_estimate;
 mod own_nodes;
 mod production_timers;
+mod resting;
 mod shared_keys;
 mod spoiler;
 mod stops;

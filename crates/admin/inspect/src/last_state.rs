@@ -18,7 +18,7 @@ use crate::doctor::subject::{Role, Subject};
 /// Quay counts as halted once it has made no block for this long. By then every follower has also
 /// written its last blocks, which a relay of the earlier release doesn't do as it stops.
 const QUIET: Duration = Duration::from_secs(12);
-/// It is watched for this long whatever this machine's clock says: several of an idle Quay's blocks.
+/// It is watched for this long whatever this machine's clock says: several blocks of a Quay that has been woken.
 const WATCHED_MIN: Duration = Duration::from_secs(3);
 
 /// The last state in the folder of the stopped node that `config` describes, checked against its certificate.
@@ -104,6 +104,7 @@ pub(crate) async fn halted_at(
     let Some(first) = newest().await else { return Ok(None) };
     let made = UNIX_EPOCH + Duration::from_millis(first.time_ms);
     let age = SystemTime::now().duration_since(made).unwrap_or_default();
+    client.wake();
     tokio::time::sleep(QUIET.saturating_sub(age).max(WATCHED_MIN)).await;
     let is_still = newest().await.is_none_or(|it| it.height <= first.height);
     ensure!(is_still, "Quay is making blocks: halt it first, as docs/operating/upgrading.md says");

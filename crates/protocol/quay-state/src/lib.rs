@@ -40,6 +40,7 @@ mod outcome;
 mod payment_counts;
 mod payment_keys;
 mod policy;
+mod quiet_spell;
 mod request;
 mod rules;
 mod salted_id;
@@ -87,6 +88,7 @@ pub use outcome::{Event, Outcome, Refusal};
 pub use payment_counts::PaymentCounts;
 pub use payment_keys::key_fee;
 pub use policy::{HotKey, HotSpending, MAX_PAYEES, Payee, Policy, PolicyRefusal};
+pub use quiet_spell::QuietSpell;
 pub use request::{
     Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Request, policy_fee, signatures_fee, transfer_fee,
 };

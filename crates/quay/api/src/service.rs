@@ -77,6 +77,9 @@ impl Service {
     pub(crate) async fn reach(&self, height: QuayHeight) -> Result<(), ApiError> {
         let height = height.max(QuayHeight::GENESIS.next());
         let mut head = self.replica.watch();
+        if head.borrow().height() < height {
+            self.replica.note_demand();
+        }
         let reached = async { head.wait_for(|head| head.height() >= height).await.is_ok() };
         match tokio::time::timeout(CATCH_UP_WAIT, reached).await {
             Ok(true) => Ok(()),

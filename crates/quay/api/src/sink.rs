@@ -43,6 +43,9 @@ pub trait Sink: Send + Sync {
         Box::pin(std::future::ready(None))
     }
 
+    /// Asks for a new block soon, even if Quay rests.
+    fn wake(&self) {}
+
     /// Whether requests are being turned away here, so that heavy readers should be too.
     fn is_starved(&self) -> bool {
         false

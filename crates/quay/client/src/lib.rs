@@ -35,6 +35,7 @@ mod patience;
 mod race;
 mod reader;
 mod reads;
+mod rest;
 mod sealed;
 mod shared;
 mod snapshot;
@@ -42,6 +43,7 @@ mod submit;
 mod submitter;
 mod tally;
 mod transport;
+mod waking;
 pub mod wire;
 
 pub use archive::{Found, Lookup};

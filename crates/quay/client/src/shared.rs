@@ -12,6 +12,7 @@ use crate::heads::Heads;
 use crate::hedging::Hedging;
 use crate::nodes::Nodes;
 use crate::patience::Patience;
+use crate::rest::Rest;
 use crate::tally::Jury;
 use crate::transport::Transport;
 use crate::wire::Handovers;
@@ -29,6 +30,7 @@ pub(crate) struct Core {
     pub(crate) submissions: Patience,
     pub(crate) acknowledgements: Patience,
     pub(crate) hedging: Hedging,
+    pub(crate) rest: Rest,
     /// When each node last said that it is overloaded.
     pub(crate) overloaded_at: Mutex<std::collections::BTreeMap<usize, Instant>>,
 }
@@ -45,6 +47,7 @@ impl Core {
             submissions: Patience::new(options.timeout),
             acknowledgements: Patience::new(options.timeout),
             hedging: Hedging::default(),
+            rest: Rest::default(),
             overloaded_at: Mutex::default(),
             succession: RwLock::new(Arc::new(Succession::new(network.clone()))),
             network,

@@ -234,6 +234,15 @@ impl Call for Newest {
     type Frame = Option<CertifiedHeader>;
 }
 
+/// Asks for new blocks, though Quay may have nothing to put in them. The answer doesn't wait for one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Wake;
+
+impl Call for Wake {
+    const PATH: &'static str = "/v1/binary/wake";
+    type Frame = ();
+}
+
 /// Tells a sequencer of a confirmed block that it lacks. One that is starting then waits for that block.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Show {

@@ -12,7 +12,7 @@ use commonware_utils::acknowledgement::Exact;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::pace::EnginePace;
+use crate::pace::{EnginePace, Rest};
 use crate::stores::{FETCHES_AT_ONCE, Marshal};
 use crate::{Block, Epochs, Evidence, Finality, Seat, Turn};
 
@@ -50,6 +50,8 @@ pub struct Status {
     pub round_trip: std::time::Duration,
     /// Whether that round trip has been long for some seconds on end, as distance makes it and load doesn't.
     pub is_far: bool,
+    /// Whether the leader has just said that it has nothing to do. If so, no block is overdue.
+    pub is_resting: bool,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
 }
@@ -78,6 +80,11 @@ impl Status {
         if self.is_far { usual / 4 } else { usual }
     }
 
+    /// Whether the block of the view just before `view`, in this epoch, is confirmed.
+    pub(crate) fn is_confirmed_before(&self, view: u64) -> bool {
+        view.checked_sub(1).is_some_and(|before| self.tip_round == (self.epoch, before))
+    }
+
     /// Whether the tip was confirmed after this node started, so that it can't be stale.
     pub fn has_rejoined(&self) -> bool {
         self.frontier.is_some_and(|frontier| self.tip_round > (self.epoch, frontier))
@@ -97,6 +104,7 @@ pub struct Chain {
     newest: watch::Receiver<Option<Block>>,
     status: watch::Receiver<Status>,
     pace: EnginePace,
+    rest: Rest,
 }
 
 impl Chain {
@@ -104,11 +112,17 @@ impl Chain {
         epochs: Epochs,
         marshal: Marshal,
         status: &watch::Sender<Status>,
-        pace: EnginePace,
+        (pace, rest): (EnginePace, Rest),
     ) -> (Self, Deliveries) {
         let newest = watch::Sender::new(None);
-        let chain =
-            Self { epochs, marshal, newest: newest.subscribe(), status: status.subscribe(), pace };
+        let chain = Self {
+            epochs,
+            marshal,
+            newest: newest.subscribe(),
+            status: status.subscribe(),
+            pace,
+            rest,
+        };
         (chain, Deliveries { newest, status: status.clone(), receipts: Arc::default() })
     }
 
@@ -127,6 +141,11 @@ impl Chain {
         if self.status.borrow().turn == turn {
             self.pace.give_up(turn);
         }
+    }
+
+    /// Asks the leader for new blocks, though it may have nothing to put in them.
+    pub fn wake(&self) {
+        self.rest.ask_to_wake();
     }
 
     /// Waits for the block at `height`. `None` if it was pruned or skipped.

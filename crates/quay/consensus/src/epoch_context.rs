@@ -1,7 +1,7 @@
 //! What the parts of one epoch's voter share.
 
 use crate::closing::Closing;
-use crate::pace::EnginePace;
+use crate::pace::{EnginePace, Rest};
 use crate::rejoin::{Guard, Haste};
 use crate::{Member, Timing};
 
@@ -16,4 +16,5 @@ pub(crate) struct EpochContext {
     pub pace: EnginePace,
     /// The time by which fetches of blocks run out.
     pub fetch_pace: EnginePace,
+    pub rest: Rest,
 }

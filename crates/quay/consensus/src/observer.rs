@@ -1,6 +1,7 @@
 //! Listens to the engine: for the rejoin rule, for evidence, for the pace, and for `/health`.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobinElector};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 use crate::certificate_gossip::CertificateGossip;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
-use crate::pace::{EnginePace, Pacer, Sounding};
+use crate::pace::{EnginePace, Pacer, Rest, Sounding, Word};
 use crate::rejoin::{Guard, RejoinStanding};
 use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status, Turn};
 
@@ -38,6 +39,7 @@ pub(crate) struct Observer<R> {
     pacer: Pacer,
     pace: EnginePace,
     fetch_pace: EnginePace,
+    rest: Rest,
     guard: Guard,
     standing: Arc<Mutex<RejoinStanding>>,
     status: watch::Sender<Status>,
@@ -52,7 +54,7 @@ impl<R: Runtime> Observer<R> {
         mut peers: impl LimitedSender<PublicKey = PublicKey>,
         status: watch::Sender<Status>,
     ) -> Self {
-        let EpochContext { member, timing, guard, pace, fetch_pace, .. } = epoch_context;
+        let EpochContext { member, timing, guard, pace, fetch_pace, rest, .. } = epoch_context;
         let committee = member.committee;
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
@@ -71,6 +73,7 @@ impl<R: Runtime> Observer<R> {
             pacer,
             pace,
             fetch_pace,
+            rest,
             guard,
             standing,
             status,
@@ -80,8 +83,13 @@ impl<R: Runtime> Observer<R> {
     /// Fits the timeouts to the distance of a quorum, and gives up on a leader that has vanished.
     pub fn sounded(&mut self, sounding: Sounding) {
         let now = self.context.current();
-        let Sounding::Echo { peer, took, round_trip } = sounding else {
-            return self.pacer.called(now);
+        let (peer, took, round_trip) = match sounding {
+            Sounding::Echo { peer, took, round_trip } => (peer, took, round_trip),
+            Sounding::Called => return self.pacer.called(now),
+            Sounding::Word { word: Word::Wake, .. } => return self.rest.hear_wake(),
+            Sounding::Word { peer, word: Word::Resting(view) } => {
+                return self.grant_rest(peer, view);
+            }
         };
         self.pacer.answered(peer, took);
         self.pacer.measured(round_trip);
@@ -91,12 +99,33 @@ impl<R: Runtime> Observer<R> {
         }
     }
 
+    /// A block that is not confirmed yet needs a child, so no leader may rest on one. A node that won't
+    /// wait has most likely missed a word or a certificate, and new blocks bring it level.
+    fn grant_rest(&mut self, speaker: Option<Seat>, view: View) {
+        let now = self.context.current();
+        let is_settled = self.status.borrow().is_confirmed_before(view.get());
+        if is_settled && self.pacer.rests(speaker, view, now) {
+            self.pace.restart_view(now);
+            self.show_rest(now);
+        } else {
+            self.rest.ask_to_wake();
+        }
+    }
+
+    fn show_rest(&self, now: SystemTime) {
+        let is_resting = self.pacer.is_resting(now);
+        self.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.is_resting, is_resting) != is_resting
+        });
+    }
+
     /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
     pub fn look_around(&mut self) -> bool {
         self.check_link_to_leader();
         self.check_split();
         let (linked, now) = (self.linked_seats(), self.context.current());
         self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
+        self.show_rest(now);
         self.pacer.is_calm(now)
     }
 
@@ -176,6 +205,8 @@ impl<R: Runtime> Observer<R> {
         let first_view = view.term_start(self.views_a_turn).get();
         let turn = Turn { epoch: self.committee.epoch(), first_view };
         let is_lost = self.pacer.enter(view, leader, by_block, now);
+        self.rest.note_new_view();
+        self.pace.begin_view(now);
         self.pace.set_hurried(is_lost || self.pace.has_given_up(turn));
         self.check_link_to_leader();
         self.pace.set_stretch(self.pacer.stretch(), now);
@@ -183,7 +214,7 @@ impl<R: Runtime> Observer<R> {
             (status.view, status.leader, status.turn) = (view.get(), Some(leader), turn);
             status.backoff = self.pacer.stretch().ilog2();
             status.round_trip = self.pacer.round_trip();
-            status.is_far = self.pacer.is_far();
+            (status.is_far, status.is_resting) = (self.pacer.is_far(), false);
         });
     }
 

@@ -24,7 +24,7 @@ use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
-use crate::pace::{EnginePace, Paced, measure_round_trips};
+use crate::pace::{EnginePace, Paced, Rest, measure_round_trips};
 use crate::rejoin::{
     Answers, Doubt, Exchange, Guard, Haste, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
 };
@@ -53,6 +53,7 @@ pub(crate) struct Voter {
     pub memory: Memory,
     pub pace: EnginePace,
     pub fetch_pace: EnginePace,
+    pub rest: Rest,
     pub stores: Stores,
     pub marshal: Marshal,
     pub status: watch::Sender<Status>,
@@ -114,12 +115,12 @@ impl Voter {
             status: self.status.clone(),
         };
         self.loosen(guard.clone(), &context, logged, proven.clone(), inquiry);
-        let Self { member, timing, closing, pace, fetch_pace, .. } = self;
+        let Self { member, timing, closing, pace, fetch_pace, rest, .. } = self;
         let epoch_context =
-            EpochContext { member, timing, closing, guard, haste, pace, fetch_pace };
-        let EpochContext { member, closing, guard, .. } = epoch_context.clone();
+            EpochContext { member, timing, closing, guard, haste, pace, fetch_pace, rest };
+        let EpochContext { member, closing, guard, rest, .. } = epoch_context.clone();
         let (committee, stores) = (&member.committee, self.stores);
-        let turns = Turns::new(self.application, epoch_context.clone());
+        let turns = Turns::new(self.application, epoch_context.clone(), self.status.subscribe());
         let inline =
             Inline::new(context.child("blocks"), turns, self.marshal.clone(), closing.clone());
         let runtime = Arc::new(context.child("closing"));
@@ -141,7 +142,8 @@ impl Voter {
         let (quorum, report) = (committee.quorum(), move |news| listener.lock().sounded(news));
         let asked = observer.clone();
         let is_calm = move || asked.lock().look_around();
-        let measure = move |clock| measure_round_trips(clock, echoes, quorum, is_calm, report);
+        let measure =
+            move |clock| measure_round_trips(clock, echoes, (quorum, rest), is_calm, report);
         let measuring = context.child("echoes").spawn(measure);
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);

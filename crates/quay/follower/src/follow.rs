@@ -180,7 +180,16 @@ impl Follower {
         let polling = freshness.poll(&self.client, || self.report(freshness)).map(Ok);
         let following = self.follow_blocks(freshness);
         let recovering = self.keep_reporting_while_behind(freshness);
-        tokio::try_join!(following, polling, recovering, self.keep_flushing()).map(drop)
+        let (flushing, heeding) = (self.keep_flushing(), self.heed_demand());
+        tokio::try_join!(following, polling, recovering, flushing, heeding).map(drop)
+    }
+
+    /// While Quay rests, a source that holds blocks back is found late, unless a caller names one of them.
+    async fn heed_demand(&self) -> Result<(), Trouble> {
+        loop {
+            self.replica.demanded().await;
+            self.client.expect_blocks();
+        }
     }
 
     /// A poll can show that it is level, though no further block comes.

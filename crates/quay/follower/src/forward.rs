@@ -198,6 +198,10 @@ impl Sink for Forwarder {
         })
     }
 
+    fn wake(&self) {
+        self.upstream.wake();
+    }
+
     fn prove(&self, keys: Vec<Blob>, min_height: QuayHeight) -> BoxFuture<'_, Option<ProvenRead>> {
         self.upstream.raise_floor(min_height);
         Box::pin(async move { timeout(PROOF_PATIENCE, self.upstream.prove(keys)).await.ok()?.ok() })

@@ -50,6 +50,8 @@ impl Freshness {
             let lowest = self.polled.lock().into_iter().chain(fresh).min();
             *self.polled.lock() = lowest;
             if !has_caught_up() {
+                // With a node away, only the next block can show it.
+                client.wake();
                 sleep(POLL_GAP).await;
             }
         }

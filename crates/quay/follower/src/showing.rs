@@ -16,8 +16,8 @@ pub(crate) async fn show_while_stalled(replica: Replica, upstream: Client) {
         let (head, [older, last]) = (replica.head().certified(), heights);
         let height = head.as_ref().map_or(last, |it| it.header.height);
         heights = [last, height];
-        // Even an idle Quay makes a block in two gaps.
-        if let Some(head) = head.filter(|_| older == height) {
+        // Unless it rests, even an idle Quay makes a block in two gaps.
+        if let Some(head) = head.filter(|_| older == height && !upstream.is_quay_resting()) {
             upstream.show_to_those_behind(&head).await;
         }
         tokio::time::sleep(GAP).await;

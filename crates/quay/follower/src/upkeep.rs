@@ -9,9 +9,8 @@ use quay_state::{bridge::Upgrades, keys};
 use replica::{ConfirmError, Replica};
 
 const RULES_CHECK_GAP: Duration = Duration::from_millis(500);
-/// After this many checks with no new block, the node asks its peers about the rules. That is far
-/// longer than an idle Quay's pause.
-const STALLED_CHECKS: u32 = 10;
+/// Once no block has come for this much longer than Quay may rest, the node asks its peers about the rules.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// Raises an alarm while a node that calls itself ready gets no blocks. Even an idle Quay makes them.
 #[tasks::boxed]
@@ -49,6 +48,7 @@ pub fn heed_rules(
     monitor.show("rules_known", known);
     Box::pin(async move {
         let mut warning = monitor.watchdog(Alarm::UpgradeDue, Duration::ZERO);
+        let stalled_after = STALLED_AFTER + replica.network().rest_max();
         let (mut height, mut idle_checks) = (replica.head().height(), 0);
         loop {
             let head = replica.head();
@@ -57,7 +57,9 @@ pub fn heed_rules(
             monitor.note_deep_reorg(head.state().deep_reorg.get(&()).copied());
             drop(head);
             idle_checks = if height == last { idle_checks + 1 } else { 0 };
-            if let Some(peers) = peers.as_ref().filter(|_| idle_checks >= STALLED_CHECKS) {
+            if let Some(peers) =
+                peers.as_ref().filter(|_| RULES_CHECK_GAP * idle_checks >= stalled_after)
+            {
                 idle_checks = 0;
                 let theirs = ask_peers(peers, &replica).await;
                 upgrades = theirs.filter(|it| it.check_known(known).is_err()).unwrap_or(upgrades);

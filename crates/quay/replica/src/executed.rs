@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use quay_proof::{Certificate, CertifiedHeader, LightBlock, ProvenOutcome};
 use quay_state::{
     Blob, Block, Body, BridgeEntry, Digest, Effects, EntryError, Event, Execution, Header,
-    InvalidBody, NetworkId, Outcome, QuayHeight, Rejection, Request, RequestId, SequencerIndex,
-    Slot, State, Writes,
+    InvalidBody, NetworkId, Outcome, QuayHeight, QuietSpell, Rejection, Request, RequestId,
+    SequencerIndex, Slot, State, Writes,
 };
 
 use crate::{
@@ -86,6 +86,7 @@ pub struct Executed {
     pub(crate) applied: Option<Arc<Applied>>,
     has_spent_a_budget: bool,
     is_converted: bool,
+    quiet_spell: QuietSpell,
 }
 
 /// A proposal.
@@ -111,6 +112,7 @@ impl Executed {
             applied: None,
             has_spent_a_budget: false,
             is_converted: false,
+            quiet_spell: QuietSpell::default(),
         }
     }
 
@@ -127,6 +129,11 @@ impl Executed {
     /// root, and a confirmed block above it may be one of that release's.
     pub fn is_converted(&self) -> bool {
         self.is_converted
+    }
+
+    /// The spell that ends with it, counting only blocks that were executed here.
+    pub fn quiet_spell(&self) -> QuietSpell {
+        self.quiet_spell
     }
 
     /// The block's header.
@@ -253,6 +260,7 @@ impl Executed {
         let applied = Some(Arc::new(applied));
         Self {
             digest: header.digest(),
+            quiet_spell: self.quiet_spell.after(&header),
             header,
             state: state.into(),
             tree: tree.into(),

@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub(crate) head: watch::Sender<Head>,
     /// When the head last brought another Keelchain tip, or the replica was opened.
     pub(crate) tip_seen: Mutex<tokio::time::Instant>,
+    /// See [`Replica::note_demand`].
+    pub(crate) demand: tokio::sync::Notify,
     pub(crate) applied: broadcast::Sender<Arc<Applied>>,
     pub(crate) durable_height: AtomicU64,
     pub(crate) stopped: OnceLock<ConfirmError>,
@@ -88,6 +90,16 @@ impl Replica {
     /// Follows the head. Don't hold a borrow for long: it holds up confirmation.
     pub fn watch(&self) -> watch::Receiver<Head> {
         self.0.head.subscribe()
+    }
+
+    /// Notes that a caller has named a block that it lacks, for whoever feeds it to look for.
+    pub fn note_demand(&self) {
+        self.0.demand.notify_one();
+    }
+
+    /// Waits for [`Replica::note_demand`]. Only one task may wait.
+    pub fn demanded(&self) -> impl Future<Output = ()> {
+        self.0.demand.notified()
     }
 
     /// Each block confirmed from now on, in order. A reader that falls behind is told that it

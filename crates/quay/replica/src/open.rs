@@ -229,6 +229,7 @@ impl Replica {
             pins: Mutex::default(),
             durable_height: head.height().0.into(),
             head: watch::Sender::new(head),
+            demand: tokio::sync::Notify::new(),
             tip_seen: Mutex::new(tokio::time::Instant::now()),
             applied: broadcast::Sender::new(SUBSCRIPTION_BLOCKS),
             stopped: Default::default(),

@@ -135,7 +135,7 @@ impl SignerService {
         loop {
             match self.fit_head() {
                 Ok(head) if head.height() >= height => return Ok(head),
-                Ok(_) | Err(Refusal::Behind) => {}
+                Ok(_) | Err(Refusal::Behind) => self.replica.note_demand(),
                 Err(refusal) => return Err(refusal),
             }
             tokio::select! {

@@ -103,11 +103,12 @@ impl<E: Runtime> Sequencer<E> {
         let member = setup.member()?;
         let (sequencers, quorum) = (member.committee.seats().len(), member.committee.quorum());
         let cheats = sequencers - quorum;
-        let clock = context.child("clock");
+        let (clock, sleeper) = (context.child("clock"), chain.clone());
         let intake = Intake::new(
             (member.seat, replica.clone(), chain.status()),
             Pool::new(member.seat, tuning.pool_bytes_a_sequencer),
             move || clock.current(),
+            move || sleeper.wake(),
             monitor.metrics(),
         );
         let stream = StreamId(context.next_u32());

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::original::Consent;
 
-/// Even an idle Quay makes several blocks in this time.
+/// Only a Quay that rests or has halted makes no block in this time.
 const STANDSTILL: Duration = Duration::from_secs(3);
 
 /// Raises `quay_forked` if `replica` has confirmed a block that `members`' chain doesn't hold.

@@ -15,7 +15,7 @@ use crate::blocks;
 use crate::messages::Message;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
-/// Longer than an idle leader waits between blocks.
+/// Longer than an idle leader waits before it makes a block, or says that it rests.
 const QUIET_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -73,7 +73,7 @@ impl HandoverGossip {
         let (mut height, mut gained_at) = (self.replica.head().height(), context.current());
         loop {
             let (now, head) = (context.current(), self.replica.head().height());
-            if std::mem::replace(&mut height, head) != head {
+            if std::mem::replace(&mut height, head) != head || status.borrow().is_resting {
                 gained_at = now;
             }
             if now > gained_at + QUIET_MAX || !status.borrow().has_rejoined() {

@@ -37,6 +37,7 @@ struct Shared {
     /// Wakes the task that sends this sequencer's stream.
     sender: Notify,
     pooled: Gauge,
+    wake_quay: Box<dyn Fn() + Send + Sync>,
     /// [`Pool::is_starved`] as of the last block or sweep. It is cached because API reads ask, and must not
     /// wait for the pool's lock.
     is_starved: AtomicBool,
@@ -49,6 +50,7 @@ impl Intake {
         (seat, replica, status): (Seat, Replica, watch::Receiver<Status>),
         pool: Pool,
         clock: impl Fn() -> SystemTime + Send + Sync + 'static,
+        wake_quay: impl Fn() + Send + Sync + 'static,
         metrics: &Metrics,
     ) -> Self {
         Self(Arc::new(Shared {
@@ -56,6 +58,7 @@ impl Intake {
             replica,
             status,
             clock: Box::new(clock),
+            wake_quay: Box::new(wake_quay),
             pool: Mutex::new(pool),
             arrivals: watch::Sender::default(),
             sender: Notify::new(),
@@ -282,6 +285,10 @@ impl Sink for Intake {
         self.take_aside(requests, true).boxed()
     }
 
+    fn wake(&self) {
+        (self.0.wake_quay)();
+    }
+
     fn is_starved(&self) -> bool {
         self.0.is_starved.load(Ordering::Relaxed)
     }
@@ -385,7 +392,8 @@ mod tests {
         assert_eq!(pool.own_budget(), Some(quay_state::WorkBudget::MIN));
         let ((_sender, status), monitor) =
             (watch::channel(Status::default()), node_runtime::Monitor::new("test"));
-        let intake = Intake::new((Seat(0), replica, status), pool, move || now, monitor.metrics());
+        let intake =
+            Intake::new((Seat(0), replica, status), pool, move || now, || (), monitor.metrics());
         (intake, sign, folder)
     }
 

@@ -62,12 +62,13 @@ pub(crate) fn await_seat(config: &Config, setup: &Setup) -> anyhow::Result<bool>
     })
 }
 
-/// Asks `client`'s nodes for handovers whenever no blocks come.
+/// Asks `client`'s nodes for handovers whenever no blocks come, unless the leader rests.
 pub(crate) async fn enquire(client: Client, handover_gossip: HandoverGossip) {
     loop {
         let height = handover_gossip.replica.head().height();
         tokio::time::sleep(ASK_EVERY).await;
-        if handover_gossip.replica.head().height() == height {
+        let is_resting = handover_gossip.chain.status().borrow().is_resting;
+        if handover_gossip.replica.head().height() == height && !is_resting {
             let (succession, handover_gossip) =
                 (client.survey_handovers().await, handover_gossip.clone());
             tokio::task::spawn_blocking(move || handover_gossip.hear(succession.since(0)));

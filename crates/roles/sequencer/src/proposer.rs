@@ -83,6 +83,14 @@ impl<E: Runtime> Application for Proposer<E> {
         .boxed()
     }
 
+    fn is_quiet(&self) -> bool {
+        let head = self.replica.head().executed;
+        head.quiet_spell().allows_rest(self.replica.network())
+            && head.height().0 >= self.chain.status().borrow().tip_height
+            && !head.state().awaits_the_clock()
+            && self.streaming.intake().pool().len() == 0
+    }
+
     fn verify(&self, stage: ViewStage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
         let ViewStage { leader, view, .. } = stage;
         async move {

@@ -18,6 +18,7 @@ const SWEPT_A_QUEUE: usize = 2_048;
 /// came. A peer may have admitted it under a state that this node has yet to reach.
 const SWEPT_AFTER: Duration = Duration::from_millis(250);
 const LOOK_GAP: Duration = Duration::from_millis(50);
+const RESTING_LOOK_GAP: Duration = Duration::from_millis(250);
 /// How much a leader may let a queue's wait grow, on top of a round trip to a quorum. Three censors in
 /// a row cost about three times this.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -53,7 +54,8 @@ pub(crate) async fn watch_leaders(
     }
     let mut watch = TurnWatch::new(cheats, turn_length * network.sequencers.len() as u32);
     loop {
-        context.sleep(LOOK_GAP).await;
+        let is_idle = streaming.status().is_resting && streaming.intake().pool().len() == 0;
+        context.sleep(if is_idle { RESTING_LOOK_GAP } else { LOOK_GAP }).await;
         let Status { turn, view, leader, backoff, round_trip, tip_height, .. } = streaming.status();
         let voted = last_voted.lock().and_then(|digest| replica.executed(&digest));
         let newest = voted.unwrap_or_else(|| replica.head().executed);

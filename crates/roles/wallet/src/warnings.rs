@@ -14,7 +14,7 @@ use crate::{Bridge, Error};
 const LAG_BLOCKS_MAX: u32 = 2;
 /// A payment on Quay needs no Keelchain, so a silent node must not hold one up.
 const KEELCHAIN_PATIENCE: Duration = Duration::from_secs(3);
-/// An idle Quay still makes a block about every second, and a few absent leaders add a second each.
+/// A Quay that is awake makes a block about every second, and a few absent leaders add a second each.
 const HALTED_AFTER: Duration = Duration::from_secs(10);
 /// How long to watch for a new block before trusting this machine's clock that the last one is old.
 const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
@@ -111,9 +111,10 @@ impl Bridge {
     pub(crate) async fn has_halted(&self) -> Result<bool, Error> {
         let head = self.quay.read(&keys::roster_id(&())).await?.evidence.head;
         let made = SystemTime::UNIX_EPOCH + Duration::from_millis(head.header.time_ms);
-        if !made.elapsed().is_ok_and(|age| age > HALTED_AFTER) {
+        if !made.elapsed().is_ok_and(|age| age > HALTED_AFTER.max(self.quay.network().rest_max())) {
             return Ok(false);
         }
+        self.quay.wake();
         let began = Instant::now();
         while self.quay.refresh_if_up().await? <= head.header.height {
             if began.elapsed() > SECOND_LOOK_AFTER {

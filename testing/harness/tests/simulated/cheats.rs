@@ -174,6 +174,7 @@ fn a_stalling_leader_holds_a_long_turn_for_under_three_seconds() {
         let since = quay.now();
         let disk = quay.kill([leader]).await;
         quay.restart(disk).await;
+        quay.keep_awake();
         // Its turn comes again once the eleven others have had theirs.
         quay.settle(&[]).await;
         quay.pass_ms(11 * LONG_TURN_MS - 5_000).await;

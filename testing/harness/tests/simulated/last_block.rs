@@ -171,6 +171,7 @@ fn resist_the_handover(attack: Attack) {
         }
         println!("the handover took {:?}", quay.now().duration_since(since).unwrap());
         assert!(quay.record.facts().blocks.values().any(|block| block.header == header));
+        quay.keep_awake();
         quay.progress(10).await;
         quay.settle(&[]).await;
     });

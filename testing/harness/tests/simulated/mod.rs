@@ -18,6 +18,7 @@ mod overload;
 mod pace;
 mod quay;
 mod record;
+mod resting;
 mod storm;
 mod traffic;
 mod turns;

@@ -310,6 +310,17 @@ impl SimulatedQuay {
         }
     }
 
+    /// From now on the running machines ask for blocks, so that no leader rests.
+    pub fn keep_awake(&self) {
+        let chains = Vec::from_iter(self.running.values().map(|machine| machine.chain.clone()));
+        self.context.child("waker").spawn(async move |context| {
+            loop {
+                chains.iter().for_each(Chain::wake);
+                context.sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+
     pub async fn progress(&self, blocks: u64) {
         let height = self.record.height() + blocks;
         self.until("blocks", |quay| quay.record.height() >= height).await;

@@ -8,7 +8,7 @@ use quay_state::bridge::Settings;
 use super::report::{Heard, Node, Report};
 use crate::bridge_summary::Agreement;
 
-/// An idle Quay makes a block every second or so, and a lost turn costs a few more.
+/// An idle Quay makes a block every 15 seconds, and a lost turn costs a few more.
 const BLOCK_AGE_MS_MAX: u128 = 30_000;
 /// The two hours in which a withdrawal is to be paid.
 const UNPAID_BLOCKS_MAX: u32 = 12;

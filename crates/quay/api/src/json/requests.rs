@@ -24,7 +24,7 @@ use crate::error::ApiError;
 use crate::schema::{self, Hex, Hex32};
 use crate::service::Service;
 
-/// Even an idle Quay makes several blocks in this time.
+/// A Quay that has been woken makes several blocks in this time.
 const FRESH_WAIT: Duration = Duration::from_secs(3);
 use crate::submission::Submission;
 
@@ -153,6 +153,7 @@ fn may_come_of_lag(reason: &TurnedAway) -> bool {
 
 /// Waits for a block that is dated `time_ms` or later.
 async fn catch_up_to(service: &Service, time_ms: u64) -> Result<(), ApiError> {
+    service.sink.wake();
     let mut heads = service.replica.watch();
     let fresh = timeout(FRESH_WAIT, heads.wait_for(|head| head.header().time_ms >= time_ms));
     fresh.await.map(drop).map_err(|_| service.behind(service.replica.head().height().next()))

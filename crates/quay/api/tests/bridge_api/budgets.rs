@@ -63,6 +63,7 @@ pub async fn sample(path: &str, served: &mut Served) -> (String, Option<Vec<u8>>
         AttestedCheckpoint::PATH => Some(codec::encode(&AttestedCheckpoint)),
         HoldCheckpoint::PATH => Some(codec::encode(&HoldCheckpoint { height: min_height })),
         Newest::PATH => Some(codec::encode(&Newest)),
+        quay_client::wire::Wake::PATH => Some(codec::encode(&quay_client::wire::Wake)),
         Demand::PATH => Some(codec::encode(&Demand {
             amount: bitcoin::Amount::ONE_BTC,
             parts: 1,

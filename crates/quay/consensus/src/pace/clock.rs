@@ -1,4 +1,4 @@
-//! A clock that can be slowed, with a timer that can be fired early.
+//! A clock that can be slowed or held, with a timer that can be fired early.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -16,8 +16,10 @@ pub(crate) struct EnginePace(Arc<(Mutex<Setting>, Notify)>);
 struct Setting {
     /// How many real seconds each of the engine's takes.
     stretch: u32,
-    /// The real time at which the stretch last changed, and the engine's time then.
+    /// The real time from which it runs at this stretch, and the engine's time then. It is held until then.
     since: (SystemTime, SystemTime),
+    /// The engine's time when the current view began.
+    view_began: SystemTime,
     is_hurried: bool,
     /// The last turn that the application gave up.
     given_up: Option<Turn>,
@@ -29,13 +31,20 @@ impl Setting {
     }
 
     fn real(&self, deadline: SystemTime) -> SystemTime {
-        self.since.0 + deadline.duration_since(self.since.1).unwrap_or_default() * self.stretch
+        let left = deadline.duration_since(self.since.1).ok().filter(|left| !left.is_zero());
+        left.map_or(SystemTime::UNIX_EPOCH, |left| self.since.0 + left * self.stretch)
     }
 }
 
 impl EnginePace {
     pub fn new(now: SystemTime) -> Self {
-        let setting = Setting { stretch: 1, since: (now, now), is_hurried: false, given_up: None };
+        let setting = Setting {
+            stretch: 1,
+            since: (now, now),
+            view_began: now,
+            is_hurried: false,
+            given_up: None,
+        };
         Self(Arc::new((Mutex::new(setting), Notify::new())))
     }
 
@@ -53,9 +62,32 @@ impl EnginePace {
         let (setting, changes) = &*self.0;
         let mut setting = setting.lock();
         if setting.stretch != stretch {
-            (setting.since, setting.stretch) = ((now, setting.read(now)), stretch);
+            (setting.since, setting.stretch) =
+                ((now.max(setting.since.0), setting.read(now)), stretch);
             changes.notify_waiters();
         }
+    }
+
+    /// Notes that a view has begun, and ends any hold.
+    pub fn begin_view(&self, now: SystemTime) {
+        let (setting, changes) = &*self.0;
+        let mut setting = setting.lock();
+        setting.view_began = setting.read(now);
+        if setting.since.0 > now {
+            setting.since.0 = now;
+            changes.notify_waiters();
+        }
+    }
+
+    /// Holds the clock for as long as the view has lasted by it, so that the view's timers ring as if it
+    /// had begun now.
+    pub fn restart_view(&self, now: SystemTime) {
+        let (setting, changes) = &*self.0;
+        let mut setting = setting.lock();
+        let reading = setting.read(now);
+        let lasted = reading.duration_since(setting.view_began).unwrap_or_default();
+        setting.since = (now + lasted * setting.stretch, reading);
+        changes.notify_waiters();
     }
 
     /// Fires the view's timer once, or takes that back if the engine has not noticed it yet.
@@ -89,7 +121,8 @@ impl EnginePace {
             let due = setting.lock().real(deadline);
             tokio::select! {
                 biased;
-                () = clock.sleep_until(due) => return,
+                // A hold may have begun since.
+                () = clock.sleep_until(due) => if setting.lock().real(deadline) <= due { return },
                 () = changed => {}
             }
         }

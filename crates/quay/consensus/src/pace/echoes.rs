@@ -1,18 +1,23 @@
 //! How far away a quorum is, measured by asking every peer to send a message back.
 //!
 //! A view that times out can't tell a dead leader from a slow link, so timeouts that only double
-//! lose several views before they fit. An echo tells them apart in one round trip.
+//! lose several views before they fit. An echo tells them apart in one round trip. The same channel
+//! carries the [words](Word) about resting.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use commonware_consensus::types::View;
 use commonware_runtime::Clock;
 use futures::StreamExt;
 
+use super::{Rest, Word};
 use crate::{Inbox, Outbox, Seat, Timing};
 
 const CALL: u8 = 0;
 const ECHO: u8 = 1;
+const RESTING: u8 = 2;
+const WAKE: u8 = 3;
 /// Echoes come as often as calls go out, however long they take. A peer that has sent none for this
 /// long is down or cut off.
 const REMEMBERED: Duration = Timing::RETRY.saturating_mul(4);
@@ -26,6 +31,11 @@ pub(super) struct Echoes(BTreeMap<Seat, (SystemTime, Duration)>);
 impl Echoes {
     pub fn hear(&mut self, peer: Seat, took: Duration, now: SystemTime) {
         self.0.insert(peer, (now, took));
+    }
+
+    /// No call has gone out for this long, so the lack of echoes says nothing.
+    fn excuse(&mut self, pause: Duration) {
+        self.0.values_mut().for_each(|(heard, _)| *heard += pause);
     }
 
     /// The round trip to the farthest of the nearest `quorum`, this node included. Cheats can't
@@ -44,45 +54,65 @@ pub(crate) enum Sounding {
     Called,
     /// `peer` has answered, which `took` so long, and a quorum is now `round_trip` away.
     Echo { peer: Seat, took: Duration, round_trip: Duration },
+    /// A word from `peer`, or with `None` from this node.
+    Word { peer: Option<Seat>, word: Word },
 }
 
 /// Calls and answers until the links close.
 pub(crate) async fn measure_round_trips(
     clock: impl Clock,
     (outbox, mut inbox): (Outbox, Inbox),
-    quorum: usize,
+    (quorum, rest): (usize, Rest),
     is_calm: impl Fn() -> bool,
     mut report: impl FnMut(Sounding),
 ) {
     let (started, mut echoes) = (clock.current(), Echoes::default());
     let age = |now: SystemTime| now.duration_since(started).unwrap_or_default();
-    let message = |kind: u8, stamp: [u8; 8]| [&[kind], &stamp[..]].concat().into();
-    let (mut call_at, mut rests_until) = (started, started);
+    let message = |kind: u8, number: u64| [&[kind], &number.to_le_bytes()[..]].concat().into();
+    let say = |word: Word| {
+        outbox.broadcast(match word {
+            Word::Resting(view) => message(RESTING, view.get()),
+            Word::Wake => message(WAKE, 0),
+        });
+        Sounding::Word { peer: None, word }
+    };
+    let (mut call_at, mut calm_until) = (started, started);
     loop {
-        tokio::select! {
-                    biased;
-                    () = clock.sleep_until(call_at) => {
-                        let now = clock.current();
-                        if now >= rests_until || !is_calm() {
-                            outbox.broadcast(message(CALL, (age(now).as_millis() as u64).to_le_bytes()));
-                            rests_until = now + CALM_GAP;
-                            report(Sounding::Called);
-                        }
-                        call_at = now + Timing::RETRY;
-                    }
-                    heard = inbox.next() => {
-                        let Some((peer, bytes)) = heard else { return };
-                        let Some((kind, stamp)) = bytes.split_first() else { continue };
-                        let Ok(stamp) = <[u8; 8]>::try_from(stamp) else { continue };
-                        if *kind == CALL {
-                            outbox.send(peer, message(ECHO, stamp));
-                            continue;
-                        }
-                        let (now, sent) = (clock.current(), Duration::from_millis(u64::from_le_bytes(stamp)));
-                        let took = age(now).saturating_sub(sent);
-        echoes.hear(peer, took, now);
-                        report(Sounding::Echo { peer, took, round_trip: echoes.to_quorum(quorum, now) });
-                    }
+        let heard = tokio::select! {
+            biased;
+            () = clock.sleep_until(call_at) => {
+                let now = clock.current();
+                if now >= calm_until || !is_calm() {
+                    outbox.broadcast(message(CALL, age(now).as_millis() as u64));
+                    calm_until = now + CALM_GAP;
+                    report(Sounding::Called);
+                } else {
+                    echoes.excuse(Timing::RETRY);
                 }
+                rest.take_wake().into_iter().for_each(|word| report(say(word)));
+                call_at = now + Timing::RETRY;
+                continue;
+            }
+            word = rest.announced() => {
+                report(say(word));
+                continue;
+            }
+            heard = inbox.next() => heard,
+        };
+        let Some((peer, bytes)) = heard else { return };
+        let Some((kind, number)) = bytes.split_first() else { continue };
+        let Ok(number) = <[u8; 8]>::try_from(number).map(u64::from_le_bytes) else { continue };
+        let from_peer = |word| Sounding::Word { peer: Some(peer), word };
+        match *kind {
+            CALL => outbox.send(peer, message(ECHO, number)),
+            RESTING => report(from_peer(Word::Resting(View::new(number)))),
+            WAKE => report(from_peer(Word::Wake)),
+            _ => {
+                let now = clock.current();
+                let took = age(now).saturating_sub(Duration::from_millis(number));
+                echoes.hear(peer, took, now);
+                report(Sounding::Echo { peer, took, round_trip: echoes.to_quorum(quorum, now) });
+            }
+        }
     }
 }

@@ -51,7 +51,10 @@ pub(crate) struct Pacer {
     /// How many sequencers a quorum can do without.
     spare: usize,
     view: View,
+    /// When it entered the view, or the leader last said that it rests.
     entered: SystemTime,
+    /// When it entered the view, if the leader has rested in it.
+    rests_since: Option<SystemTime>,
     /// Whether this node leads the view and has yet to propose.
     owes_block: bool,
     /// The last view that was given up for want of a link to its leader.
@@ -94,6 +97,7 @@ impl Pacer {
             spare: sequencers - quorum,
             view: View::zero(),
             entered: SystemTime::UNIX_EPOCH,
+            rests_since: None,
             owes_block: false,
             unlinked_in: View::zero(),
             split_since: None,
@@ -139,12 +143,40 @@ impl Pacer {
         self.round_trip
     }
 
-    /// Whether a quorum was last found close by, and this view has lasted little longer than an
-    /// idle leader takes.
+    /// Whether the leader is punctual, and either rests or was last found close to a quorum.
     pub fn is_calm(&self, now: SystemTime) -> bool {
-        let slack = self.timing.leader_timeout / 8;
-        let is_punctual = now < self.entered + self.timing.heartbeat() + slack;
-        is_punctual && self.stretch == 1 && self.round_trip < slack.min(FAR)
+        let is_near = self.round_trip < self.slack().min(FAR);
+        self.is_punctual(now) && self.stretch == 1 && (is_near || self.rests_since.is_some())
+    }
+
+    /// Whether the leader rests, and has said so on time.
+    pub fn is_resting(&self, now: SystemTime) -> bool {
+        self.rests_since.is_some() && self.is_punctual(now)
+    }
+
+    /// Whether this view has lasted little longer than an idle leader takes.
+    fn is_punctual(&self, now: SystemTime) -> bool {
+        now < self.entered + self.timing.heartbeat() + self.slack()
+    }
+
+    fn slack(&self) -> Duration {
+        self.timing.leader_timeout / 8
+    }
+
+    /// `speaker`, or with `None` this node, says that it rests in `view`. Returns whether to wait for it
+    /// afresh. A turn's first view gets no more time, since no complaint can end that one.
+    pub fn rests(&mut self, speaker: Option<Seat>, view: View, now: SystemTime) -> bool {
+        let since = self.rests_since.unwrap_or(self.entered);
+        let is_granted = params::quay_rests(self.timing.turn)
+            && view == self.view
+            && view != view.term_start(self.timing.views_a_turn())
+            && self.turn.as_ref().is_some_and(|turn| turn.leader == speaker.unwrap_or(self.me))
+            && self.skips.get(&self.me) != Some(&view)
+            && now < since + params::QUAY_REST_MAX + self.leader_timeout();
+        if is_granted {
+            (self.rests_since, self.entered) = (Some(since), now);
+        }
+        is_granted
     }
 
     /// A block was confirmed.
@@ -162,7 +194,7 @@ impl Pacer {
         let turns_passed = turn_of(view) - turn_of(self.view);
         let owes_block = leader == self.me && !self.has_endorsed(self.me, view);
         (self.view, self.entered, self.owes_block) = (view, now, owes_block);
-        self.split_since = None;
+        (self.split_since, self.rests_since) = (None, None);
         if turns_passed == 0 {
             return self.is_lost();
         }

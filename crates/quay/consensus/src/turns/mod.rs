@@ -22,10 +22,11 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::closing::Closing;
 use crate::epoch_context::EpochContext;
-use crate::pace::EnginePace;
+use crate::pace::{EnginePace, Rest};
 use crate::rejoin::{Guard, Haste};
 use crate::{Block, Committee, Scheme, Seat, Status, Timing};
 
@@ -59,7 +60,7 @@ impl ViewStage {
 pub struct Opening {
     /// How long to wait for work.
     pub until: SystemTime,
-    /// Whether to make a block even if none comes. If not, the turn is over.
+    /// Whether to make a block even if none comes. If not, the turn is over, or the leader rests.
     pub heartbeat: bool,
 }
 
@@ -77,6 +78,11 @@ pub trait Application: Send + Sync + 'static {
     /// block. The next leader alone can wait for only half of its timeout.
     fn linger(&self, _parent: Ancestry, _until: SystemTime) -> BoxFuture<'_, ()> {
         Box::pin(std::future::ready(()))
+    }
+
+    /// Whether nothing waits, and an empty block on the newest confirmed one would change nothing.
+    fn is_quiet(&self) -> bool {
+        false
     }
 
     /// Whether the first block of `ancestry` deserves a vote. It stays pending while that may change.
@@ -145,16 +151,33 @@ pub(crate) struct Turns {
     guard: Guard,
     haste: Haste,
     pace: EnginePace,
+    rest: Rest,
+    status: watch::Receiver<Status>,
     clock: Arc<Mutex<TurnClock>>,
 }
 
 impl Turns {
-    pub fn new(application: Arc<dyn Application>, epoch_context: EpochContext) -> Self {
-        let EpochContext { member, timing, closing, guard, haste, pace, .. } = epoch_context;
+    pub fn new(
+        application: Arc<dyn Application>,
+        epoch_context: EpochContext,
+        status: watch::Receiver<Status>,
+    ) -> Self {
+        let EpochContext { member, timing, closing, guard, haste, pace, rest, .. } = epoch_context;
         let (committee, never) = (member.committee, SystemTime::UNIX_EPOCH);
         let clock = TurnClock { timing, turn: View::zero(), began: never, last_block: never };
         let clock = Arc::new(Mutex::new(clock));
-        Self { application, committee, closing, guard, haste, pace, clock }
+        Self { application, committee, closing, guard, haste, pace, rest, status, clock }
+    }
+
+    /// Whether to put off the block that `opening` calls for, in a view that began at `began`.
+    fn may_rest(&self, view: View, began: SystemTime, opening: Opening) -> bool {
+        let timing = self.clock.lock().timing;
+        opening.heartbeat
+            && params::quay_rests(timing.turn)
+            && view != view.term_start(timing.views_a_turn())
+            && opening.until < began + params::QUAY_REST_MAX
+            && !self.haste.covers(view)
+            && self.application.is_quiet()
     }
 
     fn stage(&self, context: &Context<Digest, PublicKey>, now: SystemTime) -> ViewStage {
@@ -191,14 +214,29 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             self.application.linger(erase([parent], ancestry), until).await;
             return None;
         };
-        let opening =
-            if self.haste.covers(view) { Opening { until: now, heartbeat: true } } else { opening };
+        let at_once = |now| Opening { until: now, heartbeat: true };
+        let mut opening = if self.haste.covers(view) { at_once(now) } else { opening };
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
-        let block = self
-            .application
-            .propose(self.stage(&context, now), erase([parent], ancestry), opening)
-            .await?;
+        let (stage, began) = (self.stage(&context, now), now);
+        let chain = move || erase([parent.clone()], ancestry.clone());
+        let block = loop {
+            let may_rest = self.may_rest(view, began, opening);
+            let offered = Opening { heartbeat: opening.heartbeat && !may_rest, ..opening };
+            let block = self.application.propose(stage, chain(), offered).await;
+            let now = runtime.current();
+            if block.is_some() || !may_rest || now < opening.until {
+                break block?;
+            }
+            let is_settled = self.status.borrow().is_confirmed_before(view.get());
+            if is_settled && !self.rest.is_awake() && self.may_rest(view, began, opening) {
+                self.rest.announce(view);
+                opening = self.clock.lock().opening(view, now, self.pace.stretch())?;
+                opening.until = opening.until.min(began + params::QUAY_REST_MAX);
+            } else {
+                break self.application.propose(stage, chain(), at_once(now)).await?;
+            }
+        };
         self.clock.lock().last_block = runtime.current();
         let digest = block.id.digest.into();
         Some(Digested::precomputed(block, digest))

@@ -14,6 +14,7 @@ mod indexing;
 mod json;
 mod last_state;
 mod rejections;
+mod resting;
 mod stale_sources;
 mod thin_links;
 mod versions;

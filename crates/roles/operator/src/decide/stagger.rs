@@ -39,6 +39,11 @@ impl QuayPace {
         self.0.drain(..self.0.len().saturating_sub(GAPS_KEPT + 1));
     }
 
+    /// The next block follows a rest, which says nothing of how fast Quay is.
+    pub(super) fn forget(&mut self) {
+        self.0.clear();
+    }
+
     /// How much longer than usual an offer takes.
     pub(super) fn lag_ms(&self) -> u64 {
         let pairs = self.0.iter().zip(self.0.iter().skip(1));

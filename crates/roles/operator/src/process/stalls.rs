@@ -21,8 +21,8 @@ pub(super) async fn keep_in_touch(replica: Replica, quay: Client, founders: Vec<
     loop {
         let (head, [older, last]) = (replica.head(), heights);
         heights = [last, head.height()];
-        // Even an idle Quay makes a block in two gaps.
-        if older == head.height() {
+        // Unless it rests, even an idle Quay makes a block in two gaps.
+        if older == head.height() && !quay.is_quay_resting() {
             let operators = operator_urls(&founders, head.state());
             let next = Vec::from_iter(operators.get(turn % operators.len().max(1)).cloned());
             turn += 1;

@@ -562,6 +562,11 @@ fn while_quay_is_slow_to_show_offers_few_operators_make_one() {
     };
     assert_eq!(bidders(|_| {}), 40);
     assert!((1..=10).contains(&bidders(slow_quay)));
+    let only_rested = |crew: &mut Crew| {
+        slow_quay(crew);
+        crew.operators.values_mut().for_each(|operator| operator.hear_quay_rest());
+    };
+    assert_eq!(bidders(only_rested), 40);
 }
 
 #[test]

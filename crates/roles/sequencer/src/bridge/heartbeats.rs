@@ -25,6 +25,9 @@ const LAG_BLOCKS_MAX: u64 = 6;
 /// The pause before a failed call is made again. One that fails at once may have met a connection
 /// that was being replaced.
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
+/// While Quay may rest, members are called this many times less often. No plan is waiting then, but a
+/// member that stops must still be heard before it exits.
+const RESTING_SLOWDOWN: u32 = 3;
 
 /// One heartbeat to each member.
 struct RollCall {
@@ -66,7 +69,8 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         let expected = expected.iter().copied();
         if roll_calls.is_empty() && expected.clone().all(|member| answered.contains_key(&member)) {
             let now_ms = bridge.block_time.now_ms();
-            due = due.max(Instant::now() + until_roll_call(seat, seats, now_ms, patience));
+            let span = patience * bridge.slowdown();
+            due = due.max(Instant::now() + until_roll_call(seat, seats, now_ms, span));
         }
         let awaited = duties::awaited_signers(state);
         let needed = expected.clone().filter(|member| awaited.contains(member));
@@ -103,6 +107,13 @@ impl Bridge {
             answered.extend(answer.map(|(member, _)| member));
         }
         true
+    }
+
+    /// How many times longer than usual to wait between calls that only check on members.
+    pub(super) fn slowdown(&self) -> u32 {
+        let replica = &self.signer_service.replica;
+        let is_quiet = replica.head().executed.quiet_spell().allows_rest(replica.network());
+        if is_quiet { RESTING_SLOWDOWN } else { 1 }
     }
 
     /// How many times longer than usual Quay's own timeouts are. Whatever slows a quorum of

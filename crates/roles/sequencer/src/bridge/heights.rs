@@ -12,7 +12,7 @@ const PAUSE: Duration = Duration::from_secs(3);
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
     loop {
-        tokio::time::sleep(PAUSE).await;
+        tokio::time::sleep(PAUSE * bridge.slowdown()).await;
         let (seats, cheats_max) = {
             let head = bridge.signer_service.replica.head();
             (

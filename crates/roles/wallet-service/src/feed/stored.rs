@@ -153,6 +153,7 @@ impl Feed {
             if newest.time_ms >= time_ms {
                 return Ok(newest);
             }
+            self.bridge.quay.wake();
             tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             self.catch_up().await?;
         }

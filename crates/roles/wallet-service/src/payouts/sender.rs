@@ -172,7 +172,7 @@ impl Sender {
             let lifetime = record.payout.request.map_or(FIRST_LIFETIME, |_| USUAL_LIFETIME);
             let fees = || outlook.fees_of(&record.payout.order, &self.bridge);
             let attempt = Attempt {
-                expiry_s: outlook.expiry_after(lifetime),
+                expiry_s: outlook.expiry_after(lifetime + self.bridge.quay.network().rest_max()),
                 fee_max: if record.is_given_up { Amount::ZERO } else { fees()?.operator_max },
                 fails_at_expiry: false,
                 closes: record.is_given_up,

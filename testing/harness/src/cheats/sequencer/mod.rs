@@ -67,6 +67,10 @@ impl Application for Switch {
         })
     }
 
+    fn is_quiet(&self) -> bool {
+        !self.me.does(self.how) && self.honest.is_quiet()
+    }
+
     fn verify(&self, stage: ViewStage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
         if self.me.does(self.how) { &self.cheating } else { &self.honest }.verify(stage, ancestry)
     }
