@@ -90,7 +90,9 @@ One run each, on a machine that was overloaded by other work. `left_out_blocks_m
 | `blips`: 11 stalls of 3 s, a day apart | 505 blocks on the eighth day | 0 | 11 | 9 |
 | `rolling`: 8 operators and 12 sequencers restart in turn | 7 of 8 operators suspended | 0 | 0 | 7 |
 
-That run of `rolling` failed its audit for another reason: [its drain was shorter than a claim](changed-tests.md#lists-and-resting).
+That run of `rolling` failed its audit for another reason: [its drain was shorter than a claim](changed-tests.md#lists-and-resting). With that mended, and with 22-second blocks in place of 90, it passed on a Quay that [rests](resting.md): `left_out_blocks_max` was 1, with no strike.
+
+`bad-week` passed once on 8 cores, and once on slow disks. Deposits' p99 was 8 and 9 blocks, and the longest withdrawal 3, against limits of 12. Its faults repeat, so strikes add up: a sound member stayed out of some plans for up to 22 blocks.
 
 ## What attacks on paper found
 
