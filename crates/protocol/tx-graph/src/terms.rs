@@ -5,7 +5,7 @@ use std::fmt;
 use bitcoin::{Amount, TapNodeHash, XOnlyPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeTuple};
 
-use crate::commitment;
+use crate::{commitment, parsed_keys};
 
 /// The most that a deposit may be charged for its Sweep, as a share of its value.
 ///
@@ -181,7 +181,7 @@ impl<'de> de::Visitor<'de> for BinaryTerms {
         let account = next(&mut fields)?;
         let key: [u8; 32] = next(&mut fields)?;
         if key != CHOICES_FOLLOW {
-            let refund_key = XOnlyPublicKey::from_slice(&key).map_err(de::Error::custom)?;
+            let refund_key = parsed_keys::parse(&key).map_err(de::Error::custom)?;
             return Ok(DepositTerms::new(account, refund_key));
         }
         let (refund_key, fast) = (next(&mut fields)?, next(&mut fields)?);
