@@ -83,3 +83,47 @@ A second reading, of the code, found one more. A light operator kept recent stat
 
 `forged_entries::` gives all 12 sequencers' keys to a test. It forges a balance, writes attestations into the state, seals whatever follows, and offers no checkpoint. Light operators front the forged withdrawals, and Quay approves their draws, but none signs one. Its control signs the same attestations with one operator's key, and then they do.
 It is no scenario file, because the audit keeps Quay's books itself, and rightly fails any run with a forged balance.
+
+## Measurements
+
+**The aim of 0.45 of 2212981f's CPU a crossing is missed: it is 0.87.** These are the peak cut to 30 blocks, built with `--release` and run in turn on a 32-core EPYC, on seeds 6201 to 6203. The new build is `d28d9c9c` with the cache of refund keys below, so it also has pair keys, few claimants, request streams and pipelined views. All six runs passed.
+
+| | 2212981f | new |
+| --- | --- | --- |
+| ms a crossing | 14.3, 16.2, 16.0 | 13.9, 14.4, 13.6 |
+| Operators, s | 426, 475, 475 | 284, 296, 279 |
+| Sequencers, s | 204, 231, 227 | **323, 331, 318** |
+| Blocks of drain, whose CPU counts too | 18, 18, 17 | **49, 52, 48** |
+
+The host took CPU from the old build's two slower runs. The quietest pair gives 0.95.
+
+- **The drain is 31 blocks longer.** It waits until each Claim's Take connector is spent. A prompt Take leaves that to the stake's recovery, so the run idles after everyone is repaid. By the profile below, those blocks add about 1.5 ms (derived).
+- **We didn't trace the rest of the sequencers' rise.** Before streams, pipelined views and pair keys, with the same long drain, they took 231 and 233 s on another machine. Profile that next.
+
+`five-times-peak` **failed** its one run, on seed 6204, at 7.8 ms a crossing. It carried 6,637 crossings a block and refused 338,754 requests. Waits were 13 blocks in and 7 out, and the median confirmation took 1.4 s, since Quay made only 2 to 4 blocks in each of Keelchain's.
+
+### Where the CPU went
+
+This is 30 steady seconds of the peak at `3a12c0d4`, which has light operators and few claimants but none of the other three. It is one run of a development build on a crowded machine, scaled up from 13 processes (`perf record -e cpu-clock -F 299 --call-graph dwarf`). The samples cover about four fifths of the report's CPU. Floors are the independent review's.
+
+| ms a crossing | 12 sequencers | 3 full operators | 37 light ones | all | floor, with pair keys |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| MuSig2, graphs and addresses | 0.18 | 0.12 | 1.45 | 1.75 | 0.93 |
+| Parsing keys | 0.05 | 0.01 | 0.21 | 0.27 | 0.1 |
+| ed25519 on requests | 0.43 | 0.12 | 0 | 0.55 | 0.15 |
+| The trie | 0.39 | 0.09 | 0 | 0.48 | 0.13 |
+| Executing, or applying entries | 0.38 | 0.11 | 0.22 | 0.71 | 0.11 |
+| Consensus, following Quay, disk | 0.55 | 0.03 | 0.35 | 0.93 | 0.1 |
+| Keelchain and decisions | 0.04 | 0.03 | 0.44 | 0.53 | 0.07 |
+| HTTP, waking and the rest | 0.85 | 0.06 | 0.53 | 1.44 | 0.07 |
+| **All** | **2.9** | **0.6** | **3.2** | **6.7** | **1.7** |
+
+An idle Quay cost 1.4 ms on the same scale, with these short turns.
+
+| change | gain alone, ms a crossing |
+| --- | --- |
+| Light operators | 3.8 (derived): in that run a full operator took 0.19, and a light one 0.087. Encoding light blocks costs the sequencers under 0.01. |
+| A cache of parsed refund keys (`parsed_keys.rs`) | At most 0.21, which is what light operators spent parsing them. It was not timed by itself. Keeping the keys as bytes would save the first parse too, but changes a type that every client uses. |
+
+Not built: waking the vetoer on events (at most 0.08), an index of an operator's own deposits (0.03), and one stream for calls.
+Not run: `full-house`, `thousand`, 160 operators, and a light operator's memory and CPU with ten million wallets or ten times the transfers.
