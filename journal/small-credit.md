@@ -34,4 +34,26 @@ Cashed credit never becomes a claim. If operators cashed without limit and nobod
 - while it is saving for [a lot that never rolls](lots-that-never-roll.md);
 - while the credit that is a day old is under 100 times the Cash's fee, which is 0.0017 coin at the normal rate.
 
-`ferry operator cash` cashes it at any time.
+`ferry operator cash` cashes it at any time. In the first two cases the operator has a lot cut instead.
+
+## Cutting a lot
+
+Cashing left a poor operator unpaid ([K29](bugs/K29-small-credit-waits.md)), and three tries at cashing more boldly each left it unable to earn a lot. So we went back to the first option above. Its first objection had gone, since a migration now needs only one operator and the seal.
+
+An operator sends `CutLot` with its credit. That makes a migration due, which operators pay for in turn like any other. It spends the largest free lot, and its first new lots have the values that were asked for.
+
+| rule | without it |
+| --- | --- |
+| One cut in 24 blocks, of one lot, for up to 7 operators in the order that they asked | 39 cheats, each with a coin of credit, could keep a small vault's lots migrating for ever, and so closed to claims and Escapes. |
+| A new lot is its asker's alone until 18 blocks after its plan. Escapes may still take it | A cheat with as much credit takes it first, every time. A gathering could also swallow it. |
+| An ask needs the credit, and lapses once that is spent | Asks would cost nothing. |
+| A plan that loses a signer keeps its askers' places | Each cheat could spoil one, for 24 blocks each. |
+
+Cheats that each ask for nearly a whole lot can make an honest operator wait 24 blocks for each of them, which is under a week for 39.
+
+We first meant to let the asker's own migration fee be the request. But a fee that was paid for a gathering, and lost the race to it, would then cut a lot that nobody wanted. And each asker would hold a lot of its own.
+
+An operator first asked only after a day. The simulation's hard times then failed: gathering had taken away the small lots that poor operators used to claim at once. So one that needs its coins back asks after 24 blocks.
+If it has no float left, it pays for the migration out of its fee reserve.
+
+An operator that can afford to still cashes, for 169 vbytes against about 1,700 (derived). Credit that is worth under 100 times a claim's fees, or 0.015 coin at the normal rate, waits for more.

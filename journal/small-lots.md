@@ -34,3 +34,18 @@ The first row alone passed the review's test, but lots of 2 coins would have don
 in the vault, except that they refill the reserve with the smallest tree. Only large lots and rolls can make that necessary.
 
 The price is that a bridge with little traffic has up to 15 small lots with no Escape, and more while gathering is refused. If every operator goes, their worth stays as coins on Quay.
+
+## Gathering
+
+Rationing bounds how fast small lots come, and not how many stay. In an independent test a young bridge made 567 lots of 15 coins in 20 days. Only those under 1.95 coins were gathered, and only 16 with the same signers.
+
+| option | why, or why not |
+| --- | --- |
+| A Sweep of deposits also spends a small lot | That Sweep has no due date or Unsweep, and depositors would pay 365 vbytes for the lot whenever an old signer is away. |
+| Gather any 16 lots of under half the largest | At the peak it would sign again lots that claims are about to use up. |
+| **Gather them once they are 16, and a sixteenth of the vault's lots** | Chosen. A vault of 4,000 lots is left alone until 250 are small. Lots under 1.95 coins are still gathered at 16, since nobody claims those. |
+
+A migration spends lots of one covenant, and with someone always absent few lots share one. So small lots are counted across covenants, and one that has no like moves alone to the present signers, where it meets others.
+In a test, 16 lots with 16 sets of signers became one. Letting a migration spend several covenants would save those rounds, but changes what signers derive.
+
+Our first version had only the rule for half lots. An existing test of a large vault then showed that it would leave 249 tiny ones for good, each with a stake of 0.018 coin.

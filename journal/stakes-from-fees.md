@@ -1,10 +1,10 @@
 # Paying for Escapes' stakes out of fees
 
-This is a design, and it is not built. Figures are derived unless they say otherwise.
+Figures are derived unless they say otherwise.
 
 ## The problem
 
-Every lot needs one of Quay's stake outputs, which prepays its three Escapes and their Vetoes. It holds 0.018 coin, and costs 0.0185 with its share of a tree's Branches. Operators donate them, and nothing repays that.
+Every lot needs one of Quay's stake outputs, which prepays its three Escapes and their Vetoes. It holds 0.018 coin, and costs 0.0185 with its share of a tree's Branches. Operators donated them, and nothing repaid that.
 An output returns to stock when its lot is taken, so the cost follows the greatest number of lots that the vault has ever had.
 
 | | lots added | stakes | against the vault's growth | against operators' profit |
@@ -12,7 +12,7 @@ An output returns to stock when its lot is taken, so the cost follows the greate
 | Full lots of 500 coins | 2 for each 1,000 coins | 0.037 coin | 37 millionths | |
 | A young bridge for 20 days, in an independent test | 567, of 15 coins on average | 10.5 coins | 1,260 millionths | 5.6 times |
 
-The harness hides this, since its genesis gives Quay every output that a run will need. An operator with no coins also can't donate, so deposits may wait for it ([N2600](bugs/N2600-a-drained-operator-donates-nothing.md)).
+The harness hid this, since its genesis gave Quay every output that a run would need. An operator with no coins also couldn't donate, so deposits could wait for it ([N2600](bugs/N2600-a-drained-operator-donates-nothing.md)).
 
 ## What must stay
 
@@ -22,34 +22,47 @@ The harness hides this, since its genesis gives Quay every output that a run wil
 
 | option | why, or why not |
 | --- | --- |
-| Operators front a tree, and Quay repays them on Quay from a fund of fees | The smallest change: one request that names the root beforehand, one row for the fund, and one for debts. But a drained operator still can't front, so N2600 stays. |
 | Each Sweep makes its own lots' stake outputs, at its depositors' cost | No stock, no trees and no waiting. But a lone deposit of 0.001 coin would pay 0.018, and an output of a taken lot would be stranded, so the cost would follow all lots ever made. |
-| The fee is taken from withdrawals | Nobody new pays. But a bridge that only takes deposits, as at its launch, earns nothing. |
-| **Each Sweep pays a share of its deposits to Quay's stake script, and Quay joins those coins into trees** | No operator's coins are needed, and nothing is owed. Chosen. |
+| Each Sweep pays 50 millionths of its deposits to a purse under the seal, and Quay turns that into trees | Our first design. It needs no operator's coins, but changes what every deposit mints, and [a review](#what-an-attack-on-paper-found) found four faults in it. |
+| Quay's burned fees pay | The young bridge burns 0.04 coin in 20 days, which is two outputs. |
+| A fixed share of every withdrawal's fee fills a fund | A vault that has stopped growing would pile up coins for nobody. |
+| **Operators front a tree, and are repaid out of withdrawals' fees while anything is owed** | Chosen. No script, mint, quote or wallet changes. |
 
 ## The design
 
-1. A Sweep of deposits gets one more output, to a *stake purse* under the seal, while Quay's stock and purse together are under the stock that it wants. It holds 50 millionths of the deposits, and is left out if that is under 10 times its own cost of 43 vbytes and a later input of about 300. A deposit's cap on fees covers it, and quotes show it.
-2. A Sweep that uses up the stock, such as that of one large deposit, pays for each of its full lots at the same rate: 0.025 coin against a price of 0.0185. So a burst refills the purse that it empties.
-3. When the stock is under what new lots need, Quay approves one sealed transaction that turns the purse's buried coins into a tree's root. That is a new kind of approval, which signers check as they do a Void: all of its outputs pay Quay's own scripts.
-4. The stock that Quay wants is the reserve of 8, plus the lots of the deposits that wait, plus what the last 14 blocks used. Today operators give up to eight outputs for each full lot of the vault.
-5. Operators' donations, their turns and their budgets are deleted. Anyone may still donate.
-6. The harness founds a bridge with the ceremony's default stock, and no more.
+**The price names its payer.** A payment of any value already buys the largest tree that it covers. An operator adds 1,000 units and its own number, which go to the first Branch's fee.
+We first meant it to name the root in a request beforehand, but a fee bump changes the root, and a request made afterwards could claim another's payment.
 
-A deposit that needs more outputs than the stock has is a trap: it can't be swept until outputs exist, and only its Sweep would pay for them. So a Sweep must be able to use a tree whose root is its own output. The txid doesn't depend on the lots' graphs, so that is possible, but every signer and watcher must then derive the tree from the plan.
+**Quay owes for an output once it has a use for it**: it has been handed out, or is within the stock that Quay wants. Otherwise a cheat could buy 10,000, and take half of everyone's fees for years.
+Judging that once, as the root is buried, would let a cheat get its own tree in first and turn an honest operator's into a gift. So it is judged again at each block, and a tree that was bought too early is repaid later.
 
-## Why it isn't built yet
+**Each buried Payout gives half of its fee for capital to the oldest debts**, as a balance. That is 92 millionths of what is withdrawn, against 37 to 74 of the vault's growth. The fee for bytes is left whole, so the share makes no Payout a loss that covers its bytes.
+What an operator would pay to itself is struck off, so one that works alone keeps its credit whole. Debts are paid in no other way, and the vault backs none.
 
-**It pays only once the vault stops fragmenting.** At 50 millionths, a lot must average 370 coins of deposits to pay for its stake. The young bridge above would raise 0.84 coin against a cost of 10.5, and its deposits would then wait for ever. Charging it the true 630 millionths of every deposit would be over three times a withdrawal's fee for capital.
-If small lots are first gathered by migration, so that they number at most twice the full ones plus 20, that bridge needs 53 outputs, or 0.98 coin. The founders' stock and the fee then cover it. So gathering lots comes first.
+**Quay stocks less.** It wants 48, or one for every 16 lots, or three for each planned lot, plus what waiting deposits need. It used to want one for every 4 lots or six for each planned, and operators bought twice that, rounded up to a power of four.
+An operator now buys just what is lacking, counting trees that are not yet buried. Only after three blocks of an urgent need do five operators in forty buy at once.
 
-**It changes what every deposit mints.** The audit, the simulation, the independent check, both wallets and lenders each work that out for themselves, and the purse must be moved when a committee is replaced or a bridge refounded.
+**The harness founds a bridge with that stock and no more**, and the ceremony's default fell from 1,024 outputs to 48.
 
-Meanwhile a donation [can no longer be lost](bugs/U28-donations-are-lost.md) for being too small.
+**The audit takes Quay's tallies as stated, within bounds**, since it would need all of Quay's stock to know when a debt falls due. They must add up to nothing, nobody is repaid more than it paid on Keelchain, and nobody gives over half of its fees. Every operator's worth must then match to the unit.
+
+This pays only because [small lots are gathered](small-lots.md#gathering). The young bridge's 567 lots would have taken 13 times its share of the fees.
+
+## What it costs
+
+- Operators as a whole still bear the stakes, now in proportion to their fees. A bridge that only takes deposits repays nothing until users withdraw.
+- Outputs that Quay never wants are never repaid, and a refounding drops all debts.
+- A new bridge's first 40 lots use up its stock. A larger burst than that waits about 8 blocks for a tree, unless the founders bought more.
+
+## What was measured
+
+One run on a crowded machine, of `scenarios/young-growth.toml` cut to 1,000 blocks of 450 ms, passed its audit. It made 1,029 lots and ended with 63, where full ones would be 48. Deposits waited 10 blocks at the 99th percentile.
+In another of 400 blocks, all 1,612 statements agreed with the audit. The four operators earned 0.27 coin after miners' fees, fronted 0.89, and were still owed 0.78.
+So a young bridge is at a loss for its first days, while it buys the outputs that its small and planned lots use over and over. The whole 2,880 blocks have not been run.
 
 ## What an attack on paper found
 
-**An independent review found that this design can't be built as it stands.**
+An independent review found that the first design, with a purse, couldn't be built. The chosen one has had no such review.
 
 | finding | least mend |
 | --- | --- |
@@ -59,4 +72,4 @@ Meanwhile a donation [can no longer be lost](bugs/U28-donations-are-lost.md) for
 | The purse is under the seal alone, so nine sequencers could pocket each deposit's whole cap. | Signers bound the share themselves |
 | Lots are often half full, which doubles the price. | 75 millionths |
 
-The option in which operators front the stakes and are repaid out of fees has none of the first four faults, so start from that one.
+The option in which operators front the stakes and are repaid out of fees has none of the first four faults.

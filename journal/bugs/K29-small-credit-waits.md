@@ -1,8 +1,10 @@
 # K29: An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
 
 Component: operator
-Status: open
-Tests: `an_operator_with_700_coins_is_repaid_a_credit_of_one`
+Status: fixed
+Tests: `an_operator_with_700_coins_is_repaid_a_credit_of_one`, `one_migration_repays_two_operators_their_whole_credit_out_of_the_largest_lot`
+
+Such an operator now [has a lot cut to fit](../small-credit.md#cutting-a-lot), and claims that. The first test had been expected to fail. The rest of this file is from before.
 
 ## How it shows
 

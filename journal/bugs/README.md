@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 150
+[Operator](#operator) | 24 | 150
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 4 | 63
 [Signing](#signing) | 3 | 13
@@ -260,7 +260,6 @@ component | open | in all
 - [K15](K15-admission-by-past-pace.md): Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 - [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
 - [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
-- [K29](K29-small-credit-waits.md): An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
 - [K45](K45-empty-disk-trusts.md): With the veto off, 9 sequencers can take operators' own coins by a forged state
 - [K46](K46-nine-and-an-operator.md): Nine sequencers and one operator can rob the vault, though the brief promises safety from one honest operator
 - [K48](K48-decoys-and-forged-rows.md): Nine dishonest sequencers can exhaust an operator's memory with forged rows, and have it pay for the Vetoes of made-up lots
@@ -273,7 +272,6 @@ component | open | in all
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
-- [N2600](N2600-a-drained-operator-donates-nothing.md): A burst of deposits waits while the only operator at work has fronted all of its coins
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
 - [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
 - [N78](N78-no-unsweep-under-other-settings.md): With the veto on, a signed Sweep that is never mined holds its stake outputs and a sequencer's replacement for good
@@ -319,6 +317,7 @@ component | open | in all
 - [K23](K23-deposit-delayed.md): A deposit can be delayed, or left to its Refund, by sharing a Sweep with a cheat's or by signers that are silent in turn
 - [K26](K26-a-split-of-mixed-ages.md): A split puts a new withdrawal with one that can be reclaimed
 - [K27](K27-kept-back-coins.md): A poor operator keeps 7 coins from withdrawals, and one cheat can make it skip the oldest batch
+- [K29](K29-small-credit-waits.md): An operator with few coins is never repaid credit that adds up to no lot, unless its owner cashes it
 - [K42](K42-quotes-warn-wrongly.md): While some operator answers heartbeats, a quote's warning that nobody pays can be missing or false
 - [K49](K49-example-skips-roots.md): The example operator's configuration leaves state roots unchecked
 - [K58](K58-made-up-deposit.md): With the veto on, nine dishonest sequencers can swap a good lot for one with no graph
@@ -349,6 +348,7 @@ component | open | in all
 - [N2401](N2401-branch-bumps-in-the-books.md): An operator's books put the bumps of its claims under its wallet's own payments
 - [N2402](N2402-a-payment-that-lost-a-coin.md): An operator's payment to itself that loses one coin to a reorg holds up its other coins for 6 blocks
 - [N2404](N2404-a-cut-that-is-never-sent.md): Three blocks behind, an operator keeps its coin for a cut that it never sends
+- [N2600](N2600-a-drained-operator-donates-nothing.md): A burst of deposits waits while the only operator at work has fronted all of its coins
 - [N280](N280-syncing-node-vetoes-honest-claims.md): With the veto on, an operator whose Keelchain node catches up block by block vetoes honest claims
 - [N283](N283-bursts-spare-a-claim.md): With the veto on, an operator whose Keelchain node gets its blocks in bursts never vetoes a claim that Quay is silent about
 - [N284](N284-long-bursts-spare-a-claim.md): With the veto on, an operator that sees Keelchain only in bursts of 13 blocks or more can miss a Veto while Quay is silent

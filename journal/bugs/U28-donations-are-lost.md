@@ -45,4 +45,4 @@ These are payments to a wrong address, and no program of ours makes one.
 - **Less than one stake output's price.** There is nothing to buy with it, and Quay knows no payer to return it to.
 - **A payment to a committee whose seal can no longer be made.** Nobody can spend it. [One case](N605-donation-at-the-upgrade.md) of the upgrade from rules 2 is like that too.
 
-Donations still cost operators money that nothing repays. [Paying for stakes out of fees](../stakes-from-fees.md) would end them.
+Operators no longer donate: they are [repaid out of fees](../stakes-from-fees.md).

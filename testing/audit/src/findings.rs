@@ -76,6 +76,8 @@ pub const NUMBERS: &[&str] = &[
     "payouts_at_a_loss",
     "payout_income_coins",
     "lots_made",
+    "lots_end",
+    "lots_end_if_full",
     "coins_fronted_max",
     "operator_credit_coins_end",
     "operator_stake_coins_max",

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context as _, ensure};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
 use quay_state::bridge::{
-    BridgeAction, BridgeRefusal, Change, RosterChain, RosterVersion, WithdrawalId, WithdrawalStatus,
+    BridgeAction, BridgeRefusal, Change, RosterChain, RosterVersion, Tallied, WithdrawalId,
+    WithdrawalStatus,
 };
 use quay_state::{AccountId, Action, Block, Outcome, QuayHeight, Refusal, RequestId};
 use rayon::prelude::*;
@@ -42,6 +43,8 @@ pub struct Notes {
     pub latest: Arc<RosterVersion>,
     /// How Quay says that each withdrawal ended. It only tells twins apart and dates a return.
     pub endings: HashMap<WithdrawalId, WithdrawalStatus>,
+    /// The most that Quay has said it repaid each operator for stake outputs. Snapshots are held to that.
+    pub stakes_repaid: HashMap<AccountId, Amount>,
     /// The requests that clients saw refused in a block.
     pub refused: HashSet<RequestId>,
     /// For each withdrawal whose outcome a client saw, whether it was refused for want of room.
@@ -78,6 +81,7 @@ struct Draft {
     addresses: HashSet<(RosterId, DepositTerms)>,
     changes: BTreeMap<RosterId, Change>,
     endings: HashMap<WithdrawalId, WithdrawalStatus>,
+    stakes_repaid: HashMap<AccountId, Amount>,
     refused: HashSet<RequestId>,
     had_no_room: HashMap<RequestId, bool>,
     ran_out_of_room: bool,
@@ -222,6 +226,10 @@ impl Draft {
             Row::Withdrawal(id, Some(row)) if matches!(row.status, Paid(_) | Reclaimed(_)) => {
                 self.endings.insert(id, row.status);
             }
+            Row::Tally((account, Tallied::StakesRepaid), Some(tally)) => {
+                let most = self.stakes_repaid.entry(account).or_default();
+                *most = tally.amount.max(*most);
+            }
             _ => {}
         }
     }
@@ -280,6 +288,7 @@ impl Draft {
             roster_chain,
             contexts,
             endings: self.endings,
+            stakes_repaid: self.stakes_repaid,
             refused: self.refused,
             had_no_room: self.had_no_room,
             ran_out_of_room: self.ran_out_of_room,

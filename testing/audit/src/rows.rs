@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
 use quay_state::bridge::{
     Archive, Deposit, EscapeOutput, Keelchain, Lane, LaneId, Lot, LotId, Operator, Receipt,
-    RosterVersion, Settings, SweepPlan, SweepPlanId, Withdrawal, WithdrawalId,
+    RosterVersion, Settings, SweepPlan, SweepPlanId, Tallied, Tally, Withdrawal, WithdrawalId,
 };
 use quay_state::{Account, AccountId, codec, keys};
 use tx_graph::{OperatorId, RosterId};
@@ -51,5 +51,6 @@ rows! {
     Roster(RosterId => Arc<RosterVersion>) = keys::rosters(&RosterId(0)),
     Settings(() => Box<Settings>) = keys::settings(&()),
     Keelchain(() => Keelchain) = keys::keelchain(&()),
+    Tally((AccountId, Tallied) => Tally) = keys::tallies(&(AccountId([0; 32]), Tallied::Cashed)),
     Archive(() => Archive) = keys::archive(&()),
 }

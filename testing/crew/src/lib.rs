@@ -174,6 +174,14 @@ impl Crew {
         }
     }
 
+    /// As [`Self::run`], while honest coordinators get every plan signed and sent, migrations included.
+    pub fn run_signing(&mut self, blocks: u32) {
+        for _ in 0..blocks {
+            self.run(1);
+            self.world.sign_all();
+        }
+    }
+
     /// One block's worth of time, with no block.
     pub fn work(&mut self) {
         // Live operators answer heartbeats, so those that were listed in an earlier block are back.

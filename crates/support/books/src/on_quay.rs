@@ -36,6 +36,8 @@ fn meaning(tallied: Tallied) -> (&'static str, &'static [(Item, i64)]) {
         Tallied::RequestFees => ("The day's fees", &[(Balance, -1), (RequestFees, -1)]),
         Tallied::Sent => ("Sent that day", &[(Balance, -1), (MovedOnQuay, -1)]),
         Tallied::Received => ("Received that day", &[(Balance, 1), (MovedOnQuay, 1)]),
+        Tallied::StakesCharged => ("The day's shares of stakes", &[(Owed, -1), (StakeShares, -1)]),
+        Tallied::StakesRepaid => ("The day's shares of stakes", &[(Balance, 1), (StakeShares, 1)]),
         // Each Payout has an entry of its own.
         Tallied::Credited => ("Payouts", &[]),
     }

@@ -100,6 +100,7 @@ items! {
     WalletFees = "Miners' fees for the wallet's own payments",
     BumpFees = "Bumping Challenges and Vetoes",
     Upkeep = "The bridge's upkeep",
+    StakeShares = "Escapes' stakes: repaid by others, less repaid to them",
     StakesLost = "Stakes lost",
     BondLost = "Bond lost",
     CreditLost = "Credit forfeited or frozen",

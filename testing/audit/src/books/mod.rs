@@ -127,7 +127,8 @@ impl<'a> Books<'a> {
         notes: &'a Notes,
         chain: &'a Chain,
     ) -> Self {
-        let accounts = Accounts::new(balances);
+        let mut accounts = Accounts::new(balances);
+        notes.stakes_repaid.keys().for_each(|account| _ = accounts.index(*account));
         let bonds = founding.operators.values().map(|operator| operator.bond).sum();
         let seats = founding.operators.iter();
         let seats =
@@ -198,6 +199,19 @@ impl<'a> Books<'a> {
     pub fn page(&self, height: QuayHeight) -> anyhow::Result<&Page> {
         let page = self.pages.get(height.0 as usize);
         page.with_context(|| format!("the record names Quay block {height}, but doesn't hold it"))
+    }
+
+    /// The most that repaid stakes can have added to an account's balance, through any key of its seat.
+    pub fn stakes_repaid_to(&self, account: Option<accounts::AccountIndex>) -> SignedAmount {
+        let repaid = &self.notes.stakes_repaid;
+        let seat = self
+            .seats
+            .iter()
+            .find(|(_, it)| account.is_some() && self.accounts.find(&it.account) == account);
+        let Some((id, _)) = seat else { return SignedAmount::ZERO };
+        let newest = |id: &OperatorId| self.rotated_to_at(*id, QuayHeight(u64::MAX));
+        let keys = self.seats.iter().filter(|(other, _)| newest(other) == newest(id));
+        signed(keys.filter_map(|(_, seat)| repaid.get(&seat.account)).copied().sum())
     }
 
     /// Whether an operator asked Quay for a lot while its payouts were worth that much.

@@ -25,8 +25,7 @@ impl Books<'_> {
     ) {
         let (id, at) = (request.id(), self.height);
         let payer = self.accounts.index(request.account);
-        let holding = self.accounts.now(payer);
-        if signed(request.fee) > holding.balance + holding.due {
+        if !self.may_have(payer, signed(request.fee)) {
             let text = format!("request {id} in Quay block {at} pays a fee that it doesn't have");
             return found.add(Promise::Backed, text);
         }
@@ -138,6 +137,13 @@ impl Books<'_> {
         is_paid
     }
 
+    /// Whether an account has `amount`, if Quay has paid out all that is up to it.
+    fn may_have(&self, account: AccountIndex, amount: SignedAmount) -> bool {
+        let holding = self.accounts.now(account);
+        let lacking = amount - (holding.balance + holding.due);
+        !lacking.is_positive() || lacking <= self.stakes_repaid_to(Some(account))
+    }
+
     /// Where it depends on whether Quay has paid out what is due, the certified outcome decides.
     pub(super) fn debit(
         &mut self,
@@ -147,7 +153,7 @@ impl Books<'_> {
     ) -> bool {
         let (holding, amount) = (self.accounts.now(payer), signed(amount));
         let is_covered = amount <= holding.balance
-            || (amount <= holding.balance + holding.due && !self.notes.refused.contains(&request));
+            || (self.may_have(payer, amount) && !self.notes.refused.contains(&request));
         if is_covered {
             self.accounts.change(payer).balance -= amount;
         }

@@ -7,6 +7,7 @@ mod deposits;
 mod liveness;
 mod rows;
 mod snapshots;
+mod stake_shares;
 mod statements;
 mod unsweeps;
 mod vault;

@@ -40,8 +40,11 @@ fn check_balance(
     shown: Amount,
 ) -> Result<(), (Promise, String)> {
     let Holding { balance, due } = books.accounts.at(id, at);
+    let repaid = || books.stakes_repaid_to(books.accounts.find(id));
     let (promise, expected) = match signed(shown) {
-        shown if shown > balance + due => (Promise::Backed, balance + due),
+        shown if shown > balance + due && shown > balance + due + repaid() => {
+            (Promise::Backed, balance + due)
+        }
         shown if shown < balance => (Promise::Final, balance),
         _ => return Ok(()),
     };

@@ -16,6 +16,7 @@ use tx_graph::{Claimant, Covenant, OperatorId, Payout};
 
 use super::archive::{Certified, Rebuilt};
 use super::rows::check_row;
+use super::stake_shares::StakeShares;
 use crate::books::Books;
 use crate::chain::{Kind, Role, ScriptIndex};
 use crate::findings::{Promise, Violations};
@@ -57,6 +58,7 @@ pub struct Snapshot<'a> {
     /// Each operator's balance, receipts and released lots, and an exiting operator's bond.
     worth: HashMap<OperatorId, Amount>,
     receipts: HashMap<OutPoint, Amount>,
+    stake_shares: StakeShares,
     owed: Amount,
     funded_accounts: usize,
     has_withdrawal: Vec<bool>,
@@ -79,6 +81,7 @@ impl<'a> Snapshot<'a> {
             tip: 0,
             worth: HashMap::new(),
             receipts: HashMap::new(),
+            stake_shares: StakeShares::default(),
             owed: Amount::ZERO,
             funded_accounts: 0,
             has_withdrawal: vec![false; books.withdrawals.parts.len()],
@@ -114,6 +117,11 @@ impl<'a> Snapshot<'a> {
                 self.owe(Some(books.rotated_to_at(operator, at)), receipt.credit);
             }
             Row::Operator(id, Some(operator)) => self.add_operator(id, &operator),
+            Row::Tally((account, what), Some(tally)) => {
+                if let Some(id) = self.operators.get(&account) {
+                    self.stake_shares.add(books.rotated_to_at(*id, at), what, tally.amount);
+                }
+            }
             Row::Archive((), Some(archive)) => self.archive = archive,
             Row::Lot(_, Some(lot)) => self.add_lot(&lot),
             Row::Plan(id, Some(plan)) => _ = self.ordered.insert(id, plan.ordered.0),
@@ -266,10 +274,11 @@ impl<'a> Snapshot<'a> {
                 format!("Quay's vault has {said} units, and Keelchain's {real}"),
             );
         }
+        self.stake_shares.faults(books, at).into_iter().for_each(|it| report(Promise::Earned, it));
         for (id, operator) in &books.seats {
             let holding = books.accounts.at(&operator.account, at);
             let worth = signed(self.worth.get(id).copied().unwrap_or_default());
-            let excess = worth - (holding.balance + holding.due);
+            let excess = worth - (holding.balance + holding.due + self.stake_shares.gain_of(*id));
             if excess.is_positive() {
                 let (id, units) = (id.0, excess.to_sat());
                 report(

@@ -293,7 +293,8 @@ impl<'a> Flows<'a> {
         }
         // The sum below leaves out how much credit was cashed.
         said.remove("cashed");
-        let said_worth = take_sum(said, &WORTH_ON_QUAY.1) - take_sum(said, &["credit_lost"]);
+        let said_worth =
+            take_sum(said, &WORTH_ON_QUAY.1) - take_sum(said, &["credit_lost", "stake_shares"]);
         // Nor does it know which of a seat's keys has the credit.
         let has_rotated = |other: &OperatorId| *other != books.rotated_to_at(*other, at);
         if !books

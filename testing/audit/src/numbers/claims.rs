@@ -25,6 +25,10 @@ impl Numbers {
         let (half, last) = second_half(books);
         let total: f64 = fronted(half + 1..=last).map(SignedAmount::to_btc).sum();
         self.set("coins_fronted_mean", total / f64::from((last - half).max(1)));
+        self.set_count("lots_end", closing.lot_values.len());
+        let held: u64 = closing.lot_values.values().map(|value| value.to_sat()).sum();
+        let full = held.div_ceil(books.founding.settings.params.lot_max.to_sat());
+        self.set_count("lots_end_if_full", full as usize);
         self.set("operator_credit_coins_end", closing.credit.to_btc());
         self.set("operator_stake_coins_max", most_in_stake_outputs(books).to_btc());
 

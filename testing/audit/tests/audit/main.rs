@@ -14,6 +14,7 @@ mod plays;
 mod policies;
 mod rescued_lots;
 mod room;
+mod stake_shares;
 mod story;
 mod unsweeps;
 mod unusable;

@@ -3,7 +3,7 @@
 use anyhow::Context as _;
 use bitcoin::{Amount, OutPoint, Script, TxOut};
 use keel_client::Controls;
-use quay_state::bridge::LOT_PER_LARGE;
+use quay_state::bridge::{LOT_PER_LARGE, quay_stake_outputs_at_rest};
 use tx_graph::{Claimant, Coin, Context, StakeTree};
 
 use super::Blueprint;
@@ -83,16 +83,19 @@ fn stake_trees(blueprint: &Blueprint, context: &Context, lots: &[TxOut]) -> Vec<
     let new_lots = blueprint
         .deposits
         .min(blueprint.inflow.to_sat() / (params.lot_max / LOT_PER_LARGE).to_sat());
-    let tree = |owner, stake_size| {
-        let given = blueprint.stake_outputs.filter(|_| owner != Claimant::Quay).map(u64::from);
-        let unused = given.unwrap_or(new_lots * STAKE_OUTPUTS_A_LOT + SPARE_STAKE_OUTPUTS);
+    let tree = |owner, stake_size, unused: u64| {
         let count = (lots.len() as u64 + unused).min(STAKE_OUTPUTS_MAX);
         StakeTree { owner, root: OutPoint::null(), stake_size, count: count as u32 }
     };
+    let ample = new_lots * STAKE_OUTPUTS_A_LOT + SPARE_STAKE_OUTPUTS;
+    let each = blueprint.stake_outputs.map_or(ample, u64::from);
     let owners = context.roster().operators.keys().copied().map(Claimant::Operator);
-    let mut trees = Vec::from_iter(owners.map(|owner| tree(owner, params.default_stake_size())));
+    let mut trees =
+        Vec::from_iter(owners.map(|owner| tree(owner, params.default_stake_size(), each)));
     if !params.veto_is_on() {
-        trees.push(tree(Claimant::Quay, params.quay_stake_size()));
+        // What a bridge of this size keeps in stock. Operators front all that its growth needs.
+        let stock = quay_stake_outputs_at_rest(&blueprint.settings, lots.len() as u64);
+        trees.push(tree(Claimant::Quay, params.quay_stake_size(), stock));
     }
     trees
 }

@@ -33,6 +33,8 @@ pub(super) struct Accounts {
     bonds: BTreeMap<OperatorId, Amount>,
     rotations: BTreeMap<OperatorId, OperatorId>,
     cashed: BTreeMap<OperatorId, Amount>,
+    /// What each operator's fees have repaid to others, for Quay's stake outputs.
+    pub(super) charged: BTreeMap<OperatorId, Amount>,
     /// All that went into escrow, less what went back to its user.
     escrowed: Amount,
     /// The confirmed withdrawals, numbered as in the scenario.
@@ -52,6 +54,7 @@ impl Accounts {
             bonds: genesis.operators.iter().map(|(id, it)| (*id, it.bond)).collect(),
             rotations: BTreeMap::new(),
             cashed: BTreeMap::new(),
+            charged: BTreeMap::new(),
             escrowed: Amount::ZERO,
             withdrawals: BTreeMap::new(),
             lenders: BTreeMap::new(),
@@ -223,6 +226,10 @@ impl Accounts {
                 *self.cashed.entry(operator).or_default() += amount;
                 let payee = self.rotations.get(&operator).copied().unwrap_or(operator);
                 self.credit(account(Member::Operator(payee).into()), amount);
+            }
+            BridgeEvent::StakesRepaid { payer, operator, amount } => {
+                *self.charged.entry(payer).or_default() += amount;
+                self.credit(account(Member::Operator(operator).into()), amount);
             }
             BridgeEvent::Forfeited { operator, .. } if stage.is_honest(operator) => {
                 return Err(Violation::Wronged { operator, reason: "forfeited a receipt" });

@@ -79,6 +79,12 @@ pub(super) fn check_spending(stage: &SimulationStage, chain: &Reading) -> Result
     Ok(())
 }
 
+/// Whether `value` buys a tree for Quay in this operator's name, so that it is repaid.
+fn is_fronting_price(state: &quay_state::State, id: OperatorId, value: Amount) -> bool {
+    let most = (value.to_sat() / state.params().quay_stake_size().to_sat()) as u32;
+    (1..=most).rev().any(|count| state.fronting_price(id, count) == Some(value))
+}
+
 fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Verified) -> bool {
     let context = &stage.cast.context;
     let is_of = |id, script: &Script| {
@@ -105,7 +111,7 @@ fn is_wasted(stage: &SimulationStage, chain: &Reading, id: OperatorId, it: &Veri
     let is_its = is_take || it.prevouts.iter().any(|prevout| is_own(&prevout.script_pubkey));
     let is_stake_donation = |output: &TxOut| {
         stage.in_some_roster(|then| then.stake_script(Claimant::Quay) == Ok(&output.script_pubkey))
-            && stage.quay.state().donated_trees().iter().any(|(_, value)| *value == output.value)
+            && is_fronting_price(&state, id, output.value)
     };
     let strays = it.body.output.iter().any(|output| {
         let script = &output.script_pubkey;

@@ -86,6 +86,12 @@ impl Books {
                     figures.add(Item::Bounties, i64::from(is_reporter) * units(bounty));
                     figures.add(Item::BondLost, -i64::from(keys.contains(&operator)) * units(bond));
                 }
+                BridgeEvent::StakesRepaid { payer, operator, amount } => {
+                    let [charged, repaid] =
+                        [payer, operator].map(|id| i64::from(keys.contains(&id)) * units(amount));
+                    figures.add(Item::StakeShares, repaid - charged);
+                    figures.add(Item::Owed, -charged);
+                }
                 BridgeEvent::Forfeited { operator, amount, .. } if keys.contains(&operator) => {
                     figures.add(Item::CreditLost, -units(amount));
                 }

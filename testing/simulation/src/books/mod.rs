@@ -133,6 +133,7 @@ impl Books {
         let earned =
             fronted.map(|it| it.amount + self.accounts.fee_of(it.withdrawal, it.amount)).sum();
         let cashed = keys.iter().map(|id| self.accounts.cashed_by(*id)).sum();
-        (earned, self.newest.taken_by(&keys) + cashed)
+        let charged = keys.iter().filter_map(|id| self.accounts.charged.get(id)).copied().sum();
+        (earned, self.newest.taken_by(&keys) + cashed + charged)
     }
 }

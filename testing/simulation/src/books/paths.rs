@@ -119,6 +119,7 @@ fn of_event(parent: &State, state: &State, event: &BridgeEvent) -> Option<&'stat
         }),
         BridgeEvent::Reclaimed { .. } => Some("quay: gives a withdrawal back"),
         BridgeEvent::CashedIn { .. } => Some("quay: cashes credit in"),
+        BridgeEvent::StakesRepaid { .. } => Some("quay: repays fronted stake outputs"),
         BridgeEvent::Forfeited { .. } => Some("quay: a receipt is forfeited"),
         BridgeEvent::Slashed { .. } => Some("quay: slashes"),
         _ => None,

@@ -62,9 +62,13 @@ fn a_leaders_false_facts_are_voted_down() {
 /// Four cheats claim 120 lots each, which fills about 20 blocks.
 #[test]
 fn no_challenge_is_buried_under_a_storm_of_claims() {
-    let storm = |seed| Scenario {
-        lots: vec![Amount::ONE_BTC; 120],
-        ..staged(seed, all_operators_but_one(), Cheat::ClaimStorm)
+    let storm = |seed| {
+        let mut scenario = staged(seed, all_operators_but_one(), Cheat::ClaimStorm);
+        // Lots of under half the largest would be gathered, and leave few to claim.
+        scenario.settings.params.lot_max = Amount::ONE_BTC * 2;
+        scenario.settings.batch_max = Amount::ONE_BTC;
+        scenario.deposits.iter_mut().for_each(|it| it.value = it.value.min(Amount::ONE_BTC * 6));
+        Scenario { lots: vec![Amount::ONE_BTC; 120], ..scenario }
     };
     for coverage in run_forging((0..2).map(storm)) {
         assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");

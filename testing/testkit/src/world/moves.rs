@@ -373,6 +373,16 @@ impl World {
         }
     }
 
+    /// Honest signers and coordinators sign and send every plan, migrations included.
+    pub fn sign_all(&mut self) {
+        while let Some(plan) = { self.state.signing_plans().next() } {
+            let coordinator = self.holder(self.state.plans.get(&plan).unwrap().coordinator);
+            let sweep = self.sign_plan(plan);
+            let _may_be_outbid = self.keelchain.submit(sweep);
+            self.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+        }
+    }
+
     /// Someone gives Quay at least `count` stake outputs, as operators would, and that is buried.
     pub fn donate(&mut self, count: u32) {
         let mut trees = self.state.donated_trees().into_iter();

@@ -36,8 +36,8 @@ pub struct Arguments {
     /// How long one sequencer leads.
     #[arg(long, default_value_t = 30_000)]
     turn_ms: u64,
-    /// How many lots can be made, each with its Escape, before anyone must donate more.
-    #[arg(long, default_value_t = 1_024)]
+    /// How many lots can be made, each with its Escape, before operators must front more. Nothing repays these.
+    #[arg(long, default_value_t = 48)]
     quay_seeds: u32,
     /// With the veto on, what a claimant stakes, and so what a Veto pays miners [default: a thousandth of a full lot].
     #[arg(long, value_name = "UNITS")]

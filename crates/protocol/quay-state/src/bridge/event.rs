@@ -35,7 +35,7 @@ pub enum BridgeEvent {
     Paid { withdrawal: WithdrawalId, account: AccountId, payout: Txid },
     /// The withdrawal's escrow is back in its account.
     Reclaimed { withdrawal: WithdrawalId, account: AccountId, amount: Amount },
-    /// A batch's escrow became its operator's credit.
+    /// A batch's escrow became its operator's credit, less any `StakesRepaid` out of it.
     Credited { operator: OperatorId, receipt: OutPoint, amount: Amount },
     /// Credit became coins in the operator's account.
     CashedIn { operator: OperatorId, amount: Amount },
@@ -65,6 +65,9 @@ pub enum BridgeEvent {
     FeeReturned { deposit: OutPoint, account: AccountId, lender: AccountId, amount: Amount },
     /// A spend of the deposit is buried that is neither its Refund nor a Sweep that Quay can mint for.
     DepositLost { deposit: OutPoint, account: AccountId, spend: Txid },
+    /// This much of the fees of `payer`'s Payout went to `operator`'s account, for stake outputs that
+    /// it fronted for Quay.
+    StakesRepaid { payer: OperatorId, operator: OperatorId, amount: Amount },
 }
 
 /// Proof that a trust assumption failed. Quay keeps each for good.

@@ -164,7 +164,7 @@ fn one_coordinator_that_has_suspended_an_old_signer_hides_no_migration() {
 #[test]
 fn many_small_lots_are_gathered_into_one_and_a_few_are_left_alone() {
     for (small, lots_after) in [(15, None), (20, Some(2))] {
-        let lots = [vec![coins(100)], vec![coins(1); small]].concat();
+        let lots = [vec![coins(250)], vec![coins(1); small]].concat();
         let size = Size { lots, lanes: 3, stake_outputs: 48 };
         let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
         let gathered = (world.state.migrations_due(true) > 0).then(|| {
@@ -173,6 +173,43 @@ fn many_small_lots_are_gathered_into_one_and_a_few_are_left_alone() {
         });
         assert_eq!(gathered, lots_after);
     }
+}
+
+#[test]
+fn lots_of_under_half_the_largest_are_gathered_unless_they_are_few_in_a_large_vault() {
+    for (full, lots_after) in [(1, Some(1 + 7)), (256, None)] {
+        let lots = [vec![coins(500); full], vec![coins(200); 16]].concat();
+        let size = Size { lots, lanes: 3, stake_outputs: 300 };
+        let mut world = World::sized(Cast::new(4, 4, 0).unwrap(), |_| {}, &size);
+        let gathered = (world.state.migrations_due(true) > 0).then(|| {
+            world.migration(0);
+            vault(&world).len()
+        });
+        assert_eq!((gathered, world.state.migrations_due(true)), (lots_after, 0));
+    }
+}
+
+/// With someone always absent, few lots have the same signers.
+#[test]
+fn small_lots_are_gathered_though_no_two_have_the_same_signers() {
+    let size = Size { lots: vec![coins(500)], lanes: 3, stake_outputs: 64 };
+    let mut world = World::sized(Cast::new(18, 4, 0).unwrap(), |_| {}, &size);
+    world.open().unwrap();
+    for absent in (1..=16).map(|id| Member::Operator(OperatorId(id))) {
+        assert_eq!(world.state.migrations_due(true), 0);
+        world.make_unavailable(&[absent]);
+        let [deposit] = world.deposit([coins(10)]);
+        world.sweep(deposit);
+        world.mine(6);
+        world.unlist(absent);
+    }
+    let mut migrations = 0;
+    while world.state.migrations_due(true) > 0 {
+        world.migration(0);
+        migrations += 1;
+        assert!(migrations <= 17, "lots go round in circles");
+    }
+    assert_eq!(vault(&world).len(), 2);
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl Bookkeeper {
         // Credit has no other way to go.
         let cashed = self.journal.total(Item::Owed) + odd_credit
             - self.credit_lost(state, me)
+            - units(state.tally(me.account, Tallied::StakesCharged))
             - self.owed(state);
         let mut turnover = self.lines(&[Item::Fronted, Item::Repaid]);
         turnover.push(Item::Cashed.line(cashed));
@@ -169,6 +170,9 @@ impl Bookkeeper {
         let tally = |what| units(state.tally(me.account, what));
         let mut lines = self.lines(&INCOME);
         lines.insert(1, Item::Bounties.line(tally(Tallied::Bounties)));
+        lines.push(
+            Item::StakeShares.line(tally(Tallied::StakesRepaid) - tally(Tallied::StakesCharged)),
+        );
         lines.push(Item::BondLost.line(-tally(Tallied::BondLost)));
         lines.push(Item::CreditLost.line(-self.credit_lost(state, me)));
         lines.push(Item::RequestFees.line(-tally(Tallied::RequestFees)));
@@ -204,6 +208,15 @@ impl Bookkeeper {
         let buried = state.keelchain().buried.height;
         let mut notes =
             vec![start, format!("A reorg may still change what was mined after block {buried}.")];
+        let (due, later) = state.owed_for_stakes(self.id);
+        if due + later > Amount::ZERO {
+            notes.push(format!(
+                "Of its upkeep, {} is being repaid out of withdrawals' fees, and {} more will be once \
+                 Quay has a use for those stake outputs.",
+                params::coins(due),
+                params::coins(later)
+            ));
+        }
         if self.has_paid_on_earlier_bridge() {
             notes.push(
                 "This key served an earlier bridge. A bond or a bounty that it lost or won there \

@@ -118,7 +118,9 @@ impl Outlook<'_> {
         let block = cashed.filter(|_| may_cash_idle_credit(state, self.id, wallet));
         when += &match block {
             Some(block) => format!(" Failing that, it is paid on Quay {}.", self.wait(block)),
-            None => " `ferryd operator cash` has it paid on Quay at any time.".to_owned(),
+            None => " Failing that, its node has a lot cut to fit. `ferryd operator cash` has it \
+                     paid on Quay at any time."
+                .to_owned(),
         };
         Due { what: "Credit that waits for a lot".to_owned(), units: credit, block, when }
     }

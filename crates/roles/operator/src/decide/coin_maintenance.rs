@@ -9,13 +9,14 @@ use quay_state::bridge::{BLOCK_BATCHES, BridgeAction};
 use tx_graph::{Coin, Payment};
 
 use super::{
-    OpenBatch, Spending, Wallet,
+    OpenBatch, Spending, Wallet, cuts,
     fees::{Climb, LEISURELY, rate_of, replacing},
     funds::{
         FEE_RESERVE_COINS, climb_spend_max, emergency_reserve_value, fee_reserve_value,
         is_fee_reserve,
     },
     last_resort, pieces,
+    quay_stakes::QuayStakes,
     selection::Need,
     shortfall, stake_outputs,
     turn::{DecisionTurn, Outcome},
@@ -56,6 +57,7 @@ pub(super) struct CoinMaintenance {
     /// The tip, and the coins that were set aside when it came. Only those are freed, since the
     /// owner's `send` may be about to spend newer ones.
     aside_at_tip: Option<(KeelHeight, Vec<Coin>)>,
+    quay_stakes: QuayStakes,
     pub(super) unposted: upkeep::Unposted,
 }
 
@@ -139,10 +141,13 @@ impl CoinMaintenance {
         let (state, tip) = (turn.observation.state, turn.observation.tip());
         let is_sitting = state.operators.get(&turn.keys.id).is_some_and(|me| me.is_sitting());
         let mut outputs = if is_sitting { stake_outputs::restock(turn)? } else { Vec::new() };
+        outputs.extend(self.quay_stakes.due(turn));
         let under_way = self.under_way.iter().map(|it| &it.payment);
-        outputs.extend(upkeep::due(turn, under_way, &mut self.unposted));
+        let mut upkeep = upkeep::due(turn, under_way, &mut self.unposted);
+        outputs.extend(upkeep.iter().cloned());
         if self.awaits_forgotten(turn) {
             outputs.clear();
+            upkeep.clear();
         }
         // Drop a payment whose coin has a funding lock after all. An offer from before a restart
         // may reach Quay late, though not once its coins are set aside.
@@ -161,7 +166,8 @@ impl CoinMaintenance {
             payment = plan(turn, outputs.clone(), &Vec::from_iter(float))?;
             if payment.is_none() {
                 self.unfunded = outputs;
-                payment = shortfall::gather(turn);
+                payment =
+                    shortfall::gather(turn).or_else(|| cuts::pay_from_fee_reserve(turn, upkeep));
             }
         }
         let own = turn.context().wallet(turn.keys.id)?;

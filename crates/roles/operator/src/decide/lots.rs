@@ -35,7 +35,8 @@ const LOTS_TRIED_MAX: usize = 32;
 /// Why a lot is wanted, with the best reason first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Merit {
-    /// A stuck lot: it holds up an exiting operator or the next replacements of sequencers.
+    /// A stuck lot: it holds up an exiting operator or the next replacements of sequencers. A lot that
+    /// was cut for this operator counts as one.
     StuckLot,
     /// A stuck lot that costs more credit than there is yet, so the credit is saved up for it.
     DearStuckLot,
@@ -81,7 +82,7 @@ impl Bars {
         let (state, is_short) = (turn.observation.state, turn.is_short_of_coins());
         let (fees, lot_max) = (fee_at(fee_rate, CLAIM_VBYTES), state.params().lot_max);
         let worth_fees = fees.checked_mul(turn.policy.lot_per_fee)?.min(lot_max / 2);
-        let in_need = fees.checked_mul(LOT_PER_FEE_IN_NEED)?;
+        let in_need = least_in_need(fee_rate);
         let share = reach.min(lot_max) / CREDIT_PER_LOT_MAX;
         // Claims come one after another, so very small lots are worth one only while there are
         // users to pay.
@@ -118,6 +119,11 @@ impl Bars {
     }
 }
 
+/// The smallest lot that is worth a claim to an operator with nothing better.
+pub(super) fn least_in_need(fee_rate: FeeRate) -> Amount {
+    fee_at(fee_rate, CLAIM_VBYTES).checked_mul(LOT_PER_FEE_IN_NEED).unwrap_or(Amount::MAX)
+}
+
 /// Whether the lots that are worth from `least` to `sound` add up to `sound`.
 fn has_middling(state: &State, least: Amount, sound: Amount) -> bool {
     let mut total = Amount::ZERO;
@@ -144,7 +150,7 @@ pub(super) fn choose<'a>(
     let (bars, keys) = (Bars::new(turn, reach, fee_rate)?, claimants(turn));
     let stuck_lots = StuckLots::new(state);
     let judge = |lot: &'a Lot| {
-        let is_stuck_lot = stuck_lots.includes(lot);
+        let is_stuck_lot = stuck_lots.includes(lot) || state.cut_for(lot) == Some(me);
         let terms = |&(claimant, held): &(OperatorId, Amount), is_redeem| {
             let cost = lot.output.value.checked_sub(held).filter(|it| *it > Amount::ZERO)?;
             let kind = Kind { is_stuck_lot, is_own: claimant == me, is_redeem };
@@ -161,8 +167,9 @@ pub(super) fn choose<'a>(
     };
     let least = bars.small_coin.map_or(bars.middling, |it| it.min(bars.middling));
     let (vault, most) = (state.vault(), reach + keys.iter().map(|(_, held)| *held).max()?);
-    let lots =
-        BTreeMap::from_iter(vault.free_worth(least..=most).chain(stuck_lots.free_in(&vault)));
+    let cut = state.cuts.get(&me).into_iter().flat_map(|it| vault.free_worth(it.value..=it.value));
+    let wanted = stuck_lots.free_in(&vault).chain(cut);
+    let lots = BTreeMap::from_iter(vault.free_worth(least..=most).chain(wanted));
     let mut choices: Vec<_> = lots.into_values().filter_map(|lot| judge(lot)).collect();
     let mut best = first_takeable(turn, &mut choices)?;
     while needs_repaying(turn)

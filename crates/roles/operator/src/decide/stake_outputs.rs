@@ -2,12 +2,8 @@
 //! graph.
 
 use bitcoin::{Amount, TxOut};
-use params::KeelHeight;
-use quay_state::{
-    State,
-    bridge::{Batch, BridgeAction, LOT_PER_LARGE, QUAY_STAKE_OUTPUTS_RESERVED},
-};
-use tx_graph::{Claimant, StakeTree};
+use quay_state::bridge::{Batch, BridgeAction};
+use tx_graph::StakeTree;
 
 use super::{bidding::LATE_BLOCKS, funds::fee_reserve_value, turn::DecisionTurn};
 
@@ -17,13 +13,6 @@ const BALANCE_PER_STOCK: u64 = 3;
 /// Quay keeps only so many trees in stock, so each should hold at least the present stock divided by
 /// this. What Quay wants is no measure: it may be far more than the operator can afford.
 const STOCK_PER_TREE: u64 = 16;
-/// A stake donation to Quay takes at most the wallet's balance divided by this.
-const BALANCE_PER_STAKE_DONATION: u64 = 200;
-/// The same, while deposits wait for one, or soon would.
-const BALANCE_PER_URGENT_DONATION: u64 = 8;
-/// While deposits wait for a stake donation, each operator's turn comes at least this often. One
-/// honest operator among forty must give long before they are refunded.
-const URGENT_TURN_BLOCKS: usize = 8;
 /// How many fee-reserve coins' worth is kept back beyond the price of stake trees. A maintenance
 /// payment must leave one over, and a coin worth up to two counts as fee reserve and can't fund it.
 const FEE_RESERVE_KEPT_BACK: u64 = 3;
@@ -43,8 +32,6 @@ pub(super) fn restock(turn: &mut DecisionTurn) -> Result<Vec<TxOut>, tx_graph::E
         roots.push(TxOut { value, script_pubkey: turn.context().stake_script(me)?.into() });
         (stock, balance) = (stock + u64::from(tree.count), balance - value);
     }
-    let script = state.donation_context().stake_script(Claimant::Quay)?;
-    roots.extend(stake_donation(turn).map(|value| TxOut { value, script_pubkey: script.into() }));
     Ok(roots)
 }
 
@@ -64,55 +51,6 @@ pub(super) fn kept_back(turn: &DecisionTurn, batch: &Batch) -> Amount {
     trees.first().filter(|_| is_kept).map_or(Amount::ZERO, |(_, price)| {
         *price + fee_reserve_value(state.params()) * FEE_RESERVE_KEPT_BACK
     })
-}
-
-/// The value of a stake tree to donate to Quay, if Quay is short and this block is this operator's
-/// turn. Quay makes no lot without a stake output of its own for the Escape. Nothing repays a
-/// donation, but unused stake outputs return to Quay's stock, so only a growing vault needs one.
-fn stake_donation(turn: &DecisionTurn) -> Option<Amount> {
-    let (state, tip) = (turn.observation.state, turn.observation.tip());
-    let params = state.params();
-    let place = state.sitting_operators().position(|id| id == turn.keys.id)?;
-    let is_turn = |period: usize| tip.0 as usize % period == place % period;
-    let seats = state.sitting_operators().count();
-    if params.veto_is_on() || !(is_turn(seats) || is_turn(seats.min(URGENT_TURN_BLOCKS))) {
-        return None;
-    }
-    let held_back = state.lots_held_back();
-    let needed = QUAY_STAKE_OUTPUTS_RESERVED + held_back.max(1);
-    let asked = state.stake_outputs_wanted().max(needed);
-    let stock = state.fresh_quay_stake_outputs(asked);
-    if stock >= asked {
-        return None;
-    }
-    let (wanted, ample_count) =
-        if has_had_its_share(state) { (needed, needed) } else { (asked, 2 * asked) };
-    let is_urgent = (held_back > 0 && stock < needed) || stock < (wanted - needed) / 2;
-    if stock >= wanted || !(is_urgent || is_turn(seats)) {
-        return None;
-    }
-    let (key, unburied) =
-        (state.stake_donation_key()?, state.keelchain().buried.height.0 + 1..=tip.0);
-    let paid = unburied.flat_map(|height| turn.observation.view.payments(KeelHeight(height), key));
-    let budget = turn.wallet.balance()
-        / if is_urgent { BALANCE_PER_URGENT_DONATION } else { BALANCE_PER_STAKE_DONATION };
-    let trees = state.donated_trees();
-    let mut affordable = trees.iter().filter(|(_, value)| *value <= budget);
-    let ample = affordable.clone().find(|(tree, _)| u64::from(tree.count) >= ample_count);
-    let (tree, value) = ample.or(affordable.next_back())?;
-    // A donation that is too small for what waits must not hold this one back, or a cheat could
-    // starve large deposits with a trickle of them.
-    let enough = needed.min(tree.count.into());
-    let mut coming = paid.filter_map(|coin| state.stake_donation_at(coin));
-    coming.all(|it| u64::from(it.count) < enough).then_some(*value)
-}
-
-/// Whether Quay has been given enough stake outputs for the value in its vault. From then on it is
-/// given only what the next deposits need, since cheats can make small lots for next to nothing.
-fn has_had_its_share(state: &State) -> bool {
-    let given: u64 = state.current_trees().map(|tree| u64::from(tree.count)).sum();
-    let full_lots = state.vault().value().to_sat() / state.params().lot_max.to_sat();
-    given >= LOT_PER_LARGE * (full_lots + u64::from(state.settings().stake_stock_min))
 }
 
 /// The next tree to buy, of `trees` in rising order. An operator that is all but out of stake

@@ -88,7 +88,7 @@ fn tiny_lots_dont_end_all_rolls() {
         open_one_by_one(&mut crew.world, &keys);
         made += stake_outputs;
         crew.run(1);
-        sign_all(&mut crew.world);
+        crew.world.sign_all();
     }
     println!("the stranger made {made} lots, and now stops");
 
@@ -96,7 +96,7 @@ fn tiny_lots_dont_end_all_rolls() {
     let before = crew.world.state.exit_blockers_of(tx_graph::OperatorId(3)).lots;
     for _ in 0..200 {
         crew.run(1);
-        sign_all(&mut crew.world);
+        crew.world.sign_all();
     }
     let after = crew.world.state.exit_blockers_of(tx_graph::OperatorId(3)).lots;
     println!("an exiting operator was tied by {before} lots, and 200 blocks later by {after}");
@@ -121,14 +121,14 @@ fn without_tiny_lots_a_leaver_is_rolled_out() {
     crew.world.leave(3).unwrap();
     for _ in 0..200 {
         crew.run(1);
-        sign_all(&mut crew.world);
+        crew.world.sign_all();
     }
     assert_eq!(crew.world.state.exit_blockers_of(tx_graph::OperatorId(3)).lots, 0);
 }
 
-/// Lots of two coins are too large to be gathered, and are each worth an Escape.
+/// Nobody gathers these lots of two coins, and each is worth an Escape.
 #[test]
-fn nor_do_lots_that_are_too_large_to_gather_use_up_quays_seeds() {
+fn nor_do_lots_that_nobody_gathers_use_up_quays_seeds() {
     let mut crew = small_crew();
     crew.keep_only(|_| false);
     for round in 0..12 {
@@ -140,7 +140,7 @@ fn nor_do_lots_that_are_too_large_to_gather_use_up_quays_seeds() {
         crew.world.state.fresh_quay_stake_outputs(1_000),
         quay_state::bridge::QUAY_STAKE_OUTPUTS_RESERVED
     );
-    assert!(crew.world.state.migrations_due(true) == 0);
+    assert!(crew.world.state.migrations_due(false) == 0);
     crew.world.leave(3).unwrap();
-    assert!(crew.world.state.migrations_due(true) > 0);
+    assert!(crew.world.state.migrations_due(false) > 0);
 }

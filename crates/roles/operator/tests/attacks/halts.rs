@@ -27,7 +27,7 @@ fn a_stranger_cant_halt_quay_with_fares_that_are_too_small_for_their_roll() {
     make_tiny_lots(&mut crew.world, "bait", 16);
     for _ in 0..24 {
         crew.run(1);
-        sign_all(&mut crew.world);
+        crew.world.sign_all();
     }
     let state = &crew.world.state;
     let mut open = state.addresses.iter().map(|(_, it)| it);

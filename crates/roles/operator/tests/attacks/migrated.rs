@@ -16,7 +16,7 @@ fn hold_back(world: &mut World, transaction: &Transaction, sign: i64) {
 
 /// One cheating operator, and no cheating sequencer. Returns whether a later withdrawal is paid.
 fn is_paid_after_a_late_migration(has_impostor: bool) -> bool {
-    let mut stage = AuditStage::new(vec![coins(100); 2]);
+    let mut stage = AuditStage::new(vec![coins(250); 2]);
     let world = stage.world();
     let own = coins_of_stranger(world, units(10_000), 1);
     let receipt = world.earn(CHEAT, units(200_000));

@@ -18,7 +18,7 @@ fn has_ended(has_child: bool) -> bool {
     world.open().unwrap();
     let [deposit] = world.deposit([coins(2)]);
     let sweep = world.state.plans.get(&world.plan_of(deposit)).unwrap().txid;
-    sign_all(&mut world);
+    world.sign_all();
     world.keelchain.set_strangers(Strangers::new(1.2, 10.0).unwrap());
     report_fees(&mut world, 110);
     if has_child {
@@ -31,7 +31,7 @@ fn has_ended(has_child: bool) -> bool {
     let mut refusal = None;
     for block in 1..=300 {
         world.mine(1);
-        sign_all(&mut world);
+        world.sign_all();
         if block >= 288 && world.keelchain.chain().spender(&deposit.outpoint).is_none() {
             // Ten times what the wallet offers.
             let (destination, fee_rate) =

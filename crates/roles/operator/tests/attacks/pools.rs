@@ -27,7 +27,7 @@ fn minted_beside(poisoned: usize, open: fn(&mut World, &[XOnlyPublicKey])) -> us
             true => deposits.push(world.fund(address.clone(), coins(2))),
             false => world.mine(1),
         }
-        sign_all(&mut world);
+        world.sign_all();
     }
     deposits
         .iter()
@@ -54,7 +54,7 @@ fn nor_do_they_once_there_really_are_so_many() {
 /// Whether a deposit is minted in the next `blocks`, in which every plan is signed.
 fn is_minted_in(world: &mut World, deposit: Coin, blocks: u32) -> bool {
     for _ in 0..blocks {
-        sign_all(world);
+        world.sign_all();
         world.mine(1);
     }
     matches!(world.row(deposit).status, DepositStatus::Minted { .. })
@@ -80,7 +80,7 @@ fn deposits_that_are_nearly_timed_out_leave_no_other_in_a_stuck_sweep() {
     world.mine(1);
     assert_eq!(world.state.plans.get(&world.plan_of(deposit)).unwrap().sweep.deposits.len(), 101);
 
-    sign_all(&mut world);
+    world.sign_all();
     world.keelchain.set_strangers(Strangers::new(1.2, 2.0).unwrap());
     report_fees(&mut world, 22);
     assert!(is_minted_in(&mut world, deposit, 24));

@@ -40,7 +40,7 @@ fn assert_squeezed(world: &World) {
 fn run_until(stage: &mut AuditStage, blocks_max: u32, is_done: impl Fn(&World) -> bool) -> u32 {
     let blocks = (0..=blocks_max).find(|_| {
         let is_done = is_done(stage.world());
-        sign_all(stage.world());
+        stage.world().sign_all();
         stage.run(u32::from(!is_done));
         is_done
     });

@@ -58,17 +58,7 @@ pub fn open_one_by_one(world: &mut World, keys: &[XOnlyPublicKey]) {
             .ask(By::Stranger, BridgeAction::OpenAddress { roster, refund_key, fast: false })
             .unwrap();
         world.pass();
-        sign_all(world);
-    }
-}
-
-/// Honest signers and coordinators sign and send every plan, migrations included.
-pub fn sign_all(world: &mut World) {
-    while let Some(plan) = { world.state.signing_plans().next() } {
-        let coordinator = world.holder(world.state.plans.get(&plan).unwrap().coordinator);
-        let sweep = world.sign_plan(plan);
-        let _may_be_outbid = world.keelchain.submit(sweep);
-        world.ask(coordinator, BridgeAction::SweepSent { plan }).unwrap();
+        world.sign_all();
     }
 }
 

@@ -27,7 +27,7 @@ fn is_paid(world: &World, id: WithdrawalId) -> bool {
 /// Honest operators run for `blocks`, and everyone signs every plan, migrations too.
 fn run_healthy(crew: &mut Crew, blocks: u32) {
     for _ in 0..blocks {
-        sign_all(&mut crew.world);
+        crew.world.sign_all();
         crew.work();
         crew.world.mine_with_sequencers(1);
     }

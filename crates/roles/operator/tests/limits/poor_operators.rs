@@ -4,7 +4,7 @@ use bitcoin::Amount;
 use crew::Crew;
 use testkit::{
     Cast,
-    world::{By, Size, World, coins},
+    world::{Size, World, coins},
 };
 use tx_graph::OperatorId;
 
@@ -40,16 +40,18 @@ fn a_poor_operator_with_just_enough_stake_outputs_fronts_what_it_has() {
     assert!(are_6_of_10_coins_fronted(12), "it kept the coins back");
 }
 
-/// With 1,000 coins it is repaid in a day: `operator/credit.rs` has that control.
+/// With 1,000 coins it has the credit cashed: `operator/credit.rs` has that control.
 #[test]
-#[should_panic(expected = "it was not repaid in a week")] // Known issue K29.
 fn an_operator_with_700_coins_is_repaid_a_credit_of_one() {
     let mut crew = Crew::new(4, 0, vec![coins(500); 4], coins(700));
     crew.keep_only(|id| id == 0);
     crew.batch(coins(1));
     crew.run(12);
     assert!(crew.world.credit(0) > coins(1));
-    crew.world.mine(1_008);
-    crew.run(12);
-    assert!(crew.world.balance(By::Operator(0)) > coins(1), "it was not repaid in a week");
+    let before = crew.balance(0);
+    crew.world.mine(144);
+    crew.run_signing(48);
+    assert_eq!(crew.world.credit(0), Amount::ZERO, "it was not repaid in a day and a half");
+    assert!(crew.balance(0) > before + coins(99) / 100, "it has {}", crew.balance(0));
+    assert_eq!(crew.world.state.lots.len(), 4);
 }

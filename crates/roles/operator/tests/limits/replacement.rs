@@ -33,7 +33,7 @@ fn second_replacement_in(mut world: World, payment: Payment) -> Result<(), Commi
     deposit.output = vec![DepositOutput::new(world.state.latest_context(), &terms).holding(value)];
     world.send(&deposit);
     world.mine(1);
-    sign_all(&mut world);
+    world.sign_all();
     if payment != Payment::Stays {
         let conflict = (payment == Payment::IsDoubleSpent).then(|| spend(&own, &[value], 4));
         world.reorg(Reorg { depth: 1, conflicts: Vec::from_iter(conflict), ..Reorg::default() });
@@ -52,7 +52,7 @@ fn second_replacement_in(mut world: World, payment: Payment) -> Result<(), Commi
 
 fn run(world: &mut World, blocks: u32) {
     for _ in 0..blocks {
-        sign_all(world);
+        world.sign_all();
         world.store_unsweeps(0);
         world.mine_with_sequencers(1);
     }

@@ -130,7 +130,7 @@ fn credit_is_kept_if_it_is_dust_or_cashing_could_leave_the_operator_unable_to_ea
     }
 }
 
-/// Why K29 is not cured by cashing all idle credit: users can take the float before it is withdrawn.
+/// Why K29 was not cured by cashing all idle credit: users can take the float before it is withdrawn.
 #[test]
 fn an_operator_with_few_coins_still_earns_a_lot_after_a_quiet_day() {
     let mut crew = having_fronted(coins(250), coins(700));

@@ -7,9 +7,13 @@ use testkit::world::coins;
 /// The rows that the operators and a sequencer visit in ten quiet blocks. One operator has credit
 /// that pays for no lot, and so looks for one at each pass.
 fn rows_visited_when_idle(veto_operators: u16, lots: usize) -> u64 {
-    let mut crew = Crew::new(4, veto_operators, vec![coins(100); lots], coins(1_000));
+    let mut crew = Crew::new(4, veto_operators, vec![coins(250); lots], coins(1_000));
     crew.world.earn(0, coins(5));
     crew.run(8);
+    if crew.world.state.current_trees().count() == 1 {
+        crew.world.donate(12);
+        crew.run(1);
+    }
     // The world checks its invariants at each request, which visits every row.
     crew.takes_requests = false;
     let mut visited = 0;
@@ -24,8 +28,8 @@ fn rows_visited_when_idle(veto_operators: u16, lots: usize) -> u64 {
     visited
 }
 
-/// Both vaults want more spare stake outputs than they are founded with, so both have bought the same
-/// stake trees, whose rows are read too.
+/// Both vaults want more spare stake outputs than they are founded with, and the smaller is given the tree
+/// that the larger buys for Quay. So both have as many stake trees, whose rows are read too.
 #[test]
 fn idle_operators_visit_no_more_rows_in_a_vault_ten_times_as_large() {
     for veto_operators in [0, 1] {

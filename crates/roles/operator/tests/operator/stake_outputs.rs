@@ -4,6 +4,7 @@ use bitcoin::{Amount, OutPoint};
 use crew::Crew;
 use keelchain::Reorg;
 use quay_state::bridge::BridgeAction;
+use quay_state::bridge::DepositStatus;
 use testkit::world::{By, coins};
 use tx_graph::{Claimant, OperatorId, StakeTree};
 
@@ -52,7 +53,7 @@ fn an_operator_that_fronts_all_it_can_still_buys_seeds() {
 }
 
 /// The same with the veto off. A burst then takes all of an ample stock at once, but first waits for
-/// Quay's own stake outputs, which this operator must donate out of the coins that it has `left`.
+/// Quay's own stake outputs, which this operator must front out of the coins that it has `left`.
 fn restocks_after_a_burst_with(left: Amount) {
     let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(100));
     crew.keep_only(|id| id == 0);
@@ -67,6 +68,7 @@ fn restocks_after_a_burst_with(left: Amount) {
     let [second] = crew.world.deposit([coins(500 * stock)]);
     for _ in 0..100 {
         if crew.world.row(second).plans.is_empty() {
+            crew.world.sign_all();
             crew.run(1);
         }
     }
@@ -74,8 +76,8 @@ fn restocks_after_a_burst_with(left: Amount) {
     let is_planned = !crew.world.row(second).plans.is_empty();
     assert!(is_planned, "a burst of {stock} lots waits, and Quay has {quays} stake outputs");
     crew.world.sweep(second);
-    let lots = &crew.world.state.lots;
-    assert_eq!(lots.len() as u64, 6 + stock);
+    let (lots, plan) = (&crew.world.state.lots, crew.world.plan_of(second));
+    assert_eq!(lots.iter().filter(|(_, lot)| lot.plan() == Some(plan)).count() as u64, stock);
     assert!(lots.iter().all(|(_, lot)| lot.stake_outputs.contains_key(&HONEST)));
     crew.run(10);
     assert!(crew.world.state.stake_outputs_left(HONEST) > 0);
@@ -87,7 +89,6 @@ fn with_the_veto_off_it_restocks_after_a_burst_that_takes_all_of_its_stock() {
 }
 
 #[test]
-#[should_panic(expected = "a burst of 60 lots waits, and Quay has 24 stake outputs")] // Known issue N2600.
 fn and_with_half_a_coin_left() {
     restocks_after_a_burst_with(coins(1) / 2);
 }
@@ -143,4 +144,20 @@ fn one_operator_keeps_quay_in_stake_outputs_through_a_rush() {
         crew.work();
     }
     assert_eq!(crew.world.state.lots.len(), 2 + 60 * 8);
+}
+
+/// Forty operators see the same burst, and between them buy little more than it needs.
+#[test]
+fn all_that_operators_front_for_a_burst_falls_due() {
+    let mut crew = Crew::new(40, 0, vec![coins(500); 2], coins(1_000));
+    crew.world.open().unwrap();
+    let [deposit] = crew.world.deposit([coins(500 * 60)]);
+    crew.run_signing(24);
+    assert!(matches!(crew.world.row(deposit).status, DepositStatus::Minted { .. }));
+    let debts = || crew.world.state.stake_debts.iter().map(|(_, debt)| debt);
+    let due: Amount = debts().map(|debt| debt.due).sum();
+    let not_yet_due: Amount = debts().map(|debt| debt.not_yet_due).sum();
+    let stake = crew.world.state.params().quay_stake_size();
+    assert!(due > stake * 44, "only {due} is due");
+    assert!(not_yet_due < stake * 25, "{not_yet_due} is not due");
 }

@@ -13,6 +13,8 @@
 //!    +--- nobody can sign, or it failed or is overdue ----> stuck, and so due to be claimed
 //! ```
 //!
+//! Migrations also join small lots (`gathering`), and cut one to fit an operator's credit (`cuts`).
+//!
 //! `stuck_lots` finds the stuck lots. `resealing` moves the rest when a sequencer is replaced: a
 //! baton by a Void, an escape output with its next spend, and the deposits of a withheld Sweep by a
 //! new Sweep that conflicts with it.
@@ -30,10 +32,14 @@
 //!   is available.
 //! - Quay has verified the new graphs of any lots that are moved without their own signers.
 
+mod cuts;
+mod gathering;
 mod migrations;
 mod resealing;
+mod rows;
 mod stuck_lots;
 
 pub use migrations::MIGRATION_FEE_BLOCKS;
+pub use rows::Cut;
 pub(crate) use stuck_lots::MIGRATING_BLOCKS;
 pub use stuck_lots::StuckLots;

@@ -72,6 +72,10 @@ pub enum Tallied {
     Sent,
     /// What was transferred to it.
     Received,
+    /// What its Payouts' fees repaid to other operators, for Quay's stake outputs.
+    StakesCharged,
+    /// What other operators' fees repaid to it, for those that it fronted.
+    StakesRepaid,
 }
 
 /// One total.

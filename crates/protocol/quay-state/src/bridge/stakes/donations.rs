@@ -1,10 +1,13 @@
-//! Quay's own stake trees, which anyone can donate by paying its stake script.
+//! Quay's own stake trees, which anyone can buy for it by paying its stake script.
 
 use bitcoin::Amount;
 use tx_graph::{Claimant, Coin, Context, EscapeKind, RosterId, StakeTree};
 
 use super::stake_outputs::STAKE_OUTPUTS_PER_TREE_MAX;
-use crate::{OutputKey, State, bridge::TreeId};
+use crate::{
+    OutputKey, State,
+    bridge::{StakeDebt, TreeId},
+};
 
 impl State {
     /// The scripts of Quay's new trees: those of the sitting committee's first roster. If they
@@ -17,7 +20,7 @@ impl State {
         self.context(roster).unwrap_or_else(|_| self.latest_context())
     }
 
-    /// The stake trees that operators donate to Quay, each with the amount to pay to Quay's stake
+    /// The usual stake trees to donate to Quay, each with the amount to pay to Quay's stake
     /// script for it. These are the *listed* prices, which no Branch's output can be mistaken for.
     pub fn donated_trees(&self) -> Vec<(StakeTree, Amount)> {
         StakeTree::priced(self.donation_context(), Claimant::Quay, self.params().quay_stake_size())
@@ -46,10 +49,12 @@ impl State {
         earlier.into_iter().chain([self.params().quay_stake_size()])
     }
 
-    /// The new tree whose root is this payment to Quay's stake script, if it has a listed price.
+    /// The new tree whose root is this payment to Quay's stake script, if it has a listed price, or
+    /// names an operator. A Branch's output does neither.
     pub fn stake_donation_at(&self, root: Coin) -> Option<StakeTree> {
-        let tree = listed(&self.donated_trees(), root)?;
-        (!self.is_in_a_tree(Claimant::Quay, root.outpoint)).then_some(tree)
+        let list = self.donated_trees();
+        let (tree, surplus) = self.donation_among(self.resealed_roster(), &list, root)?;
+        (listed(&list, root).is_some() || self.operator_named_by(surplus).is_some()).then_some(tree)
     }
 
     /// The listed trees of all of [`Self::donation_sizes`].
@@ -92,7 +97,16 @@ impl State {
         if surplus > Amount::ZERO {
             self.donation_surpluses.insert(root.outpoint, surplus);
         }
-        if self.add_tree(tree, roster).is_ok() && self.is_outdated(&tree) {
+        let id = TreeId(self.next_numbers().trees);
+        if self.add_tree(tree, roster).is_err() {
+            return;
+        }
+        if let Some(operator) = self.operator_named_by(surplus) {
+            let (price_each, not_yet_due) = (root.value / u64::from(tree.count), root.value);
+            let debt = StakeDebt { operator, price_each, due: Amount::ZERO, not_yet_due };
+            self.stake_debts.insert(id, debt);
+        }
+        if self.is_outdated(&tree) {
             let next = TreeId(self.next_numbers().trees);
             self.stake_terms.update(&(), |terms| terms.first_tree = next);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::Amount;
 use params::KeelHeight;
 use serde::{Deserialize, Serialize};
-use tx_graph::Claimant;
+use tx_graph::{Claimant, OperatorId};
 
 use crate::bridge::{SweepPlanId, TreeId};
 
@@ -52,4 +52,17 @@ pub struct StakeShortage {
     pub(super) since: KeelHeight,
     /// How many of them it has yet to register.
     pub(super) lacking: u64,
+}
+
+/// What Quay has yet to repay for one of its trees.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StakeDebt {
+    /// Who fronted the tree.
+    pub operator: OperatorId,
+    /// What it paid for each stake output.
+    pub price_each: Amount,
+    /// What is owed for those that Quay has had a use for.
+    pub due: Amount,
+    /// What it paid for the others.
+    pub not_yet_due: Amount,
 }

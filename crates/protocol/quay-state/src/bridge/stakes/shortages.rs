@@ -8,7 +8,7 @@ use bitcoin::OutPoint;
 use tx_graph::{Claimant, OperatorId};
 
 use crate::State;
-use crate::bridge::StakeShortage;
+use crate::bridge::{QUAY_STAKE_OUTPUTS_RESERVED, Settings, StakeShortage};
 
 /// An operator's time to buy a tree, in multiples of `burial_blocks`. The root must be mined,
 /// perhaps again after the deepest reorg, and then buried.
@@ -18,9 +18,34 @@ const STOCK_PER_PLANNED_LOT: usize = 2 * LEAD_BURIALS as usize;
 /// With the veto off stake outputs are cheap, so there are enough for the vault to grow at once by
 /// one part in this many.
 const LOTS_PER_SPARE: usize = 4;
+/// Quay's cost thirteen times as much, and are bought within a burial and a few blocks. So it holds this
+/// many for each planned lot,
+const QUAY_STOCK_PER_PLANNED_LOT: usize = 3;
+/// and one for every so many lots.
+const LOTS_PER_QUAY_SPARE: u64 = 16;
+/// A plan of more lots has one very large deposit, which says nothing of the traffic to come.
+const PLANNED_LOTS_MAX: usize = 8;
+
+/// How many unused stake outputs Quay wants while it has so many `lots`, and no deposits.
+pub fn quay_stake_outputs_at_rest(settings: &Settings, lots: u64) -> u64 {
+    let least = u64::from(settings.stake_stock_min).max(QUAY_STAKE_OUTPUTS_RESERVED + 1);
+    least.max(lots / LOTS_PER_QUAY_SPARE)
+}
 
 impl State {
-    /// How many unused stake outputs a claimant should hold, or have paid for.
+    /// How many unused stake outputs Quay should hold, or have been paid for.
+    pub fn quay_stake_outputs_wanted(&self) -> u64 {
+        let is_migration = |id| self.plans.get(id).is_some_and(|plan| plan.migration.is_some());
+        let planned = self.stake_assignments.iter().map(|(_, all)| {
+            let new = all.iter().filter(|it| !it.plans.iter().any(is_migration));
+            new.take(PLANNED_LOTS_MAX).count()
+        });
+        let for_traffic = (QUAY_STOCK_PER_PLANNED_LOT * planned.sum::<usize>()) as u64;
+        let at_rest = quay_stake_outputs_at_rest(self.settings(), self.lots.len() as u64);
+        at_rest.max(for_traffic) + self.lots_held_back()
+    }
+
+    /// How many unused stake outputs an operator should hold, or have paid for.
     pub fn stake_outputs_wanted(&self) -> u64 {
         // A migration hands back as many as it takes, so it says nothing of the traffic to come.
         let is_migration = |id| self.plans.get(id).is_some_and(|plan| plan.migration.is_some());

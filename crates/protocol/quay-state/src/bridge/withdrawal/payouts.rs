@@ -278,7 +278,8 @@ impl Step<'_> {
                 let outpoint = OutPoint::new(by.txid, Payout::RECEIPT_VOUT);
                 let receipt = Coin { outpoint, value: offer.receipt_value };
                 self.note_paid_traffic();
-                self.credit_payout(operator, receipt, batch.amount + batch.fees, by.height);
+                let credit = batch.escrow() - self.repay_stakes(operator, &batch);
+                self.credit_payout(operator, receipt, credit, by.height);
                 self.tally_payout(operator, &batch, (by.txid, by.height));
             }
         }
