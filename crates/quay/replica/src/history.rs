@@ -10,8 +10,11 @@ use quay_state::{Digest, QuayHeight, RequestId};
 
 use crate::log::Record;
 
-/// Enough for the blocks that followers and waiting clients ask for: seconds' worth at full load.
+/// Enough for the blocks that followers and waiting clients ask for: seconds' worth at the bridge's peak.
 const MAX_RECENT_BYTES: u64 = 4 << 20;
+/// So many stay however large they are. Each client that waits for a block that has gone has it decoded
+/// and its outcomes hashed again.
+const RECENT_BLOCKS_MIN: usize = 4;
 
 struct Summary {
     height: QuayHeight,
@@ -124,6 +127,7 @@ impl History {
     /// Lets go of whole blocks that can be read back from the log, which has all up to `logged`.
     pub(crate) fn shed(&mut self, logged: QuayHeight) {
         while self.recent_bytes > MAX_RECENT_BYTES
+            && self.recent.len() > RECENT_BLOCKS_MIN
             && let Some((_, size_bytes)) =
                 self.recent.pop_front_if(|(record, _)| record.header().height <= logged)
         {

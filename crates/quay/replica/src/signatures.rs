@@ -13,9 +13,9 @@ mod tests;
 
 /// The fewest signatures that are worth a thread. Each costs more in a smaller batch.
 const SHARD_REQUESTS_MIN: usize = 1024;
-/// Enough to finish a block's signatures before its execution does. It is a fixed number, since many
+/// Enough to check signatures as fast as one thread executes requests. It is a fixed number, since many
 /// nodes may share a machine.
-const THREADS: usize = 4;
+const THREADS: usize = 8;
 
 /// Started by the first large block. A node that can have no more threads does without.
 static CHECKERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {

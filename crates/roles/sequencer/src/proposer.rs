@@ -36,6 +36,8 @@ const BUSY_GAP: Duration = Duration::from_millis(300);
 /// beside them, and a longer gap would only lower the capacity.
 const CROWDED_REQUESTS: usize = 1024;
 const CROWDED_GAP: Duration = Duration::from_millis(200);
+/// After one with this many there is no gap, which would hold Quay to five full blocks a second.
+const FULL_REQUESTS: usize = 12_288;
 /// A leader with nothing to take looks again this often, since voters' reports let it take more.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Once blocks with no certificate hold more bytes than this, only an empty block on top of them
@@ -213,7 +215,8 @@ impl<E: Runtime> Proposer<E> {
         let gap = match parent.requests() {
             ..BUSY_REQUESTS => return,
             BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
-            CROWDED_REQUESTS.. => CROWDED_GAP,
+            CROWDED_REQUESTS..FULL_REQUESTS => CROWDED_GAP,
+            FULL_REQUESTS.. => return,
         };
         let gap = self.chain.status().borrow().gathering(gap);
         let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);

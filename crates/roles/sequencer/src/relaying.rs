@@ -213,9 +213,14 @@ impl<E: Runtime> Relaying<E> {
         {
             self.streaming.press();
         }
+        // A node that is only slow to check what has come would be slower still if it were sent it twice.
+        let received = self.streaming.streams().received(&intake.pool());
         for pending in &mut leader.pending {
             if pending.ask_at.take_if(|at| *at <= now).is_some() {
-                self.ask(seat, pending, pending.proposal.awaited(&held));
+                match pending.proposal.awaited(&received) {
+                    lacks if lacks.is_empty() => pending.ask_at = Some(now + STREAM_PATIENCE),
+                    lacks => self.ask(seat, pending, lacks),
+                }
             }
         }
         leader.pending.iter().filter_map(|pending| pending.ask_at).min()

@@ -5,12 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use consensus::{Chain, Inbox, Outbox, Runtime, Status};
 use futures::StreamExt;
+use futures::future::join_all;
 use params::KeelHeight;
 use parking_lot::{Mutex, MutexGuard};
 use quay_state::{Blob, State};
 use tokio::sync::{Notify, watch};
 
-use crate::streams::Streams;
+use crate::streams::{Delivery, Streams};
 use crate::{FactSource, Intake, offload};
 
 /// Requests wait at most this long to share a round of messages, and peers' batches to share their
@@ -21,6 +22,10 @@ const GATHERING: Duration = Duration::from_millis(50);
 const BUSY_CHECK_GAP: Duration = Duration::from_millis(400);
 /// The leader checks sooner, since it can take only what it has checked.
 const LEADER_CHECK_GAP: Duration = Duration::from_millis(25);
+/// A backlog is decoded, checked and pooled in several jobs side by side. A smaller job would cost more
+/// for each signature, since fewer of its requests would share a key.
+const JOB_BYTES: usize = 512 << 10;
+const JOBS_MAX: usize = 3;
 /// A node with more confirmed blocks than this to execute leaves the work to the others.
 const LAG_BLOCKS_MAX: u64 = 16;
 
@@ -167,20 +172,25 @@ impl Streaming {
                 }
             }
             checked_at = context.current();
-            let (deliveries, intake) = (self.streams().deliveries(), self.intake().clone());
-            let pool = move || (intake.take_streamed(&deliveries), deliveries);
-            let (forgers, deliveries) = offload(&context, pool).await;
-            let mut streams = self.streams();
-            deliveries.iter().for_each(|delivery| streams.note_pooled(delivery));
-            for forger in forgers {
-                tracing::warn!(%forger, "a sequencer streamed a forged request");
-                streams.note_forger(forger, checked_at);
-            }
-            drop(streams);
-            self.0.pooled.notify_one();
-            self.intake().note_arrivals();
-            self.intake().wake_sender();
+            let jobs = in_jobs(self.streams().deliveries());
+            join_all(jobs.into_iter().map(|job| self.pool(&context, job))).await;
         }
+    }
+
+    async fn pool(&self, context: &impl Runtime, deliveries: Vec<Delivery>) {
+        let intake = self.intake().clone();
+        let pool = move || (intake.take_streamed(&deliveries), deliveries);
+        let (forgers, deliveries) = offload(context, pool).await;
+        let mut streams = self.streams();
+        deliveries.iter().for_each(|delivery| streams.note_pooled(delivery));
+        for forger in forgers {
+            tracing::warn!(%forger, "a sequencer streamed a forged request");
+            streams.note_forger(forger, context.current());
+        }
+        drop(streams);
+        self.0.pooled.notify_one();
+        self.intake().note_arrivals();
+        self.intake().wake_sender();
     }
 
     /// `source`, kept to the Keelchain blocks that a quorum has reported. A voter that had to wait for its
@@ -205,6 +215,15 @@ impl Streaming {
         });
         Arc::new(SharedFacts { streaming: self.clone(), source })
     }
+}
+
+/// Deals `deliveries` out to threads, so that each has about [`JOB_BYTES`] or more.
+fn in_jobs(deliveries: Vec<Delivery>) -> Vec<Vec<Delivery>> {
+    let size_bytes: usize = deliveries.iter().map(Delivery::size_bytes).sum();
+    let count = (size_bytes / JOB_BYTES).clamp(1, JOBS_MAX);
+    let mut jobs = Vec::from_iter((0..count).map(|_| Vec::new()));
+    deliveries.into_iter().enumerate().for_each(|(nth, it)| jobs[nth % count].push(it));
+    jobs
 }
 
 struct SharedFacts {

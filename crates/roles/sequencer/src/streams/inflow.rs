@@ -17,6 +17,8 @@ const QUEUED_MESSAGES_MAX: usize = 256;
 pub(super) struct Inflow {
     /// How much has been checked and pooled.
     pub held: Position,
+    /// How much will have been, once what is queued has.
+    pub received: Position,
     /// The pass in which a message went missing, until the sender has gone back.
     pub lost_in: Option<u32>,
     pub queued_bytes: u64,
@@ -35,6 +37,10 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
+    pub fn size_bytes(&self) -> usize {
+        self.batches.iter().map(|(.., batch)| batch.len()).sum()
+    }
+
     /// Its requests, with their offsets. Decoding is slow, so it must not run on the engine's thread.
     pub fn requests(&self) -> impl Iterator<Item = (u64, Request)> {
         self.batches.iter().flat_map(|(held, span, batch)| {
@@ -49,6 +55,9 @@ impl Inflow {
         let is_news = span.stream != self.held.stream || span.to > self.held.offset;
         let size_bytes = self.queued_bytes + batch.len() as u64;
         if is_news && size_bytes <= QUEUED_BYTES_MAX && self.queued.len() < QUEUED_MESSAGES_MAX {
+            let offset = self.received.offset_in(span.stream);
+            let offset = if span.from <= offset { offset.max(span.to) } else { offset };
+            self.received = Position { stream: span.stream, offset };
             self.queued_bytes = size_bytes;
             self.queued.push_back((span, batch));
         }

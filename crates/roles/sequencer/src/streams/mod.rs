@@ -199,8 +199,17 @@ impl Streams {
 
     /// By seat: how much of each stream is in `pool`.
     pub fn held(&self, pool: &Pool) -> Vec<Position> {
+        self.positions(pool, |peer| peer.inflow.held)
+    }
+
+    /// The same, with what has come and only waits for its checks.
+    pub fn received(&self, pool: &Pool) -> Vec<Position> {
+        self.positions(pool, |peer| peer.inflow.received)
+    }
+
+    fn positions(&self, pool: &Pool, of_peer: fn(&Peer) -> Position) -> Vec<Position> {
         let own = Position { stream: self.id, offset: pool.own_end() };
-        self.seats().map(|seat| self.peers.get(&seat).map_or(own, |it| it.inflow.held)).collect()
+        self.seats().map(|seat| self.peers.get(&seat).map_or(own, of_peer)).collect()
     }
 
     pub fn set_tip(&mut self, tip: Option<KeelHeight>) {

@@ -178,6 +178,25 @@ fn every_waiting_request_reaches_every_peer_under_its_name_through_losses_and_re
 }
 
 #[test]
+fn what_only_waits_for_its_checks_counts_as_received_and_what_follows_a_loss_does_not() {
+    let mut network = Network::new(4, 0);
+    let mut ends = Vec::new();
+    for is_lost in [false, true, false] {
+        network.offer(0, 10);
+        let [sender, voter, ..] = &mut network.nodes[..] else { panic!("there are four") };
+        let (_, message) = sender.streams.round(&mut sender.pool, network.now).swap_remove(0);
+        ends.push(sender.pool.own_end());
+        if !is_lost {
+            voter.streams.hear(Seat(0), &message, network.now);
+        }
+    }
+    let Node { pool, streams } = &mut network.nodes[1];
+    assert_eq!((streams.held(pool)[0].offset, streams.received(pool)[0].offset), (0, ends[0]));
+    streams.deliveries().iter().for_each(|delivery| streams.note_pooled(delivery));
+    assert_eq!(streams.held(pool), streams.received(pool));
+}
+
+#[test]
 fn a_burst_crosses_a_thin_link_once_and_holds_no_vote_up_for_long() {
     let mut network = Network::new(4, 0);
     network.bytes_a_second = 125_000.0;
