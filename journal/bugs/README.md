@@ -16,7 +16,7 @@ component | open | in all
 [Sequencer and consensus](#sequencer-and-consensus) | 4 | 63
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
-[Tests](#tests) | 11 | 20
+[Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 0 | 78
 [Wallet service](#wallet-service) | 0 | 71
@@ -675,7 +675,6 @@ component | open | in all
 - [K80](K80-runs-not-made.md): Not every scenario has been run on the final commit, nor a founded bridge at production's timeouts through power loss
 - [N170](N170-one-disk-for-every-node.md): The fault tests fail when the one disk that all their nodes share is slow
 - [N710](N710-far-apart-misses-its-limits.md): On three continents, with 3-second blocks, twice the peak narrowly misses its limits
-- [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
 - [N895](N895-replaying-a-flood.md): Operators that return after a flood pay nothing until they have replayed it
 - [N950](N950-a-rush-outruns-one-machine.md): With an operator away, 3,000 deposits a block outrun one machine of 32 cores
 - [U21](U21-three-scenarios-paid-late.md): Three scenarios paid late
@@ -689,6 +688,7 @@ component | open | in all
 - [N2601](N2601-a-closed-pipe-panics.md): A command panicked when its output was closed or full
 - [N2602](N2602-second-checker-and-returned-fees.md): The second checker raised a false alarm at each returned fee
 - [N370](N370-slow-syncs-make-deposits-late.md): With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
+- [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
 - [OT17](OT17-a-commented-default-votes.md): A line shown as a default voted to halt Quay
 - [TV2](TV2-debits-after-a-restore-have-no-customer.md): After a restore, the guide's back end never debits the customers paid since the backup
 - [U32](U32-idle-tests-get-forty-minutes.md): A hung test was given forty minutes
