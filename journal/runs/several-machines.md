@@ -166,3 +166,12 @@ No machine that stayed up used all of its cores, so our guess is that the links 
 | second | 1, 6 | 1.8 | 5.6 | 13.1 |
 | third | 2, 4 | 2.5 | 6.1 | 12.3 |
 | third | 1, 6 | 2.5 | 7.5 | 13.4 |
+
+### With request streams
+
+The question: with [request streams](../request-streams.md), does a region's real loss of power still have Quay refuse requests? It takes the same nine machines, for the same reasons.
+
+## A sequencer on each of twelve machines
+
+**The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
+The users and the operators take a machine each, so it needs fourteen.

@@ -1,7 +1,7 @@
 //! What memory holds of the block log: where each request landed, and the newest blocks whole.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{HashMap, VecDeque},
     hash::{BuildHasher, RandomState},
     ops::Range,
 };
@@ -31,7 +31,7 @@ pub(crate) struct History {
     total_bytes: u64,
     /// The block that holds each request, by a 64-bit fingerprint of its id. The hash has a secret
     /// key, so nobody can make one request collide with another.
-    heights: BTreeMap<u64, QuayHeight>,
+    heights: HashMap<u64, QuayHeight>,
     hasher: RandomState,
     /// The newest blocks, up to the head, with their sizes.
     recent: VecDeque<(Record, u64)>,
@@ -45,7 +45,7 @@ impl History {
             unbroken: oldest.0..oldest.0,
             summaries: VecDeque::new(),
             total_bytes: 0,
-            heights: BTreeMap::new(),
+            heights: HashMap::new(),
             hasher: RandomState::new(),
             recent: VecDeque::new(),
             recent_bytes: 0,

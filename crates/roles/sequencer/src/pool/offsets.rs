@@ -6,10 +6,12 @@ use std::sync::Arc;
 use consensus::Seat;
 use quay_state::Request;
 
+use super::line::Line;
+
 #[derive(Default)]
 pub(super) struct Streamed {
     /// Each request with its size, by its stream and its offset.
-    pub streams: BTreeMap<Seat, BTreeMap<u64, (Arc<Request>, usize)>>,
+    pub streams: BTreeMap<Seat, Line<(Arc<Request>, usize)>>,
     /// The length of this sequencer's stream.
     pub own_end: u64,
     /// By seat: how much of that stream a quorum has reported.
@@ -18,6 +20,6 @@ pub(super) struct Streamed {
 
 impl Streamed {
     pub fn remove(&mut self, origin: Seat, offset: u64) {
-        self.streams.get_mut(&origin).and_then(|stream| stream.remove(&offset));
+        self.streams.get_mut(&origin).and_then(|stream| stream.remove(offset));
     }
 }

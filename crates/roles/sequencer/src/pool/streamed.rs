@@ -60,9 +60,13 @@ impl Pool {
 
     /// The waiting requests of `origin`'s stream, from `offset` on.
     pub fn stream(&self, origin: Seat, offset: u64) -> impl Iterator<Item = Selected> {
-        let later =
-            self.streamed.streams.get(&origin).into_iter().flat_map(move |it| it.range(offset..));
-        later.map(move |(&offset, (request, size_bytes))| Selected {
+        let later = self
+            .streamed
+            .streams
+            .get(&origin)
+            .into_iter()
+            .flat_map(move |it| it.starting_at(offset));
+        later.map(move |(offset, (request, size_bytes))| Selected {
             request: request.clone(),
             origin,
             offset,
@@ -72,7 +76,7 @@ impl Pool {
 
     /// The offset of the first request that waits in `origin`'s stream.
     pub fn floor(&self, origin: Seat) -> Option<u64> {
-        Some(*self.streamed.streams.get(&origin)?.first_key_value()?.0)
+        Some(self.streamed.streams.get(&origin)?.iter().next()?.0)
     }
 
     /// The length of this sequencer's stream.
@@ -95,7 +99,7 @@ impl Pool {
         if is_deferred {
             self.deferred.push_back((self.blocks + DEFERRED_BLOCKS, (source, arrival)));
         } else if let Some(queue) = self.queues.get_mut(&source)
-            && queue.by_arrival.contains_key(&arrival)
+            && queue.by_arrival.get(arrival).is_some()
         {
             queue.unsent.insert(arrival);
         }
@@ -130,7 +134,7 @@ impl Pool {
                 while streamed.own_end < part_until
                     && let Some(arrival) = queue.unsent.pop_first()
                 {
-                    let waiting = queue.by_arrival.get_mut(&arrival).expect("it still waits");
+                    let waiting = queue.by_arrival.get_mut(arrival).expect("it still waits");
                     streamed.insert(waiting, streamed.own_end);
                     streamed.own_end += waiting.size_bytes as u64;
                     queue.sent_until = streamed.own_end;
