@@ -34,7 +34,7 @@ pub fn try_decode(block: &consensus::Block) -> Result<Block, codec::DecodeError>
 
 /// The id of an encoded block, if it is well formed. Any peer can have this run on the thread that
 /// votes, so it hashes the body without decoding it.
-fn identify(bytes: &[u8]) -> Option<QuayBlockId> {
+pub(crate) fn identify(bytes: &[u8]) -> Option<QuayBlockId> {
     let (header, body) = codec::decode_prefix::<Header>(bytes).ok()?;
     // Any encoding of a header but the canonical one is longer.
     let is_canonical = codec::encoded_bytes(&header) + body.len() == bytes.len();

@@ -105,7 +105,8 @@ impl Confirming {
 fn execute_ahead(replica: &Replica, intake: &Intake, run: &Run) -> Option<Arc<Executed>> {
     run.blocks.iter().try_fold(replica.head().executed, |parent, block| {
         replica.check_rules(parent.state()).ok()?;
-        let execute = || replica.execute(&parent, block.clone(), |it| intake.pool().holds(it)).ok();
+        let execute =
+            || replica.execute(&parent, block.clone(), intake.is_checked_in(block.digest())).ok();
         replica.executed(&block.digest()).or_else(execute)
     })
 }

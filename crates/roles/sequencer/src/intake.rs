@@ -1,18 +1,18 @@
 //! The entry to a sequencer's pool, for clients' requests and for those that peers stream.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use consensus::{Seat, Status};
+use consensus::{Seat, Status, Timing};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use node_runtime::{Gauge, Metrics};
 use parking_lot::{Mutex, MutexGuard};
 use quay_api::{Sink, TurnedAway};
 use quay_client::wire::RETRY_SECONDS_MAX;
-use quay_state::{QuayHeight, Rejection, Request, Share, State};
+use quay_state::{Digest, QuayHeight, Rejection, Request, Share, State};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
@@ -33,6 +33,8 @@ struct Shared {
     status: watch::Receiver<Status>,
     clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     pool: Mutex<Pool>,
+    /// The last few blocks that were rebuilt from the pool alone, newest first.
+    signed_blocks: Mutex<VecDeque<Digest>>,
     arrivals: watch::Sender<()>,
     /// Wakes the task that sends this sequencer's stream.
     sender: Notify,
@@ -60,6 +62,7 @@ impl Intake {
             clock: Box::new(clock),
             wake_quay: Box::new(wake_quay),
             pool: Mutex::new(pool),
+            signed_blocks: Mutex::default(),
             arrivals: watch::Sender::default(),
             sender: Notify::new(),
             is_starved: AtomicBool::new(false),
@@ -188,6 +191,20 @@ impl Intake {
             }
         });
         forgers
+    }
+
+    /// Notes that every request of `block` came from the pool.
+    pub(crate) fn note_signed(&self, block: Digest) {
+        let mut blocks = self.0.signed_blocks.lock();
+        blocks.truncate(Timing::BLOCKS_AHEAD_MAX as usize);
+        blocks.push_front(block);
+    }
+
+    /// Says of a request of `block` whether its signature has been checked. Asking the pool about each
+    /// would have execution wait for the pool's lock.
+    pub(crate) fn is_checked_in(&self, block: Digest) -> impl Fn(&Request) -> bool + use<> {
+        let (are_all, intake) = (self.0.signed_blocks.lock().contains(&block), self.clone());
+        move |request| are_all || intake.pool().holds(request)
     }
 
     /// Forgets requests that a confirmed block has used up.

@@ -136,8 +136,9 @@ impl<E: Runtime> Proposer<E> {
             sightings.mark_unchanged();
             let facts = self.fact_source.facts(parent.state());
             let (now, is_far) = (self.context.current(), self.chain.status().borrow().is_far);
-            let reach = self.streaming.streams().reach(&intake.pool(), is_far, now);
-            let requests = intake.pool().select(parent.state(), BLOCK, &reach.limits);
+            let mut reach = self.streaming.streams().reach(&intake.pool(), is_far, now);
+            self.own_proposals.exclude(parent.digest(), intake.height(), &mut reach);
+            let requests = intake.pool().select(parent.state(), BLOCK, &reach.scopes);
             let is_due = self.context.current() >= opening.until;
             if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
                 break (facts, requests, reach);
@@ -268,9 +269,10 @@ impl<E: Runtime> Proposer<E> {
         if block.body.facts.is_some() {
             self.tried_facts.note(parent.digest());
         }
-        let (replica, intake) = (self.replica.clone(), self.streaming.intake().clone());
+        let replica = self.replica.clone();
+        let is_checked = self.streaming.intake().is_checked_in(block.digest());
         let quay_height = block.header.height.0;
-        let execute = move || replica.execute(&parent, block, |r| intake.pool().holds(r));
+        let execute = move || replica.execute(&parent, block, is_checked);
         let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
         tracing::debug!(target: "views", quay_height, "judged a block");
         Some(executed.map(|executed| *self.last_voted.lock() = Some(executed.digest())))

@@ -9,13 +9,13 @@ use consensus::{Channel, Inbox, Outbox, Relay, Runtime, Seat, Timing};
 use futures::{FutureExt, StreamExt};
 use node_runtime::{Counter, Metrics};
 use parking_lot::Mutex;
-use quay_state::{Block, Digest, MAX_BLOCK_BYTES, codec};
+use quay_state::{Block, Digest, MAX_BLOCK_BYTES, QuayHeight, codec};
 
-use crate::offload;
 use crate::pool::Selected;
 use crate::proposals::{Layout, Message, ThinProposal, Unbuilt};
 use crate::streaming::Streaming;
 use crate::streams::{Lack, Reach};
+use crate::{blocks, offload};
 
 /// How many of a leader's proposals are kept, by the leader and by each voter.
 const PROPOSALS_KEPT: usize = Timing::BLOCKS_AHEAD_MAX as usize;
@@ -59,6 +59,18 @@ impl OwnProposals {
         let mut kept = self.0.lock();
         kept.truncate(PROPOSALS_KEPT - 1);
         kept.push_front(Proposed { digest: block.digest(), layout: Arc::new(layout), voters });
+    }
+
+    /// Puts out of `reach` the requests of `parent` and of its ancestors above `confirmed`, as far back as
+    /// they are this node's blocks.
+    pub fn exclude(&self, mut parent: Digest, confirmed: QuayHeight, reach: &mut Reach) {
+        let kept = self.0.lock();
+        while let Some(Proposed { layout, .. }) = kept.iter().find(|it| it.digest == parent)
+            && layout.header().height > confirmed
+        {
+            layout.exclude_from(reach);
+            parent = layout.header().parent;
+        }
     }
 
     /// Sends the proposals for the block with this `digest`, and says whether it had them all.
@@ -231,7 +243,14 @@ impl<E: Runtime> Relaying<E> {
         let (proposal, intake) = (pending.proposal.clone(), self.streaming.intake().clone());
         let rebuild = move || {
             let found = proposal.look_up(&intake.pool())?;
-            proposal.rebuild(found)
+            let block = proposal.rebuild(found)?;
+            // The header must name these very requests, or a cheat could vouch for another block's.
+            if proposal.is_all_named()
+                && let Some(id) = blocks::identify(&block)
+            {
+                intake.note_signed(Digest(id.digest));
+            }
+            Ok(block)
         };
         match offload(&self.context, rebuild).await {
             Ok(block) => {

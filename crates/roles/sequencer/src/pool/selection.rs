@@ -49,22 +49,42 @@ pub(crate) struct Selected {
     pub size_bytes: usize,
 }
 
+/// Which of one stream's requests a leader may take.
+#[derive(Clone)]
+pub(crate) struct Scope {
+    /// Those that start below this offset.
+    pub limit: u64,
+    /// But not those at these offsets, in rising order, which the block's unconfirmed ancestors hold. The
+    /// ledger would turn them down too, but slowly.
+    pub taken: Vec<u64>,
+}
+
+impl Scope {
+    pub fn below(limit: u64) -> Self {
+        Self { limit, taken: Vec::new() }
+    }
+
+    fn has(&self, offset: u64) -> bool {
+        offset < self.limit && self.taken.binary_search(&offset).is_err()
+    }
+}
+
 impl Pool {
     /// Picks the requests for a block on `parent`: duties and reclaims first, and then the oldest
     /// of each queue in turn. They stay in the pool, because the block may never be confirmed. Of each
-    /// stream it takes only what starts below the offset that `limits` gives for its seat.
+    /// stream it takes only what is in its seat's scope.
     ///
     /// There may be more members' accounts than a block has room for, so the queue that has gone
     /// unserved for longest is first.
-    pub fn select(&self, parent: &State, mut budget: Budget, limits: &[u64]) -> Vec<Selected> {
+    pub fn select(&self, parent: &State, mut budget: Budget, scopes: &[Scope]) -> Vec<Selected> {
         let mut in_order = Vec::from_iter(&self.queues);
         in_order.sort_by_key(|(source, queue)| (!source.is_bridge_work(), queue.served));
         let (member_us, nonces) =
-            (self.work_a_member_us(parent, limits), RefCell::new(HashSet::new()));
+            (self.work_a_member_us(parent, scopes), RefCell::new(HashSet::new()));
         let is_first_copy =
             |waiting: &&Waiting| nonces.borrow_mut().insert(nonce_key(&waiting.request));
         let due = in_order.into_iter().map(|(source, queue)| {
-            let admitted = queue.admitted(parent, limits).filter(is_first_copy);
+            let admitted = queue.admitted(parent, scopes).filter(is_first_copy);
             let mut left_us = if source.is_duty() { member_us } else { u64::MAX };
             let has_work_left = move |waiting: &&Waiting| {
                 let after_us = left_us.saturating_sub(waiting.work_us);
@@ -100,11 +120,11 @@ impl Pool {
 
     /// How much of a block's work for duties one member may start. Members get equal parts, and what
     /// one doesn't need goes to the rest.
-    fn work_a_member_us(&self, parent: &State, limits: &[u64]) -> u64 {
+    fn work_a_member_us(&self, parent: &State, scopes: &[Scope]) -> u64 {
         let share_us = self.budget(parent).map(|it| it.allowance_us(Share::Duties, DUTY_SPAN));
         let mut left_us = share_us.unwrap_or(u64::MAX).min(DUTIES_US_MAX);
         let need_us = |(_, queue): (_, &Queue)| {
-            queue.admitted(parent, limits).take(DUTIES_MAX).map(|it| it.work_us).sum::<u64>()
+            queue.admitted(parent, scopes).take(DUTIES_MAX).map(|it| it.work_us).sum::<u64>()
         };
         let members = self.queues.iter().filter(|(source, _)| source.is_duty());
         let mut needs_us = Vec::from_iter(members.map(need_us));
@@ -121,10 +141,10 @@ impl Pool {
 }
 
 impl Queue {
-    /// Its requests within `limits` that `state` admits, oldest first.
-    fn admitted(&self, state: &State, limits: &[u64]) -> impl Iterator<Item = &Waiting> {
+    /// Its requests within `scopes` that `state` admits, oldest first.
+    fn admitted(&self, state: &State, scopes: &[Scope]) -> impl Iterator<Item = &Waiting> {
         self.by_arrival.values().filter(|Waiting { request, origin, offset, .. }| {
-            offset.is_some_and(|offset| offset < limits[usize::from(origin.0)])
+            offset.is_some_and(|offset| scopes[usize::from(origin.0)].has(offset))
                 && state.admit_to_pool(request).is_ok()
         })
     }

@@ -41,7 +41,7 @@ impl Pool {
 
     /// The requests of the next block, if voters hold every stream.
     pub(crate) fn block(&self, parent: &State, budget: Budget) -> Vec<Request> {
-        let selected = self.select(parent, budget, &[u64::MAX; 12]);
+        let selected = self.select(parent, budget, &vec![super::Scope::below(u64::MAX); 12]);
         selected.iter().map(|selected| (*selected.request).clone()).collect()
     }
 }

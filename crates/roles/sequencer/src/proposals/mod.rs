@@ -14,7 +14,7 @@ use quay_state::{Blob, Block, Digest, Header, MAX_BLOCK_BYTES, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::pool::{Pool, Selected};
-use crate::streams::{Lack, Position, SEATS_MAX, StreamId};
+use crate::streams::{Lack, Position, Reach, SEATS_MAX, StreamId};
 
 /// The most requests in a block.
 pub(crate) const BLOCK_REQUESTS_MAX: usize = 16_384;
@@ -88,6 +88,22 @@ impl Layout {
             requests: selected,
             streams,
         }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Puts this block's requests out of `reach`, for a block that descends from it.
+    pub fn exclude_from(&self, reach: &mut Reach) {
+        for Selected { origin, offset, .. } in &self.requests {
+            let seat = usize::from(origin.0);
+            if self.streams[seat] == reach.streams[seat] {
+                reach.scopes[seat].taken.push(*offset);
+            }
+        }
+        // The stable sort is quick on what is already in runs.
+        reach.scopes.iter_mut().for_each(|scope| scope.taken.sort());
     }
 
     /// For each seat's stream, the first offset in this block that is at least the one in `offsets`.
@@ -203,6 +219,11 @@ impl ThinProposal {
         };
         let differing = Vec::from_iter(self.parts.iter().filter(differs).map(|part| part.origin));
         if differing.is_empty() { Ok(block.into()) } else { Err(Unbuilt::Differs(differing)) }
+    }
+
+    /// Whether it spells out no request, so that all come from the pool.
+    pub fn is_all_named(&self) -> bool {
+        self.runs.iter().all(|run| matches!(run, Run::Named { .. }))
     }
 
     /// How many requests the block holds.

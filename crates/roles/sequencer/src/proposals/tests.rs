@@ -15,7 +15,7 @@ fn propose(network: &Network) -> (Block, Layout, Vec<(Seat, Vec<u64>)>) {
     let Node { pool, streams } = &network.nodes[LEADER];
     let reach = streams.reach(pool, false, network.now);
     let budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: 2 << 20 };
-    let selected = pool.select(&network.state, budget, &reach.limits);
+    let selected = pool.select(&network.state, budget, &reach.scopes);
     // Executing a block may leave any request out.
     let requests = selected.iter().enumerate().filter(|(nth, _)| nth % 1_000 != 7);
     let requests = requests.map(|(_, selected)| (*selected.request).clone()).collect();
@@ -58,6 +58,21 @@ fn play_view(network: &mut Network) -> (usize, usize, usize) {
         }
     }
     (block.body.requests.len(), size_bytes, askers)
+}
+
+#[test]
+fn a_block_passes_over_its_parents_requests_and_takes_those_that_its_parent_left_out() {
+    let mut network = Network::new(4, 0);
+    (0..4).for_each(|door| network.offer(door, 300));
+    network.pass(SETTLED);
+    let (parent, layout, _) = propose(&network);
+    let Node { pool, streams } = &network.nodes[LEADER];
+    let mut reach = streams.reach(pool, false, network.now);
+    layout.exclude_from(&mut reach);
+    let budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: 2 << 20 };
+    let next = pool.select(&network.state, budget, &reach.scopes);
+    assert_eq!((parent.body.requests.len(), next.len()), (1_198, 2));
+    assert!(next.iter().all(|it| !parent.body.requests.contains(&it.request)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use consensus::Seat;
 use super::Streams;
 use super::peer::Peer;
 use super::wire::{Lack, StreamId};
-use crate::pool::Pool;
+use crate::pool::{Pool, Scope};
 
 /// A leader may name this much of a stream beyond a voter's report. The owner sent those requests to
 /// both, so they nearly always reach the voter before the proposal does.
@@ -26,8 +26,8 @@ const LACK_LASTS: Duration = Duration::from_secs(10);
 /// What a leader knows, as it begins a block, of who holds which stream. Each list is by seat.
 pub(crate) struct Reach {
     pub streams: Vec<StreamId>,
-    /// A quorum can rebuild the requests that start below these offsets, with little spelled out.
-    pub limits: Vec<u64>,
+    /// What a quorum can rebuild, with little spelled out.
+    pub scopes: Vec<Scope>,
     /// For each voter, the offset in each stream from which it is sent whole requests.
     pub whole_from: Vec<(Seat, Vec<u64>)>,
 }
@@ -68,7 +68,7 @@ impl Streams {
         });
         Reach {
             streams,
-            limits: self.seats().map(limit).collect(),
+            scopes: self.seats().map(limit).map(Scope::below).collect(),
             whole_from: whole_from.collect(),
         }
     }
