@@ -166,6 +166,7 @@ impl<E: Runtime> Proposer<E> {
         let age = Duration::from_millis(time_ms.saturating_sub(parent.header().time_ms));
         let filling_time = filling_time(age, self.chain.status().borrow().backoff);
         let build = move || {
+            let began = clock.current();
             let timely = || timely(&requests, filling_time, || clock.current());
             let candidates = || timely().map(|selected| (*selected.request).clone());
             let with = |facts| replica.build(&parent, time_ms, me, facts, candidates());
@@ -176,7 +177,8 @@ impl<E: Runtime> Proposer<E> {
             });
             if let Ok(built) = &built {
                 own_proposals.prepare(&built.block, requests, reach);
-                *last_voted.lock() = Some(built.executed.digest());
+                let took = clock.current().duration_since(began).unwrap_or_default();
+                last_voted.lock().note(built.executed.digest(), took);
             }
             let block = built.ok().map(|built| blocks::encode(&built.block));
             unsent.lock().clone_from(&block);
@@ -273,9 +275,11 @@ impl<E: Runtime> Proposer<E> {
         let is_checked = self.streaming.intake().is_checked_in(block.digest());
         let quay_height = block.header.height.0;
         let execute = move || replica.execute(&parent, block, is_checked);
+        let began = self.context.current();
         let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
+        let took = self.context.current().duration_since(began).unwrap_or_default();
         tracing::debug!(target: "views", quay_height, "judged a block");
-        Some(executed.map(|executed| *self.last_voted.lock() = Some(executed.digest())))
+        Some(executed.map(|executed| self.last_voted.lock().note(executed.digest(), took)))
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {

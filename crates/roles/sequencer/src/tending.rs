@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Runtime, Status};
+use consensus::{Runtime, Status, Turn};
 use parking_lot::Mutex;
 use quay_state::Digest;
 use replica::Replica;
@@ -23,8 +23,28 @@ const RESTING_LOOK_GAP: Duration = Duration::from_millis(250);
 /// a row cost about three times this.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The last block that this node made or voted for. Clones share it.
-pub(crate) type LastVoted = Arc<Mutex<Option<Digest>>>;
+/// What this node knows of the blocks that it made or voted for. Clones share it.
+pub(crate) type LastVoted = Arc<Mutex<Voted>>;
+
+#[derive(Default)]
+pub(crate) struct Voted {
+    newest: Option<Digest>,
+    /// The longest that one took to execute here, since the watch last saw a turn begin.
+    slowest: Duration,
+}
+
+impl Voted {
+    pub fn note(&mut self, block: Digest, took: Duration) {
+        (self.newest, self.slowest) = (Some(block), self.slowest.max(took));
+    }
+
+    /// How much a leader may let a wait grow. Its block is executed by it and then by each voter, and on
+    /// starved machines that alone takes over [`PATIENCE`]. A next leader would be no quicker.
+    pub fn patience(&self, round_trip: Duration, backoff: u32) -> Duration {
+        // It grows faster than the timeouts do, so that it soon stays out of their way.
+        (PATIENCE + round_trip) * 4_u32.pow(backoff) + 2 * self.slowest
+    }
+}
 
 /// Drops requests that can no longer land.
 pub(crate) async fn sweep(context: impl Runtime, streaming: Streaming) {
@@ -53,18 +73,21 @@ pub(crate) async fn watch_leaders(
         return std::future::pending().await;
     }
     let mut watch = TurnWatch::new(cheats, turn_length * network.sequencers.len() as u32);
+    let mut watched = Turn::default();
     loop {
         let is_idle = streaming.status().is_resting && streaming.intake().pool().len() == 0;
         context.sleep(if is_idle { RESTING_LOOK_GAP } else { LOOK_GAP }).await;
         let Status { turn, view, leader, backoff, round_trip, tip_height, .. } = streaming.status();
-        let voted = last_voted.lock().and_then(|digest| replica.executed(&digest));
+        if std::mem::replace(&mut watched, turn) != turn {
+            last_voted.lock().slowest = Duration::ZERO;
+        }
+        let voted = last_voted.lock().newest.and_then(|digest| replica.executed(&digest));
         let newest = voted.unwrap_or_else(|| replica.head().executed);
         let Some(leader) = leader.filter(|_| newest.height().0 >= tip_height) else { continue };
         if streaming.streams().has_complained(turn) {
             continue;
         }
-        // It grows faster than the timeouts do, so that it soon stays out of their way on slow machines.
-        let patience = (PATIENCE + round_trip) * 4_u32.pow(backoff);
+        let patience = last_voted.lock().patience(round_trip, backoff);
         let (now, is_first_view) = (context.current(), view == turn.first_view);
         let look = Look { now, turn, leader, is_first_view, patience };
         let is_late = watch.is_late(&streaming.intake().pool(), newest.state(), look);

@@ -7,6 +7,7 @@ use quay_state::{Amount, Forge, Nonce, Request, Rules, State};
 
 use super::tests::{NOW, pool_of, rich, transfer};
 use super::{Budget, Look, Pool, TurnWatch};
+use crate::tending::Voted;
 
 const BLOCK_GAP: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -21,13 +22,22 @@ struct Voter {
     watch: TurnWatch,
     now: SystemTime,
     turns: u16,
+    patience: Duration,
     sample: Request,
 }
 
 impl Voter {
     fn new() -> Self {
         let (watch, sample) = (TurnWatch::new(3, 12 * TURN), transfer(1, 0, 1));
-        Self { pool: pool_of(1 << 20), state: rich(), watch, now: NOW, turns: 0, sample }
+        Self {
+            pool: pool_of(1 << 20),
+            state: rich(),
+            watch,
+            now: NOW,
+            turns: 0,
+            patience: PATIENCE,
+            sample,
+        }
     }
 
     /// One whose streams carry a member's duties. At no fee a sequencer's own transfers stand for those.
@@ -57,7 +67,8 @@ impl Voter {
         free.rules.insert((), Rules { fee: Amount::ZERO, ..free.rules().clone() });
         loop {
             let (now, age) = (self.now, self.now.duration_since(began).unwrap());
-            let look = Look { now, turn, leader, is_first_view: age.is_zero(), patience: PATIENCE };
+            let look =
+                Look { now, turn, leader, is_first_view: age.is_zero(), patience: self.patience };
             if age >= TURN || self.watch.is_late(&self.pool, &free, look) {
                 return age;
             }
@@ -151,6 +162,25 @@ fn a_burst_that_takes_seconds_ends_no_turn_but_a_brisk_trickle_still_does() {
 }
 
 #[test]
+fn on_starved_machines_a_leader_whose_blocks_take_a_second_to_execute_keeps_its_turn() {
+    let turn_with = |took_ms| {
+        let (mut voter, mut voted, mut steps) = (Voter::new(), Voted::default(), 0);
+        voted.note(quay_state::Digest([0; 32]), Duration::from_millis(took_ms));
+        voter.patience = voted.patience(Duration::ZERO, 0);
+        // Each block takes all that waited when it was begun.
+        voter.turn(|voter| {
+            voter.offer(HONEST, 5);
+            steps += 1;
+            if steps % 10 == 0 && steps > 10 {
+                voter.confirm(HONEST, 50);
+            }
+        })
+    };
+    assert_eq!(turn_with(1_000), TURN);
+    assert!(is_cut_short(turn_with(10)), "one that only sits on its blocks for as long");
+}
+
+#[test]
 fn a_busy_queue_buys_no_time_to_leave_one_request_out() {
     let (mut voter, mut blocks) = (Voter::new(), 0);
     let turn = voter.turn(|voter| {
@@ -202,8 +232,11 @@ fn an_honest_leaders_blocks_serve_every_stream_alike_beside_a_flood() {
     voter.offer(CHEAT, 20_000);
     voter.offer(HONEST, 2_000);
     for requests in [256, 1_000, 3_000] {
-        let selected =
-            voter.pool.select(&voter.state, Budget { requests, bytes: 1 << 22 }, &[u64::MAX; 3]);
+        let selected = voter.pool.select(
+            &voter.state,
+            Budget { requests, bytes: 1 << 22 },
+            &vec![super::Scope::below(u64::MAX); 3],
+        );
         let honest = selected.iter().filter(|it| it.origin == HONEST).count();
         assert!(honest.abs_diff(requests / 2) <= requests / 16, "{honest} of {requests}");
     }

@@ -246,7 +246,7 @@ fn far_apart_a_leader_names_little_of_a_stream_that_has_only_begun_and_all_of_on
             network.pass(GATHERING);
         }
         let Node { pool, streams } = &network.nodes[0];
-        pool.stream(Seat(1), streams.reach(pool, true, network.now).limits[1]).count()
+        pool.stream(Seat(1), streams.reach(pool, true, network.now).scopes[1].limit).count()
     };
     assert!(unnamed_after(4) > 200);
     assert_eq!(unnamed_after(30), 0);
