@@ -46,7 +46,7 @@ The rest waits in the pool, where each queue gets equal bytes of the stream. So 
 A proposal carries the header, the facts, runs of names, and a digest of what it names of each stream. The voter rebuilds the whole block, and the engine checks that against the digest that is voted on.
 This is only compression: the stores, repair and followers still see whole blocks, and no rule of the state changes.
 
-A leader names only a little beyond what a quorum has reported: 256 KiB of a stream, or far apart 16 KiB and what the voter has lately taken. A voter that still lacks something after a round trip and 100 ms asks the leader.
+A leader names only a little beyond what a quorum has reported: 256 KiB of a stream, or far apart 16 KiB and what the voter has lately taken. A voter that has still not been sent something after a round trip and 100 ms asks the leader.
 For the next 10 s the leader spells out that stream's unreported requests for that voter. It does the same for a stream whose owner has been silent for 400 ms.
 
 ### Admission
@@ -62,6 +62,9 @@ Within a turn, no queue's wait may grow by more than a second and a round trip. 
 The rule looks at what a leader leaves out and never at what a block holds, so padding excuses nothing, and a backlog that a leader inherits isn't held against it. A turn's first view is left to the timeouts, so complaints can't halt Quay.
 
 A voter doesn't refuse the block. It complains in its report, joins any four complaints, and gives the turn up at seven, as in Bracha's broadcast. So none gives up alone, and a censor that sits on its blocks gains nothing by it.
+
+The second is lengthened by twice the slowest execution of a block in that turn, by the voter's own clock. We first left that out. [On real machines](runs/several-machines.md#with-request-streams) short of CPU, a block then took a second to execute, and five honest leaders in a row lost their turns. It is [only a part of the cure](bugs/RS1-honest-leaders-lose-turns.md).
+A cheat gains by it only what one heavy block costs, since the times are not added up.
 
 A cheat can stream a request to the voters and hide it from the leader. So once a stream has been late under more than three leaders in a round, each further leader gets another second for it.
 
@@ -99,7 +102,7 @@ A leader proposes no Keelchain block above the one that a quorum has reported. O
 ## The roofline
 
 At 140,000 transfers a second and 144 bytes each, a leader sends 1.8 Gbit/s today. With streams each sequencer sends 0.15, or 1.7 MB/s on each connection.
-With 0.03% loss that is four times what CUBIC carries over 240 ms, so the deployment must use BBR. Execution is serial, at 3.5 µs a transfer, which allows 280,000.
+With 0.03% loss that is four times what CUBIC carries over 240 ms, so the deployment must use BBR. [A sequencer's stages](sequencer-stages.md) has the rest.
 
 ## What an attack on paper found
 
@@ -119,4 +122,4 @@ An independent review found no fork, but refuted the first draft's rules for cen
 
 - A leader that takes about 900 of a stream's requests a second, while more come, can add 3 s to their wait.
 - In an overload, three cheats' streams take a quarter of the room.
-- An honest leader can lose its turn as an overload begins, or while its link to a peer is down.
+- An honest leader can lose its turn as an overload begins, or while its link to a peer is down. On a bare quorum, one voter's pause of a second is enough, and the blocks in the pipeline are then lost too.

@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 24 | 150
 [Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 4 | 63
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 64
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
@@ -521,6 +521,7 @@ component | open | in all
 
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
+- [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
 

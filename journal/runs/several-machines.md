@@ -171,7 +171,21 @@ No machine that stayed up used all of its cores, so our guess is that the links 
 
 The question: with [request streams](../request-streams.md), does a region's real loss of power still have Quay refuse requests? It takes the same nine machines, for the same reasons.
 
+Two runs on seed 9103, with pipelined views, light operators and BBR, and the power cut at block 31. The second allows a leader its blocks' execution, and had other machines. **No promise broke, and fewer were refused, but both failed three limits.**
+
+| | first | second | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 3.5 | 3.1 | |
+| Requests refused | **18,392** | **6,346** | 0 |
+| Withdrawals paid | **195,686** | **207,732** | at least 210,000 |
+| A deposit's wait, p99, in blocks | 10 | 9 | 10 |
+| A withdrawal's | **6** | **7** | 4 |
+
+The loss of power is no longer what stops Quay: the bare quorum confirmed about eight blocks a second for the next 14 s. Then, with hosts at up to 7.8 of their 8 cores, [honest leaders lost their turns](../bugs/RS1-honest-leaders-lose-turns.md).
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
 The users and the operators take a machine each, so it needs fourteen.
+
+[A sequencer's stages](../sequencer-stages.md) has the three runs. 84,000 a second passed, and 105,000 did not.
