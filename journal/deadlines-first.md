@@ -76,4 +76,4 @@ A round for every deadline, urgent or not, made 1.8 offers a batch and had 9% le
 
 ## What is left
 
-With the least room at 31, the last column has no late withdrawal either, and 9 with the old order. But operators that pay far under 4 batches a block can't clear that in time, and a burst is admitted before any shortage shows ([K15](bugs/K15-admission-by-past-pace.md)).
+With the least room at 31, the last column has no late withdrawal either, and 9 with the old order. But operators that pay far under 4 batches a block can't clear that in time, and a burst was admitted before any shortage showed, until Quay [counted operators' coins](quotes.md#a-deadline-only-where-the-coins-are) ([K15](bugs/K15-admission-by-past-pace.md)).

@@ -21,14 +21,18 @@ Rotation probably failed on small lots. Each operator had hundreds of full ones,
 ## The design
 
 Every present operator still signs every graph, and every operator of the roster still has its Redeem leaf. A lot that is at least an eighth full has eight claimants, in rotation among the sitting operators that have stake outputs. A smaller one has them all.
-An absent operator keeps its turn, so that no accusation can take it away. The first design drew the line at half a lot, but the peak's Sweeps make many lots below that.
-A deposit keeps its claimants when its plan is retried, since retries share stake outputs. The harness founds its vault by the same rule, or the peak would hardly test it.
+An absent operator keeps its turn, so that no accusation can take it away. An eighth is also what counts as a large deposit for Quay's own stake outputs.
+A plan keeps the claimants of a signed rival, since the two share stake outputs. One that was never signed gives its turn up, so cheats that spoil plans can choose a lot's group. The harness founds its vault by the same rule, or the peak would hardly test it.
 
 An operator takes the best lot that it can claim. It redeems only if it is short of coins, or its credit has fitted no such lot for 6 blocks. A bridge with eight operators or fewer, or with the veto on, is unchanged.
 
-Cheats can hold all eight Claims of a lot, by paying withdrawals. They gain nothing: the honest operator redeems it, and a false Claim meets the same Challenge.
+Cheats can so hold all eight Claims of a lot. They gain nothing: the honest operator redeems it, and a false Claim meets the same Challenge.
 
 The report has `claimed_coins_share`, since `claims_reimbursed` counts Redeems too.
+
+## Measured
+
+`claim-storm` passed unchanged, in one run on a shared machine. Its vault of 4,000 lots now has 32,000 Claims in all, where it had 160,000, and the cheats mined 31,857 of them. So few claimants also bound a storm.
 
 ## What an attack on paper found
 

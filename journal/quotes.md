@@ -43,7 +43,7 @@ With 4,000 coins among the operators, 5,000 were quoted 1 block and took 18 ([W4
 | The quoting node scans Keelchain for operators' wallets | It needs nobody's word, but a relay has no Keelchain node. And a cheat can hold coins and not pay, so it proves little. |
 | The quoting node asks each operator | Forty calls for each quote, or a cache in every node, and two nodes would disagree. |
 | Sequencers put the balances in the facts | Every voter must then follow 40 wallets, and a disagreement would halt Quay over a hint. |
-| **Each operator reports to Quay, and only quotes read the row** | Chosen. A lie moves no coin and refuses nobody. |
+| **Each operator reports to Quay** | Chosen. A lie moves no coin. |
 
 A report has the operator's float, the blocks in which it expects its Takes, and how long a new Payout takes to be repaid. It is sent when the float moves by over 0.1 coin or a Take is due or made. So only an operator that paid or was repaid in a block reports in it: at most 40 small requests beside the peak's 3,500 (derived), and none on an idle bridge. It is a member's duty, and so causes no commitment on Keelchain.
 
@@ -69,6 +69,29 @@ The second quote for 0.001 counted the blocks since the last Payout as a stall. 
 In memory, with no early Takes, quotes of about 45 blocks come within a quarter at each stage of an earlier repayment: `cargo nextest run -p operator floats::`.
 
 **What it leaves out.** Later withdrawals go ahead of parts that are late, so on a bridge that stays overloaded the rest takes longer than it was told. While a signer is suspended, repayment is taken to need the whole timelock, though the signer may be back in a block. And one operator that reports coins that it lacks brings the old optimism back.
+
+## A deadline only where the coins are
+
+A true quote didn't stop Quay from confirming a deadline that the coins couldn't meet ([K15](bugs/K15-admission-by-past-pace.md)).
+
+| option | why, or why not (reasoned) |
+| --- | --- |
+| Take the withdrawal, and drop its deadline | Its owner signed for one, and promise 3 is about every confirmed `withdraw`. |
+| Refuse by the forecast | It plays the whole vault for each request, and would become a rule that no release could improve. |
+| Count only proven coins | A cheat can prove coins and not pay, so it is no safer, and every voter would follow 40 wallets. |
+| **Refuse by one row, of each operator's reported coins and of what waits** | Chosen. It costs a sort of 40 numbers a request, and wallets read it with a proof. |
+
+An operator counts for its float, and for the Takes that can fund a Payout within 6 blocks. The other 6 are for a reorg, as in the lanes' limit. Its Payouts that were mined after its report are taken off.
+So are its offers for batches with no deadline. Those count against their own offerer alone, or a cheat's empty offers could use up the honest operators' room.
+
+**The wrong guess: that what waits can be taken from the wallets like water.** The first rule did that, and then asked whether a wallet had enough left. In memory, with four operators of 1,100 coins and sizes from 1 to 250, a withdrawal that it had admitted waited 36 blocks.
+Quay doesn't choose who pays what, and a small Payout can leave every wallet just short of a large part. So the rule now takes the worst case: a withdrawal is admitted only if no way of spending what is owed leaves too few wallets that can afford its parts. The longest wait in that test is then within 12.
+
+**Lies.** An operator that reports nothing takes away only its own share, and if nobody who is present has reported there is no limit. One that reports too much brings back the limits by pace, which stay for that reason.
+If every operator reports nothing, users get no deadline, and [the other request](partial-payouts.md#a-request-with-no-deadline) still leads to the timeout path.
+
+**What it costs.** A withdrawal that would take 7 to 12 blocks gets no deadline, though it would keep one if no reorg came. The wallet service asks only with a deadline, so one payout of more than all operators hold waits until it is cancelled and split.
+A batch with no deadline is cut with a Keelchain block, and its coins look free until an operator has offered for it, about a round trip later. A withdrawal that is admitted just then can still be late.
 
 ## Limits
 

@@ -1,8 +1,8 @@
 # K15: Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 
 Component: operator
-Status: open
-Tests: `quay_takes_no_more_than_the_operators_have_the_coins_for` (expected to fail), `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
+Status: fixed
+Tests: `quay_takes_no_more_than_the_operators_have_the_coins_for`, `every_deadline_is_kept_in_a_long_overload_and_the_coins_stay_busy`, `coins_that_went_to_a_withdrawal_with_no_deadline_are_promised_to_nobody`, `the_room_is_what_the_coins_can_pay_and_a_liar_takes_away_only_its_own`, `and_one_after_a_third_outage_soon_after`, `unpaid_offers_never_narrow_the_timeout_path`, `a_flood_with_no_deadline_waits_behind_the_rest_and_raises_no_fee_and_is_paid_in_the_end`
 
 ## How it showed
 
@@ -41,11 +41,11 @@ An independent tester read the retry, and ran nothing against it. Nothing was fo
 
 As that review proposed: the least limit always applies, and [a request with no deadline](../partial-payouts.md#a-request-with-no-deadline) keeps the timeout path open. Admission no longer looks at offers.
 
-## What is left open
+## The last fix
 
-Quay admits withdrawals by past pace, so those that it accepts as operators run out of coins time out. No fix has been built. Quay could count operators' proven coins, but a cheat's count like anyone's and can leave in the next block, so it would help only while all are honest.
+That left admission going by past pace, so what Quay accepted as operators ran out of coins timed out. [Following what they have been paying](../deadlines-first.md) helped only from about 4 batches a block, and not against a burst.
+Quay now also [counts the coins that operators report](../quotes.md#a-deadline-only-where-the-coins-are).
 
-## Where it stands
+## Cost
 
-Once a batch has gone 5 blocks with no offer, the limit now [follows what operators have been paying](../deadlines-first.md), down to 31 batches. That keeps the 2 hours while they pay about 4 batches a block or more.
-Below that, and for a burst that comes before the shortage shows, accepted withdrawals are still late.
+A cheat's coins count like anyone's, and it needn't pay with them. The 2 hours then rest on the honest operator's own coins, as the trust table says ([K67](K67-honest-and-able.md)).

@@ -84,7 +84,8 @@ def had_no_room(run):
     The least limit is a round and a half. One round of that may be empty batches, which no client
     sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
     Or Quay had stayed far behind Keelchain, as of one of its last blocks. Or Keelchain had
-    been out of everyone's reach for as long as that takes, and was hardly back.
+    been out of everyone's reach for as long as that takes, and was hardly back. Or some operator had
+    just reported fewer coins than were waited for, since Quay may have counted on no other.
     """
     times, lagging = [it["header"]["time_ms"] for it in run.quay], list(lags(run))
 
@@ -104,12 +105,24 @@ def had_no_room(run):
         unpaid = [it for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS]
         return batches(len(unpaid), sum(it[1] for it in unpaid)) + len({it[0] for it in unpaid})
 
+    poorest, floats = [], {}
+    for block in run.quay:
+        floats.update(block.get("floats", ()))
+        poorest.append(min(floats.values(), default=float("inf")))
+
+    def lacked_coins(sent, amount):
+        first, last = run.tip(sent["due_ms"]), run.tip(sent["ended_ms"])
+        owed = sum(it[1] for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS)
+        since = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
+        return any(it < owed + amount for it in poorest[since:bisect.bisect_right(times, sent["ended_ms"])])
+
     for entry in told_of_no_room(run):
         sent = entry["sent"]
-        own = batches(1, sent["request"]["action"]["bridge"]["withdraw"]["amount"])
+        amount = sent["request"]["action"]["bridge"]["withdraw"]["amount"]
+        own = batches(1, amount)
         ahead = waiting(run.tip(sent["due_ms"]), run.tip(sent["ended_ms"]))
         is_crowded = ahead + own >= min(run.founding["lanes"] - 1, 31) / 2
-        holds = is_crowded or was_behind(sent) or was_blind(run, sent)
+        holds = is_crowded or was_behind(sent) or was_blind(run, sent) or lacked_coins(sent, amount)
         run.expect("no room", holds, f"{entry['id']} was turned away behind {ahead:.1f} batches")
 
 

@@ -130,7 +130,7 @@ export interface WithdrawalQuote {
   final_blocks: number;
   /**
    * Null for a withdrawal with no deadline, and for one that operators have too few coins to pay
-   * within 2 hours. Ask your user before you send that.
+   * within 2 hours. Quay takes that only with `noDeadline`, so ask your user first.
    */
   promised_blocks: number | null;
   /** If false, the withdrawal will probably have to be reclaimed. Null on an idle bridge. */

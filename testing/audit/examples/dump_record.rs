@@ -84,7 +84,14 @@ fn line(entry: Entry) -> Result<Value> {
                     Action::Bridge(bridge::BridgeAction::Advance(offer)) => offer.deposits.len(),
                     _ => 0,
                 });
+                let floats = block.body.requests.iter().filter_map(|it| match &it.action {
+                    Action::Bridge(bridge::BridgeAction::ReportFloat(float)) => {
+                        Some((it.account, float.coins))
+                    }
+                    _ => None,
+                });
                 json!({
+                    "floats": Vec::from_iter(floats),
                     "digest": digest,
                     "header": header,
                     "requests": requests,

@@ -53,6 +53,8 @@ pub struct Notes {
     pub ran_out_of_room: bool,
     /// Each block's reports of a stall.
     pub stalls: HashMap<QuayHeight, Vec<(AccountId, Option<params::KeelHeight>)>>,
+    /// Each block's reports of operators' coins.
+    pub floats: HashMap<QuayHeight, Vec<(AccountId, Amount)>>,
     /// The account and amount of each withdrawal whose row a client saw.
     pub withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     /// Whether each advance in a block was accepted.
@@ -86,6 +88,7 @@ struct Draft {
     had_no_room: HashMap<RequestId, bool>,
     ran_out_of_room: bool,
     stalls: HashMap<QuayHeight, Vec<(AccountId, Option<params::KeelHeight>)>>,
+    floats: HashMap<QuayHeight, Vec<(AccountId, Amount)>>,
     withdrawers: BTreeMap<WithdrawalId, (AccountId, Amount)>,
     advances: HashMap<RequestId, bool>,
     advances_landed: Vec<RequestId>,
@@ -181,6 +184,10 @@ impl Draft {
                 Action::Bridge(BridgeAction::Advance(_)) => self.advances_landed.push(request.id()),
                 Action::Bridge(BridgeAction::PublishList(ref list)) => {
                     self.lists.push((at_ms, request.account, (**list).clone()));
+                }
+                Action::Bridge(BridgeAction::ReportFloat(ref float)) => {
+                    let reports = self.floats.entry(block.header.height).or_default();
+                    reports.push((request.account, float.coins));
                 }
                 Action::Bridge(ref action) => {
                     self.addresses.extend(action.opening(request.account))
@@ -293,6 +300,7 @@ impl Draft {
             had_no_room: self.had_no_room,
             ran_out_of_room: self.ran_out_of_room,
             stalls: self.stalls,
+            floats: self.floats,
             withdrawers: self.withdrawers,
             advances: self.advances,
             lists: self.lists,

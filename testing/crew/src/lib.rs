@@ -90,6 +90,9 @@ pub struct Crew {
     pub is_caught_up: bool,
     /// How far their views of Keelchain are behind. No reorg may come while this is set.
     pub lag_blocks: u32,
+    /// Whether they tell Quay of their coins, as nodes do. Quay then gives no deadline that those
+    /// can't meet, so a test that overloads poor operators leaves this off.
+    pub is_reporting: bool,
     /// How many times they have asked about the mempool.
     pub looks: usize,
     answers: BTreeMap<u16, Mempool>,
@@ -145,6 +148,7 @@ impl Crew {
             is_answering: true,
             is_caught_up: true,
             lag_blocks: 0,
+            is_reporting: false,
             looks: 0,
             answers: BTreeMap::new(),
             decided: Vec::new(),
@@ -263,7 +267,8 @@ impl Crew {
             } else {
                 operator.step_ahead(&observation, &self.answers[id])
             };
-            self.decided.extend(duties.into_iter().map(|duty| (*id, duty)));
+            let report = self.is_reporting.then(|| operator.report_float(&observation)).flatten();
+            self.decided.extend(duties.into_iter().chain(report).map(|duty| (*id, duty)));
         }
     }
 

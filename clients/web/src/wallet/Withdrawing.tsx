@@ -14,7 +14,7 @@ const FORECAST_BLOCKS_MAX = 2_016;
 const NO_DEADLINE =
   "This is outside the promise of a payout within 2 hours. It waits behind all others, and you can reclaim it if nobody pays.";
 const TOO_FEW_COINS =
-  "Operators have too few coins to pay all of this within 2 hours. You can wait for them to be repaid, or reclaim what is left unpaid.";
+  "Operators have too few coins to promise the 2 hours, so this has no deadline. You can wait for them to be repaid, or reclaim what is left unpaid.";
 
 function addressIn(text: string): string {
   const { address, quay } = payeeIn(text);
@@ -58,14 +58,13 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
     checkQuayIsUp(account);
     checkCanCross(address, units, account, parameters.settings.deposit_min);
     const quote = await quoteFor(units, address);
-    const { noDeadline } = quote;
     checkAffordable(units + quote.fee + requestFee, account);
     // The same room for a rise in fees as the command line leaves, if the balance has it.
     const spare = (balanceOn(account, "Quay") ?? Infinity) - units - requestFee;
     const feeMax = Math.min(quote.fee + Math.floor(quote.fee / 4), spare);
     const carryOut = async () => {
       await account.wallet
-        .withdraw({ address, amount: units, feeMax, noDeadline })
+        .withdraw({ address, amount: units, feeMax, noDeadline: quote.promised_blocks === null })
         .catch(toBeShown);
       setChoice("hidden");
       recipient.setText("");
@@ -80,11 +79,7 @@ export function useWithdrawing(account: Account, amount: Input<number>): Directi
       ["Expected wait", warning && warning !== TOO_FEW_COINS ? "unknown" : waitIn(quote, blockMs)],
       [
         "Promised within",
-        noDeadline
-          ? "no deadline"
-          : quote.promised_blocks === null
-            ? "no promise"
-            : wait(quote.promised_blocks, blockMs),
+        quote.promised_blocks === null ? "no deadline" : wait(quote.promised_blocks, blockMs),
       ],
       ["Else reclaimable after", wait(quote.reclaim_blocks, blockMs)],
     ];

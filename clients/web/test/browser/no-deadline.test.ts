@@ -55,7 +55,12 @@ test("a withdrawal that operators can't front at once says what comes first, and
     await user.type("Amount", "1");
     await user.press("Review withdrawal");
     await user.sees(/^0\.25 coins in 1 block.*, and the rest in 15 blocks/);
-    await user.sees(/^no promise$/);
+    await user.sees(/^no deadline$/);
     await user.page.getByRole("button", { name: "Confirm withdrawal" }).waitFor();
     assert.match(await user.page.locator(".review").first().innerText(), /too few coins/);
+    const sent = user.page.waitForRequest(
+      (it) => !!it.postData()?.includes("withdraw_without_deadline"),
+    );
+    await user.press("Confirm withdrawal");
+    await sent;
   }));

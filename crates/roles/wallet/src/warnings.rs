@@ -62,8 +62,8 @@ impl fmt::Display for Warning {
                  since. You may have to reclaim this."
             }
             Self::TooFewCoins => {
-                "Operators have too few coins to pay all of this within 2 hours. You can wait for them \
-                 to be repaid, or reclaim what is left unpaid."
+                "Operators have too few coins to promise the 2 hours for all of this. It waits \
+                 until they are repaid."
             }
         })
     }

@@ -72,11 +72,19 @@ impl fmt::Display for WithdrawalProgress {
 
 impl Bridge {
     /// What a withdrawal would cost now, on top of its amount and Quay's fee for any request.
-    /// It fails if the lanes couldn't pay it in time.
+    /// It fails if the lanes or operators' coins couldn't pay it in time.
     pub async fn quote(&self, script: &Script, amount: Amount) -> Result<Amount, Error> {
         let fee = self.quote_without_deadline(script, amount).await?;
-        self.room_for(script, amount).await??;
-        Ok(fee)
+        let (room, has_coins) =
+            tokio::try_join!(self.room_for(script, amount), self.have_operators_coins_for(amount))?;
+        room?;
+        Ok(has_coins.then_some(fee).ok_or(BridgeRefusal::NoRoom)?)
+    }
+
+    /// Quay's answer to whether operators have the coins to pay a withdrawal in time.
+    pub(crate) async fn have_operators_coins_for(&self, amount: Amount) -> Result<bool, Error> {
+        let liquidity = self.quay.read(&keys::liquidity(&())).await?.value;
+        Ok(liquidity.unwrap_or_default().covers(self.settings(), amount))
     }
 
     /// Quay's answer to whether the lanes could pay a withdrawal in time.

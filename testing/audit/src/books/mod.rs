@@ -97,6 +97,8 @@ pub struct Books<'a> {
     bookkeepers: BTreeMap<accounts::AccountIndex, AccountId>,
     pub requests: HashMap<RequestId, Landed>,
     pub succession: Succession,
+    /// The coins that each operator had last reported, before this block.
+    floats: BTreeMap<OperatorId, Amount>,
     committee: Committee,
     policies: Policies,
     /// The most credit that an operator had at any time when it asked for a lot.
@@ -148,6 +150,7 @@ impl<'a> Books<'a> {
             pages: vec![page],
             accounts,
             mints: HashMap::new(),
+            floats: BTreeMap::new(),
             advances: HashMap::new(),
             withdrawals: Withdrawals::default(),
             seats: seats.collect(),
@@ -283,6 +286,7 @@ impl<'a> Books<'a> {
         let facts = block.body.facts.as_ref().map(|it| quay_state::codec::decode(it)).transpose();
         let facts = facts.with_context(|| format!("Quay block {height}'s facts"))?;
         self.enter_lag(block.header.time_ms, facts.as_ref());
+        self.enter_floats();
         if let Some(facts) = &facts {
             self.enter_facts(facts, found);
         }

@@ -1,10 +1,10 @@
 //! Withdrawals that were refused because the lanes were full. The books have no lanes, so they take
 //! Quay's word for it, but only while enough withdrawals wait for that to be possible, or Quay has
-//! stayed far behind Keelchain.
+//! stayed far behind Keelchain, or operators have said that they are short of coins.
 
 use bitcoin::Amount;
 use quay_state::bridge::{Facts, WithdrawalId};
-use quay_state::{AccountId, RequestId, SequencerIndex};
+use quay_state::{AccountId, QuayHeight, RequestId, SequencerIndex};
 
 use super::{Books, tariff::BATCH_WITHDRAWALS};
 use crate::findings::{Promise, Violations};
@@ -73,7 +73,7 @@ impl Books<'_> {
         found: &mut Violations,
     ) -> bool {
         let is_behind = self.lag.is_lasting || self.lag.was_lasting || self.lag.is_stalled;
-        let is_crowded = self.could_be_full(parts) || is_behind;
+        let is_crowded = self.could_be_full(parts) || is_behind || self.could_lack_coins(parts);
         let Some(&had_no_room) = self.notes.had_no_room.get(&id) else {
             let next = WithdrawalId(self.withdrawals.parts.len() as u64);
             let is_anothers = match self.notes.withdrawers.range(next..).next() {
@@ -87,6 +87,28 @@ impl Books<'_> {
             found.add(Promise::Paid, text);
         }
         had_no_room
+    }
+
+    /// Notes the last block's reports of coins, which count from this one.
+    pub(super) fn enter_floats(&mut self) {
+        let reports = self.notes.floats.get(&QuayHeight(self.height.0.saturating_sub(1)));
+        for (account, coins) in reports.into_iter().flatten() {
+            let seat = self.seats.iter().find(|(_, seat)| seat.account == *account);
+            self.floats.extend(seat.map(|(id, _)| (*id, *coins)));
+        }
+    }
+
+    /// Quay may count on no operator that has left or met a fault. But one other that has reported
+    /// enough for everything unsettled is enough for Quay.
+    fn could_lack_coins(&self, parts: &[(Amount, Amount)]) -> bool {
+        let needed = self.withdrawals.unsettled.1 + parts.iter().map(|(amount, _)| *amount).sum();
+        let so_far_ms = 0..=self.notes.confirmed_ms(self.height);
+        let suffices = |(id, coins): (&_, &Amount)| {
+            *coins >= needed
+                && self.seats[id].left.is_none()
+                && self.notes.faults.is_sound(*id, so_far_ms.clone())
+        };
+        !self.floats.is_empty() && !self.floats.iter().any(suffices)
     }
 
     /// There is always room for a round and a half, of which one round may be batches that are

@@ -2,7 +2,7 @@
 
 use audit::Findings;
 use audit::record::{Answer, Entry, FaultKind};
-use quay_state::bridge::{BridgeAction, BridgeRefusal, WithdrawalId};
+use quay_state::bridge::{BridgeAction, BridgeRefusal, Float, WithdrawalId};
 use quay_state::{Action, Body, Nonce, Outcome, codec};
 use testkit::{
     Cast,
@@ -94,6 +94,27 @@ fn is_no_room_caught_in(story: &Story) -> bool {
         }
     });
     format!("{:?}", findings.unwrap()).contains("with the lanes idle")
+}
+
+#[test]
+fn reports_of_coins_excuse_no_room_only_if_no_operator_has_enough() {
+    for (richest, is_caught) in [(coins(1) / 2, false), (coins(1_000), true)] {
+        let mut world = begin();
+        let report = |coins| BridgeAction::ReportFloat(Float { coins, ..Float::default() });
+        world.ask(By::Operator(0), report(coins(1) / 2)).unwrap();
+        world.ask(By::Operator(1), report(richest)).unwrap();
+        let (script, amount) = (world.user_script(), coins(1));
+        let (network, action) =
+            (world.genesis.network(), BridgeAction::Withdraw { script, amount, fee_max: amount });
+        let request = By::User.key().sign_until(
+            network.id,
+            (Nonce(1_000), world.expiry()),
+            network.fee,
+            action.into(),
+        );
+        world.land(vec![request]);
+        assert_eq!(is_no_room_caught(&world), is_caught);
+    }
 }
 
 #[test]

@@ -64,7 +64,7 @@ pub enum BridgeRefusal {
     #[error("comes from an operator whose bond is {} short", coins(*short))]
     BondShort { short: Amount },
     #[error(
-        "can't be paid within 2 hours, as too many withdrawals wait or Quay is behind Keelchain; try again after the next Keelchain block"
+        "can't be paid within 2 hours, as too many withdrawals wait, operators have too few coins or Quay is behind Keelchain; try again after the next Keelchain block"
     )]
     NoRoom,
     #[error("can't be granted, since Keelchain has shown a seal that Quay never approved")]

@@ -2,7 +2,9 @@
 
 use bitcoin::Amount;
 use params::KeelHeight;
-use quay_state::bridge::{BridgeAction, BridgeRefusal, Float, ReclaimForm, WithdrawalStatus};
+use quay_state::bridge::{
+    BridgeAction, BridgeRefusal, Float, ReclaimForm, WithdrawalId, WithdrawalStatus,
+};
 use serde_json::{Value, json};
 use testkit::world::{By, Size, World, coins};
 
@@ -39,11 +41,11 @@ async fn what_operators_cant_front_waits_for_their_repayment_and_is_promised_not
     // Each can pay three parts at once, and two more for each lot that it is repaid.
     report(&mut served, 0..4, &float(990));
     assert_eq!(waits(&mut served, 3_000).await, json!([3_000, 1, 1, 12]));
-    assert_eq!(waits(&mut served, 5_000).await, json!([3_000, 1, 15, null]));
-    assert_eq!(waits(&mut served, 5_250).await, json!([3_000, 1, 29, null]));
+    assert_eq!(waits(&mut served, 5_000).await, json!([3_000, 2, 16, null]));
+    assert_eq!(waits(&mut served, 5_250).await, json!([3_000, 2, 30, null]));
 
     report(&mut served, 0..4, &Float { repayment_blocks: 150, ..float(990) });
-    assert_eq!(waits(&mut served, 5_000).await, json!([3_000, 1, 153, null]));
+    assert_eq!(waits(&mut served, 5_000).await, json!([3_000, 2, 154, null]));
 }
 
 #[tokio::test]
@@ -63,13 +65,19 @@ async fn coins_that_are_on_their_way_back_count_from_the_block_that_brings_them(
     assert_eq!(waits(&mut served, 500).await, json!([500, 5, 5, 12]));
 
     // Two Payouts that were mined 6 blocks apart earn one lot, when the second is buried.
-    report(&mut served, 0..1, &float(10));
+    report(&mut served, 0..1, &float(510));
     served.world.earn(0, coins(250));
     let (id, funding) = (served.world.withdraw(coins(250)), served.world.operator_coin(0));
     let payout = served.world.payout(0, served.world.batch_of(id), funding).unwrap();
     served.world.send(&payout);
     served.world.mine(3);
-    assert_eq!(waits(&mut served, 500).await, json!([500, 12, 12, 12]));
+    let as_of = served.world.state.tip();
+    report(&mut served, 0..1, &Float { as_of, ..float(10) });
+    assert_eq!(
+        waits(&mut served, 500).await,
+        json!([500, 12, 12, null]),
+        "a reorg would make it late"
+    );
 }
 
 #[tokio::test]
@@ -91,18 +99,38 @@ async fn a_part_that_no_operator_could_ever_afford_has_no_end_in_sight() {
 }
 
 #[tokio::test]
-async fn no_report_has_a_withdrawal_refused_or_closes_the_timeout_path() {
-    let takes = [KeelHeight(0), KeelHeight(u32::MAX)].map(|height| (height, Amount::MAX));
-    let absurd = Float { coins: Amount::MAX, takes: takes.into(), repayment_blocks: u16::MAX };
+async fn the_room_is_what_the_coins_can_pay_and_a_liar_takes_away_only_its_own() {
+    let mut served = bridge();
+    let room = async |served: &mut Served| served.get("limits").await["withdrawal_room"].clone();
+    report(&mut served, 0..4, &float(990));
+    assert_eq!(room(&mut served).await, coins(3_000).to_sat());
+    report(&mut served, 1..4, &float(0));
+    assert_eq!(room(&mut served).await, coins(750).to_sat());
+    served.world.withdraw(coins(750));
+    assert_eq!(room(&mut served).await, coins(240).to_sat());
+    let (script, amount) = (served.world.user_script(), coins(241));
+    let too_much = BridgeAction::Withdraw { script, amount, fee_max: amount };
+    assert_eq!(served.world.ask(By::User, too_much), Err(BridgeRefusal::NoRoom));
+    served.world.withdraw(coins(240));
+}
+
+#[tokio::test]
+async fn no_report_widens_the_lanes_or_closes_the_timeout_path() {
+    let takes = [KeelHeight(0), KeelHeight(u32::MAX)].map(|height| (height, Amount::MAX)).into();
+    let (as_of, repayment_blocks) = (KeelHeight(u32::MAX), u16::MAX);
+    let absurd = Float { as_of, coins: Amount::MAX, takes, repayment_blocks };
     let hasty = Float { coins: Amount::ZERO, repayment_blocks: 0, ..absurd.clone() };
     for lie in [Float::default(), absurd, hasty] {
         let mut served = bridge();
-        let room = served.get("limits").await["withdrawal_room"].clone();
+        let room = served.get("limits").await["withdrawal_room"].as_u64();
         report(&mut served, 0..4, &lie);
-        assert_eq!(served.get("limits").await["withdrawal_room"], room);
+        assert!(served.get("limits").await["withdrawal_room"].as_u64() <= room);
         waits(&mut served, 5_000).await;
 
-        let withdrawal = served.world.withdraw(coins(200));
+        let withdrawal = WithdrawalId(served.world.state.next_numbers().withdrawals);
+        let (script, amount) = (served.world.user_script(), coins(200));
+        let patient = BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max: amount };
+        served.world.ask(By::User, patient).unwrap();
         served.world.mine(18);
         let reclaim = BridgeAction::Reclaim { withdrawal, form: ReclaimForm::OnQuay };
         served.world.ask(By::User, reclaim).unwrap();

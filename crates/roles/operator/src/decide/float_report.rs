@@ -1,4 +1,5 @@
-//! Telling Quay what this operator can front, so that quotes name a wait that its coins can meet.
+//! Telling Quay what this operator can front, so that quotes and deadlines are ones that its coins
+//! can meet.
 
 use std::collections::BTreeMap;
 
@@ -57,6 +58,7 @@ fn float_of(observation: &Observation, me: OperatorId, wallet: &Wallet) -> Float
     let take_blocks =
         if takes_promptly(state, me) { params.burial_blocks } else { params.take_blocks };
     Float {
+        as_of: observation.tip(),
         coins: coins - overhead,
         takes: takes.into_iter().collect(),
         repayment_blocks: params.burial_blocks.saturating_add(take_blocks),

@@ -167,9 +167,9 @@ fn a_quote_stops_warning_once_operators_that_answered_throughout_would_pay_again
 }
 
 #[test]
-#[should_panic(expected = "Quay took 400 coins, and 200 were paid")] // Known issue K15.
 fn quay_takes_no_more_than_the_operators_have_the_coins_for() {
     let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(300));
+    crew.is_reporting = true;
     crew.keep_only(|id| id == 0);
     crew.batch(coins(200));
     crew.run(3);

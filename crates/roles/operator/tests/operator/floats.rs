@@ -2,42 +2,20 @@
 
 use bitcoin::Amount;
 use crew::Crew;
-use operator::{Duty, Observation};
-use quay_state::bridge::{Demand, Forecast, WithdrawalId};
+use quay_state::bridge::{BridgeAction, BridgeRefusal, Demand, Forecast, WithdrawalId};
 use testkit::world::{By, coins};
 
-/// Runs the crew, and has each operator report after every block, as a node's driver does. Returns
-/// how many reports there were.
+/// Runs the crew, and returns how many reports there were.
 fn run_reporting(crew: &mut Crew, blocks: u32) -> usize {
-    let mut count = 0;
-    for _ in 0..blocks {
-        crew.run(1);
-        crew.ticks(1);
-        for (id, operator) in &mut crew.operators {
-            let (state, view) = (&crew.world.state, &crew.world.view);
-            let observation = Observation {
-                state,
-                checked: state,
-                trusted: Some(state),
-                view,
-                open_claims: &[],
-                pending: &[],
-                sealed: &[],
-                is_caught_up: true,
-                is_betrayed: false,
-                now_ms: 0,
-            };
-            if let Some(Duty::Request(report)) = operator.report_float(&observation) {
-                crew.world.ask(By::Operator(*id), report).unwrap();
-                count += 1;
-            }
-        }
-    }
-    count
+    let reports = |crew: &Crew| crew.count(|it| matches!(it, BridgeAction::ReportFloat(_)));
+    let before = reports(crew);
+    crew.run(blocks);
+    crew.ticks(2);
+    reports(crew) - before
 }
 
 fn crew() -> Crew {
-    let size = testkit::world::Size { lots: vec![coins(500); 24], lanes: 64, stake_outputs: 64 };
+    let size = testkit::world::Size { lots: vec![coins(500); 48], lanes: 64, stake_outputs: 96 };
     let cast = testkit::Cast::new(4, 4, 0).unwrap();
     let mut world = testkit::world::World::sized(cast, |_| {}, &size);
     let wallet =
@@ -45,16 +23,25 @@ fn crew() -> Crew {
     world.keelchain.faucet(&Vec::from_iter((0..4).map(wallet))).unwrap();
     world.mine(1);
     let mut crew = Crew::in_world(world);
+    crew.is_reporting = true;
     (0..4).for_each(|id| crew.restart(id));
     run_reporting(&mut crew, 8);
     crew
 }
 
-/// Returns the forecast that the withdrawal had, and its parts.
+/// Asks with no deadline if Quay gives none. Returns the withdrawal's forecast, and its parts.
 fn withdraw(crew: &mut Crew, amount: Amount) -> (Forecast, Vec<WithdrawalId>) {
     let parts = crew.world.state.settings().part_count(amount);
     let forecast = crew.world.state.forecast(Demand { amount, parts, has_deadline: true });
-    let first = crew.world.withdraw(amount).0;
+    let first = crew.world.state.next_numbers().withdrawals;
+    let (script, fee_max) = (crew.world.user_script(), amount);
+    let timely = BridgeAction::Withdraw { script: script.clone(), amount, fee_max };
+    let refusal = crew.world.ask(By::User, timely).err();
+    assert_eq!(refusal, forecast.lacks_coins.then_some(BridgeRefusal::NoRoom));
+    if forecast.lacks_coins {
+        let patient = BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max };
+        crew.world.ask(By::User, patient).unwrap();
+    }
     (forecast, (first..first + parts).map(WithdrawalId).collect())
 }
 
@@ -62,7 +49,8 @@ fn assert_came_true(crew: &Crew, (forecast, parts): &(Forecast, Vec<WithdrawalId
     let waits = Vec::from_iter(parts.iter().map(|id| crew.wait_blocks(*id)));
     let is_near = |told: u32, real: u32| told.abs_diff(real) <= (real / 4).max(1);
     let first = waits.iter().filter(|wait| is_near(forecast.first_blocks, **wait));
-    assert_eq!(coins(250) * first.count() as u64, forecast.first_amount, "{forecast:?}: {waits:?}");
+    let each = forecast.first_amount.min(coins(250));
+    assert_eq!(each * first.count() as u64, forecast.first_amount, "{forecast:?}: {waits:?}");
     assert!(is_near(forecast.last_blocks, *waits.iter().max().unwrap()), "{forecast:?}: {waits:?}");
 }
 
@@ -95,4 +83,48 @@ fn an_idle_bridge_gets_no_report_and_a_payout_gets_one() {
     assert_eq!(run_reporting(&mut crew, 4), 0, "a restart changes nothing");
     crew.world.withdraw(coins(1));
     assert_eq!(run_reporting(&mut crew, 40), 1);
+}
+
+#[test]
+fn quotes_from_a_thousandth_of_a_coin_to_twenty_thousand_come_true() {
+    for amount in [coins(1) / 1_000, coins(1), coins(250), coins(4_000), coins(20_000)] {
+        let mut crew = crew();
+        let asked = withdraw(&mut crew, amount);
+        run_reporting(&mut crew, 2 * asked.0.last_blocks + 8);
+        assert_came_true(&crew, &asked);
+    }
+}
+
+/// Users ask for 2,000 coins a block, which is about seven times what operators can pay.
+#[test]
+fn every_deadline_is_kept_in_a_long_overload_and_the_coins_stay_busy() {
+    let mut crew = crew();
+    let mut accepted = Vec::new();
+    for _ in 0..60 {
+        for amount in [250, 250, 250, 250, 250, 250, 250, 160, 60, 25, 4, 1].map(coins) {
+            let id = WithdrawalId(crew.world.state.next_numbers().withdrawals);
+            let (script, fee_max) = (crew.world.user_script(), amount);
+            match crew.world.ask(By::User, BridgeAction::Withdraw { script, amount, fee_max }) {
+                Ok(_) => accepted.push(id),
+                Err(refusal) => assert_eq!(refusal, BridgeRefusal::NoRoom),
+            }
+        }
+        crew.run(1);
+    }
+    crew.run(18);
+    let waits = Vec::from_iter(accepted.iter().map(|id| crew.wait_blocks(*id)));
+    assert!(waits.iter().all(|blocks| *blocks <= 12), "{waits:?}");
+    assert!(crew.paid() > coins(3 * 4_400), "{} were paid", crew.paid());
+}
+
+#[test]
+fn coins_that_went_to_a_withdrawal_with_no_deadline_are_promised_to_nobody() {
+    let mut crew = crew();
+    assert!(withdraw(&mut crew, coins(8_000)).0.lacks_coins);
+    crew.world.mine(1);
+    crew.work();
+    assert!(withdraw(&mut crew, coins(250)).0.lacks_coins, "its Payouts are approved");
+    crew.world.mine(1);
+    assert!(withdraw(&mut crew, coins(250)).0.lacks_coins, "they are mined, and not yet reported");
+    assert!(!withdraw(&mut crew, coins(1)).0.lacks_coins);
 }

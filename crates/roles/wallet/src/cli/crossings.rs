@@ -63,7 +63,8 @@ impl Session {
                 // With `all`, nothing is left to pay a higher fee from.
                 let fee_max = asked.max_fee.or(fee_of_all).unwrap_or(fee + fee / 4);
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
-                let usually = if has_deadline { expectation } else { format!(" {NO_DEADLINE}") };
+                let usually =
+                    if has_deadline { expectation } else { format!(" {NO_DEADLINE}{expectation}") };
                 self.confirm(&format!("{quote}, and at most {}.{usually}", coins(fee_max)))?;
                 let request = if has_deadline {
                     self.bridge.withdrawal(&self.signer, script, amount, fee_max)
@@ -98,8 +99,9 @@ impl Session {
         self.follow_withdrawals((first..first + parts).map(WithdrawalId), is_done).await
     }
 
-    /// A withdrawal's fee, and whether it will have a deadline. It goes without one only if Quay has
-    /// no room for it, and its owner has said that it may.
+    /// A withdrawal's fee, and whether it will have a deadline. It goes without one if the lanes have
+    /// no room and its owner has said that it may, or if operators lack the coins. Its owner is then
+    /// told the wait, and asked.
     pub(super) async fn quote_withdrawal(
         &self,
         script: &bitcoin::Script,
@@ -108,7 +110,7 @@ impl Session {
     ) -> anyhow::Result<(bitcoin::Amount, bool)> {
         let fee = self.bridge.quote_without_deadline(script, amount).await?;
         let Err(refusal) = self.bridge.room_for(script, amount).await? else {
-            return Ok((fee, true));
+            return Ok((fee, self.bridge.have_operators_coins_for(amount).await?));
         };
         ensure!(may_lack_deadline, "The withdrawal {refusal}. Or add --no-deadline. {NO_DEADLINE}");
         Ok((fee, false))

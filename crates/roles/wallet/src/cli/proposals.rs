@@ -74,9 +74,9 @@ impl Session {
         let fee_max = asked.max_fee.unwrap_or(fee + fee / 4);
         ensure!(fee <= fee_max, "it costs {} now; raise --max-fee", coins(fee));
         let forecast = self.forecast(amount, has_deadline).await;
-        if forecast.is_some_and(|forecast| forecast.lacks_coins) {
+        if !self.bridge.have_operators_coins_for(amount).await? {
             eprintln!(
-                "Warning: {}{}",
+                "Warning: {} It has no deadline.{}",
                 crate::Warning::TooFewCoins,
                 self.expectation(forecast, amount)
             );

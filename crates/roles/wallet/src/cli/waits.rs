@@ -45,12 +45,14 @@ impl Session {
         amount: Amount,
         has_deadline: bool,
     ) -> anyhow::Result<Option<Forecast>> {
-        let (warnings, forecast) =
-            tokio::join!(self.bridge.withdrawal_warnings(), self.forecast(amount, has_deadline));
+        let (warnings, has_coins, forecast) = tokio::join!(
+            self.bridge.withdrawal_warnings(),
+            self.bridge.have_operators_coins_for(amount),
+            self.forecast(amount, has_deadline)
+        );
         let mut warnings = warnings?;
         let is_sound = warnings.is_empty();
-        let lacks_coins = forecast.is_some_and(|forecast| forecast.lacks_coins);
-        warnings.extend(lacks_coins.then_some(Warning::TooFewCoins));
+        warnings.extend((!has_coins?).then_some(Warning::TooFewCoins));
         self.warn(warnings);
         Ok(forecast.filter(|_| is_sound))
     }

@@ -12,6 +12,7 @@ use params::{KeelHeight, Params};
 use serde::{Deserialize, Serialize};
 use tx_graph::OperatorId;
 
+use super::{floats::TAKE_TO_PAYOUT_BLOCKS, liquidity::sum};
 use crate::State;
 use crate::bridge::{Float, Hold, LotStatus, Payer, settings::PARTS_MAX};
 
@@ -19,8 +20,6 @@ use crate::bridge::{Float, Hold, LotStatus, Payer, settings::PARTS_MAX};
 pub const FORECAST_BLOCKS_MAX: u32 = 2_016;
 /// A queue's withdrawals are taken to be like this many at its front.
 const SAMPLED_MAX: usize = 256;
-/// A Take's coin is cut to fit in the block after it, and funds Payouts in the next.
-const TAKE_TO_PAYOUT_BLOCKS: u32 = 2;
 /// Only a script's length matters to the lanes.
 const LARGEST_SCRIPT: [u8; 34] = [0; 34];
 const DEADLINE_BLOCKS: u32 = Params::PAYOUT_BLOCKS as u32;
@@ -45,7 +44,8 @@ pub struct Forecast {
     pub first_blocks: u32,
     /// The blocks until all has been paid.
     pub last_blocks: u32,
-    /// Whether operators have too few coins to pay all of it within 2 hours.
+    /// Whether operators have too few coins for Quay to promise the 2 hours. The waits are then those
+    /// of a request with no deadline.
     pub lacks_coins: bool,
 }
 
@@ -62,10 +62,16 @@ impl State {
             for_lanes.max(for_coins).saturating_add(self.blocks_behind())
         };
         let parts = Alike::of(amount, parts.clamp(1, amount.to_sat()));
-        let paid = self.play_payouts(parts, has_deadline);
+        let lacks_coins = !self.liquid().covers_parts(amount, parts.count);
+        let has_deadline = has_deadline && !lacks_coins;
+        let mut paid = self.play_payouts(parts, has_deadline);
+        // One with no deadline is batched only with the next block, which puts off all that follows.
+        if !has_deadline && paid[0].0 == 1 {
+            paid.iter_mut().for_each(|(blocks, _)| *blocks = FORECAST_BLOCKS_MAX.min(*blocks + 1));
+        }
         let (soonest, latest) = (paid[0].0, paid[paid.len() - 1].0);
-        let lacks_coins = latest > DEADLINE_BLOCKS;
-        let first_until = if lacks_coins { soonest.max(DEADLINE_BLOCKS) } else { soonest };
+        let is_late = latest > DEADLINE_BLOCKS;
+        let first_until = if is_late { soonest.max(DEADLINE_BLOCKS) } else { soonest };
         let first = &paid[..paid.partition_point(|(blocks, _)| *blocks <= first_until)];
         let first_parts: u64 = first.iter().map(|(_, count)| count).sum();
         let first_amount = amount.min(parts.each * first_parts);
@@ -87,10 +93,6 @@ impl State {
         let smallest = in_time.iter().chain(&yielding).map(|waiting| waiting.each).min();
         let is_explained = richest.zip(smallest).is_some_and(|(coins, needed)| coins < needed);
         if is_explained { 0 } else { unpaid_blocks }
-    }
-
-    fn reported_floats(&self) -> impl Iterator<Item = (OperatorId, &Float)> {
-        self.likely_payers().filter_map(|id| Some((id, self.floats.get(&id)?)))
     }
 
     /// How many of `parts` operators' coins could pay after how many blocks, soonest first. If no
@@ -128,7 +130,7 @@ impl State {
             }
             let Some((usable_at, repaid)) = takes.usable.pop_first() else { break };
             for (index, amount) in repaid {
-                wallets[index].coins = saturating_sum(wallets[index].coins, amount);
+                wallets[index].coins = sum([wallets[index].coins, amount]);
                 funded.push(index);
             }
             height = usable_at;
@@ -141,12 +143,10 @@ impl State {
     /// those that yield to them, being late or having no deadline.
     fn unpaid(&self) -> (Vec<Alike>, Vec<Alike>) {
         let (mut in_time, mut yielding) = (Vec::new(), Vec::new());
-        for (_, batch) in self.batches.iter() {
-            let is_payable = batch.mined.is_none() && !batch.is_reclaimed && !batch.is_from_vault();
-            if let Some(youngest) = batch.withdrawals.last().filter(|_| is_payable) {
-                let list = if self.is_in_time(youngest) { &mut in_time } else { &mut yielding };
-                list.push(Alike::of(batch.amount, batch.withdrawals.len() as u64));
-            }
+        for batch in self.unpaid_batches().filter(|batch| !batch.withdrawals.is_empty()) {
+            let list =
+                if self.has_a_deadline_to_meet(batch) { &mut in_time } else { &mut yielding };
+            list.push(Alike::of(batch.amount, batch.withdrawals.len() as u64));
         }
         for (queue, list) in [(&self.queued, &mut in_time), (&self.standby, &mut yielding)] {
             let front = Vec::from_iter(queue.iter().take(SAMPLED_MAX).map(|(id, _)| *id));
@@ -190,7 +190,7 @@ impl<'a> Wallet<'a> {
         let count = withdrawals.count.min(self.coins.to_sat() / withdrawals.each.to_sat());
         withdrawals.count -= count;
         self.coins -= withdrawals.each * count;
-        self.credit = saturating_sum(self.credit, withdrawals.each * count);
+        self.credit = sum([self.credit, withdrawals.each * count]);
     }
 }
 
@@ -215,8 +215,6 @@ impl<'a> Takes<'a> {
     fn expect_earlier(&mut self, index: usize, wallet: &mut Wallet) {
         let (state, operator) = (self.state, wallet.operator);
         let (next, burial_blocks) = (state.tip() + 1u32, state.params().burial_blocks);
-        let paid_for_claim_in =
-            |height: KeelHeight| KeelHeight(height.0.saturating_sub(burial_blocks.into()));
         wallet.float.takes.iter().for_each(|(height, amount)| self.expect(index, *height, *amount));
 
         let receipts =
@@ -226,13 +224,12 @@ impl<'a> Takes<'a> {
             if let LotStatus::Reserved(held) = &lot.status
                 && held.operator == operator
             {
-                let claimed = state.spender(&held.release_connector).map_or(next, |by| by.height);
-                let taken = paid_for_claim_in(claimed) + wallet.float.repayment_blocks;
-                self.expect(index, taken, lot.output.value);
+                self.expect(index, state.expected_take(held, wallet.float), lot.output.value);
                 buried = buried.checked_sub(lot.output.value).unwrap_or_default();
             }
         }
-        let mut fronted = BTreeMap::from([(paid_for_claim_in(next), buried)]);
+        let newest_buried = KeelHeight(next.0.saturating_sub(burial_blocks.into()));
+        let mut fronted = BTreeMap::from([(newest_buried, buried)]);
         for (id, batch) in state.batches.iter() {
             let Some(mined) = batch.mined else { continue };
             let payer = state.attempts.get(&(*id, mined.txid)).map(|attempt| &attempt.payer);
@@ -245,7 +242,7 @@ impl<'a> Takes<'a> {
             wallet.credit += amount;
             self.claim(index, wallet, height);
         }
-        wallet.credit = saturating_sum(wallet.credit, newest);
+        wallet.credit = sum([wallet.credit, newest]);
     }
 
     /// Spends the credit that a wallet has from Payouts up to `paid_at` on the largest lots that it
@@ -270,11 +267,6 @@ impl<'a> Takes<'a> {
         let usable =
             self.usable.entry(height.clamp(next, last) + TAKE_TO_PAYOUT_BLOCKS).or_default();
         let coins = usable.entry(index).or_default();
-        *coins = saturating_sum(*coins, amount);
+        *coins = sum([*coins, amount]);
     }
-}
-
-/// Operators can report any amounts.
-fn saturating_sum(one: Amount, other: Amount) -> Amount {
-    one.checked_add(other).unwrap_or(Amount::MAX)
 }

@@ -29,6 +29,7 @@ impl State {
 
     pub(super) fn add_to_backlog(&mut self, script: &Script, amount: Amount) {
         self.backlog.insert((), self.waiting().with(self.settings(), script, amount));
+        self.add_to_owed(amount);
     }
 
     /// Notes how the lanes fared in a new block. Operators that come back get a fresh record.
@@ -73,12 +74,15 @@ impl State {
         let (batches, is_lagging) = (self.batches_in_the_way(), self.is_lagging());
         let mut backlog =
             Backlog { batches, cleared, ceiling, floor, is_lagging, ..Backlog::default() };
+        let mut queued = Amount::ZERO;
         for withdrawal in self.queued.iter().filter_map(|(id, _)| self.withdrawals.get(id)) {
             if backlog.batches > ceiling {
                 break;
             }
             backlog = backlog.with(self.settings(), &withdrawal.script, withdrawal.amount);
+            queued += withdrawal.amount;
         }
+        self.count_owed(queued);
         if backlog.batches >= backlog.limit()
             && let Some((spare, spare_bytes)) = self.room_past_unaffordable(backlog)
             && (backlog.batches > backlog.limit() || spare > backlog.spare)

@@ -1,9 +1,9 @@
 //! A withdrawal, from escrow to its payout or its timeout.
 //!
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
-//! `traffic`, `load`), unless its owner gives up the 2 hours. Its owner may reclaim it once it has
-//! timed out (`reclaims`), either on Quay or out of the vault (`escapes`, `escape_fees`,
-//! `escape_joins`). Quotes go by what operators say that they hold (`floats`, `forecast`).
+//! `traffic`, `load`) and operators have the coins (`floats`, `liquidity`), unless its owner gives up
+//! the 2 hours. Its owner may reclaim it once it has timed out (`reclaims`), either on Quay or out of
+//! the vault (`escapes`, `escape_fees`, `escape_joins`). Quotes tell its wait (`forecast`).
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
@@ -69,6 +69,7 @@ mod funding_locks;
 mod growth;
 mod invariants;
 mod lanes;
+mod liquidity;
 mod load;
 mod new_lanes;
 mod partial;
@@ -82,6 +83,7 @@ mod withdrawals;
 
 pub use backlog::{Backlog, LanePace};
 pub use forecast::{Demand, FORECAST_BLOCKS_MAX, Forecast};
+pub use liquidity::Liquidity;
 pub use new_lanes::{BLOCK_BATCHES, LANES};
 pub use payouts::FUNDING_COINS_MAX;
 pub use rows::{

@@ -269,6 +269,8 @@ pub struct PayerTurn {
 /// An operator's own account of its coins. Quay checks none of it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Float {
+    /// The newest Keelchain block that it allows for.
+    pub as_of: KeelHeight,
     /// Its confirmed coins that may fund Payouts, those of its unmined Payouts included.
     pub coins: Amount,
     /// The blocks in which it expects the Takes of its released lots, each with what those bring.

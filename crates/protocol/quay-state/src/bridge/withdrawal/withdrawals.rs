@@ -33,6 +33,9 @@ impl State {
         let fee = parts.iter().map(|(_, fee)| *fee).sum();
         if has_deadline {
             self.waiting().check_room(self.settings(), script, amount)?;
+            if !self.liquid().covers(self.settings(), amount) {
+                return Err(BridgeRefusal::NoRoom);
+            }
         }
         if fee > fee_max {
             Err(BridgeRefusal::FeeOverCap { fee })

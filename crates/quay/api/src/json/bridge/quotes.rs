@@ -168,7 +168,8 @@ pub(super) struct WithdrawalQuote {
     /// Blocks until its last payout is buried.
     final_blocks: u32,
     /// Blocks within which it is paid if one honest operator is live. Null with `no_deadline`, and if
-    /// operators have too few coins to pay all of it that soon. Ask your user before you send it then.
+    /// operators have too few coins to promise that. Quay then takes it only as a
+    /// `withdraw_without_deadline`, so ask your user first.
     #[schema(required)]
     promised_blocks: Option<u16>,
     /// True if a Payout was mined in the last 6 blocks. False while withdrawals wait and none has been

@@ -61,7 +61,7 @@ pub(super) struct Limits {
     withdrawal_min: u64,
     /// The most that the lanes can pay in time, with nothing ahead of it.
     withdrawal_max: u64,
-    /// The most that they can take now. It grows again as Keelchain's blocks pay the backlog.
+    /// The most that they and operators' coins can take now. It grows again with Keelchain's blocks.
     withdrawal_room: u64,
     /// A larger withdrawal is paid in several parts, each with its own id and fee.
     part_max: u64,
@@ -95,7 +95,9 @@ pub(super) async fn limits(service: Shared) -> Answer<Limits> {
         deposit_max: settings.deposit_max().to_sat(),
         withdrawal_min: settings.withdrawal_min.to_sat(),
         withdrawal_max: head.state().waiting().withdrawal_max(settings).to_sat(),
-        withdrawal_room: head.state().waiting().withdrawal_room(settings).to_sat(),
+        withdrawal_room: (head.state().waiting().withdrawal_room(settings))
+            .min(head.state().liquid().withdrawal_room(settings))
+            .to_sat(),
         part_max: settings.batch_max.to_sat(),
         request_fee: head.state().rules().fee.to_sat(),
         burial_blocks: params.burial_blocks,
