@@ -32,7 +32,9 @@ The report has `claimed_coins_share`, since `claims_reimbursed` counts Redeems t
 
 ## Measured
 
-`claim-storm` passed unchanged, in one run on a shared machine. Its vault of 4,000 lots now has 32,000 Claims in all, where it had 160,000, and the cheats mined 31,857 of them. So few claimants also bound a storm.
+One run each, on a shared machine. In `outflow-all-up` and `outflow-one-away`, with ten operators, no repaid coin went by a Redeem, and the second paid 25.4 withdrawals a block against the first's 24.9. Both paid all that was asked.
+
+`claim-storm` passed unchanged, and 96% of its one honest operator's coins followed a Claim. Its vault of 4,000 lots now has 32,000 Claims in all, where it had 160,000, and the cheats mined 31,857 of them. So few claimants also bound a storm.
 
 ## What an attack on paper found
 

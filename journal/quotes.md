@@ -66,7 +66,7 @@ These are from a devnet of four operators with 1,000 coins each, in one run on a
 With the machine at its busiest, 5,000 coins were quoted 1 and 15 blocks and took 3 and 42. We take that for the starved nodes, since the first parts were late too. On a quieter machine, 3,000 of them took 1 block and the rest 15 to 17.
 The second quote for 0.001 counted the blocks since the last Payout as a stall. It no longer does when no operator can afford anything that waits.
 
-In memory, with no early Takes, quotes of about 45 blocks come within a quarter at each stage of an earlier repayment: `cargo nextest run -p operator floats::`.
+The large ones of those now go with no deadline, and so are quoted a block more. In memory, quotes for 0.001 to 20,000 coins come within a block or a quarter, also at each stage of an earlier repayment: `cargo nextest run -p operator floats::`.
 
 **What it leaves out.** Later withdrawals go ahead of parts that are late, so on a bridge that stays overloaded the rest takes longer than it was told. While a signer is suspended, repayment is taken to need the whole timelock, though the signer may be back in a block. And one operator that reports coins that it lacks brings the old optimism back.
 
@@ -90,7 +90,20 @@ Quay doesn't choose who pays what, and a small Payout can leave every wallet jus
 **Lies.** An operator that reports nothing takes away only its own share, and if nobody who is present has reported there is no limit. One that reports too much brings back the limits by pace, which stay for that reason.
 If every operator reports nothing, users get no deadline, and [the other request](partial-payouts.md#a-request-with-no-deadline) still leads to the timeout path.
 
-**What it costs.** A withdrawal that would take 7 to 12 blocks gets no deadline, though it would keep one if no reorg came. The wallet service asks only with a deadline, so one payout of more than all operators hold waits until it is cancelled and split.
+**On real processes**, one run each on a machine with a load average over 100. None was late, and none was overtaken.
+
+| scenario | seed | accepted with a deadline | by pace alone, [as it was](deadlines-first.md#on-real-processes) | longest wait |
+| --- | ---: | ---: | ---: | ---: |
+| `overtaken` | 1 | 687 of 743, or 92% | 700 | 8 |
+| `overtaken` | 2 | 703 of 799, or 88% | 717 | 10 |
+| `overtaken` | 3 | 699 of 823, or 84.9% | 708 | 8 |
+| `outflow-all-up` | 1 | All 2,396 | | 2 |
+| `outflow-one-away` | 1 | All 4,940 | | 2 |
+
+The aim was 85%, so the third seed missed it by one withdrawal. It asks for 7.5 a block, and the coins pay 6.3, since each goes round in 14 blocks and a wallet's last 249 pay no part. Counting Takes a block or two further ahead would admit a few more, but a wait of 8 leaves none to spare for a reorg.
+The simulation's operators send no reports, so it doesn't play this rule.
+
+**What it costs.** A withdrawal that would take 7 to 12 blocks gets no deadline, though it would keep one if no reorg came. A wallet service's payout of more than all operators hold stays pending, unless its order has `no_deadline`.
 A batch with no deadline is cut with a Keelchain block, and its coins look free until an operator has offered for it, about a round trip later. A withdrawal that is admitted just then can still be late.
 
 ## Limits
