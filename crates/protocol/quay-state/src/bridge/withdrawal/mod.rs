@@ -1,9 +1,10 @@
 //! A withdrawal, from escrow to its payout or its timeout.
 //!
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
-//! `traffic`, `load`) and operators have the coins (`floats`, `liquidity`), unless its owner gives up
-//! the 2 hours. Its owner may reclaim it once it has timed out (`reclaims`), either on Quay or out of
-//! the vault (`escapes`, `escape_fees`, `escape_joins`). Quotes tell its wait (`forecast`).
+//! `traffic`, `load`) and operators have the coins (`floats`, `liquidity`, `wallets`), unless its
+//! owner gives up the 2 hours. Its owner may reclaim it once it has timed out (`reclaims`), either on
+//! Quay or out of the vault (`escapes`, `escape_fees`, `escape_joins`). Quotes tell its wait
+//! (`forecast`).
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
@@ -79,6 +80,7 @@ mod rows;
 mod splits;
 mod traffic;
 mod turns;
+mod wallets;
 mod withdrawals;
 
 pub use backlog::{Backlog, LanePace};
