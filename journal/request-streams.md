@@ -106,7 +106,7 @@ With 0.03% loss that is four times what CUBIC carries over 240 ms, so the deploy
 
 ## What an attack on paper found
 
-An independent review found no fork, but refuted the first draft's rules for censors and admission. Nobody has attacked the rules as built.
+An independent review found no fork, but refuted the first draft's rules for censors and admission. A reading of the rules as built found [JR1](bugs/JR1-two-answers.md) and [JR2](bugs/JR2-short-honest-turns.md).
 
 | first draft | attack |
 | --- | --- |

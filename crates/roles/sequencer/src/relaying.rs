@@ -1,5 +1,8 @@
 //! Sends this node's blocks as [thin proposals](crate::proposals), and rebuilds the others'.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -22,7 +25,8 @@ const PROPOSALS_KEPT: usize = Timing::BLOCKS_AHEAD_MAX as usize;
 /// A voter waits this long, and a round trip, for requests that are still on their way. That is what TCP
 /// takes to repair a lost packet, and asking the leader sooner would only send them twice.
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
-/// A voter asks once for what has not come, and once more if the rest differs.
+/// A voter asks once for what has not come, and once more if the rest differs. The last answer spells out
+/// every request, since another cheat could otherwise take its stream back meanwhile.
 const ANSWERS_MAX: usize = 2;
 
 /// One of this node's blocks.
@@ -98,6 +102,9 @@ impl OwnProposals {
         for (origin, lack) in lacks {
             let offset = voter.whole_from.get_mut(usize::from(origin.0))?;
             *offset = if let Lack::After(held) = lack { *held.min(offset) } else { 0 };
+        }
+        if voter.answers == ANSWERS_MAX {
+            voter.whole_from.fill(0);
         }
         Some((proposed.layout.clone(), voter.whole_from.clone()))
     }

@@ -99,7 +99,7 @@ impl TurnWatch {
 
     /// What the patience is multiplied by. A stream that has been late under more leaders than can cheat
     /// has been late under an honest one: it is flooded, or its owner hides requests from leaders. Each
-    /// further leader then gets longer, so nobody can keep honest turns short.
+    /// further leader then gets longer, so no one stream can keep honest turns short.
     fn leniency(&self, plaintiff: Plaintiff) -> u32 {
         let leaders = self.accused.get(&plaintiff).map_or(0, BTreeMap::len);
         1 + leaders.saturating_sub(self.cheats) as u32

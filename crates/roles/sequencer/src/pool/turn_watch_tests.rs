@@ -214,6 +214,21 @@ fn a_cheat_that_hides_requests_from_leaders_shortens_few_turns_and_buys_no_time_
     assert!(is_cut_short(voter.turn(|_| {})));
 }
 
+/// Seats 9 to 11 cheat, and each hides a request from three of the nine honest leaders.
+#[test]
+#[should_panic(expected = "every honest turn is cut short")] // Known issue JR2.
+fn nor_do_three_that_share_out_the_leaders() {
+    let (mut voter, mut honest_turns) = (Voter::new(), Vec::new());
+    for leader in (1..=36).map(|turn| turn % 12) {
+        let cheat = Seat(9 + leader / 3);
+        voter.offer(cheat, usize::from(leader < 9));
+        let turn = voter.turn(|_| {});
+        voter.confirm(cheat, 1);
+        honest_turns.extend((leader < 9).then_some(turn));
+    }
+    assert!(!honest_turns.into_iter().all(is_cut_short), "every honest turn is cut short");
+}
+
 #[test]
 fn a_members_flood_of_duties_ends_no_honest_turn_but_a_trickle_of_them_ends_a_cheats() {
     assert_eq!(Voter::of_duties().turn_taking(100, 2), TURN);
