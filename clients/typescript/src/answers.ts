@@ -140,11 +140,11 @@ export function withdrawalQuoteIn(
 const LISTS = /^(items|gaps|matches|buckets|timeline)$/;
 const GROUPS = /^(subject|deposits|withdrawals|transfers|wait_blocks)$/;
 const NUMBERS =
-  /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|expiry_s|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
+  /(^|_)(height|ms|blocks)$|^(value|amount|fees?|minted|advanced|nonce|salt|expiry_s|timeout_s|operator|lot|bond|proposer|requests|count|volume|refunds|reclaims|median|p95|max)$/;
 const TEXTS =
-  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|timeout|reason|direction|key)$/;
+  /^(kind|type|state|(next_)?cursor|outpoint|account|address|(spend_)?txid|lender|request|from|to|memo|action|refusal|reporter|claim|digest|hash|cause|timeout|reason|direction|key|leg|secret)$/;
 const OPTIONAL =
-  /^(subject|wait(ed)?_blocks|next_cursor|address|(mined|txid)_height|(spend_)?txid|minted|advanced|lender|request|refusal|operator|value|bond|reporter|key)$/;
+  /^(subject|wait(ed)?_blocks|next_cursor|address|(mined|txid)_height|(spend_)?txid|minted|advanced|lender|request|refusal|operator|value|bond|reporter|key|timeout_(s|height)|secret)$/;
 
 /** In an indexer's history a field has one type wherever it is, so its name says which. */
 export function checkHistory(answer: unknown): void {

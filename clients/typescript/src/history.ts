@@ -104,8 +104,10 @@ export interface TransferItem extends Listed<"transfer"> {
   amount: number;
   /** Any text that the sender chose. */
   memo: string;
-  /** The digest of the key that its sender gave it. */
+  /** The digest of the key that its sender gave it. A leg has the id of its lock or its `pay_many` here. */
   key?: Hex | null;
+  /** Set if Quay made it for another request. A lock's coins rest in an account that nobody can pay. */
+  leg?: "payment" | "lock" | "unlock" | "return";
   /** The nonce in full, if it is too large for a number. */
   exact_nonce?: string;
   fee: number;
@@ -113,6 +115,22 @@ export interface TransferItem extends Listed<"transfer"> {
   salt: number;
   /** 0 for a request from before requests had one. */
   expiry_s: number;
+}
+
+type LockStep = "open" | "overdue" | "unlocked" | "returned" | "declined";
+
+/** Its coins move by transfers, so it changes no balance itself. `bridge.locks.get` proves it. */
+export interface LockItem extends Changing<"lock", LockStep> {
+  /** The lock's id. */
+  request: Hex;
+  from: string;
+  to: string;
+  amount: number;
+  memo: string;
+  hash: Hex;
+  timeout_s: number | null;
+  timeout_height: number | null;
+  secret: Hex | null;
 }
 
 /** A reclaim, or a request that paid a fee and made no transfer or withdrawal. */
@@ -169,7 +187,7 @@ export interface KeelchainBlockItem extends Changing<"keelchain_block", "seen" |
 
 export type Item =
   | (DepositItem | WithdrawalItem | TransferItem | RequestItem | AdjustmentItem)
-  | (ClaimItem | ChallengeItem | BlockItem | KeelchainBlockItem);
+  | (LockItem | ClaimItem | ChallengeItem | BlockItem | KeelchainBlockItem);
 
 export type PageType =
   | ("account" | "address" | "transaction" | "request")
@@ -219,6 +237,7 @@ export type WebhookEvent = { timestamp: string } & (
       change: number;
     } & (
       | { type: "transfer" | "transfer.sent"; data: TransferItem }
+      | { type: `lock.${LockStep}`; data: LockItem }
       | { type: "request"; data: RequestItem }
       | { type: "adjustment"; data: AdjustmentItem }
       | { type: `deposit.${DepositStep | "settled"}`; data: DepositItem }
@@ -238,6 +257,12 @@ export class IncompleteError extends UnreachableError {
   ) {
     super(`transfers may be missing: ${why}`);
   }
+}
+
+/** A leg's expiry and nonce say what it is, and its id covers those. */
+function legOf({ expiry_s, nonce }: TransferItem): TransferItem["leg"] {
+  if (expiry_s === 1) return "payment";
+  return expiry_s === 2 ? (["lock", "unlock", "return"] as const)[nonce] : undefined;
 }
 
 function doubt(why: string): UnreachableError {
@@ -411,6 +436,7 @@ export class History {
     demand(transfer.kind === "transfer" && from === from.toLowerCase(), "the transfer is misspelt");
     // The encoding takes either kind of number.
     const nonce = (exact_nonce ? BigInt(exact_nonce) : transfer.nonce) as number;
+    demand(transfer.leg === legOf(transfer), "the transfer is not the leg that it says");
     const keyOf = (account: string) => hex.encode(accountBytes(account, this.network));
     const plain = { transfer: { to: keyOf(to), amount, memo } };
     const action = key ? { keyed: { key, action: plain } } : plain;

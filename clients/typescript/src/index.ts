@@ -38,16 +38,20 @@ export type { Unsigned } from "./keelchain/transactions.ts";
 export type { DroppedPayment, ListedPayment, SentPayment } from "./keelchain/unburied.ts";
 export { ACCOUNTS_MAX, Keys, newMnemonic } from "./keys.ts";
 export { isLinkText, linkIn, type Payee, payeeIn, type PaymentLink, uriOf } from "./links.ts";
+export { hashOfSecret, type Lock, newSecret } from "./locks.ts";
 export type { KeelchainCoin, News, Pulse, Update } from "./news.ts";
+export { cosign, type Proposal } from "./policies.ts";
 export { Quay, type Confirmed } from "./quay/client.ts";
 export type { Fate } from "./quay/fate.ts";
 export type { KeyStanding } from "./quay/payment-keys.ts";
+export type { Policy } from "./quay/policy.ts";
 export {
   requestId,
   transferFee,
   withdrawalIn,
   type Action,
   type SignedRequest,
+  type Timeout,
 } from "./quay/requests.ts";
 export { type QuayPayee, quayPayeeIn, taggedAddressOf } from "./quay-payees.ts";
 export type { Storage } from "./storage.ts";
@@ -56,7 +60,9 @@ export {
   type Depositing,
   type Keyed,
   type Listening,
+  type Locking,
   type Paying,
+  type Sending,
   Wallet,
   type Withdrawing,
 } from "./wallet.ts";

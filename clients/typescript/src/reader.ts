@@ -15,6 +15,8 @@ import { History } from "./history.ts";
 import { InvoiceStates } from "./invoice-states.ts";
 import type { StartWorker } from "./keelchain/bulk.ts";
 import { Keelchain } from "./keelchain/client.ts";
+import { Locks } from "./locks.ts";
+import { Policies } from "./policies.ts";
 import { Quay } from "./quay/client.ts";
 import { Indexers, NoAnswer, type Node } from "./quay/nodes.ts";
 import * as rows from "./quay/rows.ts";
@@ -68,6 +70,10 @@ export class Reader {
   readonly history: History;
   /** Anyone's invoices, and proofs of what became of them. */
   readonly invoices: InvoiceStates;
+  /** Anyone's locks. */
+  readonly locks: Locks;
+  /** Who acts for an account, and requests that several owners sign. */
+  readonly policies: Policies;
   readonly storage: Storage;
   readonly network: api.Network;
   readonly params: api.Params;
@@ -95,6 +101,8 @@ export class Reader {
     this.rosters = new Rosters(published, storage);
     this.announcementReader = new AnnouncementReader(this.keelchain, published);
     this.invoices = new InvoiceStates(this.quay, network);
+    this.locks = new Locks(this.quay, network);
+    this.policies = new Policies(this.quay, network);
     this.storage = storage;
     this.signingWorker = options.signingWorker;
     this.network = published.network;

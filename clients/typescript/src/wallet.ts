@@ -47,10 +47,13 @@ import type { Keys } from "./keys.ts";
 import { KnownInvoices } from "./known-invoices.ts";
 import { listen } from "./listening.ts";
 import type { News, Update } from "./news.ts";
+import { mapPaced } from "./pacing.ts";
 import { checkDestination, checkPayee } from "./payees.ts";
+import { cosign } from "./policies.ts";
 import type { Confirmed } from "./quay/client.ts";
 import { type KeyStanding, PaymentKey } from "./quay/payment-keys.ts";
 import { Pending } from "./quay/pending.ts";
+import type { Policy } from "./quay/policy.ts";
 import { Rejections } from "./quay/rejections.ts";
 import {
   type Action,
@@ -60,6 +63,8 @@ import {
   payeeOf,
   type SignedRequest,
   signRequest,
+  type Timeout,
+  USUAL_LIFETIME_S,
 } from "./quay/requests.ts";
 import * as rows from "./quay/rows.ts";
 import { quayPayeeIn } from "./quay-payees.ts";
@@ -67,6 +72,7 @@ import { addressesToReopen, Reopener } from "./reopening.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { updates } from "./updates.ts";
 
+const PAYMENTS_MAX = 1_000;
 const QUOTE_ROUNDS = 6;
 const [TRIAL_UNITS, TRIAL_FEE_RATE] = [100_000, 1_000];
 
@@ -99,10 +105,24 @@ export interface Depositing extends Paying, DepositChoices {
 
 export interface Keyed {
   /**
-   * Your own name for a transfer or a withdrawal, such as its invoice. Quay pays each key once, so the
+   * Your own name for a payment on Quay or a withdrawal, such as its invoice. Quay pays each key once, so the
    * same call can be made again after any failure, from anywhere. It costs Quay's least fee once more.
    */
   key?: string;
+}
+
+export interface Sending {
+  /** An account, a tagged address or an invoice's code. The last two have their own memos. */
+  to: string;
+  amount: number;
+  memo?: string;
+}
+
+/** A lock can't pay an invoice. */
+export interface Locking extends Sending {
+  /** The SHA-256 of the secret that pays it. */
+  hash: Hex;
+  until: Timeout;
 }
 
 export interface Withdrawing extends Keyed {
@@ -360,10 +380,38 @@ export class Wallet {
    * read `memo`. It takes at most 256 bytes, and each adds to the fee.
    */
   async send(payee: string, amount: number, memo = "", { key }: Keyed = {}): Promise<Confirmed> {
-    const { account, memo: fixed } = quayPayeeIn(payee, this.bridge.network);
+    return this.#spend({ transfer: this.#paymentOf({ to: payee, amount, memo }) }, key);
+  }
+
+  /** Makes from 1 to 1,000 payments, all or none. Each payee sees an ordinary transfer. */
+  async sendMany(payments: Sending[], { key }: Keyed = {}): Promise<Confirmed> {
+    if (payments.length < 1 || payments.length > PAYMENTS_MAX)
+      throw new FerryError(`one request makes from 1 to ${PAYMENTS_MAX} payments`);
+    const terms = await mapPaced(payments, (payment) => this.#paymentOf(payment));
+    return this.#spend({ pay_many: { payments: terms } }, key);
+  }
+
+  /** Holds coins until a secret is shown, or else they return. The answer's `id` names the lock. */
+  async lock({ hash, until, ...payment }: Locking, { key }: Keyed = {}): Promise<Confirmed> {
+    return this.#spend({ lock: { ...this.#paymentOf(payment), hash, timeout: until } }, key);
+  }
+
+  /** Gives a lock that is for this account back to its payer. */
+  async decline(lock: Hex): Promise<Confirmed> {
+    return this.submit(this.sign({ decline: { lock } }));
+  }
+
+  /** For an account that this key owns alone. With more owners, see `bridge.policies.propose`. */
+  async setPolicy(policy: Policy): Promise<Confirmed> {
+    const { policies } = this.bridge;
+    const proposal = await policies.propose(this.account, { set_policy: policy }, USUAL_LIFETIME_S);
+    return policies.submit(cosign(this.keys, proposal));
+  }
+
+  #paymentOf({ to, amount, memo = "" }: Sending) {
+    const { account, memo: fixed } = quayPayeeIn(to, this.bridge.network);
     if (fixed && memo) throw new FerryError("that payee takes no memo, since it has one in it");
-    const to = keyOf(account, this.bridge.network);
-    return this.#spend({ transfer: { to, amount, memo: fixed ?? memo } }, key);
+    return { to: keyOf(account, this.bridge.network), amount, memo: fixed ?? memo };
   }
 
   /** Returns the id of each part. */

@@ -7,7 +7,7 @@ use quay_state::bridge::{
     Archive, Deposit, EscapeOutput, Keelchain, Lane, LaneId, Lot, LotId, Operator, Receipt,
     RosterVersion, Settings, SweepPlan, SweepPlanId, Tallied, Tally, Withdrawal, WithdrawalId,
 };
-use quay_state::{Account, AccountId, codec, keys};
+use quay_state::{Account, AccountId, Lock, LockId, RequestId, codec, keys};
 use tx_graph::{OperatorId, RosterId};
 
 /// Declares [`Row`] from lines of the form `Variant(Key => Value) = the key of any one row,`.
@@ -42,6 +42,7 @@ rows! {
     Account(AccountId => Account) = keys::accounts(&AccountId([0; 32])),
     Deposit(OutPoint => Deposit) = keys::deposits(&any_outpoint()),
     Withdrawal(WithdrawalId => Withdrawal) = keys::withdrawals(&WithdrawalId(0)),
+    Lock(LockId => Lock) = keys::locks(&RequestId([0; 32])),
     Lot(LotId => Arc<Lot>) = keys::lots(&LotId(0)),
     Plan(SweepPlanId => Arc<SweepPlan>) = keys::plans(&SweepPlanId(0)),
     EscapeOutput(OutPoint => EscapeOutput) = keys::escape_outputs(&any_outpoint()),

@@ -88,6 +88,9 @@ impl Quay {
                 | BridgeAction::Seat(SeatAction::Join(_)),
             ) => usual,
             Action::Bridge(BridgeAction::Advance(offer)) => offer.request_fee(usual),
+            Action::PayMany { payments } => quay_state::payments_fee(usual, payments),
+            Action::Lock(terms) => quay_state::lock_fee(usual, &terms.memo),
+            Action::Decline { .. } => usual,
             _ => Amount::ZERO,
         };
         let nonce = self.nonces.entry(account).or_default();

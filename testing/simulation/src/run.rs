@@ -109,6 +109,7 @@ impl<'a> Run<'a> {
         }
         scenario.seats().into_iter().for_each(|seat| stage.tend(seat));
         users.step(stage);
+        crate::roles::lock_and_unlock(stage, scenario.locks);
         self.shifts.step(stage);
         for id in self.operators.len()..stage.quay.state().operators.len() {
             let id = OperatorId(id as u16);

@@ -16,6 +16,8 @@ pub enum Violation {
     Insolvent { owed: Amount, vault: Amount },
     #[error("promise 1: account {account} holds {held}, but should hold {due}")]
     WrongBalance { account: AccountId, held: Amount, due: Amount },
+    #[error("promise 1: lock {lock} {reason}")]
+    Lock { lock: quay_state::LockId, reason: &'static str },
     #[error("promise 2: deposit {deposit} {reason}")]
     Deposit { deposit: OutPoint, reason: &'static str },
     #[error("promise 3: withdrawal {withdrawal} is for {asked}, but got {got}")]

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod batches;
+mod conditional;
 mod customers;
 mod documents;
 mod faults;

@@ -54,6 +54,15 @@ async fn exec_runs_a_command_against_the_bridge_and_exits_with_its_status() {
 }
 
 #[tokio::test]
+async fn the_guide_to_locks_and_swaps_can_be_followed() {
+    let (folder, root) =
+        (tempfile::tempdir().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+    let script = format!("{root}/scripts/follow-guide docs/guides/locks-and-swaps.md");
+    let status = devnet(folder.path()).args(["--exec", &script]).status();
+    assert!(tokio::time::timeout(PATIENCE, status).await.unwrap().unwrap().success());
+}
+
+#[tokio::test]
 async fn a_folder_with_other_files_is_left_alone() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("thesis.txt"), "precious").unwrap();

@@ -16,6 +16,7 @@ mod fresh_addresses;
 mod invoices;
 mod lagging_indexer;
 mod large;
+mod locks;
 mod markers;
 mod mistakes;
 mod no_deadline;

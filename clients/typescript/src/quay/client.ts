@@ -18,7 +18,9 @@ import { type Fate, fateIn, rowsOfFate, type Slot } from "./fate.ts";
 import { NoAnswer, Node, Nodes, PATIENCE_MS, Undecided, wordsIn } from "./nodes.ts";
 import {
   bodyOf,
+  type CosignedRequest,
   requestId,
+  type RequestTerms,
   type SignedRequest,
   spendsNonce,
   USUAL_LIFETIME_S,
@@ -196,7 +198,7 @@ export class Quay {
    * land any more gets the final answer of {@link settle}. One that a node may hold is not called
    * rejected, since a paused node lands it when it wakes.
    */
-  async submit(request: SignedRequest): Promise<Confirmed> {
+  async submit(request: SignedRequest | CosignedRequest): Promise<Confirmed> {
     const id = requestId(request);
     const name = "keyed" in request.action ? request.action.keyed.key : id;
     const holders = this.#holders.get(name) ?? new Set();
@@ -246,7 +248,7 @@ export class Quay {
     }
   }
 
-  async #verdict(request: SignedRequest, fate: Fate): Promise<Confirmed> {
+  async #verdict(request: RequestTerms, fate: Fate): Promise<Confirmed> {
     if (fate === "neverExecuted" && spendsNonce(request)) throw new ExpiredError();
     const id = requestId(request);
     const outcome = (await this.outcome(id)) ?? (await this.indexedOutcome(id));

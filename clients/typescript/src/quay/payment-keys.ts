@@ -7,7 +7,7 @@ import type { Hex } from "../types.ts";
 import type { Confirmed, Quay } from "./client.ts";
 import { blob, digest, id32, text } from "./codec.ts";
 import { lookalikeFault } from "./lookalikes.ts";
-import { type Action, withdrawalIn } from "./requests.ts";
+import { type Action, paymentTermsOf } from "./requests.ts";
 import { row, type Row } from "./rows.ts";
 
 type KeyUse =
@@ -86,18 +86,9 @@ export class PaymentKey {
       const doubt = `${key} made a withdrawal on the bridge that this one replaces`;
       throw new MayHaveLandedError(() => {}, doubt);
     }
-    const [payee, amount] = termsOf(action);
+    const [payee, amount] = paymentTermsOf(action);
     if (standing.payee === hex.encode(payee) && standing.amount === amount)
       return standing.confirmed;
     throw new KeyUsedError(`${key} has paid another payee, amount or memo`);
   }
-}
-
-function termsOf(action: Action): [Uint8Array, number] {
-  if ("transfer" in action) {
-    const { to, amount, memo = "" } = action.transfer;
-    return [digest("quay/payee/account", id32(to), text(memo)), amount];
-  }
-  const { script, amount } = withdrawalIn(action)!;
-  return [digest("quay/payee/script", blob(hex.decode(script))), amount];
 }

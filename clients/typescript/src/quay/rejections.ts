@@ -19,6 +19,8 @@ interface Rejection {
 /** What tells one payment to a payee from another. Fees may differ from one try to the next. */
 function termsOf(action: Action): string {
   if ("transfer" in action) return `${action.transfer.amount} ${action.transfer.memo ?? ""}`;
+  if ("lock" in action)
+    return `${action.lock.amount} ${action.lock.hash} ${action.lock.memo ?? ""}`;
   return `${withdrawalIn(action)?.amount ?? ""}`;
 }
 

@@ -23,7 +23,7 @@ function keeper() {
   const expireAll = () => kept.splice(0).forEach(({ nonce }) => expired.add(nonce));
   bridge.quay.fate = async ({ nonce }) =>
     landed.has(nonce) ? "nonceSpent" : expired.has(nonce) ? "neverExecuted" : "open";
-  bridge.quay.submit = async (request) => {
+  bridge.quay.submit = async (request: SignedRequest) => {
     await new Promise(setImmediate);
     if (termsOf(request).amount > quay.most || landed.has(request.nonce)) {
       kept.push(request);
@@ -106,7 +106,7 @@ test("two wallets that start together never sign with the same nonce", (t) => {
 test("every error about a payment in doubt names each request that may have made it", async () => {
   const { wallet, send, kept, bridge } = keeper();
   await send(5);
-  bridge.quay.submit = async (request) => {
+  bridge.quay.submit = async (request: SignedRequest) => {
     kept.push(request);
     throw new MayHaveLandedError(() => {});
   };

@@ -2,7 +2,7 @@
 
 import type { Item, Listing, PageType } from "@ferrybridge/client";
 import type { Tone } from "../ui/parts.tsx";
-import { coins, count } from "./format.ts";
+import { coins, count, date } from "./format.ts";
 import { invoiceInMemo } from "./invoice.ts";
 
 export const TITLES: Record<PageType, string> = {
@@ -17,10 +17,10 @@ export const TITLES: Record<PageType, string> = {
 };
 
 export const FILTERS = {
-  All: ["deposit", "withdrawal", "transfer", "claim", "challenge"],
+  All: ["deposit", "withdrawal", "transfer", "lock", "claim", "challenge"],
   Deposits: ["deposit"],
   Withdrawals: ["withdrawal"],
-  Payments: ["transfer"],
+  Payments: ["transfer", "lock"],
   Claims: ["claim", "challenge"],
 } satisfies Record<string, Item["kind"][]>;
 
@@ -92,6 +92,11 @@ const STATES: Record<string, Standing> = {
   "withdrawal reclaiming": ["Being reclaimed", "attention"],
   "withdrawal paid": ["Paid", "good"],
   "withdrawal reclaimed": ["Taken back", "neutral"],
+  "lock open": ["Waiting for its secret", "busy"],
+  "lock overdue": ["Timed out: about to return", "attention"],
+  "lock unlocked": ["Unlocked", "good"],
+  "lock returned": ["Returned", "neutral"],
+  "lock declined": ["Declined by its payee", "neutral"],
   "claim approved": ["Approved", "busy"],
   "claim released": ["Released", "busy"],
   "claim taken": ["Repaid", "good"],
@@ -106,6 +111,14 @@ const STATES: Record<string, Standing> = {
 export function standing(kind: Item["kind"], state: string): Standing {
   return STATES[`${kind} ${state}`] ?? [state, "neutral"];
 }
+
+/** The title of a transfer that Quay made for another request, and what that request is called. */
+const LEGS = {
+  payment: ["Payment", "One of many, in"],
+  lock: ["Locking", "Lock"],
+  unlock: ["Unlocking", "Lock"],
+  return: ["Return", "Lock"],
+} as const;
 
 const ADJUSTMENTS = {
   genesis: "Opening balance",
@@ -231,18 +244,36 @@ function describeAlone(item: Item, { wasCancelled, refunded }: Ending): Descript
           ["Waited", blocks(item.waited_blocks)],
         ],
       };
-    case "transfer":
+    case "transfer": {
+      const [title, source] = (item.leg && LEGS[item.leg]) ?? ["Payment", ""];
       return {
-        title: `Payment of ${coins(item.amount)}`,
+        title: `${title} of ${coins(item.amount)}`,
         name: { type: "request", id: item.request },
         standing: ["Paid", "good"],
         facts: [
-          ["From", account(item.from)],
-          ["To", account(item.to)],
+          ["From", item.leg === "unlock" || item.leg === "return" ? null : account(item.from)],
+          ["To", item.leg === "lock" ? null : account(item.to)],
+          [source, named("request")((source && item.key) || null)],
           invoiceInMemo(item.memo)
             ? ["Invoice", { invoice: item.memo }]
             : ["Sender's memo", item.memo ? { quoted: item.memo } : null],
-          ["Fee", coins(item.fee)],
+          ["Fee", item.leg ? null : coins(item.fee)],
+        ],
+      };
+    }
+    case "lock":
+      return {
+        title: `Lock of ${coins(item.amount)}`,
+        name: { type: "request", id: item.request },
+        standing: standing(item.kind, item.state),
+        facts: [
+          ["From", account(item.from)],
+          ["For", account(item.to)],
+          ["Payer's memo", item.memo ? { quoted: item.memo } : null],
+          ["Hash", item.hash],
+          ["Times out", item.timeout_s === null ? null : date(item.timeout_s * 1_000)],
+          ["Times out at", keelchainBlock(item.timeout_height)],
+          ["Secret", item.secret],
         ],
       };
     case "request":

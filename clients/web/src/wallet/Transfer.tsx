@@ -9,11 +9,16 @@ import { Badge, Facts } from "../ui/parts.tsx";
 export function Transfer({ item, own }: { item: TransferItem; own: string }) {
   const isSent = item.from === own;
   const [status, side, other] = isSent ? ["Sent", "To", item.to] : ["Received", "From", item.from];
-  const rows: Parameters<typeof Facts>[0]["rows"] = [[side, shown({ type: "account", id: other })]];
+  const lock = item.leg && item.leg !== "payment" ? item.key : null;
+  const rows: Parameters<typeof Facts>[0]["rows"] = [
+    lock
+      ? ["Lock", shown({ type: "request", id: lock })]
+      : [side, shown({ type: "account", id: other })],
+  ];
   const invoice = invoiceInMemo(item.memo);
   if (invoice) rows.push(["Invoice", shown({ invoice: invoice.code })]);
   else if (item.memo) rows.push(["Memo", <q dir="auto">{item.memo}</q>]);
-  if (isSent) rows.push(["Fee", coins(item.fee)]);
+  if (isSent && !item.leg) rows.push(["Fee", coins(item.fee)]);
   rows.push(["When", date(item.time_ms)]);
   return (
     <li aria-label={`${status} payment of ${coins(item.amount)}`}>
@@ -25,7 +30,7 @@ export function Transfer({ item, own }: { item: TransferItem; own: string }) {
           <span class="what">
             <strong>{coins(item.amount)}</strong>
             <span class="hint">
-              {side} {shorten(other)}
+              {side} {lock ? "a lock" : shorten(other)}
             </span>
           </span>
           <Badge tone={isSent ? "neutral" : "good"}>{status}</Badge>

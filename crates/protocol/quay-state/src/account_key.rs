@@ -6,7 +6,7 @@ use crate::{AccountId, Digest, Signature};
 
 /// The y-coordinates of the curve's eight points of small order, as they are sent: 0, 1, -1, those
 /// of order 8, and the two that can also be written with the modulus added.
-const SMALL_ORDER_YS: [[u8; 32]; 7] = [
+pub(crate) const SMALL_ORDER_YS: [[u8; 32]; 7] = [
     [0; 32],
     y(1, 0, 0),
     y(0xec, 0xff, 0x7f),

@@ -7,11 +7,11 @@ use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Expiry, MAX_LIFETIME, MAX_MEMO_BYTES, MAX_NONCE_RUNS, MAX_REQUEST_BYTES, Nonce,
-    Refusal, Request, State,
+    AccountId, Action, Expiry, LockRefusal, MAX_LIFETIME, MAX_MEMO_BYTES, MAX_NONCE_RUNS,
+    MAX_PAYMENTS, MAX_REQUEST_BYTES, Nonce, Payment, Refusal, Request, State,
     authority::Authority,
     bridge::{BridgeAction, BridgeRefusal},
-    policy_fee, signatures_fee, transfer_fee,
+    lock_fee, payments_fee, policy_fee, signatures_fee, transfer_fee,
 };
 
 /// A sender's clock is always somewhat ahead of a node's newest block.
@@ -57,10 +57,14 @@ pub enum Rejection {
     OverLimit { left: Amount },
     #[error("the account has paid or closed that key already")]
     KeyUsed,
-    #[error("only a transfer or a withdrawal can have a key")]
+    #[error("only a transfer, a withdrawal, a `pay_many` or a lock can have a key")]
     NotAPayment,
     #[error("that nonce is one of an old wallet service's, whose payouts have no keys: upgrade it")]
     UnkeyedPayout,
+    #[error("a request that pays many needs from 1 to {MAX_PAYMENTS} payments")]
+    PaymentCount,
+    #[error("a lock, and each payment of a request that pays many, must be of more than nothing")]
+    NoAmount,
 }
 
 impl Rejection {
@@ -77,6 +81,8 @@ impl Rejection {
                 | Self::KeyUsed
                 | Self::NotAPayment
                 | Self::UnkeyedPayout
+                | Self::PaymentCount
+                | Self::NoAmount
         )
     }
 }
@@ -84,6 +90,25 @@ impl Rejection {
 impl From<BridgeRefusal> for Rejection {
     fn from(refusal: BridgeRefusal) -> Self {
         Self::WouldBeRefused(refusal.into())
+    }
+}
+
+impl From<LockRefusal> for Rejection {
+    fn from(refusal: LockRefusal) -> Self {
+        Self::WouldBeRefused(refusal.into())
+    }
+}
+
+/// Checks what a [`crate::Leg`] would be made from.
+fn check_leg(to: AccountId, amount: Amount, memo: &str) -> Result<(), Rejection> {
+    if memo.len() > MAX_MEMO_BYTES {
+        Err(Rejection::MemoTooLong)
+    } else if to.is_anyones() {
+        Err(Rejection::Unspendable)
+    } else if amount == Amount::ZERO {
+        Err(Rejection::NoAmount)
+    } else {
+        Ok(())
     }
 }
 
@@ -95,7 +120,11 @@ impl State {
     /// request that a node has accepted must be able to enter a block, so that its refusal comes
     /// with a proof.
     pub fn required_fee(&self, request: &Request) -> Result<Amount, Rejection> {
-        let fee = self.fee_of_key(request)? + self.fee_of_action(request)?;
+        let mut fee = self.fee_of_key(request)? + self.fee_of_action(request)?;
+        // Any fee spends a nonce, which is stored, so it must be the full fee.
+        if request.fee > Amount::ZERO && request.action.is_open_to_strangers() {
+            fee = self.rules().fee;
+        }
         // Duties and reclaims stay free, and are limited in number.
         let is_priced = fee > Amount::ZERO || request.is_free_to_strangers();
         let signatures = if is_priced { request.signatures().count() } else { 1 };
@@ -115,12 +144,24 @@ impl State {
             Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo } => {
                 Ok(transfer_fee(self.rules().fee, memo))
             }
-            Action::Bridge(action) => {
-                let fee = self.bridge_fee(request.account, action)?;
-                // Any fee spends a nonce, which is stored, so it must be the full fee.
-                let spends_nonce = action.is_open_to_strangers() && request.fee > Amount::ZERO;
-                Ok(if spends_nonce { self.rules().fee } else { fee })
+            Action::PayMany { payments } if !(1..=MAX_PAYMENTS).contains(&payments.len()) => {
+                Err(Rejection::PaymentCount)
             }
+            Action::PayMany { payments } => {
+                payments.iter().try_for_each(|it| check_leg(it.to, it.amount, &it.memo))?;
+                Ok(payments_fee(self.rules().fee, payments))
+            }
+            Action::Lock(terms) => {
+                check_leg(terms.to, terms.amount, &terms.memo)?;
+                Ok(lock_fee(self.rules().fee, &terms.memo))
+            }
+            // A lock's fee has paid for one, and a payee may have no coins yet.
+            Action::Unlock { lock, secret } => {
+                self.unlockable(*lock, secret)?;
+                Ok(Amount::ZERO)
+            }
+            Action::Decline { .. } => Ok(self.rules().fee),
+            Action::Bridge(action) => Ok(self.bridge_fee(request.account, action)?),
             Action::Endorse(candidacy) => {
                 let seat = self.endorser(request.account, candidacy.as_deref());
                 seat.map(|_| Amount::ZERO).map_err(|why| Rejection::WouldBeRefused(why.into()))
@@ -192,7 +233,7 @@ impl State {
         Ok(authority)
     }
 
-    /// What a transfer or a withdrawal would take from its account, beside the request's fee.
+    /// What a payment would take from its account, beside the request's fee.
     pub(crate) fn outlay(
         &self,
         request: &Request,
@@ -200,6 +241,8 @@ impl State {
     ) -> Result<Amount, Refusal> {
         let amount = match request.action.plain() {
             Action::Transfer { amount, .. } => *amount,
+            Action::PayMany { payments } => Payment::total(payments),
+            Action::Lock(terms) => terms.amount,
             Action::Bridge(action) if let Some(asked) = action.withdrawing() => {
                 self.escrow_for(asked)?.0
             }
@@ -238,6 +281,14 @@ impl State {
     pub fn screen(&self, request: &Request) -> Result<(), Rejection> {
         self.admit_to_pool(request)?;
         self.invoice_for(request).map_err(|why| Rejection::WouldBeRefused(why.into()))?;
+        match request.action.plain() {
+            Action::PayMany { payments } => {
+                self.invoices_among(payments).map_err(Rejection::WouldBeRefused)?;
+            }
+            Action::Lock(terms) => self.check_lock(terms)?,
+            Action::Decline { lock } => _ = self.declinable(*lock, request.account)?,
+            _ => {}
+        }
         let balance = self.balance(&request.account) - request.fee;
         let outlay = self.outlay(request, self.authority(request).ok_or(Rejection::Unauthorized)?);
         let amount = outlay.map_err(Rejection::WouldBeRefused)?;

@@ -28,6 +28,12 @@ impl HotKey {
         match action.plain() {
             Action::CloseKey { .. } | Action::CloseInvoice { .. } => true,
             Action::Transfer { to, .. } => may_pay(Payee::Account(*to)),
+            Action::PayMany { payments } => {
+                payments.iter().all(|payment| may_pay(Payee::Account(payment.to)))
+            }
+            Action::Lock(terms) => may_pay(Payee::Account(terms.to)),
+            // It may not decline: its thief could give any incoming lock away, past the limit.
+            Action::Unlock { .. } => true,
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 may_pay(Payee::Script(script.clone()))
             }

@@ -32,6 +32,10 @@ impl Budget {
     /// of nonces, which take about 14 bytes each at most.
     pub(crate) const NONCE_RUNS: Self = Self(2_900_000);
 
+    /// For the payments of a block's requests that pay many. With its transfers, that is no more
+    /// payments than clients allow a block.
+    pub(crate) const PAYMENTS: Self = Self(24_000);
+
     pub(crate) fn charge(&mut self, cost: usize) {
         self.0 = self.0.saturating_sub(cost);
     }
@@ -39,6 +43,10 @@ impl Budget {
     /// How many pieces of work at `cost` each may be started.
     pub(crate) fn covers(&self, cost: usize) -> usize {
         self.0.div_ceil(cost.max(1))
+    }
+
+    pub(crate) fn is_less_than(&self, cost: usize) -> bool {
+        self.0 < cost
     }
 
     pub(crate) fn is_spent(&self) -> bool {

@@ -40,7 +40,7 @@ pub struct Effects {
     pub writes: Writes,
     /// Its entry in the bridge log, if it made one.
     pub bridge_entry: Option<BridgeEntry>,
-    /// One for each request, in order.
+    /// One for each request, in order, and then one for each [`crate::Leg`] among the events.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
     pub events: Vec<Event>,
@@ -69,6 +69,10 @@ pub struct Execution {
     nonce_runs_budget: Budget,
     /// The accounts that it was charged for. A block writes each once.
     large_accounts: BTreeSet<AccountId>,
+    payments_budget: Budget,
+    /// Whether the request in hand would write more than a whole budget of such accounts. A budget's
+    /// last request may overdraw it, and a thousand payees could do so several times over.
+    writes_too_much: bool,
     outcomes: Vec<(RequestId, Outcome)>,
     events: Vec<Event>,
     /// The candidate that a quorum has endorsed. It takes its seat as the block ends.
@@ -95,6 +99,8 @@ impl Execution {
             users_budget: Budget::USERS,
             nonce_runs_budget: Budget::NONCE_RUNS,
             large_accounts: BTreeSet::new(),
+            payments_budget: Budget::PAYMENTS,
+            writes_too_much: false,
             outcomes: Vec::new(),
             events: Vec::new(),
             elected: None,
@@ -159,8 +165,14 @@ impl Execution {
             };
             budget.allows(cost).then_some(()).ok_or(InvalidBody::OverBudget)?;
         }
+        if let Action::PayMany { payments } = request.action.plain()
+            && !self.payments_budget.allows(payments.len())
+        {
+            return Err(InvalidBody::OverBudget);
+        }
         self.room_bytes = room_bytes;
-        for (account, runs) in large {
+        self.writes_too_much = Budget::NONCE_RUNS.is_less_than(large.values().sum());
+        for (account, runs) in large.into_iter().filter(|_| !self.writes_too_much) {
             self.large_accounts.insert(account);
             self.nonce_runs_budget.charge(runs);
         }
@@ -169,7 +181,7 @@ impl Execution {
         if !request.is_free_to_strangers() {
             self.state.charge(request);
         }
-        let burned = self.state.rules().burned_of(request.fee);
+        let burned = self.state.rules().burned_of(request);
         if burned > Amount::ZERO {
             self.state.burned.upsert((), |sum| *sum += burned);
         }
@@ -196,13 +208,15 @@ impl Execution {
     /// The large accounts that a paying request is the first in this block to write, with their runs
     /// of nonces. Duties and reclaims are free, so they never wait for these.
     fn new_large_accounts(&self, request: &Request) -> BTreeMap<AccountId, usize> {
-        let receiver = match *request.action.plain() {
-            Action::Transfer { to, .. } => Some(to),
-            _ => None,
+        let (receiver, payments) = match request.action.plain() {
+            Action::Transfer { to, .. } => (Some(*to), &[][..]),
+            Action::PayMany { payments } => (None, &payments[..]),
+            action => (self.state.paid_by_lock(action), &[][..]),
         };
+        let receivers = receiver.into_iter().chain(payments.iter().map(|payment| payment.to));
         let payer = (request.fee > Amount::ZERO).then_some(request.account);
         let runs = |id| Some((id, self.state.accounts.get(&id)?.nonces.run_count()));
-        let written = payer.into_iter().chain(receiver).filter_map(runs);
+        let written = payer.into_iter().chain(receivers).filter_map(runs);
         written
             .filter(|(id, runs)| *runs > FREE_NONCE_RUNS && !self.large_accounts.contains(id))
             .collect()
@@ -231,7 +245,7 @@ impl Execution {
     /// Carries out a request's action, and settles the invoice that it names, if any.
     fn carry_out(&mut self, request: &Request) -> Result<Option<u64>, Refusal> {
         let invoice = self.state.invoice_for(request)?;
-        let number = self.act(request.account, &request.action)?;
+        let number = self.act(request, &request.action)?;
         if let Some(invoice) = invoice {
             self.state.settle_invoice(&invoice, request, self.slot.height);
         }
@@ -239,16 +253,24 @@ impl Execution {
     }
 
     /// Carries out an action whose fee is paid. An action that refuses must have changed nothing.
-    fn act(&mut self, from: AccountId, action: &Action) -> Result<Option<u64>, Refusal> {
+    fn act(&mut self, request: &Request, action: &Action) -> Result<Option<u64>, Refusal> {
+        let (from, state, events) = (request.account, &mut self.state, &mut self.events);
         match *action {
             Action::Transfer { to, amount, .. } => {
-                self.state.debit_as(Counted::Transfer, from, amount)?;
-                self.state.credit_as(Counted::Transfer, to, amount);
-                self.events.push(Event::Transferred { from, to, amount });
+                state.debit_as(Counted::Transfers(1), from, amount)?;
+                state.credit_as(Counted::Transfers(1), to, amount);
+                events.push(Event::Transferred { from, to, amount });
                 Ok(None)
             }
+            Action::PayMany { .. } if self.writes_too_much => Err(Refusal::PayeesTooLarge),
+            Action::PayMany { ref payments } => {
+                state.pay_many((request, payments), self.slot.height, events).map(|()| None)
+            }
+            Action::Lock(ref terms) => state.lock(request, terms, events).map(|()| None),
+            Action::Unlock { lock, secret } => state.unlock(lock, secret, events).map(|()| None),
+            Action::Decline { lock } => state.decline(lock, from, events).map(|()| None),
             Action::Bridge(ref action) => self.bridge().act(from, action),
-            Action::Keyed { ref action, .. } => self.act(from, action),
+            Action::Keyed { ref action, .. } => self.act(request, action),
             Action::CloseKey { .. } | Action::CloseInvoice { .. } => Ok(None),
             Action::Endorse(ref candidacy) => Ok(Some(self.endorse(from, candidacy.as_deref())?)),
             Action::SetPolicy(ref policy) => {
@@ -291,6 +313,11 @@ impl Execution {
         if let Some(candidacy) = &elected {
             self.state.hand_over(candidacy);
         }
+        self.state.tend_locks(self.slot, &mut self.events);
+        self.outcomes.extend(self.events.iter().filter_map(|event| match event {
+            Event::Leg(leg) => Some((leg.id(), Outcome::Accepted { number: None })),
+            _ => None,
+        }));
         if self.state.has_bridge() {
             if let Some(Candidacy { successor, seal_key, .. }) = &elected {
                 self.bridge().reseal(successor.seat, *seal_key).expect("it has just been checked");
@@ -309,7 +336,12 @@ impl Execution {
         let (height, mut writes) = (self.slot.height, Writes::default());
         let bridge_entry =
             self.state.log_block(height, self.facts.as_ref(), &self.events, &mut writes);
-        let budgets = [&self.duties_budget, &self.users_budget, &self.nonce_runs_budget];
+        let budgets = [
+            &self.duties_budget,
+            &self.users_budget,
+            &self.nonce_runs_budget,
+            &self.payments_budget,
+        ];
         let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);
         let (Self { state, outcomes, events, .. }, successor) =
             (self, elected.map(|it| it.successor));

@@ -237,6 +237,7 @@ impl GenesisBuilder {
 
     /// Takes over from an earlier bridge, whose `sides` begin with the kept one. An account keeps its
     /// policy, since its first key may have been stolen, and all that stops it from paying twice.
+    /// Fund the accounts first, since the locks share what theirs was given.
     pub fn inherit(&mut self, sides: &[State]) {
         let Some(earlier) = sides.first() else { return };
         self.0.follow_generation_of(earlier);
@@ -247,6 +248,7 @@ impl GenesisBuilder {
             }
         }
         self.0.invoices = earlier.invoices.clone();
+        self.0.inherit_locks(earlier);
         self.0.policies = earlier.policies.clone();
         self.0.hot_spending = earlier.hot_spending.clone();
     }

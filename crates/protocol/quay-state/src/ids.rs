@@ -86,6 +86,10 @@ hex_array! {
     PaymentKey, 32
 }
 hex_array! {
+    /// What unlocks a lock. Its size is fixed, so one that works on another ledger works here.
+    Secret, 32
+}
+hex_array! {
     /// An ed25519 signature.
     Signature, 64
 }

@@ -4,7 +4,7 @@
 //! from then on the row's absence proves that it was never paid.
 
 use crate::{
-    AccountId, Action, Digest, Expiry, Invoice, InvoicePayment, InvoiceRefusal, InvoiceRow,
+    AccountId, Action, Amount, Digest, Expiry, Invoice, InvoicePayment, InvoiceRefusal, InvoiceRow,
     InvoiceState, Key, MAX_INVOICE_LIFETIME, QuayHeight, Request, State, Subtrie, keys,
 };
 
@@ -49,17 +49,27 @@ impl State {
     /// The invoice that `request` would pay or close, if it names one, or why it may not.
     pub(crate) fn invoice_for(&self, request: &Request) -> Result<Option<Invoice>, InvoiceRefusal> {
         let Some(code) = request.action.invoice_code() else { return Ok(None) };
+        let (payee, amount) = match *request.action.plain() {
+            Action::Transfer { to, amount, .. } => (to, Some(amount)),
+            _ => (request.account, None),
+        };
+        self.open_invoice(code, payee, amount).map(Some)
+    }
+
+    /// The invoice with this code, if it is `payee`'s and can be paid now, with `amount` if that is given.
+    pub(crate) fn open_invoice(
+        &self,
+        code: &str,
+        payee: AccountId,
+        amount: Option<Amount>,
+    ) -> Result<Invoice, InvoiceRefusal> {
         let invoice = code.parse::<Invoice>().ok();
         let invoice = invoice.filter(|invoice| invoice.payee.is_devnet() == self.rules().devnet);
         let invoice = invoice.ok_or(InvoiceRefusal::Malformed)?;
-        let (payee, amount) = match *request.action.plain() {
-            Action::Transfer { to, amount, .. } => (to, amount),
-            _ => (request.account, invoice.amount),
-        };
         if payee != invoice.payee.id() {
             return Err(InvoiceRefusal::WrongPayee);
         }
-        if amount != invoice.amount {
+        if amount.is_some_and(|amount| amount != invoice.amount) {
             return Err(InvoiceRefusal::WrongAmount { asked: invoice.amount });
         }
         // A state that was read from its rows has no date, and only screens requests.
@@ -67,7 +77,7 @@ impl State {
             && invoice.expiry_s > Expiry::after(self.time_ms, MAX_INVOICE_LIFETIME);
         match invoice.state(self.invoices.get(&invoice.row_id()).copied(), self.time_ms) {
             InvoiceState::Open if is_too_far => Err(InvoiceRefusal::TooFarAhead),
-            InvoiceState::Open => Ok(Some(invoice)),
+            InvoiceState::Open => Ok(invoice),
             InvoiceState::Paid(_) => Err(InvoiceRefusal::AlreadyPaid),
             InvoiceState::NeverPaid { closed: true } => Err(InvoiceRefusal::Closed),
             InvoiceState::NeverPaid { .. } | InvoiceState::Forgotten => {
@@ -87,6 +97,10 @@ impl State {
             let (payer, time_ms) = (request.account, self.time_ms);
             InvoicePayment { payer, request: request.id(), height, time_ms }
         });
+        self.write_invoice(invoice, payment);
+    }
+
+    pub(crate) fn write_invoice(&mut self, invoice: &Invoice, payment: Option<InvoicePayment>) {
         self.invoices.insert(invoice.row_id(), InvoiceRow { expiry_s: invoice.expiry_s, payment });
     }
 

@@ -27,10 +27,12 @@ pub enum KeyUse {
     Inherited,
 }
 
-/// What makes two payments the same one. Fees are left out, since they may differ between tries.
+/// What makes two payments the same one. Fees and a lock's timeout are left out, since they may differ
+/// between tries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentTerms {
-    /// The digest of a transfer's receiver and memo, or of a withdrawal's script.
+    /// The digest of a transfer's receiver and memo, of a withdrawal's script, of all the payments
+    /// of a `pay_many`, or of a lock's payee, hash and memo.
     pub payee: Digest,
     /// What the payee gets.
     pub amount: Amount,

@@ -34,9 +34,15 @@ mod invoice;
 mod invoice_row;
 mod invoices;
 mod key_use;
+mod leg;
+mod lock;
+mod lock_clock;
+mod locks;
 mod nonces;
 mod operator_accounts;
 mod outcome;
+mod paying_many;
+mod payment;
 mod payment_counts;
 mod payment_keys;
 mod policy;
@@ -74,23 +80,31 @@ pub use forge::{Forge, ForgeCoins};
 pub use generation::Generation;
 pub use genesis::{Genesis, GenesisBuilder, GenesisError, Network};
 pub use ids::{
-    AccountId, Digest, NetworkId, OutputKey, PaymentKey, QuayHeight, RequestId, SequencerIndex,
-    Signature,
+    AccountId, Digest, NetworkId, OutputKey, PaymentKey, QuayHeight, RequestId, Secret,
+    SequencerIndex, Signature,
 };
 pub use invoice::{BadInvoice, Invoice, MAX_INVOICE_LIFETIME, MAX_REFERENCE_BYTES, Reference};
 pub use invoice_row::{
     INVOICE_RETENTION, InvoicePayment, InvoiceRefusal, InvoiceRow, InvoiceState,
 };
 pub use key_use::{KeyUse, PaymentTerms};
+pub use leg::{Leg, LegRole};
+pub use lock::{
+    LOCK_RETENTION_DAYS, Lock, LockDue, LockId, LockRefusal, LockState, LockTerms, MAX_LOCK_BLOCKS,
+    MAX_LOCK_LIFETIME, Timeout,
+};
+pub use lock_clock::{GRACE_BEATS, INHERITED_GRACE_BEATS, LockClock};
 pub use nonces::{MAX_NONCE_RUNS, NONCE_RUNS_KEPT, Nonce, Nonces};
 pub use operator_accounts::OperatorAccount;
 pub use outcome::{Event, Outcome, Refusal};
+pub use payment::{MAX_PAYMENTS, Payment};
 pub use payment_counts::PaymentCounts;
 pub use payment_keys::key_fee;
 pub use policy::{HotKey, HotSpending, MAX_PAYEES, Payee, Policy, PolicyRefusal};
 pub use quiet_spell::QuietSpell;
 pub use request::{
-    Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Request, policy_fee, signatures_fee, transfer_fee,
+    Action, MAX_MEMO_BYTES, MAX_REQUEST_BYTES, Request, lock_fee, payments_fee, policy_fee,
+    signatures_fee, transfer_fee,
 };
 pub use rules::Rules;
 pub use signing::{REQUEST_NAMESPACE, Signer, all_signed};
@@ -99,6 +113,6 @@ pub use subtrie::Subtrie;
 pub use table::{Entry, EntryError, Holder, Key, Table};
 pub use tagged_address::TaggedAddress;
 pub use wallet_rows::{LayerLoader, LayerName, ShardLoader, StoredLayer, WalletRows};
-pub use work::{Share, Urgent};
+pub use work::{Reclaimed, Share, Urgent};
 pub use work_budget::WorkBudget;
 pub use writes::{Write, Writes};

@@ -5,7 +5,7 @@ use params::coins;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CommitteeRefusal, InvoiceRefusal, PolicyRefusal,
+    AccountId, CommitteeRefusal, InvoiceRefusal, Leg, LockRefusal, PolicyRefusal,
     bridge::{BridgeEvent, BridgeRefusal},
 };
 
@@ -61,6 +61,20 @@ pub enum Refusal {
     /// The invoice that it names can't be paid or closed so.
     #[error(transparent)]
     Invoice(#[from] InvoiceRefusal),
+    /// The rules for locks forbid it.
+    #[error(transparent)]
+    Lock(#[from] LockRefusal),
+    /// One of its payments can't pay the invoice that it names.
+    #[error("in payment {} {why}", u32::from(*place) + 1)]
+    Payment {
+        /// Which, from 0.
+        place: u16,
+        /// Why not.
+        why: InvoiceRefusal,
+    },
+    /// Its payees' rows have more runs of nonces than one block may write.
+    #[error("pays accounts whose rows are too large to write together: split it")]
+    PayeesTooLarge,
 }
 
 /// Something that a block did, for those who follow the chain. Events are not stored or hashed:
@@ -79,4 +93,6 @@ pub enum Event {
     },
     /// Something that the bridge did.
     Bridge(BridgeEvent),
+    /// Coins moved for a request that pays many, or for a lock.
+    Leg(Leg),
 }

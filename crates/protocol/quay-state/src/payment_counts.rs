@@ -11,7 +11,7 @@ pub struct PaymentCounts {
     /// Every payment from the start of this day on is counted. An account that is deleted and comes
     /// back starts again, with a later day.
     pub since: Day,
-    /// Transfers to it, of more than nothing.
+    /// Transfers to it, of more than nothing. Here and below, a [`crate::Leg`] is one.
     pub transfers_in: u32,
     /// Its own accepted transfers.
     pub transfers_out: u32,
@@ -25,7 +25,8 @@ pub struct PaymentCounts {
 /// Which count a change of a balance adds to.
 #[derive(Clone, Copy)]
 pub(crate) enum Counted {
-    Transfer,
+    /// So many transfers, or legs.
+    Transfers(u32),
     /// So many mints, advances, withdrawals or reclaims.
     Crossings(u32),
     /// A member's bond or earnings, or a fee that a lender returns.
@@ -35,7 +36,7 @@ pub(crate) enum Counted {
 impl PaymentCounts {
     pub(crate) fn add_credit(&mut self, counted: Counted) {
         match counted {
-            Counted::Transfer => self.transfers_in = self.transfers_in.wrapping_add(1),
+            Counted::Transfers(count) => self.transfers_in = self.transfers_in.wrapping_add(count),
             Counted::Crossings(count) => self.crossings = self.crossings.wrapping_add(count),
             Counted::Other => self.other_credits = self.other_credits.saturating_add(1),
         }
@@ -43,7 +44,9 @@ impl PaymentCounts {
 
     pub(crate) fn add_debit(&mut self, counted: Counted) {
         match counted {
-            Counted::Transfer => self.transfers_out = self.transfers_out.wrapping_add(1),
+            Counted::Transfers(count) => {
+                self.transfers_out = self.transfers_out.wrapping_add(count)
+            }
             Counted::Crossings(count) => self.crossings = self.crossings.wrapping_add(count),
             Counted::Other => {}
         }

@@ -7,8 +7,8 @@
 use bitcoin::Amount;
 
 use crate::{
-    AccountId, Action, Digest, Key, KeyUse, PaymentKey, PaymentTerms, QuayHeight, Rejection,
-    Request, State, keys,
+    AccountId, Action, Digest, Key, KeyUse, Payment, PaymentKey, PaymentTerms, QuayHeight,
+    Rejection, Request, State, keys,
 };
 
 /// What a key adds to a request's fee, where the least is `fee`. Its row is about a transfer's size.
@@ -45,7 +45,7 @@ impl PaymentKey {
 }
 
 impl Action {
-    /// This transfer or withdrawal, to be made at most once under `key`.
+    /// This payment, to be made at most once under `key`.
     pub fn under(self, key: PaymentKey) -> Self {
         Self::Keyed { key, action: Box::new(self) }
     }
@@ -63,11 +63,17 @@ impl Action {
         }
     }
 
-    /// What it pays, if it is a transfer or a withdrawal.
+    /// What it pays, if it is a transfer, a withdrawal, a `pay_many` or a lock.
     pub fn terms(&self) -> Option<PaymentTerms> {
         let (payee, amount) = match self.plain() {
             Self::Transfer { to, amount, memo } => {
                 (Digest::of("quay/payee/account", &(to, memo)), *amount)
+            }
+            Self::PayMany { payments } => {
+                (Digest::of("quay/payee/many", payments), Payment::total(payments))
+            }
+            Self::Lock(terms) => {
+                (Digest::of("quay/payee/lock", &(terms.to, terms.hash, &terms.memo)), terms.amount)
             }
             Self::Bridge(action) => {
                 let asked = action.withdrawing()?;

@@ -25,7 +25,7 @@ pub struct Policy {
     pub hot_key: Option<HotKey>,
 }
 
-/// A key that may transfer, withdraw, cancel, reclaim and open ordinary deposit addresses.
+/// A key that may transfer, pay many, lock, withdraw, cancel, reclaim and open ordinary deposit addresses.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HotKey {

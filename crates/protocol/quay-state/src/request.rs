@@ -4,8 +4,8 @@ use bitcoin::Amount;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    AccountId, Authorization, Candidacy, Digest, Expiry, KeySignature, Nonce, PaymentKey, Policy,
-    RequestId, bridge::BridgeAction, codec,
+    AccountId, Authorization, Candidacy, Digest, Expiry, KeySignature, LockId, LockTerms, Nonce,
+    Payment, PaymentKey, Policy, RequestId, Secret, bridge::BridgeAction, codec,
 };
 
 /// The largest encoded request: an action of 256 KiB, and room for the fields around it.
@@ -16,10 +16,24 @@ pub const MAX_MEMO_BYTES: usize = 256;
 /// A memo costs one more fee for this many bytes: about the size of a transfer with no memo, so
 /// that a block costs as much to fill either way.
 const BYTES_A_FEE: u64 = 128;
+/// What a lock with no memo costs, in least fees.
+pub(crate) const LOCK_FEES: u64 = 3;
 
 /// The least fee for a transfer with `memo`, where one with none costs `fee`.
 pub fn transfer_fee(fee: Amount, memo: &str) -> Amount {
     fee_with_bytes(fee, memo.len())
+}
+
+/// The least fee for making `payments` in one request. Each adds half a fee, which is burned, since it
+/// can add an account for good.
+pub fn payments_fee(fee: Amount, payments: &[Payment]) -> Amount {
+    let memo_bytes = payments.iter().map(|payment| payment.memo.len()).sum();
+    fee_with_bytes(fee, memo_bytes) + fee / 2 * payments.len() as u64
+}
+
+/// The least fee for a lock with `memo`. It pays for the lock's rows, and for its unlock or return.
+pub fn lock_fee(fee: Amount, memo: &str) -> Amount {
+    transfer_fee(fee, memo) + fee * (LOCK_FEES - 1)
 }
 
 /// The least fee for setting `policy`, with one signature.
@@ -64,7 +78,7 @@ pub enum Action {
     Keyed {
         /// One that the account has neither paid nor closed.
         key: PaymentKey,
-        /// A transfer or a withdrawal.
+        /// A transfer, a withdrawal, a `pay_many` or a lock.
         #[serde(deserialize_with = "unkeyed")]
         action: Box<Action>,
     },
@@ -78,10 +92,29 @@ pub enum Action {
         /// The [`crate::Invoice`], as a payment's memo would have it.
         code: String,
     },
+    /// Makes up to [`crate::MAX_PAYMENTS`] payments, all or none. Each is a [`crate::Leg`].
+    PayMany {
+        /// An account may be in more than one.
+        payments: Vec<Payment>,
+    },
+    /// Holds coins for a payee until a secret is shown, or else returns them. The request's id names the lock.
+    Lock(Box<LockTerms>),
+    /// Anyone, free: pays a lock to its payee.
+    Unlock {
+        /// One that still holds its coins.
+        lock: LockId,
+        /// Anyone can read it from then on.
+        secret: Secret,
+    },
+    /// A lock's payee: returns it to its payer now.
+    Decline {
+        /// One that still holds its coins.
+        lock: LockId,
+    },
 }
 
-/// The first variants of [`Action`]. None holds another action, so no input can nest keys until the
-/// stack overflows.
+/// The variants of [`Action`] up to its last payment, since the binary encoding numbers them. None
+/// reads another action, so no input can nest keys until the stack overflows.
 #[derive(Deserialize)]
 #[serde(remote = "Action", rename_all = "snake_case")]
 enum Unkeyed {
@@ -92,6 +125,29 @@ enum Unkeyed {
         memo: String,
     },
     Bridge(BridgeAction),
+    Endorse(#[serde(deserialize_with = "no_payment")] Option<Box<Candidacy>>),
+    SetPolicy(#[serde(deserialize_with = "no_payment")] Box<Policy>),
+    Keyed {
+        key: PaymentKey,
+        #[serde(deserialize_with = "no_payment")]
+        action: Box<Action>,
+    },
+    CloseKey {
+        #[serde(deserialize_with = "no_payment")]
+        key: PaymentKey,
+    },
+    CloseInvoice {
+        #[serde(deserialize_with = "no_payment")]
+        code: String,
+    },
+    PayMany {
+        payments: Vec<Payment>,
+    },
+    Lock(Box<LockTerms>),
+}
+
+fn no_payment<'de, D: Deserializer<'de>, T>(_: D) -> Result<T, D::Error> {
+    Err(serde::de::Error::custom("only a payment can have a key"))
 }
 
 fn unkeyed<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Action>, D::Error> {
@@ -102,6 +158,14 @@ impl Action {
     /// A transfer with no memo.
     pub fn transfer(to: AccountId, amount: Amount) -> Self {
         Self::Transfer { to, amount, memo: String::new() }
+    }
+
+    /// Whether any key may send it with no fee.
+    pub(crate) fn is_open_to_strangers(&self) -> bool {
+        match self {
+            Self::Bridge(action) => action.is_open_to_strangers(),
+            _ => matches!(self, Self::Unlock { .. }),
+        }
     }
 }
 
@@ -145,8 +209,7 @@ impl Request {
     /// Whether it is a free request that anyone may send. That spends no nonce, so it neither
     /// changes nor creates its sender's account.
     pub(crate) fn is_free_to_strangers(&self) -> bool {
-        self.fee == Amount::ZERO
-            && matches!(&self.action, Action::Bridge(action) if action.is_open_to_strangers())
+        self.fee == Amount::ZERO && self.action.is_open_to_strangers()
     }
 
     /// The space that the request takes in a block.

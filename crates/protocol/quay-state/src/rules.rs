@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::AccountId;
+use crate::{AccountId, Action, Request, request::LOCK_FEES};
 
 /// The constants of one network, and its sitting sequencers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +21,13 @@ pub struct Rules {
 impl Rules {
     /// The part of a request's fee that is burned: up to half of the least fee. A request can add
     /// an account or a gap in its nonces for good, so it must cost something even to a leader,
-    /// which gets the rest of the fee back.
-    pub fn burned_of(&self, fee: Amount) -> Amount {
-        fee.min(self.fee / 2)
+    /// which gets the rest of the fee back. One that can add more burns that for each row.
+    pub fn burned_of(&self, request: &Request) -> Amount {
+        let rows = match request.action.plain() {
+            Action::PayMany { payments } => 1 + payments.len() as u64,
+            Action::Lock(_) => LOCK_FEES,
+            _ => 1,
+        };
+        request.fee.min(self.fee / 2 * rows)
     }
 }

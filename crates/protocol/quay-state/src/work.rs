@@ -8,11 +8,15 @@
 use std::time::Duration;
 
 use crate::bridge::{BridgeAction, SweepPlan, WithdrawalId};
-use crate::{Action, Request, SequencerIndex, State, WorkBudget};
+use crate::{Action, LockId, Request, SequencerIndex, State, WorkBudget};
 
 const TRANSFER_US: u64 = 800;
 /// The row that a payment's key or an invoice adds.
 const ROW_US: u64 = TRANSFER_US / 2;
+/// Each payment of a request that pays many.
+const PAYMENT_US: u64 = TRANSFER_US / 5;
+/// With its rows, and its unlock, which is charged to no share.
+const LOCK_US: u64 = 3 * TRANSFER_US;
 const ADDRESS_US: u64 = 2_000;
 /// With its part of a Payout, and of the claim that repays that.
 const WITHDRAWAL_US: u64 = 3_000;
@@ -74,14 +78,22 @@ impl Share {
 /// flood of another kind sheds it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Urgent {
-    /// A reclaim or a cancel.
-    Reclaim(WithdrawalId),
+    /// A reclaim, a cancel or an unlock.
+    Reclaim(Reclaimed),
     /// A report of a false claim. While there is one, anyone can make any number for nothing.
     Report,
 }
 
+/// What holds the coins that an [`Urgent::Reclaim`] takes out. A fee was paid to make it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "each is as its name says")]
+pub enum Reclaimed {
+    Withdrawal(WithdrawalId),
+    Lock(LockId),
+}
+
 impl Urgent {
-    /// So many reclaims of one withdrawal may wait at a node. They are free, so its owner could
+    /// So many reclaims of one withdrawal or lock may wait at a node. They are free, so its owner could
     /// otherwise fill their room.
     pub const COPIES_MAX: usize = 2;
 
@@ -90,8 +102,9 @@ impl Urgent {
         use BridgeAction::{Cancel, Reclaim, ReportClaim};
         match request.action {
             Action::Bridge(Reclaim { withdrawal, .. } | Cancel { withdrawal }) => {
-                Some(Self::Reclaim(withdrawal))
+                Some(Self::Reclaim(Reclaimed::Withdrawal(withdrawal)))
             }
+            Action::Unlock { lock, .. } => Some(Self::Reclaim(Reclaimed::Lock(lock))),
             Action::Bridge(ReportClaim { .. }) => Some(Self::Report),
             _ => None,
         }
@@ -114,7 +127,13 @@ impl Request {
     /// The share that it is charged to, and its price.
     pub fn work_us(&self) -> (Share, u64) {
         let (share, action_us) = match self.action.plain() {
-            Action::Transfer { .. } => (Share::Transfers, TRANSFER_US),
+            Action::Transfer { .. } | Action::Decline { .. } => (Share::Transfers, TRANSFER_US),
+            Action::PayMany { payments } => {
+                let invoices = payments.iter().filter(|it| crate::Invoice::is_meant_by(&it.memo));
+                let rows_us = ROW_US * invoices.count() as u64;
+                (Share::Transfers, TRANSFER_US + PAYMENT_US * payments.len() as u64 + rows_us)
+            }
+            Action::Lock(_) => (Share::Transfers, LOCK_US),
             Action::CloseKey { .. } | Action::CloseInvoice { .. } => (Share::Keys, TRANSFER_US),
             Action::SetPolicy(_) => (Share::Keys, DUTY_US + self.size_bytes() as u64),
             Action::Bridge(action) if action.is_opening() => (Share::Addresses, ADDRESS_US),

@@ -12,6 +12,8 @@ mod forgotten_refund;
 mod gappy_accounts;
 mod invoices;
 mod ledger;
+mod locks;
+mod paying_many;
 mod payment_keys;
 mod pins;
 mod policies;

@@ -47,9 +47,60 @@ pub(crate) enum Action {
     CloseInvoice {
         code: String,
     },
+    /// Makes from 1 to 1,000 payments, all or none. Each adds half of the network's fee, and its memo's
+    /// bytes add as a transfer's do.
+    PayMany {
+        #[schema(inline)]
+        payments: Vec<OnePayment>,
+    },
+    Lock(LockTerms),
+    /// Free, and from any key: pays a lock to its payee. The lock's `hash` must be the SHA-256 of `secret`.
+    Unlock {
+        lock: Hex32,
+        secret: Hex32,
+    },
+    /// A lock's payee returns it to its payer now.
+    Decline {
+        lock: Hex32,
+    },
 }
 
-/// A transfer, or one of the two actions that withdraw.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct OnePayment {
+    #[schema(value_type = Hex32)]
+    to: (),
+    /// More than 0.
+    amount: u64,
+    #[schema(required = false)]
+    memo: String,
+}
+
+/// Holds `amount` for `to` until a secret with this SHA-256 is shown, or else returns it. The request's id
+/// names the lock. It costs as a transfer does, and the network's fee twice more.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LockTerms {
+    #[schema(value_type = Hex32)]
+    to: (),
+    amount: u64,
+    #[schema(value_type = Hex32)]
+    hash: (),
+    #[schema(value_type = LockTimeout)]
+    timeout: (),
+    #[schema(required = false)]
+    memo: String,
+}
+
+/// When a lock starts to return: in Unix time, or once Quay has seen this Keelchain block. Up to a year ahead.
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub(crate) enum LockTimeout {
+    TimeS(u32),
+    KeelchainHeight(u32),
+}
+
+/// A transfer, a `pay_many`, a lock, or one of the two actions that withdraw.
 #[derive(ToSchema)]
 #[schema(as = KeyedPayment, rename_all = "snake_case")]
 pub(crate) enum Payment {
@@ -60,6 +111,11 @@ pub(crate) enum Payment {
         memo: String,
     },
     Bridge(BridgeAction),
+    PayMany {
+        #[schema(inline)]
+        payments: Vec<OnePayment>,
+    },
+    Lock(LockTerms),
 }
 
 /// Written out, since the derive can't bound a variant's list.
@@ -103,7 +159,7 @@ pub(crate) struct Policy {
     hot_key: Option<HotKey>,
 }
 
-/// A key that may transfer, withdraw, cancel and reclaim alone, with nonces below 3 * 2^51.
+/// A key that may transfer, pay many, lock, withdraw, cancel and reclaim alone, with nonces below 3 * 2^51.
 #[derive(serde::Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct HotKey {

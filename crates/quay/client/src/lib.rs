@@ -29,6 +29,7 @@ mod heads;
 mod hedging;
 mod holders;
 mod invoices;
+mod locks;
 mod nodes;
 mod options;
 mod patience;

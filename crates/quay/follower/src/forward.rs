@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use quay_api::{Sink, TurnedAway};
 use quay_client::{Client, Error};
 use quay_proof::ProvenRead;
-use quay_state::bridge::WithdrawalId;
 use quay_state::{Blob, QuayHeight, Rejection, Request, RequestId, Share, Urgent};
 use replica::Replica;
 use tokio::sync::Semaphore;
@@ -53,7 +52,7 @@ enum Room {
 struct OnTheirWay {
     ids: HashSet<RequestId>,
     used_bytes: BTreeMap<Room, usize>,
-    reclaims: BTreeMap<WithdrawalId, usize>,
+    reclaims: BTreeMap<quay_state::Reclaimed, usize>,
 }
 
 impl Room {
@@ -86,8 +85,8 @@ impl OnTheirWay {
         if *used_bytes + cost_bytes(request) > room.size_bytes() {
             return Err(TurnedAway::Busy);
         }
-        if let Some(Urgent::Reclaim(withdrawal)) = Urgent::of(request) {
-            let copies = self.reclaims.entry(withdrawal).or_default();
+        if let Some(Urgent::Reclaim(held)) = Urgent::of(request) {
+            let copies = self.reclaims.entry(held).or_default();
             if *copies == Urgent::COPIES_MAX {
                 return Err(TurnedAway::COPY);
             }
@@ -100,10 +99,10 @@ impl OnTheirWay {
     fn remove(&mut self, id: RequestId, request: &Request) {
         self.ids.remove(&id);
         *self.used_bytes.entry(Room::of(request)).or_default() -= cost_bytes(request);
-        if let Some(Urgent::Reclaim(withdrawal)) = Urgent::of(request)
-            && let Some(copies @ 2..) = self.reclaims.remove(&withdrawal)
+        if let Some(Urgent::Reclaim(held)) = Urgent::of(request)
+            && let Some(copies @ 2..) = self.reclaims.remove(&held)
         {
-            self.reclaims.insert(withdrawal, copies - 1);
+            self.reclaims.insert(held, copies - 1);
         }
     }
 }
@@ -219,7 +218,9 @@ mod tests {
     fn a_flood_of_transfers_or_of_one_owners_cancels_leaves_room_for_another_cancel() {
         let key = AccountKey::from_seed([1; 32]);
         let sign = |action| key.sign(NetworkId([0; 32]), Nonce(0), Amount::ZERO, action);
-        let cancel = |id| sign(BridgeAction::Cancel { withdrawal: WithdrawalId(id) }.into());
+        let cancel = |id| {
+            sign(BridgeAction::Cancel { withdrawal: quay_state::bridge::WithdrawalId(id) }.into())
+        };
         let transfer = sign(Action::transfer(key.id(), Amount::ONE_SAT));
         for (flood, refusal) in [(transfer, TurnedAway::Busy), (cancel(0), TurnedAway::COPY)] {
             let mut held = OnTheirWay::default();

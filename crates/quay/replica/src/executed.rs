@@ -20,7 +20,7 @@ use crate::{
 pub struct Applied {
     /// The block.
     pub block: Block,
-    /// One for each of its requests, in order.
+    /// One for each of its requests, in order, and then one for each of their legs.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// In the order that they happened.
     pub events: Vec<Event>,
@@ -30,14 +30,8 @@ pub struct Applied {
 }
 
 impl Applied {
-    /// A block read back from the log, which keeps no events. One that has lost its requests comes
-    /// with their `ids`.
-    pub(crate) fn from_log(
-        block: Block,
-        ids: Option<Vec<RequestId>>,
-        outcomes: Vec<Outcome>,
-    ) -> Self {
-        let ids = ids.unwrap_or_else(|| block.body.requests.iter().map(Request::id).collect());
+    /// A block read back from the log, which keeps no events. Each of `ids` names an outcome.
+    pub(crate) fn from_log(block: Block, ids: Vec<RequestId>, outcomes: Vec<Outcome>) -> Self {
         let outcomes = ids.into_iter().zip(outcomes).collect();
         let (events, outcome_tree) = Default::default();
         Self { block, outcomes, events, bridge_entry: None, outcome_tree }
@@ -48,7 +42,7 @@ impl Applied {
         let (facts, events) = contents.unwrap_or_default();
         let body = Body { facts, requests: Vec::new() };
         let block = Block { header: light.header.clone(), body };
-        Ok(Self { events, ..Self::from_log(block, None, Vec::new()) })
+        Ok(Self { events, ..Self::from_log(block, Vec::new(), Vec::new()) })
     }
 
     pub(crate) fn outcome_tree(&self) -> &Tree {

@@ -44,8 +44,9 @@ pub(crate) struct Record {
 /// The encoding of a block, and its certificate if it has one.
 pub(crate) type Encoded = (Vec<u8>, Option<Certificate>);
 
-/// What a row holds before its block: the certificate, the outcomes, and a carried block's ids.
-type Prefix = (Option<Certificate>, Vec<Outcome>, Option<Vec<RequestId>>);
+/// What a row holds before its block: the certificate, the outcomes, and a carried block's ids. A leg's
+/// outcome has its id beside it, since no request gives that.
+type Prefix = (Option<Certificate>, Vec<(Outcome, Option<RequestId>)>, Option<Vec<RequestId>>);
 
 impl Record {
     pub(crate) fn header(&self) -> &Header {
@@ -78,7 +79,12 @@ impl Record {
     }
 
     fn stored(&self) -> impl Serialize {
-        let outcomes: Vec<_> = self.applied.outcomes.iter().map(|(_, outcome)| outcome).collect();
+        let requests = self.applied.block.body.requests.len();
+        let outcomes = Vec::from_iter(self.applied.outcomes.iter().enumerate().map(
+            |(place, (id, outcome))| {
+                (outcome, (place >= requests && !self.is_carried).then_some(id))
+            },
+        ));
         let ids = || Vec::from_iter(self.applied.outcomes.iter().map(|(id, _)| id));
         // The block is last, so that it can be served without being decoded.
         (&self.certificate, outcomes, self.is_carried.then(ids), &self.applied.block)
@@ -87,6 +93,9 @@ impl Record {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
         let ((certificate, outcomes, ids), block): (Prefix, Block) = codec::decode(bytes)?;
         let is_carried = ids.is_some();
+        let (outcomes, legs): (_, Vec<_>) = outcomes.into_iter().unzip();
+        let requests = block.body.requests.iter().map(quay_state::Request::id);
+        let ids = ids.unwrap_or_else(|| requests.chain(legs.into_iter().flatten()).collect());
         Ok(Self {
             applied: Arc::new(Applied::from_log(block, ids, outcomes)),
             light: None,

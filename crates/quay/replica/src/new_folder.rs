@@ -34,7 +34,7 @@ pub struct CarriedBlock {
 impl From<CarriedBlock> for Record {
     fn from(CarriedBlock { header, facts, ids, outcomes, certificate }: CarriedBlock) -> Self {
         let block = Block { header, body: Body { facts, requests: Vec::new() } };
-        let applied = Arc::new(Applied::from_log(block, Some(ids), outcomes));
+        let applied = Arc::new(Applied::from_log(block, ids, outcomes));
         Self { applied, light: None, certificate, is_carried: true }
     }
 }

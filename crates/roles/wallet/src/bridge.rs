@@ -51,6 +51,10 @@ impl Bridge {
         &self.public.settings
     }
 
+    pub(crate) fn index_urls(&self) -> &[String] {
+        &self.public.index_urls
+    }
+
     /// Fails unless Quay proves the network file's founders and settings, from which every address
     /// is derived.
     pub async fn check_network_file(&self) -> anyhow::Result<()> {

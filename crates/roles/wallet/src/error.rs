@@ -63,6 +63,8 @@ pub enum Error {
     TooFewSignatures { got: usize, needed: usize },
     #[error(transparent)]
     Invoice(#[from] quay_state::BadInvoice),
+    #[error("no indexer answers, and only an indexer lists an account's locks")]
+    NoIndexer,
     #[error("an invoice must last from one second to 364 days")]
     InvoiceLifetime,
     #[error(transparent)]

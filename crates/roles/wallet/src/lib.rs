@@ -18,6 +18,7 @@ mod keychain;
 mod keys;
 mod link;
 mod link_error;
+mod locks;
 pub mod lookalikes;
 mod markers;
 mod payees;

@@ -4,11 +4,26 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{Amount, secp256k1::rand};
 use quay_state::{
-    AccountId, Action, Authorization, Expiry, Nonce, Nonces, Policy, Request, keys, policy_fee,
-    signatures_fee, transfer_fee,
+    AccountId, Action, Authorization, Expiry, Nonce, Nonces, Policy, Request, keys, lock_fee,
+    payments_fee, policy_fee, signatures_fee, transfer_fee,
 };
 
 use crate::{Bridge, Error};
+
+/// What one of a wallet's actions costs with one signature and no key, where a transfer costs `usual`.
+pub(crate) fn least_fee(usual: Amount, action: &Action) -> Amount {
+    match action {
+        Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo } => {
+            transfer_fee(usual, memo)
+        }
+        Action::SetPolicy(policy) => policy_fee(usual, policy),
+        Action::PayMany { payments } => payments_fee(usual, payments),
+        Action::Lock(terms) => lock_fee(usual, &terms.memo),
+        Action::Decline { .. } => usual,
+        Action::Bridge(action) if action.withdrawing().is_some() => usual,
+        _ => Amount::ZERO,
+    }
+}
 
 impl Bridge {
     /// The keys that act for an account now.
@@ -29,14 +44,9 @@ impl Bridge {
         let spent = self.quay.account(&account).await?.value.nonces;
         let row = self.quay.read(&keys::policies(&account)).await?;
         let policy = row.value.unwrap_or(Policy::of_one_key(account));
-        let extra = signatures_fee(usual, policy.threshold.into());
-        let fee = match &action {
-            Action::Transfer { memo, .. } | Action::CloseInvoice { code: memo } => {
-                transfer_fee(usual, memo) + extra
-            }
-            Action::SetPolicy(policy) => policy_fee(usual, policy) + extra,
-            Action::Bridge(action) if action.withdrawing().is_some() => usual + extra,
-            _ => Amount::ZERO,
+        let fee = match least_fee(usual, &action) {
+            Amount::ZERO => Amount::ZERO,
+            fee => fee + signatures_fee(usual, policy.threshold.into()),
         };
         let nonce = match action {
             Action::SetPolicy(_) => self.nonce_to_replace(account, &policy, &spent).await?,

@@ -9,6 +9,7 @@ mod committee;
 mod facts;
 mod invoices;
 mod lag;
+mod locks;
 mod policies;
 mod requests;
 mod room;
@@ -30,7 +31,7 @@ use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::OperatorId;
 
-use self::{committee::Committee, lag::Lag, policies::Policies, tariff::Tariff};
+use self::{committee::Committee, lag::Lag, locks::Locks, policies::Policies, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};
@@ -88,6 +89,7 @@ pub struct Books<'a> {
     pub mints: HashMap<OutPoint, Mint>,
     pub advances: HashMap<OutPoint, Advance>,
     pub withdrawals: Withdrawals,
+    pub locks: Locks,
     pub seats: BTreeMap<OperatorId, Seat>,
     pub slashings: BTreeMap<OperatorId, Slashing>,
     pub gains: Vec<Gain>,
@@ -153,6 +155,7 @@ impl<'a> Books<'a> {
             floats: BTreeMap::new(),
             advances: HashMap::new(),
             withdrawals: Withdrawals::default(),
+            locks: Locks::default(),
             seats: seats.collect(),
             slashings: BTreeMap::new(),
             gains: Vec::new(),
@@ -294,6 +297,7 @@ impl<'a> Books<'a> {
         let proposer = proposer.with_context(|| format!("Quay block {height} has no proposer"))?;
         self.policies.time_ms = block.header.time_ms;
         block.body.requests.iter().for_each(|it| self.enter_request(it, proposer, found));
+        self.return_locks(block.header.proposer);
         if let Some(successor) = &block.header.successor
             && !self.committee.hand_over(successor)
         {

@@ -38,7 +38,14 @@ impl Policies {
             return owners.len() >= policy.threshold.into();
         };
         let payee = match request.action.plain() {
-            Action::CloseKey { .. } | Action::CloseInvoice { .. } => return true,
+            Action::CloseKey { .. } | Action::CloseInvoice { .. } | Action::Unlock { .. } => {
+                return true;
+            }
+            Action::PayMany { payments } => {
+                let is_listed = |to| hot.payees.contains(&Payee::Account(to));
+                return hot.payees.is_empty() || payments.iter().all(|it| is_listed(it.to));
+            }
+            Action::Lock(terms) => Payee::Account(terms.to),
             Action::Transfer { to, .. } => Payee::Account(*to),
             Action::Bridge(Withdraw { script, .. } | WithdrawWithoutDeadline { script, .. }) => {
                 Payee::Script(script.clone())

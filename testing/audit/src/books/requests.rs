@@ -36,7 +36,12 @@ impl Books<'_> {
         if request.fee > Amount::ZERO {
             self.policies.spend(request, request.fee);
             self.accounts.change(payer).balance -= signed(request.fee);
-            let burned = signed(request.fee.min(self.founding.network.fee / 2));
+            let rows = match request.action.plain() {
+                Action::PayMany { payments } => 1 + payments.len() as u64,
+                Action::Lock(_) => 3,
+                _ => 1,
+            };
+            let burned = signed(request.fee.min(self.founding.network.fee / 2 * rows));
             self.accounts.credit(proposer, signed(request.fee) - burned);
             self.page.issued -= burned;
             if !matches!(request.action, Action::Bridge(BridgeAction::Advance(_))) {
@@ -48,9 +53,14 @@ impl Books<'_> {
             false => self.enter_action((id, request), payer, found),
         };
         if verdict != Verdict::Refused {
-            self.settled_invoices.extend(request.action.invoice_code().map(str::to_lowercase));
+            self.settle_invoices(request);
         }
-        if verdict != Verdict::Unjudged && !self.nonces.insert((payer, request.nonce.0)) {
+        let is_free_unlock =
+            request.fee == Amount::ZERO && matches!(request.action, Action::Unlock { .. });
+        if verdict != Verdict::Unjudged
+            && !is_free_unlock
+            && !self.nonces.insert((payer, request.nonce.0))
+        {
             let text = format!("request {id} in Quay block {at} uses a nonce a second time");
             found.add(Promise::Final, text);
         }
@@ -79,6 +89,23 @@ impl Books<'_> {
                 Verdict::Transferred
             }
             Action::Transfer { .. } => Verdict::Refused,
+            Action::PayMany { payments } => {
+                let total =
+                    payments.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.amount));
+                if !total.is_some_and(|total| self.pay((id, request), payer, total)) {
+                    return Verdict::Refused;
+                }
+                payments.iter().for_each(|it| self.accounts.credit(it.to, signed(it.amount)));
+                Verdict::Transferred
+            }
+            Action::Lock(terms)
+                if self.may_lock(terms) && self.pay((id, request), payer, terms.amount) =>
+            {
+                self.enter_lock(id, request.account, terms)
+            }
+            Action::Lock(_) => Verdict::Refused,
+            Action::Unlock { lock, secret } => self.enter_unlock(*lock, secret, found),
+            Action::Decline { lock } => self.enter_decline(*lock, request.account),
             Action::Bridge(
                 action @ (BridgeAction::Withdraw { script, amount, fee_max }
                 | BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max }),

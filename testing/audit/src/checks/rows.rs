@@ -28,6 +28,11 @@ pub fn check_row(books: &Books, at: QuayHeight, row: &Row, found: &mut Violation
                 report(Promise::Paid, format!("withdrawal {id} {what}"));
             }
         }
+        Row::Lock(id, row) => {
+            if let Err(what) = books.locks.check(id, row.as_ref(), at) {
+                report(Promise::Backed, format!("lock {id} {what}"));
+            }
+        }
         _ => {}
     }
 }

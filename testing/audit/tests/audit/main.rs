@@ -9,6 +9,7 @@ mod doctored_ledgers;
 mod doctored_waits;
 mod honest;
 mod invoices;
+mod locks;
 mod overtaking;
 mod plays;
 mod policies;

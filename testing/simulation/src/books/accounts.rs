@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{Amount, OutPoint, Txid};
 use params::KeelHeight;
 use quay_state::{
-    AccountId, Event, State,
+    AccountId, Event, Request, State,
     bridge::{BridgeEvent, Lot, LotStatus, Member, Reservation, SweepPlanId, WithdrawalId},
 };
 use tx_graph::{Claimant, OperatorId};
@@ -13,6 +13,7 @@ use tx_graph::{Claimant, OperatorId};
 use super::{
     asked::{Asked, End, Part},
     chain::Reading,
+    locks::Locks,
 };
 use crate::{
     Scenario, Violation,
@@ -37,6 +38,7 @@ pub(super) struct Accounts {
     pub(super) charged: BTreeMap<OperatorId, Amount>,
     /// All that went into escrow, less what went back to its user.
     escrowed: Amount,
+    locks: Locks,
     /// The confirmed withdrawals, numbered as in the scenario.
     pub(super) withdrawals: BTreeMap<usize, Asked>,
     /// Who has bought each deposit's mint.
@@ -56,6 +58,7 @@ impl Accounts {
             cashed: BTreeMap::new(),
             charged: BTreeMap::new(),
             escrowed: Amount::ZERO,
+            locks: Locks::default(),
             withdrawals: BTreeMap::new(),
             lenders: BTreeMap::new(),
             minted: BTreeMap::new(),
@@ -105,10 +108,14 @@ impl Accounts {
     ) -> Result<(), Violation> {
         let mut debits: Vec<_> =
             block.requests.iter().map(|(it, _)| (it.account, it.fee)).collect();
-        let burned = block.state.rules().fee / 2;
-        let fees = debits.iter().filter_map(|(_, fee)| fee.checked_sub(burned)).sum();
+        let kept = |request: &Request| request.fee - block.state.rules().burned_of(request);
+        let fees = block.requests.iter().map(|(request, _)| kept(request)).sum();
         self.credit(self.sequencers[usize::from(block.proposer.0)], fees);
         self.sequencers.clone_from(&block.state.rules().sequencers);
+        for (from, to, amount) in self.locks.enter(block)? {
+            debits.push((from, amount));
+            self.credit(to, amount);
+        }
         for event in &block.events {
             let Event::Bridge(event) = event else { continue };
             if let BridgeEvent::Escrowed { account, amount, fee, .. } = *event {

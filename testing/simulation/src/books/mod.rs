@@ -12,6 +12,7 @@ mod custody;
 mod deadlines;
 mod ending;
 mod figures;
+mod locks;
 mod paths;
 mod statements;
 mod unsweeps;

@@ -1,7 +1,7 @@
 //! Names what the ledgers did, for the coverage counts and the trace.
 
 use quay_state::{
-    Action, Event, Outcome, State,
+    Action, Event, Leg, LegRole, Outcome, State,
     bridge::{BridgeAction, BridgeEvent, LotStatus},
 };
 use tx_graph::Claimant;
@@ -77,6 +77,11 @@ pub(super) fn note_block(stage: &mut SimulationStage, height: usize) {
         );
     }
     for event in &block.events {
+        paths.extend(match event {
+            Event::Leg(Leg { role: LegRole::Unlock, .. }) => Some("quay: unlocks a lock"),
+            Event::Leg(Leg { role: LegRole::Return, .. }) => Some("quay: returns a lock"),
+            _ => None,
+        });
         let Event::Bridge(event) = event else { continue };
         tracing::info!("{event:?}");
         paths.extend(of_event(parent, &block.state, event));

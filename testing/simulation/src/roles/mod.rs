@@ -3,6 +3,7 @@
 
 mod handovers;
 mod lenders;
+mod lockers;
 mod operator;
 mod replica;
 mod sequencer;
@@ -20,3 +21,4 @@ pub(crate) use self::{
     users::{Paid, Users, payee},
     watch::Watch,
 };
+pub(crate) use lockers::lock_and_unlock;

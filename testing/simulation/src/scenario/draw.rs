@@ -125,6 +125,7 @@ impl Scenario {
             shifts: Vec::new(),
             lenders: Vec::new(),
             replacements: Vec::new(),
+            locks: 0,
             ticks_per_block: TICKS_PER_BLOCK,
             seed,
             settings,

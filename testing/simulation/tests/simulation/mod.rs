@@ -3,6 +3,7 @@
 mod attacks;
 mod commitments;
 mod deadlines;
+mod locks;
 mod migrations;
 mod seeds;
 mod thefts;

@@ -27,6 +27,7 @@ pub enum Row {
     Lane(LaneId),
     Batch(BatchId),
     Advanced(params::KeelHeight),
+    Locks,
 }
 
 /// How a state breaks an invariant.

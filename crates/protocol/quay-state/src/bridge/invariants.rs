@@ -21,6 +21,7 @@ impl State {
         }
         self.check_credit()?;
         self.check_solvency()?;
+        self.covers_its_locks().then_some(()).ok_or(Defect::Inconsistent(Row::Locks))?;
         self.check_watches()?;
         self.check_deposits()?;
         self.check_advances()?;
@@ -32,7 +33,7 @@ impl State {
         self.defect.get(&()).copied().map_or(Ok(()), Err)
     }
 
-    /// All that Quay owes: balances, escrow, bonds and credit. Burned fees count too, since their
+    /// All that Quay owes: balances (with the locks), escrow, bonds and credit. Burned fees count too, since their
     /// coins never leave the vault.
     pub fn owed(&self) -> Amount {
         let escrow = self.withdrawals.iter().filter(|(_, it)| {

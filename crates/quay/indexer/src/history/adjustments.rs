@@ -57,7 +57,7 @@ impl Executed<'_> {
         }
         let rules = before.rules();
         if let Some(&proposer) = rules.sequencers.get(usize::from(block.header.proposer.0)) {
-            let kept = block.body.requests.iter().map(|it| it.fee - rules.burned_of(it.fee));
+            let kept = block.body.requests.iter().map(|it| it.fee - rules.burned_of(it));
             let fees = kept.map(|it| i128::from(it.to_sat())).sum();
             add(AdjustmentReason::Fees, proposer, fees);
             *rest.entry(proposer).or_default() -= fees;

@@ -41,7 +41,7 @@ pub struct Batch {
 }
 
 /// A thing as it stood before a block, if it did, and as it stands after.
-type Change = (Option<Record>, Record);
+pub(super) type Change = (Option<Record>, Record);
 
 impl Batch {
     /// Adds a block to `batch`, or starts one with it.
@@ -90,6 +90,8 @@ impl Executed<'_> {
             changes.extend(self.withdrawals());
         }
         changes.extend(self.requests().map(|record| (None, record)));
+        changes.extend(self.locks());
+        changes.extend(self.legs().map(|record| (None, record)));
         let header = &self.block.header;
         let entry = |(number, (before, record)): (u32, Change)| {
             let position = Position::new(header.height.0, number);
@@ -270,19 +272,8 @@ impl Executed<'_> {
             use BridgeAction::*;
             let (account, fee) = (self.after.address_of(request.account), request.fee.to_sat());
             let action = match request.action.plain() {
-                Action::Transfer { to, amount, memo } if outcome.is_accepted() => {
-                    return Some(Record::Transfer(Transfer {
-                        request: id,
-                        from: account,
-                        to: self.after.address_of(*to),
-                        amount: amount.to_sat(),
-                        memo: memo.clone(),
-                        fee,
-                        nonce: request.nonce.0,
-                        salt: 0,
-                        expiry_s: request.expiry_s.0,
-                        key: request.action.key(),
-                    }));
+                Action::Transfer { .. } if outcome.is_accepted() => {
+                    return self.transfer(id, request);
                 }
                 Action::Bridge(Withdraw { .. } | WithdrawWithoutDeadline { .. })
                     if outcome.is_accepted() =>
@@ -300,6 +291,10 @@ impl Executed<'_> {
                 Action::SetPolicy(_) => "set_policy",
                 Action::CloseKey { .. } => "close_key",
                 Action::CloseInvoice { .. } => "close_invoice",
+                Action::PayMany { .. } => "pay_many",
+                Action::Lock(_) => "lock",
+                Action::Unlock { .. } => "unlock",
+                Action::Decline { .. } => "decline",
                 _ => "other",
             };
             let refusal =
@@ -312,6 +307,31 @@ impl Executed<'_> {
                 refusal,
             }))
         })
+    }
+
+    /// The transfers that Quay made for locks, and for requests that pay many.
+    fn legs(&self) -> impl Iterator<Item = Record> {
+        let legs = self.events.iter().filter_map(|event| match event {
+            Event::Leg(leg) => Some(leg.as_request()),
+            _ => None,
+        });
+        legs.filter_map(|leg| self.transfer(leg.id(), &leg))
+    }
+
+    fn transfer(&self, id: RequestId, request: &quay_state::Request) -> Option<Record> {
+        let Action::Transfer { to, amount, memo } = request.action.plain() else { return None };
+        Some(Record::Transfer(Transfer {
+            request: id,
+            from: self.after.address_of(request.account),
+            to: self.after.address_of(*to),
+            amount: amount.to_sat(),
+            memo: memo.clone(),
+            fee: request.fee.to_sat(),
+            nonce: request.nonce.0,
+            salt: 0,
+            expiry_s: request.expiry_s.0,
+            key: request.action.key(),
+        }))
     }
 
     fn outcomes(&self) -> impl Iterator<Item = (RequestId, &quay_state::Request, &Outcome)> {

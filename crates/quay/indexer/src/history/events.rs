@@ -10,7 +10,7 @@ use super::{Cause, DepositStep, Entry, Record};
 pub struct AccountEvent {
     /// The party.
     pub account: AccountAddress,
-    /// Whether the party is a transfer's sender or a deposit's lender. An entry has at most one event
+    /// Whether the party is a transfer's sender, a lock's payer or a deposit's lender. An entry has at most one event
     /// with each value.
     pub is_payers: bool,
     /// Its type, such as `deposit.minted`.
@@ -47,6 +47,7 @@ impl Entry {
                 });
                 [event(deposit.account, false, name)].into_iter().chain(lenders).collect()
             }
+            Record::Lock(lock) => vec![event(lock.to, false, name), event(lock.from, true, name)],
             Record::Withdrawal(withdrawal) => vec![event(withdrawal.account, false, name)],
             Record::Request(request) => vec![event(request.account, false, name)],
             Record::Adjustment(adjustment) => vec![event(adjustment.account, false, name)],

@@ -32,6 +32,11 @@ pub struct Item {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub exact_nonce: Option<String>,
+    /// Set on a transfer that Quay made for the request in its `key`: `payment` for one of a `pay_many`, or
+    /// else `lock`, `unlock` or `return`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub leg: Option<&'static str>,
     /// Set on a deposit or a withdrawal that has waited too long. No entry marks that moment, so the
     /// API takes it from Quay's state.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -77,7 +82,9 @@ impl Item {
             }
             _ => None,
         };
+        let leg = if let Record::Transfer(it) = &record { it.leg() } else { None };
         Self {
+            leg: leg.map(|(role, _)| role.name()),
             record,
             cursor,
             height,

@@ -19,6 +19,7 @@ mod events;
 mod feed;
 mod item;
 mod lists;
+mod locks;
 mod movements;
 mod packing;
 mod packs;

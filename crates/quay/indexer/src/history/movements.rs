@@ -36,10 +36,13 @@ impl Term {
     /// The list of an account's movements of one kind and direction.
     ///
     /// A deposit or a withdrawal is in its account's own list from its first entry on, and its credit
-    /// comes in a later one. So those credits have lists to themselves.
+    /// comes in a later one. So those credits have lists to themselves. A lock has no movements, so its
+    /// list of them is one that stays empty.
     pub fn movements(account: AccountId, kind: Kind, direction: Direction) -> Self {
         match (kind, direction) {
-            (Kind::Deposit | Kind::Withdrawal, Direction::In) => Self::Credit(account, kind),
+            (Kind::Deposit | Kind::Withdrawal, Direction::In) | (Kind::Lock, _) => {
+                Self::Credit(account, kind)
+            }
             _ => Self::Account(account, kind, direction),
         }
     }

@@ -7,7 +7,7 @@
 use std::fmt;
 
 use bitcoin::{BlockHash, OutPoint, ScriptBuf, Txid};
-use quay_state::{AccountAddress, Digest, PaymentKey, RequestId};
+use quay_state::{AccountAddress, Digest, Expiry, LegRole, Nonce, PaymentKey, RequestId, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 use utoipa::ToSchema;
@@ -36,6 +36,7 @@ pub enum Record {
     Block(Block),
     KeelchainBlock(KeelchainBlock),
     Adjustment(Adjustment),
+    Lock(Lock),
 }
 
 /// The binary encoding can't read a tag that is a field, nor a field that older entries lack.
@@ -51,6 +52,7 @@ enum Stored {
     KeelchainBlock(KeelchainBlock),
     Adjustment(Adjustment),
     KeyedTransfer(Transfer),
+    Lock(Lock),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +83,7 @@ pub(super) fn store<S: Serializer>(record: &Record, to: S) -> Result<S::Ok, S::E
         Record::Block(it) => Stored::Block(it),
         Record::KeelchainBlock(it) => Stored::KeelchainBlock(it),
         Record::Adjustment(it) => Stored::Adjustment(it),
+        Record::Lock(it) => Stored::Lock(it),
     };
     stored.serialize(to)
 }
@@ -96,6 +99,7 @@ pub(super) fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Record, D::Erro
         Stored::Block(it) => Record::Block(it),
         Stored::KeelchainBlock(it) => Record::KeelchainBlock(it),
         Stored::Adjustment(it) => Record::Adjustment(it),
+        Stored::Lock(it) => Record::Lock(it),
     })
 }
 
@@ -225,12 +229,62 @@ pub struct Transfer {
     pub salt: u32,
     /// 0 for a request from before requests had one.
     pub expiry_s: u32,
-    /// The digest of the sender's idempotency key, if it gave one.
+    /// The digest of the sender's idempotency key, if it gave one. For a leg, it is the id of the request
+    /// that paid many or made the lock.
     #[schema(value_type = Option<Hex32>, required)]
     pub key: Option<PaymentKey>,
 }
 
-/// A reclaim, or a request that paid a fee and made no transfer or withdrawal.
+impl Transfer {
+    /// What it does, and for which request, if Quay made it on that request's behalf.
+    pub fn leg(&self) -> Option<(LegRole, RequestId)> {
+        let role = LegRole::of(Expiry(self.expiry_s), Nonce(self.nonce));
+        role.zip(self.key.map(|key| RequestId(key.0)))
+    }
+}
+
+/// Coins that are held until a secret is shown. They move by transfers, so this changes no balance.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[schema(as = LockRecord)]
+pub struct Lock {
+    /// The request that made it, which is its id.
+    #[schema(value_type = Hex32)]
+    pub request: RequestId,
+    #[schema(value_type = Account)]
+    pub from: AccountAddress,
+    #[schema(value_type = Account)]
+    pub to: AccountAddress,
+    pub amount: u64,
+    /// Any text that the payer chose. Escape it before you show it.
+    pub memo: String,
+    /// The SHA-256 of its secret.
+    #[schema(value_type = Hex32)]
+    pub hash: Digest,
+    /// Its timeout in Unix time, unless that is a `timeout_height`.
+    #[schema(required)]
+    pub timeout_s: Option<u32>,
+    #[schema(required)]
+    pub timeout_height: Option<u32>,
+    pub state: LockStep,
+    /// Once it is unlocked.
+    #[schema(value_type = Option<Hex32>, required)]
+    pub secret: Option<Secret>,
+}
+
+/// The secret still works on one that is `overdue`. The last three are final. `declined` means that the
+/// payee gave it back.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum LockStep {
+    Open,
+    Overdue,
+    Unlocked,
+    Returned,
+    Declined,
+}
+
+/// A reclaim, or a request that paid a fee and is no transfer or withdrawal.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[schema(as = RequestRecord)]
 pub struct Request {
@@ -239,7 +293,7 @@ pub struct Request {
     #[schema(value_type = Account)]
     pub account: AccountAddress,
     /// `transfer`, `withdraw`, `reclaim`, `cancel`, `open_address`, `advance`, `seat`, `set_policy`, `close_key`,
-    /// `close_invoice` or `other`.
+    /// `close_invoice`, `pay_many`, `lock`, `unlock`, `decline` or `other`.
     pub action: String,
     pub fee: u64,
     /// Why it changed nothing, if it was refused.
@@ -405,6 +459,7 @@ impl Record {
             Self::Deposit(it) => Some(it.state.into()),
             Self::Withdrawal(it) => Some(it.state.into()),
             Self::Claim(it) => Some(it.state.into()),
+            Self::Lock(it) => Some(it.state.into()),
             Self::KeelchainBlock(it) => Some(it.state.into()),
             Self::Transfer(_)
             | Self::Request(_)

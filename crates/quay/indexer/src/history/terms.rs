@@ -34,11 +34,13 @@ pub enum Term {
     Hash([u8; 32]),
     /// The entries in which deposits, or withdrawals that were reclaimed, paid this account.
     Credit(AccountId, Kind),
+    /// Every entry of this lock.
+    Lock(RequestId),
 }
 
 impl Term {
     /// The kind and the direction of each list that an account can have.
-    pub const ACCOUNT_LISTS: [(Kind, Direction); 9] = {
+    pub const ACCOUNT_LISTS: [(Kind, Direction); 11] = {
         use {Direction::*, Kind::*};
         [
             (Deposit, In),
@@ -50,6 +52,8 @@ impl Term {
             (Request, Out),
             (Adjustment, In),
             (Adjustment, Out),
+            (Lock, In),
+            (Lock, Out),
         ]
     };
 
@@ -86,6 +90,7 @@ impl Record {
             Self::Deposit(it) => Some(Term::Deposit(it.outpoint)),
             Self::Withdrawal(it) => Some(Term::Withdrawal(it.id)),
             Self::Claim(it) => Some(Term::Claim(it.txid)),
+            Self::Lock(it) => Some(Term::Lock(it.request)),
             Self::KeelchainBlock(it) => Some(Term::KeelchainBlock(it.keelchain_height)),
             Self::Transfer(_)
             | Self::Request(_)
@@ -132,7 +137,11 @@ impl Record {
                     account(it.from, Out),
                     account(it.to, In),
                     Some(Request(it.request)),
+                    it.leg().map(|(_, source)| Request(source)),
                 ]);
+            }
+            Self::Lock(it) => {
+                terms.extend([account(it.from, Out), account(it.to, In), Some(Request(it.request))])
             }
             Self::Request(it) => {
                 terms.extend([account(it.account, Out), Some(Request(it.request))])

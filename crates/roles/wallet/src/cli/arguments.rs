@@ -13,6 +13,7 @@ use super::{
     amounts::parse_coins,
     customers::Addresses,
     invoice_arguments::{InvoiceCommand, NewInvoice},
+    lock_arguments::{LockCommand, Payments},
     policy_arguments::{PolicyCommand, Rotation, Unsigned},
 };
 use crate::{Descriptor, LinkError, PaymentLink, QuayPayee, coins};
@@ -40,7 +41,7 @@ pub struct Arguments<C: Subcommand = Command> {
     /// run had --again too, give it once more than that run did.
     #[arg(long, global = true, action = clap::ArgAction::Count)]
     pub again: u8,
-    /// A name of your own for a `send` or a `withdraw`, such as an invoice's number. However often
+    /// A name of your own for a `send`, `send-many`, `lock make` or `withdraw`. However often
     /// the command is run with that name, from any copy of the wallet, it pays once.
     #[arg(long, global = true, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub id: Option<String>,
@@ -84,6 +85,11 @@ pub enum Command {
         #[arg(long, default_value = "", hide_default_value = true)]
         memo: String,
     },
+    /// Pay up to 1,000 accounts on Quay at once: all of them, or none.
+    SendMany(Payments),
+    /// Hold coins for someone until a secret is shown, as in an escrow.
+    #[command(subcommand)]
+    Lock(LockCommand),
     /// Move coins to Keelchain: to an address, or else to this wallet's own.
     Withdraw(Withdraw),
     /// Ask to be paid: make an invoice, and print its link. It makes no request to Quay.
@@ -213,6 +219,16 @@ impl Command {
             Self::Withdraw(Withdraw { payee, quote: false, .. }) => crossing("withdraw", payee),
             Self::Send { amount, to, memo } if memo.is_empty() => Ok(format!("send {amount} {to}")),
             Self::Send { amount, to, memo } => Ok(format!("send {amount} {to} --memo {memo}")),
+            Self::SendMany(Payments { pairs, memo }) => {
+                Ok(format!("send-many {}", quay_state::Digest::of("wallet/order", &(pairs, memo))))
+            }
+            Self::Lock(LockCommand::Make(lock)) => Ok(format!(
+                "lock make {} {} --hash {} --memo {:?}",
+                lock.amount.to_btc(),
+                lock.to,
+                lock.hash,
+                lock.memo
+            )),
             Self::Deposit(Deposit {
                 amount: Some(size),
                 quote: false,
@@ -220,7 +236,9 @@ impl Command {
                 psbt: false,
                 ..
             }) => Ok(format!("deposit {size}")),
-            _ => bail!("--id goes with a `send` or a `withdraw` that pays"),
+            _ => bail!(
+                "--id goes with a `send` or a `withdraw` that pays, a `send-many` or a `lock make`"
+            ),
         }
     }
 }

@@ -15,6 +15,8 @@ mod invoice_proofs;
 mod invoice_report;
 mod keyed;
 mod known_invoices;
+mod lock_arguments;
+mod locking;
 mod memory;
 mod named;
 mod needs;
@@ -56,6 +58,7 @@ pub use asking::confirm;
 use bip39::Mnemonic;
 pub use file::WalletFile;
 use invoice_arguments::InvoiceCommand;
+use lock_arguments::LockCommand;
 use needs::Needs;
 pub use network_file::NetworkOptions;
 use node_runtime::Passphrase;
@@ -121,6 +124,13 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
             let keys = accounts::open(&wallet, number, &file)?;
             Report::identity(network.address_of(keys.account.id()), &keys)
         }
+        Command::Lock(LockCommand::Secret) => locking::new_secret(),
+        Command::Lock(LockCommand::Show { lock }) => {
+            locking::show(&Bridge::new(network.load()?)?, lock).await?
+        }
+        Command::Lock(LockCommand::Unlock { lock, secret }) => {
+            locking::unlock(&Bridge::new(network.load()?)?, lock, secret).await?
+        }
         Command::New(making) => {
             let needs = needs_of(&making);
             let mnemonic = needs.new_mnemonic();
@@ -168,7 +178,12 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Invoice(InvoiceCommand::Close { invoice }) => {
             session.online().await?.close_invoice(invoice).await
         }
+        Command::SendMany(payments) => session.online().await?.send_many(payments).await,
+        Command::Lock(LockCommand::Make(asked)) => session.online().await?.make_lock(asked).await,
+        Command::Lock(LockCommand::List) => session.online().await?.list_locks().await,
+        Command::Lock(LockCommand::Decline { lock }) => session.online().await?.decline(lock).await,
         Command::Account(_)
+        | Command::Lock(_)
         | Command::Invoice(_)
         | Command::New(_)
         | Command::Restore(_)

@@ -10,8 +10,8 @@ use tempfile::NamedTempFile;
 
 use super::{asking, file::folder_of, report::Report, wording::Wording};
 
-/// Far more than the largest policy with every owner's signature.
-const FILE_BYTES_MAX: u64 = 65_536;
+/// More than the largest request takes as JSON, with every owner's signature.
+const FILE_BYTES_MAX: u64 = 2 << 20;
 
 /// The file's contents. `request` is as `POST /v1/requests` takes it.
 #[derive(Serialize, Deserialize)]

@@ -38,6 +38,9 @@ impl Session {
                 );
                 Action::Transfer { to: to.on(network)?, amount: exactly(amount)?, memo }
             }
+            Command::SendMany(payments) => payments.action(network)?,
+            Command::Lock(super::LockCommand::Make(asked)) => asked.action(network)?,
+            Command::Lock(super::LockCommand::Decline { lock }) => Action::Decline { lock },
             Command::Withdraw(asked @ Withdraw { quote: false, .. }) => {
                 self.withdrawal_for(asked).await?.into()
             }
@@ -100,7 +103,8 @@ impl Session {
 }
 
 pub(super) const UNSIGNED_USE: &str = "--unsigned goes with `send`, `withdraw`, `cancel` of a withdrawal, \
-                                       `reclaim`, `invoice close`, `policy set` and `rotate`";
+                                       `reclaim`, `send-many`, `lock make`, `lock decline`, `invoice close`, \
+                                       `policy set` and `rotate`";
 
 fn exactly(size: Size) -> anyhow::Result<Amount> {
     match size {

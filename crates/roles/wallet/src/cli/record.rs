@@ -1,7 +1,7 @@
 //! What a wallet file remembers of a payment, so that it is made once.
 
 use bitcoin::{Amount, ScriptBuf, hashes::sha256};
-use quay_state::{AccountId, Action, RequestId, bridge::BridgeAction};
+use quay_state::{AccountId, Action, Digest, RequestId, bridge::BridgeAction};
 use serde::{Deserialize, Serialize};
 
 use crate::versions::Versions;
@@ -60,10 +60,27 @@ impl Asked {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Payment {
-    Deposit { amount: Amount },
-    OnKeelchain { script: ScriptBuf, amount: Amount },
-    Send { to: AccountId, amount: Amount, memo: String },
-    Withdrawal { script: ScriptBuf, amount: Amount },
+    Deposit {
+        amount: Amount,
+    },
+    OnKeelchain {
+        script: ScriptBuf,
+        amount: Amount,
+    },
+    Send {
+        to: AccountId,
+        amount: Amount,
+        memo: String,
+    },
+    Withdrawal {
+        script: ScriptBuf,
+        amount: Amount,
+    },
+    /// A lock or a `send-many`, by its [`quay_state::PaymentTerms`].
+    Other {
+        payee: Digest,
+        amount: Amount,
+    },
 }
 
 /// How a payment was made.
@@ -81,7 +98,8 @@ impl Payment {
         let (Self::Deposit { amount }
         | Self::OnKeelchain { amount, .. }
         | Self::Send { amount, .. }
-        | Self::Withdrawal { amount, .. }) = self;
+        | Self::Withdrawal { amount, .. }
+        | Self::Other { amount, .. }) = self;
         *amount
     }
 
@@ -92,6 +110,7 @@ impl Payment {
             Self::OnKeelchain { script, .. } => Self::OnKeelchain { script, amount },
             Self::Send { to, memo, .. } => Self::Send { to, amount, memo },
             Self::Withdrawal { script, .. } => Self::Withdrawal { script, amount },
+            Self::Other { payee, .. } => Self::Other { payee, amount },
         }
     }
 
@@ -102,7 +121,7 @@ impl Payment {
                 BridgeAction::Withdraw { script, amount, .. }
                 | BridgeAction::WithdrawWithoutDeadline { script, amount, .. },
             ) => Some(Self::Withdrawal { script, amount }),
-            _ => None,
+            other => other.terms().map(|it| Self::Other { payee: it.payee, amount: it.amount }),
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Requests and policies in words, for someone who is about to sign one.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::bail;
 use bitcoin::{Address, Script};
 use quay_state::{
-    AccountAddress, AccountId, Action, Payee, Policy, Request,
+    AccountAddress, AccountId, Action, Payee, Payment, Policy, Request, Timeout,
     bridge::{BridgeAction, ReclaimForm},
 };
 use serde_json::json;
@@ -23,16 +25,46 @@ impl Wording {
 
     /// All that a request does. It fails for any kind that a wallet doesn't make.
     pub(super) fn request(&self, request: &Request) -> anyhow::Result<String> {
-        let action = match request.action.plain() {
-            Action::Transfer { to, amount, memo } => {
-                // Quoting shows control characters, which could otherwise rewrite the terminal's line.
-                let memo = if memo.is_empty() {
-                    String::new()
-                } else {
-                    format!(", with the memo {memo:?}")
-                };
-                format!("Send {} to {}{memo}.", coins(*amount), self.account(*to))
+        let (account, fee) = (self.account(request.account), coins(request.fee));
+        let action = self.action(request.action.plain())?;
+        Ok(format!("From the account {account}, for a fee of {fee}:\n{action}"))
+    }
+
+    /// Quoting shows control characters, which could otherwise rewrite the terminal's line.
+    pub(super) fn memo(memo: &str) -> String {
+        if memo.is_empty() { String::new() } else { format!(", with the memo {memo:?}") }
+    }
+
+    pub(super) fn timeout(timeout: Timeout) -> String {
+        match timeout {
+            Timeout::TimeS(time_s) => {
+                let time = UNIX_EPOCH + Duration::from_secs(time_s.0.into());
+                humantime::format_rfc3339_seconds(time).to_string()
             }
+            Timeout::KeelchainHeight(height) => format!("Keelchain block {height}"),
+        }
+    }
+
+    pub(super) fn action(&self, action: &Action) -> anyhow::Result<String> {
+        let sending = |to: AccountId, amount, memo: &str| {
+            format!("Send {} to {}{}.", coins(amount), self.account(to), Self::memo(memo))
+        };
+        Ok(match action {
+            Action::Transfer { to, amount, memo } => sending(*to, *amount, memo),
+            Action::PayMany { payments } => {
+                let lines = payments.iter().map(|it| sending(it.to, it.amount, &it.memo) + "\n");
+                let (count, total) = (payments.len(), coins(Payment::total(payments)));
+                format!("{}That is {count} payments of {total} in all.", String::from_iter(lines))
+            }
+            Action::Lock(terms) => format!(
+                "Lock {} for {} until {}, under the hash {}{}.",
+                coins(terms.amount),
+                self.account(terms.to),
+                Self::timeout(terms.timeout),
+                terms.hash,
+                Self::memo(&terms.memo),
+            ),
+            Action::Decline { lock } => format!("Give the lock {lock} back to its payer."),
             Action::Bridge(action) if let Some(asked) = action.withdrawing() => format!(
                 "Withdraw {} to {}{}, with at most {} on top for its operator.",
                 coins(asked.amount),
@@ -54,9 +86,7 @@ impl Wording {
                 format!("Replace all of its keys.\n{}", self.policy(policy).text)
             }
             _ => bail!("that is no request that a wallet makes"),
-        };
-        let (account, fee) = (self.account(request.account), coins(request.fee));
-        Ok(format!("From the account {account}, for a fee of {fee}:\n{action}"))
+        })
     }
 
     pub(super) fn policy(&self, policy: &Policy) -> Report {

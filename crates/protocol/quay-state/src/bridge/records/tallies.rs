@@ -83,9 +83,19 @@ impl State {
             if keeps_books {
                 self.add_to_tally(account, Tallied::Sent, amount);
             }
-            if self.keeps_books(to) {
-                self.add_to_tally(to, Tallied::Received, amount);
-            }
+            self.tally_receipt(to, amount);
+        }
+    }
+
+    pub(crate) fn tally_sending(&mut self, from: AccountId, amount: Amount) {
+        if self.keeps_books(from) {
+            self.add_to_tally(from, Tallied::Sent, amount);
+        }
+    }
+
+    pub(crate) fn tally_receipt(&mut self, to: AccountId, amount: Amount) {
+        if self.keeps_books(to) {
+            self.add_to_tally(to, Tallied::Received, amount);
         }
     }
 

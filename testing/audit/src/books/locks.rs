@@ -1,0 +1,179 @@
+//! Locks. Each ends once: at its payee if the secret is shown in time, and otherwise at its payer.
+
+use std::collections::{BTreeSet, HashMap};
+
+use bitcoin::hashes::{Hash, sha256};
+use quay_state::{
+    AccountId, Invoice, Lock, LockId, LockState, LockTerms, QuayHeight, Secret, SequencerIndex,
+    Timeout,
+};
+
+use super::{Books, Verdict};
+use crate::findings::{Promise, Violations};
+use crate::units::signed;
+
+const YEAR_S: u64 = 365 * 24 * 60 * 60;
+const YEAR_BLOCKS: u32 = 365 * 144;
+/// The beat in which a timeout falls, and five whole ones.
+const GRACE_BEATS: u64 = 6;
+const FOUND_OVERDUE_MAX: usize = 2_048;
+const RETURNED_MAX: usize = 256;
+
+struct Held {
+    payer: AccountId,
+    terms: LockTerms,
+    made_at: QuayHeight,
+    /// When it ended, and whether its payee got it.
+    end: Option<(QuayHeight, bool)>,
+}
+
+/// The beat of Quay's clock that is under way.
+struct Beat {
+    began_ms: u64,
+    proposers: BTreeSet<SequencerIndex>,
+}
+
+#[derive(Default)]
+pub struct Locks {
+    all: HashMap<LockId, Held>,
+    /// Those that wait for a time, and then those that wait for a height.
+    open: [BTreeSet<(u32, LockId)>; 2],
+    /// By the beat with which each returns.
+    overdue: BTreeSet<(u64, LockId)>,
+    beats: u64,
+    beat: Option<Beat>,
+}
+
+impl Locks {
+    /// Checks a lock's certified row after block `at`.
+    pub fn check(
+        &self,
+        id: &LockId,
+        row: Option<&Lock>,
+        at: QuayHeight,
+    ) -> Result<(), &'static str> {
+        let Some(held) = self.all.get(id).filter(|held| held.made_at <= at) else {
+            return row.map_or(Ok(()), |_| Err("was never made"));
+        };
+        let is_paid = held.end.filter(|(ended, _)| *ended <= at).map(|(_, is_paid)| is_paid);
+        let Some(row) = row else { return is_paid.map(drop).ok_or("is gone with its coins") };
+        if (row.payer, &row.terms) != (held.payer, &held.terms) {
+            return Err("is not what its payer asked for");
+        }
+        match (row.state, is_paid) {
+            (LockState::Open | LockState::Overdue { .. }, None)
+            | (LockState::Unlocked { .. }, Some(true))
+            | (LockState::Returned { .. }, Some(false)) => Ok(()),
+            (LockState::Returned { .. }, Some(true)) => Err("was unlocked, and has returned too"),
+            (_, Some(_)) => Err("doesn't show how it ended"),
+            (_, None) => Err("has ended before its time"),
+        }
+    }
+
+    fn live(&self, id: &LockId) -> Option<&Held> {
+        self.all.get(id).filter(|held| held.end.is_none())
+    }
+}
+
+/// Which of [`Locks::open`] it waits in, and for what.
+fn place_of(timeout: Timeout) -> (usize, u32) {
+    match timeout {
+        Timeout::TimeS(time_s) => (0, time_s.0),
+        Timeout::KeelchainHeight(height) => (1, height.0),
+    }
+}
+
+impl Books<'_> {
+    pub(super) fn may_lock(&self, terms: &LockTerms) -> bool {
+        let (now_ms, tip) = (self.policies.time_ms, self.tip.height.0);
+        let is_timely = match terms.timeout {
+            Timeout::TimeS(time_s) => {
+                (now_ms / 1_000 + 1..=now_ms.div_ceil(1_000) + YEAR_S).contains(&time_s.0.into())
+            }
+            Timeout::KeelchainHeight(height) => (tip + 1..=tip + YEAR_BLOCKS).contains(&height.0),
+        };
+        is_timely && !Invoice::is_meant_by(&terms.memo)
+    }
+
+    /// Books a lock whose payer has been debited.
+    pub(super) fn enter_lock(
+        &mut self,
+        id: LockId,
+        payer: AccountId,
+        terms: &LockTerms,
+    ) -> Verdict {
+        self.accounts.credit(AccountId::LOCKS, signed(terms.amount));
+        let (queue, timeout) = place_of(terms.timeout);
+        self.locks.open[queue].insert((timeout, id));
+        let held = Held { payer, terms: terms.clone(), made_at: self.height, end: None };
+        self.locks.all.insert(id, held);
+        Verdict::Transferred
+    }
+
+    /// No block may hold an unlock that fails.
+    pub(super) fn enter_unlock(
+        &mut self,
+        id: LockId,
+        secret: &Secret,
+        found: &mut Violations,
+    ) -> Verdict {
+        let hash = sha256::Hash::hash(&secret.0).to_byte_array();
+        if self.locks.live(&id).is_some_and(|held| held.terms.hash.0 == hash) {
+            return self.end_lock(id, true);
+        }
+        let text = format!("Quay block {} unlocks {id}, which its secret can't open", self.height);
+        found.add(Promise::Backed, text);
+        Verdict::Refused
+    }
+
+    pub(super) fn enter_decline(&mut self, id: LockId, by: AccountId) -> Verdict {
+        match self.locks.live(&id) {
+            Some(held) if held.terms.to == by => self.end_lock(id, false),
+            _ => Verdict::Refused,
+        }
+    }
+
+    fn end_lock(&mut self, id: LockId, is_paid: bool) -> Verdict {
+        let held = self.locks.all.get_mut(&id).expect("it is live");
+        held.end = Some((self.height, is_paid));
+        let (queue, timeout) = place_of(held.terms.timeout);
+        if !self.locks.open[queue].remove(&(timeout, id)) {
+            self.locks.overdue.retain(|(_, other)| *other != id);
+        }
+        let amount = signed(held.terms.amount);
+        self.accounts.credit(AccountId::LOCKS, -amount);
+        self.accounts.credit(if is_paid { held.terms.to } else { held.payer }, amount);
+        Verdict::Transferred
+    }
+
+    /// Ends a block.
+    pub(super) fn return_locks(&mut self, proposer: SequencerIndex) {
+        let (now_ms, locks) = (self.policies.time_ms, &mut self.locks);
+        for (open, now) in locks.open.iter_mut().zip([now_ms / 1_000, self.tip.height.0.into()]) {
+            let passed = open.iter().take_while(|(timeout, _)| u64::from(*timeout) <= now);
+            for place in Vec::from_iter(passed.take(FOUND_OVERDUE_MAX).copied()) {
+                open.remove(&place);
+                locks.overdue.insert((locks.beats + GRACE_BEATS, place.1));
+            }
+        }
+        let due = locks.overdue.iter().take_while(|(beat, _)| *beat <= locks.beats);
+        for (_, id) in Vec::from_iter(due.take(RETURNED_MAX).copied()) {
+            self.end_lock(id, false);
+        }
+        let (network, locks) = (&self.founding.network, &mut self.locks);
+        let fresh = || Some(Beat { began_ms: now_ms, proposers: BTreeSet::new() });
+        match &mut locks.beat {
+            _ if locks.overdue.is_empty() => locks.beat = None,
+            None => locks.beat = fresh(),
+            Some(beat) => {
+                beat.proposers.insert(proposer);
+                let seats = network.sequencers.len();
+                if beat.proposers.len() > seats - params::quorum(seats)
+                    && now_ms >= beat.began_ms + (4 * network.turn_ms).max(2_000)
+                {
+                    (locks.beats, locks.beat) = (locks.beats + 1, fresh());
+                }
+            }
+        }
+    }
+}
