@@ -2,7 +2,10 @@
 
 use bitcoin::{
     XOnlyPublicKey,
-    opcodes::all::{OP_CHECKSIG, OP_CHECKSIGADD, OP_CSV, OP_NUMEQUAL},
+    opcodes::all::{
+        OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_CSV, OP_EQUAL, OP_EQUALVERIFY, OP_NUMEQUAL,
+        OP_SHA256, OP_SIZE,
+    },
     script::Builder,
 };
 use signing::Signature;
@@ -18,6 +21,15 @@ pub enum Condition {
     Threshold(usize, Vec<XOnlyPublicKey>),
     /// The output is this many blocks old.
     Older(u16),
+    /// The chain is higher than this.
+    After(u32),
+    /// The 32 bytes that have this SHA-256.
+    Sha256 {
+        /// What the script holds.
+        hash: [u8; 32],
+        /// What a spender shows. It is no part of the script.
+        preimage: Option<[u8; 32]>,
+    },
 }
 
 impl Condition {
@@ -32,6 +44,11 @@ impl Condition {
                 script.push_int(*threshold as i64).push_opcode(OP_NUMEQUAL)
             }
             Self::Older(blocks) => script.push_int(i64::from(*blocks)).push_opcode(OP_CSV),
+            Self::After(height) => script.push_int(i64::from(*height)).push_opcode(OP_CLTV),
+            Self::Sha256 { hash, .. } => {
+                let sized = script.push_opcode(OP_SIZE).push_int(32).push_opcode(OP_EQUALVERIFY);
+                sized.push_opcode(OP_SHA256).push_slice(hash).push_opcode(OP_EQUAL)
+            }
         }
     }
 
@@ -40,12 +57,15 @@ impl Condition {
         match self {
             Self::Key(key) => (1, std::slice::from_ref(key)),
             Self::Threshold(threshold, keys) => (*threshold, keys),
-            Self::Older(_) => (0, &[]),
+            Self::Older(_) | Self::After(_) | Self::Sha256 { .. } => (0, &[]),
         }
     }
 
     /// The number of stack items that satisfy it, and their size with their length prefixes.
     pub(crate) fn stack_size(&self) -> (usize, usize) {
+        if let Self::Sha256 { hash, .. } = self {
+            return (1, 1 + hash.len());
+        }
         let (threshold, keys) = self.signers();
         (keys.len(), keys.len() + threshold * SIGNATURE_BYTES)
     }
@@ -55,6 +75,9 @@ impl Condition {
         &self,
         signature_of: impl Fn(&XOnlyPublicKey) -> Option<Signature>,
     ) -> Option<Vec<Vec<u8>>> {
+        if let Self::Sha256 { preimage, .. } = self {
+            return Some(vec![(*preimage)?.to_vec()]);
+        }
         let (mut wanted, keys) = self.signers();
         let mut stack = vec![Vec::new(); keys.len()];
         for (item, key) in stack.iter_mut().rev().zip(keys) {

@@ -27,6 +27,7 @@ mod payment_link;
 mod policies;
 mod psbt;
 mod roster_announcements;
+pub mod swaps;
 mod versions;
 mod warnings;
 mod withdrawals;

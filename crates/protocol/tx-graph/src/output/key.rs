@@ -4,7 +4,7 @@ use crate::{Coin, Input, Taproot, commitment};
 
 /// An output that one key spends, by the key path alone.
 ///
-/// One key gives three scripts, so that a wallet never spends a stake output or a receipt by
+/// One key gives several scripts, so that a wallet never spends a stake output or a receipt by
 /// mistake, and a watcher can follow stake outputs without following wallets.
 #[derive(Clone, Debug)]
 pub struct KeyOutput {
@@ -26,6 +26,11 @@ impl KeyOutput {
     /// on Quay; the few coins in it only pay fees.
     pub fn receipt(key: XOnlyPublicKey) -> Self {
         Self { taproot: Taproot::new(key, Some(commitment("receipt", &[]))) }
+    }
+
+    /// Dust beside a swap's funding, by which the funder's key alone finds that.
+    pub fn swap_marker(key: XOnlyPublicKey) -> Self {
+        Self { taproot: Taproot::new(key, Some(commitment("swap", &[]))) }
     }
 
     /// Spends it.

@@ -10,6 +10,7 @@ mod recovery;
 mod release_connector;
 mod rescue;
 mod sealed;
+mod swap;
 mod take_connector;
 
 pub(crate) use claimant_paths::ClaimantPaths;
@@ -23,6 +24,7 @@ pub use recovery::{EscapeKind, EscapePaths, EscapeScript};
 pub use release_connector::ReleaseConnector;
 pub(crate) use rescue::RescueTree;
 pub use sealed::SealedOutput;
+pub use swap::SwapOutput;
 pub use take_connector::TakeConnector;
 
 /// Gives an output type the two methods that all of them share.
@@ -49,5 +51,6 @@ pays_to_taproot!(
     KeyOutput,
     LotOutput,
     SealedOutput,
+    SwapOutput,
     ReleaseConnector
 );

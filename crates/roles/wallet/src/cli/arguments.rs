@@ -15,6 +15,7 @@ use super::{
     invoice_arguments::{InvoiceCommand, NewInvoice},
     lock_arguments::{LockCommand, Payments},
     policy_arguments::{PolicyCommand, Rotation, Unsigned},
+    swap_arguments::SwapCommand,
 };
 use crate::{Descriptor, LinkError, PaymentLink, QuayPayee, coins};
 
@@ -90,6 +91,9 @@ pub enum Command {
     /// Hold coins for someone until a secret is shown, as in an escrow.
     #[command(subcommand)]
     Lock(LockCommand),
+    /// Cross between the ledgers by a swap with a maker, in as little as one block. Or be a maker.
+    #[command(subcommand)]
+    Swap(SwapCommand),
     /// Move coins to Keelchain: to an address, or else to this wallet's own.
     Withdraw(Withdraw),
     /// Ask to be paid: make an invoice, and print its link. It makes no request to Quay.

@@ -37,6 +37,8 @@ mod report;
 mod requesting;
 mod running;
 mod session;
+mod swap_arguments;
+mod swapping;
 mod timeouts;
 mod trial;
 mod unburied;
@@ -139,6 +141,15 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
         Command::Restore(making) => restore(&wallet, &network, making)?,
         Command::Encrypt => set_passphrase(&wallet, true)?,
         Command::Decrypt => set_passphrase(&wallet, false)?,
+        Command::Swap(command) => {
+            anyhow::ensure!(
+                id.is_none(),
+                "a swap takes no --id: run the same command again to finish it"
+            );
+            let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
+            (session.asked.again, session.asks_first) = (again, !yes);
+            return swapping::run(session, command, json).await;
+        }
         command => {
             let mut session = Session::open(&wallet, network.load()?, !no_wait)?;
             (session.asked.again, session.asks_first) = (again, !yes);
@@ -184,6 +195,7 @@ async fn in_session(session: &mut Session, command: Command) -> anyhow::Result<R
         Command::Lock(LockCommand::Decline { lock }) => session.online().await?.decline(lock).await,
         Command::Account(_)
         | Command::Lock(_)
+        | Command::Swap(_)
         | Command::Invoice(_)
         | Command::New(_)
         | Command::Restore(_)

@@ -1,0 +1,284 @@
+//! Pairs of wallets that swap a step at a time, on a bridge whose blocks the test mines.
+
+use std::time::Duration;
+
+use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use futures::future::join_all;
+use harness::{bridge::Wallets, playground};
+use keel_client::Located;
+use quay_state::{LockId, Payment, PaymentKey};
+use tempfile::TempDir;
+use tx_graph::{Coin, Draft};
+use wallet::swaps::{Deal, Stage, Swapper, UNLOCK_BLOCKS};
+use wallet::{Bridge, Keys, Public};
+
+use crate::wallet::user::{PATIENCE, Town};
+
+pub const CLAIMER: usize = 0;
+pub const FUNDER: usize = 1;
+/// The claimer starts with this on Quay, and the funder on Keelchain.
+pub const COIN: Amount = Amount::from_sat(5_000_000);
+const AMOUNT: Amount = Amount::from_sat(4_000_000);
+/// Over what a funding and a refund cost at a hundred times the normal rate, and far under `AMOUNT`.
+const FEES_MAX: Amount = Amount::from_sat(600_000);
+
+pub struct Side {
+    pub keys: Keys,
+    public: Public,
+    disk: TempDir,
+    has_lost_its_disk: bool,
+    /// None while it is dead.
+    swapper: Option<Swapper>,
+    stage: Option<Stage>,
+}
+
+pub struct Pair {
+    pub sides: [Side; 2],
+    bridge: Bridge,
+    lock: LockId,
+    coin: OutPoint,
+}
+
+pub struct Market {
+    pub town: Town,
+    pub pairs: Vec<Pair>,
+    began_at: u32,
+}
+
+/// Gives each account `amount` on Quay.
+pub async fn fund_on_quay(town: &Town, accounts: &[quay_state::AccountId], amount: Amount) {
+    let quay = Bridge::new(town.bridge.public.clone()).unwrap().quay;
+    let payments = accounts.iter().map(|to| Payment { to: *to, amount, memo: String::new() });
+    let (rich, key) = (quay.signer(Wallets::key(0)), PaymentKey(accounts[0].0));
+    assert!(quay.pay_many(&rich, key, payments.collect()).await.unwrap().value.is_accepted());
+}
+
+impl Side {
+    fn new(public: &Public) -> Self {
+        let (keys, disk) =
+            (Keys::from_mnemonic(&Keys::new_mnemonic()), tempfile::tempdir().unwrap());
+        let mut side = Self {
+            keys,
+            public: public.clone(),
+            disk,
+            has_lost_its_disk: false,
+            swapper: None,
+            stage: None,
+        };
+        side.start();
+        side
+    }
+
+    fn start(&mut self) -> &mut Swapper {
+        let bridge = Bridge::new(self.public.clone()).unwrap();
+        self.swapper.insert(Swapper::open(bridge, self.keys.clone(), self.disk.path()).unwrap())
+    }
+
+    pub fn kill(&mut self, keeps_its_disk: bool) {
+        (self.swapper, self.has_lost_its_disk) = (None, !keeps_its_disk);
+        if !keeps_its_disk {
+            self.disk = tempfile::tempdir().unwrap();
+        }
+    }
+
+    pub async fn revive(&mut self) {
+        let must_search = self.has_lost_its_disk;
+        let swapper = self.start();
+        if must_search {
+            swapper.recover().await.iter().for_each(|failure| eprintln!("{failure:#}"));
+        }
+    }
+
+    /// Has a dead claimer send one claim, as if its secret were out already.
+    pub async fn claim_however_late(&mut self) {
+        let note = std::fs::read_dir(self.disk.path()).unwrap().next().unwrap().unwrap().path();
+        let text = std::fs::read_to_string(&note).unwrap();
+        std::fs::write(note, text.replace("\"has_shown\":false", "\"has_shown\":true")).unwrap();
+        let progress = self.start().round().await.remove(0);
+        assert_eq!((progress.state, progress.trouble), (Some(Stage::Claiming), None));
+        self.kill(true);
+    }
+
+    async fn round(&mut self) {
+        let Some(swapper) = &mut self.swapper else { return };
+        for progress in swapper.round().await {
+            self.stage = progress.state;
+            progress.trouble.inspect(|trouble| eprintln!("{:?}: {trouble}", progress.state));
+        }
+    }
+}
+
+impl Pair {
+    pub fn stages(&self) -> [Option<Stage>; 2] {
+        [CLAIMER, FUNDER].map(|side| self.sides[side].stage)
+    }
+
+    async fn spender(&self, outpoint: OutPoint) -> Option<Located> {
+        let keelchain = &self.bridge.keelchain;
+        let by = keelchain.spenders(&[outpoint]).await.unwrap().remove(0)?;
+        keelchain.transaction(by.txid).await.unwrap()
+    }
+
+    pub async fn funding(&self) -> Option<Located> {
+        self.spender(self.coin).await
+    }
+
+    pub async fn claim(&self) -> Option<Located> {
+        self.spender(OutPoint::new(self.funding().await?.transaction.compute_txid(), 0)).await
+    }
+
+    /// A rival of the funding.
+    pub fn spend_coin(&self, output: TxOut) -> Transaction {
+        let keys = &self.sides[FUNDER].keys;
+        let input = keys.output().spend(Coin { outpoint: self.coin, value: COIN });
+        Draft::v2(vec![input], vec![output])
+            .unwrap()
+            .sign(keys.keypair().unwrap())
+            .unwrap()
+            .finish()
+            .unwrap()
+    }
+
+    /// Checks by the ledgers alone that each side has all of its coins, less fees. Says whether they swapped.
+    pub async fn check_whole(&self) -> bool {
+        self.bridge.quay.refresh().await.unwrap();
+        let mut held = Vec::new();
+        for side in &self.sides {
+            let on_quay =
+                self.bridge.quay.account(&side.keys.account.id()).await.unwrap().value.balance;
+            let on_keelchain = wallet::balance(&self.bridge.keelchain, &side.keys).await.unwrap().0;
+            assert!(
+                (COIN - FEES_MAX..=COIN).contains(&(on_quay + on_keelchain)),
+                "{on_quay} and {on_keelchain}"
+            );
+            held.push(on_quay);
+        }
+        held[FUNDER] == AMOUNT
+    }
+}
+
+impl Market {
+    /// Each claimer has locked, and the indexer lists that.
+    pub async fn open(count: usize) -> Self {
+        let town = Town::with_no_blocks().await;
+        let index_urls = vec![playground::start_relay(&town.bridge).await.unwrap()];
+        let public = &Public { index_urls, ..town.bridge.public.clone() };
+        let all = Vec::from_iter((0..count).map(|_| [Side::new(public), Side::new(public)]));
+        fund_on_quay(
+            &town,
+            &Vec::from_iter(all.iter().map(|sides| sides[CLAIMER].keys.account.id())),
+            COIN,
+        )
+        .await;
+        let gifts =
+            Vec::from_iter(all.iter().map(|sides| sides[FUNDER].keys.output().holding(COIN)));
+        let coins = town.bridge.controls.fund(&gifts).await.unwrap();
+        let (began_at, mut pairs) = (town.bridge.keelchain.tip().await.unwrap().height, Vec::new());
+        for (mut sides, coin) in all.into_iter().zip(coins) {
+            let (account, refund_key) =
+                (sides[FUNDER].keys.account.id(), sides[FUNDER].keys.descriptor.key());
+            let deal = Deal {
+                quay_amount: AMOUNT,
+                keelchain_amount: AMOUNT,
+                confirmations: 4,
+                account,
+                refund_key,
+                coin,
+            };
+            let claimer = sides[CLAIMER].swapper.as_mut().unwrap();
+            claimer.bridge().quay.refresh().await.unwrap();
+            let (lock, bridge) = (claimer.lock(deal).await.unwrap(), claimer.bridge().clone());
+            pairs.push(Pair { sides, bridge, lock, coin });
+        }
+        let Pair { bridge, sides, .. } = pairs.last().unwrap();
+        let indexed = async {
+            let payee = sides[FUNDER].keys.account.id();
+            while !bridge.locks_of(payee, 1).await.is_ok_and(|listed| !listed.is_empty()) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, indexed).await.unwrap();
+        Self { town, pairs, began_at }
+    }
+
+    /// Each funder that is alive agrees.
+    pub async fn accept(&mut self) {
+        for pair in &mut self.pairs {
+            if let Some(funder) = &mut pair.sides[FUNDER].swapper {
+                funder.accept(pair.lock, &|_| Ok(())).await.unwrap();
+            }
+        }
+    }
+
+    pub async fn revive(&mut self) {
+        for side in self.pairs.iter_mut().flat_map(|pair| &mut pair.sides) {
+            if side.swapper.is_none() {
+                side.revive().await;
+            }
+        }
+    }
+
+    /// Every claimer that is alive takes a step, and then every funder.
+    pub async fn round(&mut self) {
+        for side in [CLAIMER, FUNDER] {
+            for pairs in self.pairs.chunks_mut(4) {
+                join_all(pairs.iter_mut().map(|pair| pair.sides[side].round())).await;
+            }
+        }
+    }
+
+    pub async fn mine(&self, blocks: u32) {
+        self.town.bridge.controls.mine(blocks).await.unwrap();
+    }
+
+    /// With a round after each block.
+    pub async fn mine_slowly(&mut self, blocks: u32) {
+        for _ in 0..blocks {
+            self.mine(1).await;
+            self.round().await;
+        }
+    }
+
+    /// Mines until `is_done`, for 20 blocks at most.
+    pub async fn until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..20 {
+            self.mine_slowly(1).await;
+            if is_done(self) {
+                return;
+            }
+        }
+        panic!("it never came");
+    }
+
+    /// Mines past every lock's timeout, and takes rounds until each has ended.
+    pub async fn settle(&mut self) {
+        let tip = self.town.bridge.keelchain.tip().await.unwrap().height;
+        self.mine(
+            (self.began_at + super::REFUND_BLOCKS + UNLOCK_BLOCKS).saturating_sub(tip).max(1),
+        )
+        .await;
+        let (bridge, locks) =
+            (self.pairs[0].bridge.clone(), Vec::from_iter(self.pairs.iter().map(|pair| pair.lock)));
+        let wait = async {
+            while !bridge
+                .read_locks(&locks)
+                .await
+                .is_ok_and(|rows| rows.iter().flatten().all(|row| !row.holds_coins()))
+            {
+                self.round().await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, wait).await.unwrap();
+        self.round().await;
+        for side in
+            self.pairs.iter().flat_map(|pair| &pair.sides).filter(|side| side.swapper.is_some())
+        {
+            assert!(
+                side.stage.is_none_or(|stage| stage.has_ended() && stage != Stage::Lost),
+                "{:?}",
+                side.stage
+            );
+        }
+    }
+}

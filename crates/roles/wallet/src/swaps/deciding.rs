@@ -1,0 +1,249 @@
+//! What each side of a swap does next, given what both ledgers show. No I/O.
+
+use bitcoin::Txid;
+use quay_state::{Lock, LockState, Secret};
+use serde::Serialize;
+use tx_graph::Coin;
+
+use super::{
+    swap::{Side, Swap},
+    terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
+};
+
+/// How far a swap has got, for either side. The last five are endings.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Quay holds the lock, and Keelchain has no funding in a block.
+    Locked,
+    /// The funding is mined, and is not deep enough yet, or not claimed.
+    Funded,
+    /// The secret is out.
+    Claiming,
+    /// It is off, and this side's coins are on their way back.
+    Unwinding,
+    /// This side has the other's coins.
+    Swapped,
+    /// The claimer's lock has returned.
+    Returned,
+    /// The funder has taken its coins back.
+    Refunded,
+    /// The funder's coins never left.
+    Cancelled,
+    /// The other side has both. This side was away for too long, or a reorg was deeper than it chose.
+    Lost,
+}
+
+impl Stage {
+    /// Whether nothing is left to do, short of a reorg deeper than the swap's confirmations.
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Locked | Self::Funded | Self::Claiming | Self::Unwinding)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum LockSight {
+    /// Quay doesn't answer.
+    Unknown,
+    Live,
+    Unlocked,
+    Returned,
+    /// It ended over 30 days ago, one way or the other.
+    Forgotten,
+}
+
+impl LockSight {
+    pub fn of(row: Option<&Lock>) -> Self {
+        match row.map(|lock| lock.state) {
+            None => Self::Forgotten,
+            Some(LockState::Open | LockState::Overdue { .. }) => Self::Live,
+            Some(LockState::Unlocked { .. }) => Self::Unlocked,
+            Some(LockState::Returned { .. }) => Self::Returned,
+        }
+    }
+
+    fn is_gone(self) -> bool {
+        matches!(self, Self::Returned | Self::Forgotten)
+    }
+}
+
+/// A transaction that Keelchain has. One in the mempool has no depth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Seen {
+    pub txid: Txid,
+    pub depth: u32,
+}
+
+/// What has become of the swap's coin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Funding {
+    None,
+    /// Another transaction spends it.
+    Displaced(Seen),
+    /// `spend` is of the swap's `output`, and has the secret unless it is the refund.
+    Made {
+        by: Seen,
+        output: Coin,
+        spend: Option<(Seen, Option<Secret>)>,
+    },
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Sight {
+    pub tip: u32,
+    pub lock: LockSight,
+    pub funding: Funding,
+}
+
+/// What must be in Keelchain's mempool, at the going rate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Send {
+    Funding,
+    /// A spend of the swap's coin back to its owner.
+    Cancellation,
+    Claim(Coin),
+    Refund(Coin),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Decision {
+    pub stage: Stage,
+    /// Whether it needs no more looks, since its ending is buried.
+    pub is_final: bool,
+    pub send: Option<Send>,
+    pub unlocks: bool,
+}
+
+impl Decision {
+    fn wait(stage: Stage) -> Self {
+        Self { stage, is_final: false, send: None, unlocks: false }
+    }
+
+    fn send(stage: Stage, send: Send) -> Self {
+        Self { send: Some(send), ..Self::wait(stage) }
+    }
+
+    fn end(stage: Stage) -> Self {
+        Self { is_final: true, ..Self::wait(stage) }
+    }
+}
+
+impl Swap {
+    /// Takes in a secret that Keelchain shows. A reorg or an eviction can't make it secret again.
+    pub fn learn(&mut self, funding: Funding) {
+        if let Funding::Made { spend: Some((_, Some(shown))), .. } = funding {
+            match &mut self.side {
+                Side::Claimer { has_shown, .. } => *has_shown = true,
+                Side::Funder { secret, .. } => *secret = Some(shown),
+            }
+        }
+    }
+
+    pub fn decide(&self, sight: Sight, burial_blocks: u32) -> Decision {
+        let burial_blocks = burial_blocks.max(self.confirmations);
+        match self.side {
+            Side::Claimer { has_shown, .. } => self.as_claimer(sight, has_shown, burial_blocks),
+            Side::Funder { has_agreed, secret } => {
+                let decision = self.as_funder(sight, (has_agreed, secret.is_some()), burial_blocks);
+                let unlocks =
+                    secret.is_some() && matches!(sight.lock, LockSight::Live | LockSight::Unknown);
+                Decision { unlocks: unlocks && decision.stage != Stage::Refunded, ..decision }
+            }
+        }
+    }
+
+    /// Whether a claim could be first sent `blocks` after `tip`.
+    fn has_time(&self, tip: u32, blocks: u32) -> bool {
+        tip.saturating_add(blocks).saturating_add(CLAIM_BLOCKS) <= self.refund_height
+    }
+
+    fn as_claimer(&self, sight: Sight, has_shown: bool, burial_blocks: u32) -> Decision {
+        let Sight { tip, lock, funding } = sight;
+        let is_out = has_shown || lock == LockSight::Unlocked;
+        match funding {
+            Funding::Made { spend: Some((claim, Some(_))), .. }
+                if claim.depth >= self.confirmations =>
+            {
+                // The funder may be away, and the lock is its by now.
+                let unlocks = lock == LockSight::Live;
+                let is_final =
+                    claim.depth >= burial_blocks && lock != LockSight::Unknown && !unlocks;
+                Decision { stage: Stage::Swapped, is_final, send: None, unlocks }
+            }
+            Funding::Made { spend: Some((Seen { depth: 1.., .. }, Some(_))), .. } => {
+                Decision::wait(Stage::Claiming)
+            }
+            _ if lock.is_gone() => Decision::end(Stage::Returned),
+            Funding::Made { by, output, spend: None | Some((Seen { depth: 0, .. }, _)) }
+                if is_out || by.depth >= self.confirmations && self.has_time(tip, 0) =>
+            {
+                Decision::send(Stage::Claiming, Send::Claim(output))
+            }
+            _ if lock == LockSight::Unlocked
+                && tip > self.refund_height.saturating_add(UNLOCK_BLOCKS) =>
+            {
+                Decision::end(Stage::Lost)
+            }
+            Funding::None | Funding::Made { by: Seen { depth: 0, .. }, .. }
+                if self.has_time(tip, 0) =>
+            {
+                Decision::wait(Stage::Locked)
+            }
+            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            _ => Decision::wait(Stage::Unwinding),
+        }
+    }
+
+    fn as_funder(
+        &self,
+        sight: Sight,
+        (has_agreed, has_secret): (bool, bool),
+        burial_blocks: u32,
+    ) -> Decision {
+        let Sight { tip, lock, funding } = sight;
+        let is_paid = lock == LockSight::Unlocked;
+        match funding {
+            // A funding that was mined after the lock had returned would be a gift, so one that is
+            // late must never be mined.
+            Funding::None | Funding::Made { by: Seen { depth: 0, .. }, .. } => {
+                let is_on = !lock.is_gone() && self.has_time(tip, self.confirmations);
+                match has_agreed && (is_paid || is_on) {
+                    true => Decision::send(Stage::Locked, Send::Funding),
+                    false => Decision::send(Stage::Unwinding, Send::Cancellation),
+                }
+            }
+            Funding::Displaced(by) if by.depth >= burial_blocks => Decision::end(Stage::Cancelled),
+            Funding::Displaced(Seen { depth: 0, .. }) => {
+                Decision::send(Stage::Unwinding, Send::Cancellation)
+            }
+            Funding::Displaced(_) => Decision::wait(Stage::Unwinding),
+            Funding::Made { spend: Some((refund, None)), .. } if refund.depth >= burial_blocks => {
+                Decision::end(Stage::Refunded)
+            }
+            Funding::Made { by, .. } if is_paid => {
+                let stage =
+                    if by.depth >= self.confirmations { Stage::Swapped } else { Stage::Claiming };
+                Decision { is_final: by.depth >= burial_blocks, ..Decision::wait(stage) }
+            }
+            Funding::Made { spend: Some((claim, Some(_))), .. }
+                if claim.depth >= burial_blocks && lock.is_gone() =>
+            {
+                Decision::end(if lock == LockSight::Returned {
+                    Stage::Lost
+                } else {
+                    Stage::Swapped
+                })
+            }
+            Funding::Made { .. } if has_secret && !lock.is_gone() => {
+                Decision::wait(Stage::Claiming)
+            }
+            Funding::Made { output, spend: None | Some((Seen { depth: 0, .. }, _)), .. }
+                if tip >= self.refund_height =>
+            {
+                Decision::send(Stage::Unwinding, Send::Refund(output))
+            }
+            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            Funding::Made { .. } => Decision::wait(Stage::Unwinding),
+        }
+    }
+}

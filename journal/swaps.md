@@ -1,0 +1,55 @@
+# Swaps between the ledgers
+
+## The problem
+
+A deposit waits for burial, a Sweep and its burial, and a withdrawal for an operator and a lane. With [locks](conditional-payments.md), two people can exchange coins across the ledgers with none of those. We wanted both sides whole when either is killed, refuses, or meets a reorg of 3, tenfold fees or a halt of Quay, and each able to recover from its words alone.
+
+## The design
+
+The *claimer* pays on Quay, and the *funder* on Keelchain. A taker and a maker can each be either, so one state machine, `swaps/deciding.rs`, plays all four parts.
+
+| step | who | by block |
+| --- | --- | --- |
+| Makes up a secret, and locks on Quay. The memo has the Keelchain half's terms. | Claimer | 0 |
+| Checks the lock's proof, and pays an output that the secret claims, or that it takes back | Funder | 36 |
+| Claims once that is deep enough, which shows the secret | Claimer | 36 + depth |
+| Unlocks, as soon as it sees the secret, even in the mempool | Funder | |
+| Or else takes its coins back | Funder | From 72 + depth |
+| Or else the lock returns | Quay | From 216 + depth |
+
+## Options
+
+All are reasoned.
+
+| question | options | why |
+| --- | --- | --- |
+| Who holds the secret | The taker, as at Boltz; **whoever pays on Quay** | A halt extends a lock. If the payee on Quay held the secret, it could take its Keelchain refund during a halt, and unlock afterwards. The cost is that a maker locks first for a swap in, and can be kept waiting for nothing. |
+| The lock's timeout | A time; **a Keelchain height** | The funder's safety is the gap between two timeouts, and slow blocks would eat a gap in hours. |
+| What stops a second funding | A saved transaction; a payment key on Quay; a nonce in memory; **the terms name a coin that the funding must spend** | The secret claims every funding, and the lock pays for one. A file can be lost, and a funder with an empty account can't close a key. With the coin, all versions conflict, the claimer finds the funding with no scan, and one spend cancels them all. A maker needs a confirmed coin for each swap. |
+| How a claimer finds its locks | An indexer; **numbered payment keys** | They are proven, whole, and survive a refounding. The secret comes from the wallet's key and a random salt in the memo. From the number alone, a fork that lost a key would reuse a secret that is out. |
+| How a funder finds its refund | The lock's memo, through an indexer; **a marker and an `OP_RETURN` in the funding** | A refund must work while Quay is down, and after the lock's row has gone. It costs 122 vbytes and 330 units of dust, which is never spent. The claim's leaf hash stands for its key and hash, so the data takes 68 bytes. |
+| A key path for the cooperative case | MuSig2, as at Boltz; **none** | It would save about 30 vbytes, and need a nonce exchange with a party that may be gone. |
+| Fees | Anchors; **replacement** | Each transaction has one signer, who can sign it again. |
+
+## Attacks on it
+
+| attack | result |
+| --- | --- |
+| The claimer keeps a funding that was dropped, and has it mined after its lock has returned | This is the subtle one, since a claim never expires. A funding that is not mined by its block is cancelled. A funder that has lost its disk too finds the lock through an indexer, and cancels at once. |
+| The claimer shows its secret at the last moment, against the refund | The funder sees it in the mempool or a block, and has 144 blocks and the grace to unlock. |
+| The funder pays late, so that the claim would race the refund | The claimer first shows its secret only with 36 blocks left. |
+| The funder sees a claim that is then dropped, and waits | The claimer notes that its secret is out before it sends, and from then on claims at any depth and any height. |
+| The funder spends its coin again in a reorg of 3 | The claimer has shown nothing. |
+| A reorg drops a claim for good | It is signed again at a unit a vbyte more, which gives it another id. Our first draft sent the same one until the refund came, and the test of reorgs caught that. |
+| A stranger pays the marker's address, with an `OP_RETURN` | Only a transaction that spends the wallet's own coin counts. Our first draft took any, and 256 of them would have filled a maker for good. |
+| A stranger's lock names one of a wallet's coins | `swap finish` spends that coin to the wallet itself, for one fee. It never funds a lock that it has no record of agreeing to. |
+| A node shows a past in which the lock doesn't exist | All nodes are asked once, before the first look. Our first draft asked them in every round, so one silent node could have kept a funder from unlocking. |
+| A node names an absurd fee rate | A claim or a refund pays at most half of its output, and the wallet's cap holds. |
+
+## What is left
+
+- A claimer loses if it is away for the 36 blocks after showing its secret, and its claim is not mined. A funder loses if it is away from its refund's height until the lock returns, and the claimer claims late. No watchtower acts for either, though an honest claimer unlocks for its funder.
+- A claimer that can get its claim into the mempool and out again between the funder's looks, for all of 144 blocks, keeps the refund out (replacement cycling). One look at the claim gives the funder the secret.
+- A swap that is off ties the claimer's coins up for 220 blocks. A funder can end that with `lock decline`, once its own refund or cancellation is buried, and nothing does so for it.
+- The memo links a Quay account to its first Keelchain address, as its deposit addresses already do.
+- Swaps are in the command line and in Rust. TypeScript has locks, but not Keelchain's half.
