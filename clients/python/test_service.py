@@ -55,9 +55,10 @@ def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> 
     for name in [
         *("Order", "Part", "Payout", "Entry", "Status", "Deposit", "DepositRefund"),
         *("Invoice", "Payment", "Created", "InvoiceLink", "Quote"),
+        *("Condition", "Share", "Lock"),
     ]:
         assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
-    for name in ["PayoutState", "Stage", "Cause", "DepositState", "InvoiceState", "Ledger"]:
+    for name in ["PayoutState", "Stage", "Cause", "DepositState", "InvoiceState", "Ledger", "Leg", "LockState"]:
         assert set(get_args(getattr(ferrybridge, name))) == set(schemas[name]["enum"])
 
 
@@ -76,6 +77,16 @@ def test_any_text_is_a_key_and_names_one_payout(client: Client, about: dict[str,
     assert json.loads(client.unsigned(key))["request"]["action"]["keyed"]
     assert not client.reclaim(key).reclaims
     assert client.cancel(key).key == key
+
+
+def test_a_lock_and_shares_come_back_as_they_were_ordered(client: Client, about: dict[str, str]) -> None:
+    lock = Order(about["account"], 10**12, lock=ferrybridge.Condition("07" * 32, timeout_s=int(time.time()) + 600))
+    many = Order.to_many(ferrybridge.Share(about["account"], 10**12, reference=name) for name in "ab")
+    for key, order in {"lock": lock, "many": many}.items():
+        made = client.pay(key, order)
+        assert (made.order, made.state) == (order, "held")
+        client.cancel(key)
+    assert (client.locks(), client.lock("00" * 32)) == ([], None)
 
 
 def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> None:

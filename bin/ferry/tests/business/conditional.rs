@@ -2,9 +2,9 @@
 
 use harness::bridge::Wallets;
 use quay_state::{Amount, Expiry, LockTerms, Payment, PaymentKey, Secret, Timeout};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, Server, until};
+use super::firm::{FUNDS, Firm, Server, payee, until};
 
 const SECRET: Secret = Secret([8; 32]);
 
@@ -30,7 +30,16 @@ async fn the_feed_proves_what_strangers_pay_by_a_lock_and_among_many() {
     };
     let (lock, answer) = firm.quay.lock(&stranger, key("lock"), terms).await;
     assert!(answer.unwrap().value.is_accepted());
-    until(async || firm.quay.unlock(lock, SECRET).await.ok()).await;
+    let (path, api) = (format!("/v1/locks/{lock}"), &server.api);
+    let listed = until(async || api.get("/v1/locks").await["locks"].get(0).cloned()).await;
+    assert_eq!((&listed, &listed["state"]), (&api.get(&path).await, &json!("open")));
+    let unlock = async |secret: Secret| {
+        api.post(&format!("{path}/unlock"), json!({ "secret": secret })).await
+    };
+    assert_eq!(unlock(Secret([9; 32])).await["code"], "invalid");
+    for _ in 0..2 {
+        assert_eq!(unlock(SECRET).await["state"], "unlocked");
+    }
     let feed = server.api.feed_of(4).await;
     let shown =
         feed[1..].iter().map(|entry| json!([entry["change"], entry["memo"], entry["proven"]]));
@@ -39,4 +48,69 @@ async fn the_feed_proves_what_strangers_pay_by_a_lock_and_among_many() {
         json!([[5, "many", true], [5, "many", true], [7, "one", true]])
     );
     assert_eq!(feed[3]["balance"], FUNDS + 17);
+}
+
+/// The change, the leg, the payout and the reference of each of the feed's first `count` legs.
+async fn legs(server: &Server, count: usize) -> Value {
+    until(async || {
+        let feed = server.api.feed_of(1).await.into_iter().filter(|entry| !entry["leg"].is_null());
+        let legs = Vec::from_iter(feed.map(|entry| {
+            assert_eq!(entry["proven"], true);
+            json!([entry["change"], entry["leg"], entry["payout"], entry["reference"]])
+        }));
+        (legs.len() >= count).then(|| json!(legs))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_that_is_a_lock_is_paid_by_its_secret_or_returns() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    let (api, stranger) = (&server.api, firm.quay.signer(Wallets::key(0)));
+    let to = firm.quay.network().address_of(stranger.id()).to_string();
+    let order = |amount: u64, timeout_s: u64| {
+        let lock = json!({ "hash": SECRET.hash(), "timeout_s": timeout_s });
+        json!({ "to": to, "amount": amount, "reference": "ann", "lock": lock })
+    };
+    let (timeout_s, mut locks) = (super::firm::expiry_in(600), Vec::new());
+    for (key, amount) in [("taken", 5), ("declined", 6)] {
+        until(async || api.pay(key, &order(amount, timeout_s)).await?.get("key").cloned()).await;
+        let made = api.payout_when(key, |it| it["state"] == "accepted").await;
+        locks.push(serde_json::from_value(made["request"].clone()).unwrap());
+    }
+    assert_eq!(api.pay("taken", &order(5, timeout_s + 1)).await.unwrap()["code"], "key_reused");
+    until(async || firm.quay.unlock(locks[0], SECRET).await.ok()).await;
+    assert!(firm.quay.decline(&stranger, locks[1]).await.unwrap().value.is_accepted());
+    let paid = api.payout_when("taken", |it| it["state"] == "paid").await;
+    assert_eq!(paid["secret"], json!(SECRET));
+    api.payout_when("declined", |it| it["state"] == "returned").await;
+    let expected = json!([
+        [-5, "lock", "taken", "ann"],
+        [-6, "lock", "declined", "ann"],
+        [6, "return", "declined", "ann"]
+    ]);
+    assert_eq!(legs(&server, 3).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_pays_many_once_and_each_share_has_its_entry() {
+    let firm = Firm::start().await;
+    let server = Server::start(&firm.user, "").await;
+    let shares = json!([
+        { "to": payee(0).to_string(), "amount": 5, "reference": "ann" },
+        { "to": payee(1).to_string(), "amount": 7, "memo": "June" },
+    ]);
+    let order = |amount| json!({ "amount": amount, "shares": shares, "reference": "wages" });
+    assert_eq!(server.api.pay("june", &order(13)).await.unwrap()["code"], "invalid");
+    let expected = json!([[-5, "payment", "june", "ann"], [-7, "payment", "june", "wages"]]);
+    let pay = async |server: &Server| {
+        until(async || server.api.pay("june", &order(12)).await?.get("key").cloned()).await;
+        server.api.payout_when("june", |it| it["state"] == "paid").await
+    };
+    let paid = pay(&server).await;
+    assert_eq!(legs(&server, 2).await, expected);
+    std::fs::remove_file(server.stop().await).unwrap();
+    assert_eq!(pay(&Server::start(&firm.user, "").await).await["request"], paid["request"]);
+    assert_eq!((firm.balance_of(payee(0)).await, firm.balance_of(payee(1)).await), (5, 7));
 }

@@ -22,6 +22,7 @@ from .models import (
     InvoiceLink,
     InvoiceState,
     Json,
+    Lock,
     Order,
     Payout,
     PayoutState,
@@ -182,7 +183,7 @@ class Client:
         return json.dumps(self._call(_path("payouts", key, "unsigned")))
 
     def wait(self, key: str, *, timeout_s: float = float("inf")) -> Payout:
-        """The payout, once it is neither pending, held nor waiting for Keelchain."""
+        """The payout, once it is neither pending, held nor waiting for Keelchain or a secret."""
         deadline = time.monotonic() + timeout_s
         while payout := self.payout(key):
             if payout.state not in ("pending", "held", "accepted"):
@@ -196,6 +197,19 @@ class Client:
         """Every payout in one state, oldest first, or only those that are `overdue`."""
         query = {"state": state, "overdue": "true" if overdue else None}
         return map(Payout.from_json, self._list("payouts", query, "key"))
+
+    def locks(self) -> list[Lock]:
+        """The newest 1,000 locks from and to the account. To make one, `pay` an order with a `lock`."""
+        return list(map(Lock.from_json, self._call("/v1/locks")["locks"]))
+
+    def lock(self, lock_id: str) -> Lock | None:
+        """One lock from or to the account, until 30 days after it has ended."""
+        answer = self._find(_path("locks", lock_id))
+        return Lock.from_json(answer) if answer else None
+
+    def unlock(self, lock_id: str, secret: str) -> Lock:
+        """Pays a lock to its payee by showing everyone its secret, which is in hex."""
+        return Lock.from_json(self._call(_path("locks", lock_id, "unlock"), body={"secret": secret}))
 
     def entries(self, after: int = 0, *, reference: str | None = None, wait_s: int = 0) -> Iterator[Entry]:
         """The feed after the entry numbered `after`. It waits up to `wait_s` for the first."""

@@ -1,5 +1,6 @@
 """What the service takes and gives. Its `/openapi.json` describes every field."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal
 
@@ -24,11 +25,32 @@ DepositState = Literal[
 ]
 InvoiceState = Literal["new", "seen", "paid", "overpaid", "underpaid", "late", "expired"]
 Ledger = Literal["quay", "keelchain"]
+Leg = Literal["payment", "lock", "unlock", "return"]
+LockState = Literal["open", "overdue", "unlocked", "returned"]
 
 
 def known_fields(model: Any, answer: Json) -> Json:
     """Leaves out what a newer service has added."""
     return {it.name: answer[it.name] for it in fields(model) if it.name in answer}
+
+
+@dataclass(frozen=True)
+class Condition:
+    """The SHA-256 of a lock's secret, in hex, and its timeout: a date in Unix time, or a Keelchain block."""
+
+    hash: str
+    timeout_s: int | None = None
+    timeout_height: int | None = None
+
+
+@dataclass(frozen=True)
+class Share:
+    """One payee's part of an order that pays many."""
+
+    to: str
+    amount: int
+    memo: str | None = None
+    reference: str | None = None
 
 
 @dataclass(frozen=True)
@@ -41,6 +63,39 @@ class Order:
     fee_max: int | None = None
     reference: str | None = None
     no_deadline: bool = False
+    lock: Condition | None = None
+    shares: tuple[Share, ...] = ()
+
+    @classmethod
+    def to_many(cls, shares: Iterable[Share], *, reference: str | None = None) -> "Order":
+        """One request that pays up to 1,000 payees on Quay, all or none."""
+        listed = tuple(shares)
+        return cls("", sum(share.amount for share in listed), reference=reference, shares=listed)
+
+    @classmethod
+    def from_json(cls, answer: Json) -> "Order":
+        lock = answer.get("lock") and Condition(**known_fields(Condition, answer["lock"]))
+        shares = tuple(Share(**known_fields(Share, share)) for share in answer.get("shares", ()))
+        return cls(**known_fields(cls, answer | {"lock": lock, "shares": shares}))
+
+
+@dataclass(frozen=True)
+class Lock:
+    """A lock from or to the account. Credit its coins only from the feed."""
+
+    id: str
+    payer: str
+    payee: str
+    amount: int
+    memo: str | None
+    condition: Condition
+    state: LockState
+    secret: str | None
+
+    @classmethod
+    def from_json(cls, answer: Json) -> "Lock":
+        condition = Condition(**known_fields(Condition, answer["condition"]))
+        return cls(**known_fields(cls, answer | {"condition": condition}))
 
 
 @dataclass(frozen=True)
@@ -69,10 +124,11 @@ class Payout:
     parts: tuple[Part, ...]
     overdue: bool = False
     reclaims: bool = False
+    secret: str | None = None
 
     @classmethod
     def from_json(cls, answer: Json) -> "Payout":
-        order = Order(**known_fields(Order, answer["order"]))
+        order = Order.from_json(answer["order"])
         parts = tuple(Part(**known_fields(Part, it)) for it in answer["parts"])
         return cls(**known_fields(cls, answer | {"order": order, "parts": parts}))
 
@@ -96,6 +152,8 @@ class Entry:
     payout: str | None
     proven: bool
     invoice: str | None = None
+    leg: Leg | None = None
+    source: str | None = None
 
     @classmethod
     def from_json(cls, answer: Json) -> "Entry":

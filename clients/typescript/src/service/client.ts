@@ -12,6 +12,7 @@ import type {
   InvoiceLink,
   InvoiceOrder,
   InvoiceState,
+  Lock,
   Order,
   Payout,
   PayoutState,
@@ -191,6 +192,21 @@ export class WalletService {
   /** The text of a file with which the owners can pay a held payout, by `ferry wallet sign` and `submit`. */
   unsigned(key: string): Promise<string> {
     return this.#transport.text(path("payouts", key, "unsigned"));
+  }
+
+  /** The newest 1,000 locks from and to the account. To make one, `pay` an order with a `lock`. */
+  async locks(): Promise<Lock[]> {
+    return (await this.#transport.call<{ locks: Lock[] }>("/v1/locks")).locks;
+  }
+
+  /** One lock from or to the account, until 30 days after it has ended. */
+  lock(id: string): Promise<Lock | undefined> {
+    return this.#find(path("locks", id));
+  }
+
+  /** Pays a lock to its payee by showing everyone its secret, which is in hex. */
+  unlock(id: string, secret: string): Promise<Lock> {
+    return this.#transport.call(path("locks", id, "unlock"), {}, { secret });
   }
 
   /** The feed after the entry numbered `after`. It waits up to `waitS` for the first. */

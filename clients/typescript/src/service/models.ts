@@ -27,11 +27,43 @@ export type DepositState =
   | "lost";
 export type InvoiceState = "new" | "seen" | "paid" | "overpaid" | "underpaid" | "late" | "expired";
 export type Ledger = "quay" | "keelchain";
+export type Leg = "payment" | "lock" | "unlock" | "return";
+export type LockState = "open" | "overdue" | "unlocked" | "returned";
+
+/** The SHA-256 of a lock's secret, in hex, and its timeout: a date in Unix time, or a Keelchain block. */
+export interface Condition {
+  hash: string;
+  timeout_s?: number | null;
+  timeout_height?: number | null;
+}
+
+/** One payee's part of an order that pays many. */
+export interface Share {
+  to: string;
+  amount: number;
+  memo?: string | null;
+  reference?: string | null;
+}
+
+/** A lock from or to the account. Credit its coins only from the feed. */
+export interface Lock {
+  id: string;
+  payer: string;
+  payee: string;
+  amount: number;
+  memo: string | null;
+  condition: Condition;
+  state: LockState;
+  secret: string | null;
+}
 
 /** A payment of `amount` units to a payee on either ledger, or to an invoice. Fees come on top. */
 export interface Order {
-  to: string;
+  /** An order with `shares` has none, and its amount is their sum. */
+  to?: string;
   amount: number;
+  lock?: Condition | null;
+  shares?: Share[];
   memo?: string | null;
   fee_max?: number | null;
   reference?: string | null;
@@ -69,6 +101,7 @@ export interface Payout {
   parts: Part[];
   overdue: boolean;
   reclaims: boolean;
+  secret: string | null;
 }
 
 /** One final change of the balance. A debit's `change` is negative, and includes its `fee`. */
@@ -82,6 +115,8 @@ export interface Entry {
   fee: number;
   id: string | null;
   request: string | null;
+  leg: Leg | null;
+  source: string | null;
   address: string | null;
   memo: string | null;
   reference: string | null;

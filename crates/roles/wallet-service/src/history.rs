@@ -19,8 +19,8 @@ use quay_client::{
 };
 use quay_proof::{CertifiedHeader, ProvenOutcomes};
 use quay_state::{
-    AccountAddress, AccountId, Blob, Generation, Header, Key, Outcome, PaymentKey, QuayHeight,
-    RequestId,
+    AccountAddress, AccountId, Blob, Expiry, Generation, Header, Key, LegRole, Nonce, Outcome,
+    PaymentKey, QuayHeight, RequestId,
     bridge::{CrossingId, Deposit, Finished, Withdrawal, WithdrawalId},
     codec, keys,
 };
@@ -93,6 +93,18 @@ pub(crate) struct Transfer {
     pub key: Option<PaymentKey>,
 }
 
+impl Transfer {
+    /// If Quay made it for a lock or a request that pays many: what it does, and that request.
+    pub fn leg(&self) -> Option<(LegRole, RequestId)> {
+        Some((LegRole::of(Expiry(self.expiry_s), Nonce(self.nonce))?, RequestId(self.key?.0)))
+    }
+
+    /// The request that was signed for it.
+    pub fn source(&self) -> RequestId {
+        self.leg().map_or(self.request, |(_, source)| source)
+    }
+}
+
 impl Change {
     /// Whether it is a withdrawal and its reclaim in one block, which an indexer lists as one change.
     pub fn is_made_and_cancelled(&self) -> bool {
@@ -108,6 +120,14 @@ impl Change {
 }
 
 impl Subject {
+    /// The request that was signed for it, by which a payout is found.
+    pub fn source(&self) -> Option<RequestId> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer.source()),
+            _ => self.names().1,
+        }
+    }
+
     /// Its own id, and that of the request which made it.
     pub fn names(&self) -> (Option<String>, Option<RequestId>) {
         match *self {

@@ -185,9 +185,8 @@ impl Columns {
             to: cell(self.address).to_owned(),
             amount: coins_in(cell(self.coins), self.delimiter)?.to_sat(),
             memo: optional(self.memo),
-            fee_max: None,
-            no_deadline: false,
             reference: optional(self.reference),
+            ..Order::default()
         })
     }
 }

@@ -1,7 +1,7 @@
 //! One line of the feed.
 
 use indexer::history::Cause;
-use quay_state::RequestId;
+use quay_state::{LegRole, RequestId};
 use serde::{Deserialize, Serialize};
 use tx_graph::DepositTerms;
 use utoipa::ToSchema;
@@ -29,6 +29,13 @@ pub(crate) struct Entry {
     /// The request that made a transfer or a withdrawal.
     #[schema(value_type = Option<String>, required)]
     pub request: Option<RequestId>,
+    /// What a transfer does, if Quay made it for a lock or for a request that pays many. Its fee is an
+    /// entry of its own.
+    #[schema(required)]
+    pub leg: Option<Leg>,
+    /// With `leg`: the lock's id, or the request that paid many.
+    #[schema(value_type = Option<String>, required)]
+    pub source: Option<RequestId>,
     /// The other account of a transfer, or the Keelchain address of a deposit or a withdrawal.
     #[schema(required)]
     pub address: Option<String>,
@@ -51,6 +58,28 @@ pub(crate) struct Entry {
     pub origin: Option<Origin>,
 }
 
+/// `payment` is one among many. `lock` takes a lock's coins from its payer, `unlock` gives them to its
+/// payee, and `return` gives them back.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Leg {
+    Payment,
+    Lock,
+    Unlock,
+    Return,
+}
+
+impl From<LegRole> for Leg {
+    fn from(role: LegRole) -> Self {
+        match role {
+            LegRole::Payment(_) => Self::Payment,
+            LegRole::Lock => Self::Lock,
+            LegRole::Unlock => Self::Unlock,
+            LegRole::Return => Self::Return,
+        }
+    }
+}
+
 /// What a deposit's proof shows of whose the deposit is, and of when it was made.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Origin {
@@ -66,7 +95,8 @@ impl Entry {
         if self.proven || self.cause == Cause::Fee {
             return self;
         }
-        Self { fee: 0, address: None, memo: None, reference: None, payout: None, ..self }
+        let (leg, source, address, memo, reference, payout) = <_>::default();
+        Self { fee: 0, leg, source, address, memo, reference, payout, ..self }
     }
 
     /// What of it Quay and its indexers can confirm.

@@ -173,7 +173,7 @@ impl Span<'_> {
         let (mut outpoints, mut ids, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         for change in changes {
             match &change.subject {
-                Subject::Transfer(it) => requests.push(it.request),
+                Subject::Transfer(it) => requests.push(it.source()),
                 Subject::Deposit { outpoint } => outpoints.push(*outpoint),
                 Subject::Withdrawal { id, request, .. } => {
                     ids.push(*id);
@@ -182,6 +182,8 @@ impl Span<'_> {
                 Subject::Request { .. } | Subject::Adjustment { .. } => {}
             }
         }
+        // The legs of one request lie together.
+        requests.dedup();
         let (deposits, withdrawals) =
             tokio::try_join!(self.history.deposits(&outpoints), self.history.withdrawals(&ids))?;
         let payouts = match self.journal {
@@ -206,7 +208,7 @@ impl Span<'_> {
     ) -> anyhow::Result<HashMap<RequestId, Payout>> {
         let payouts = journal.by_request(requests).await?;
         let debits = changes.iter().filter(|it| it.change < 0 && it.cause != Cause::Fee);
-        if debits.filter_map(|it| it.subject.names().1).all(|id| payouts.contains_key(&id)) {
+        if debits.filter_map(|it| it.subject.source()).all(|id| payouts.contains_key(&id)) {
             return Ok(payouts);
         }
         let rows =
@@ -272,7 +274,7 @@ impl Span<'_> {
     ) -> anyhow::Result<Entry> {
         let Change { height, time_ms, change, cause, .. } = *listed;
         let (id, request) = listed.subject.names();
-        let (address, memo, reference, payout, invoice, origin) = <_>::default();
+        let (leg, source, address, memo, reference, payout, invoice, origin) = <_>::default();
         let (number, fee, proven) = (0, 0, false);
         let mut entry = Entry {
             number,
@@ -284,6 +286,8 @@ impl Span<'_> {
             fee,
             id,
             request,
+            leg,
+            source,
             address,
             memo,
             reference,
@@ -292,7 +296,7 @@ impl Span<'_> {
             proven,
             origin,
         };
-        let payout = request.and_then(|id| evidence.payouts.get(&id));
+        let payout = listed.subject.source().and_then(|id| evidence.payouts.get(&id));
         match (&listed.subject, cause) {
             (Subject::Transfer(it), Cause::Transfer) => {
                 self.prove_transfer(&mut entry, it, evidence)?;
@@ -321,9 +325,14 @@ impl Span<'_> {
         let believed_from = self.history.quay.succession().believed_from().0;
         let may_be_gone = cause == Cause::Transfer || self.from.height < believed_from.max(1);
         ensure!(entry.proven || may_be_gone, "nobody proves it");
-        if let Some(payout) = payout.filter(|it| entry.address.as_ref() == Some(&it.order.to)) {
-            entry.payout = Some(payout.key.clone());
-            entry.reference.clone_from(&payout.order.reference);
+        let Some(Payout { key, order, .. }) = payout else { return Ok(entry) };
+        if let Subject::Transfer(transfer) = &listed.subject
+            && let Some((role, _)) = transfer.leg()
+        {
+            (entry.payout, entry.reference) =
+                (Some(key.clone()), order.reference_of(role).cloned());
+        } else if entry.address.as_ref() == Some(&order.to) {
+            (entry.payout, entry.reference) = (Some(key.clone()), order.reference.clone());
         }
         Ok(entry)
     }
@@ -369,6 +378,7 @@ impl Span<'_> {
         let other = self.history.address_of(if is_out { to } else { from });
         entry.address = Some(other.to_string());
         entry.memo = Some(memo.clone()).filter(|it| !it.is_empty());
+        (entry.leg, entry.source) = transfer.leg().map(|(role, id)| (role.into(), id)).unzip();
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod deposits;
 mod duties;
 mod feed;
 mod invoices;
+mod locks;
 mod metrics;
 mod payouts;
 mod problem;
@@ -45,6 +46,9 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(payouts::reclaim))
         .routes(routes!(payouts::unsigned))
         .routes(routes!(quotes::quote))
+        .routes(routes!(locks::list_locks))
+        .routes(routes!(locks::lock))
+        .routes(routes!(locks::unlock))
         .routes(routes!(addresses::addresses))
         .routes(routes!(deposits::list_deposits))
         .routes(routes!(deposits::deposit))

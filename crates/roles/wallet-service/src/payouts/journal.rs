@@ -135,7 +135,8 @@ impl Journal {
     /// Asks for each of an accepted payout's withdrawals to be taken back once it has timed out.
     pub async fn reclaim(&self, key: String) -> anyhow::Result<Payout> {
         let ask = |record: &mut Record, _: &mut dyn FnMut() -> Nonce| {
-            record.payout.reclaims = record.payout.state == PayoutState::Accepted;
+            let Payout { state, order, reclaims, .. } = &mut record.payout;
+            *reclaims = *state == PayoutState::Accepted && order.lock.is_none();
         };
         Ok(self.update(vec![key], ask).await?.remove(0).payout)
     }

@@ -4,6 +4,7 @@
 //! its key there. So the database is a list of work and a copy of Quay's answers: an old copy, or a
 //! second one, can't pay a key twice. See `journal/payment-keys.md`.
 
+mod condition;
 mod holding;
 mod journal;
 mod key_rows;
@@ -16,6 +17,7 @@ mod sender;
 mod tracking;
 mod unkeyed;
 
+pub(crate) use condition::Condition;
 pub(crate) use holding::{Holding, unsigned_request};
 pub(crate) use journal::{Conflict, Journal, Standing};
 pub(crate) use key_rows::KeyRows;

@@ -52,7 +52,7 @@ impl NewNames {
 
     /// The place of each of `orders` that must be refused, with the reason.
     pub async fn faults(&self, orders: &[(&str, &Order)]) -> anyhow::Result<Vec<(usize, String)>> {
-        let references = orders.iter().filter_map(|(_, order)| order.reference.as_deref());
+        let references = orders.iter().flat_map(|(_, order)| order.references());
         let odd = Vec::from_iter(references.filter(|name| lookalikes::check(name).is_err()));
         let customers = match odd.is_empty() {
             true => HashSet::new(),
@@ -98,8 +98,8 @@ impl NewNames {
         if let Some(twin) = self.twins.lock().get(&canonical_key(key)) {
             anyhow::bail!("its id looks the same as that of the payout {}", twin.escape_default());
         }
-        let reference = order.reference.as_ref().filter(|name| !customers.contains(*name));
-        reference.map_or(Ok(()), |name| check_new_name("its reference", name))
+        let mut references = order.references().filter(|name| !customers.contains(*name));
+        references.try_for_each(|name| check_new_name("its reference", name))
     }
 
     /// Those of `keys` that the database or Quay has, in canonical form. A stopped row is unpaid.

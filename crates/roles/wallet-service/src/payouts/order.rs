@@ -3,13 +3,16 @@
 use anyhow::{Context, ensure};
 use bitcoin::{Address, Amount, FeeRate};
 use quay_state::{
-    AccountId, Action, BadAccount, MAX_MEMO_BYTES, Network, PaymentTerms,
+    AccountId, Action, BadAccount, Invoice, LegRole, LockTerms, MAX_MEMO_BYTES, MAX_PAYMENTS,
+    Network, Payment, PaymentTerms,
     bridge::{BridgeAction, Settings, Traffic},
+    key_fee, lock_fee, payments_fee, transfer_fee,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wallet::{Link, LinkError, QuayPayee};
 
+use super::condition::Condition;
 use crate::names::check_name;
 
 /// A payment to make.
@@ -17,9 +20,10 @@ use crate::names::check_name;
 #[serde(deny_unknown_fields)]
 pub(crate) struct Order {
     /// For a transfer: a Quay account, a tagged address or an invoice. The last two become their
-    /// account and their memo. For a withdrawal: a Keelchain address.
+    /// account and their memo. For a withdrawal: a Keelchain address. With `shares`: nothing.
+    #[serde(default)]
     pub to: String,
-    /// What the payee gets. Fees come on top.
+    /// What the payee gets, or what the `shares` add up to. Fees come on top.
     #[schema(minimum = 1)]
     pub amount: u64,
     /// For a transfer: up to 256 bytes that anyone can read.
@@ -33,9 +37,47 @@ pub(crate) struct Order {
     /// behind all others, and can be reclaimed if nobody pays it.
     #[serde(default)]
     pub no_deadline: bool,
+    /// Makes a transfer a lock. The payout is `accepted` until that is unlocked or has returned.
+    pub lock: Option<Condition>,
+    /// Up to 1,000 transfers that one request makes, all or none.
+    #[serde(default)]
+    #[schema(max_items = 1000)]
+    pub shares: Vec<Share>,
+}
+
+/// One payee's part of an order that pays many. Its fields are those of a transfer's order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Share {
+    pub to: String,
+    #[schema(minimum = 1)]
+    pub amount: u64,
+    pub memo: Option<String>,
+    /// By default, the order's.
+    pub reference: Option<String>,
+}
+
+impl Share {
+    fn checked(self, network: &Network, settings: &Settings) -> anyhow::Result<Self> {
+        let Self { to, amount, memo, reference } = self;
+        let alone = Order { to, amount, memo, reference, ..Order::default() };
+        let Order { to, amount, memo, reference, .. } = alone.checked(network, settings)?;
+        let share = Self { to, amount, memo, reference };
+        share.payment(network).map(|_| share)
+    }
+
+    fn payment(&self, network: &Network) -> anyhow::Result<Payment> {
+        let Payee::Account(to) = Payee::parse(&self.to, network)? else {
+            anyhow::bail!("a share can't be paid to Keelchain");
+        };
+        let memo = self.memo.clone().unwrap_or_default();
+        Ok(Payment { to, amount: Amount::from_sat(self.amount), memo })
+    }
 }
 
 pub(crate) enum Payee {
+    /// Those of the order's shares.
+    Many,
     Account(AccountId),
     Address(Address),
 }
@@ -61,6 +103,10 @@ impl Order {
         ensure!(largest <= Amount::MAX_MONEY, "that is more coins than there are");
         self.reference.as_deref().map_or(Ok(()), |it| check_name("a reference", it))?;
         self.memo.take_if(|memo| memo.is_empty());
+        if !self.shares.is_empty() {
+            return self.with_checked_shares(network, settings);
+        }
+        ensure!(!self.to.trim().is_empty(), "it needs `to`, or `shares`");
         if let Ok(payee) = self.to.trim().parse::<QuayPayee>()
             && let Some(memo) = payee.memo()
         {
@@ -74,6 +120,7 @@ impl Order {
             }
         }
         self.to = match Payee::parse(self.to.trim(), network)? {
+            Payee::Many => String::new(),
             Payee::Account(id) => {
                 ensure!(id.has_an_owner(), "nobody could spend what is paid to that account");
                 let memo_bytes = self.memo.as_ref().map_or(0, String::len);
@@ -81,6 +128,7 @@ impl Order {
                 network.address_of(id).to_string()
             }
             Payee::Address(address) => {
+                ensure!(self.lock.is_none(), "a payment to Keelchain can't be a lock");
                 ensure!(self.memo.is_none(), "a payment to Keelchain can't carry a memo");
                 let script = address.script_pubkey();
                 let quote = settings.quote(FeeRate::ZERO, Traffic::default(), &script, amount);
@@ -88,10 +136,62 @@ impl Order {
                 address.to_string()
             }
         };
+        if let Some(lock) = &self.lock {
+            lock.timeout()?;
+            let memo = self.memo.as_deref().unwrap_or_default();
+            ensure!(!Invoice::is_meant_by(memo), "a lock can't pay an invoice");
+        }
         Ok(self)
     }
 
+    fn with_checked_shares(self, network: &Network, settings: &Settings) -> anyhow::Result<Self> {
+        let is_bare = self.to.is_empty() && self.memo.is_none() && self.lock.is_none();
+        ensure!(is_bare, "an order with shares has no `to`, `memo` or `lock`");
+        ensure!(self.shares.len() <= MAX_PAYMENTS, "it may have {MAX_PAYMENTS} shares at most");
+        let check = |(place, share): (usize, Share)| {
+            share.checked(network, settings).with_context(|| format!("shares[{place}]"))
+        };
+        let shares: Vec<_> =
+            self.shares.into_iter().enumerate().map(check).collect::<Result<_, _>>()?;
+        let total: u64 = shares.iter().map(|share| share.amount).sum();
+        ensure!(total == self.amount, "its shares add up to {total}, and not to its amount");
+        Ok(Self { shares, ..self })
+    }
+
+    /// Its own reference, and those of its shares.
+    pub fn references(&self) -> impl Iterator<Item = &str> {
+        let of_shares = self.shares.iter().map(|share| &share.reference);
+        [&self.reference].into_iter().chain(of_shares).filter_map(Option::as_deref)
+    }
+
+    /// The reference for the feed's entry of one of its legs.
+    pub fn reference_of(&self, role: LegRole) -> Option<&String> {
+        let share = match role {
+            LegRole::Payment(place) => self.shares.get(usize::from(place)),
+            _ => None,
+        };
+        share.and_then(|share| share.reference.as_ref()).or(self.reference.as_ref())
+    }
+
+    /// What Quay takes for its request, under a key, where the least fee is `network`'s.
+    pub fn quay_fee(&self, network: &Network) -> anyhow::Result<Amount> {
+        let (fee, memo) = (network.fee, self.memo.as_deref().unwrap_or_default());
+        let plain = match self.lock {
+            Some(_) => lock_fee(fee, memo),
+            None if self.shares.is_empty() => transfer_fee(fee, memo),
+            None => payments_fee(fee, &self.payments(network)?),
+        };
+        Ok(plain + key_fee(fee))
+    }
+
+    fn payments(&self, network: &Network) -> anyhow::Result<Vec<Payment>> {
+        self.shares.iter().map(|share| share.payment(network)).collect()
+    }
+
     pub fn payee(&self, network: &Network) -> anyhow::Result<Payee> {
+        if !self.shares.is_empty() {
+            return Ok(Payee::Many);
+        }
         Payee::parse(&self.to, network).context("a payout's payee is damaged")
     }
 
@@ -99,7 +199,14 @@ impl Order {
     pub fn action(&self, network: &Network, fee_max: Amount) -> anyhow::Result<Action> {
         let (amount, memo) = (Amount::from_sat(self.amount), self.memo.clone().unwrap_or_default());
         Ok(match self.payee(network)? {
-            Payee::Account(to) => Action::Transfer { to, amount, memo },
+            Payee::Many => Action::PayMany { payments: self.payments(network)? },
+            Payee::Account(to) => match self.lock {
+                None => Action::Transfer { to, amount, memo },
+                Some(lock) => {
+                    let (hash, timeout) = (lock.hash, lock.timeout()?);
+                    Action::Lock(LockTerms { to, amount, hash, timeout, memo }.into())
+                }
+            },
             Payee::Address(to) => {
                 let script = to.script_pubkey();
                 match self.no_deadline {

@@ -7,7 +7,7 @@ use bitcoin::{Amount, FeeRate};
 use quay_client::{Client, Proven};
 use quay_state::{
     Account, AccountId, Action, Blob, Expiry, Fate, HotSpending, Key, Policy, Request,
-    bridge::Traffic, codec, key_fee, keys, transfer_fee,
+    bridge::Traffic, codec, keys,
 };
 use serde::de::DeserializeOwned;
 use wallet::Bridge;
@@ -106,8 +106,7 @@ impl Outlook {
 
     pub fn fees_of(&self, order: &Order, bridge: &Bridge) -> anyhow::Result<Fees> {
         let network = bridge.quay.network();
-        let quay = transfer_fee(network.fee, order.memo.as_deref().unwrap_or_default())
-            + key_fee(network.fee);
+        let quay = order.quay_fee(network)?;
         let Payee::Address(address) = order.payee(network)? else {
             return Ok(Fees { quay, operator: Amount::ZERO, operator_max: Amount::ZERO });
         };

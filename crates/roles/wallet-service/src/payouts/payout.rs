@@ -2,7 +2,7 @@
 
 use bitcoin::Txid;
 use quay_state::{
-    RequestId,
+    Lock, LockState, RequestId, Secret,
     bridge::{Withdrawal, WithdrawalStatus},
 };
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub(crate) struct Payout {
     pub reason: Option<String>,
     /// When it was first asked for, in milliseconds of Unix time.
     pub created_ms: u64,
-    /// The id of its latest request to Quay.
+    /// The id of its latest request to Quay. Once a lock is `accepted`, this is the lock's id.
     #[schema(value_type = Option<String>, required)]
     pub request: Option<RequestId>,
     /// The block of Quay that holds that request.
@@ -39,10 +39,13 @@ pub(crate) struct Payout {
     #[serde(default)]
     #[schema(required)]
     pub reclaims: bool,
+    /// What unlocked its lock, in hex.
+    #[schema(value_type = Option<String>, required)]
+    pub secret: Option<Secret>,
 }
 
-/// `pending` is not yet in a block of Quay. `accepted` is a withdrawal that waits for Keelchain.
-/// `paid`, `failed` (proven never to be paid), `returned` (reclaimed or cancelled) and
+/// `pending` is not yet in a block of Quay. `accepted` is a withdrawal that waits for Keelchain,
+/// or a lock that has not ended. `paid`, `failed` (proven never to be paid), `returned` (reclaimed or cancelled) and
 /// `partly_returned` are final. `unknown` may have been paid, and is never sent again. `stopped` is a
 /// file's row that Quay would not take: it is sent again if a file or a call repeats it. `held`
 /// lacks coins or the hot key's limit, and goes on by itself once there is enough.
@@ -109,8 +112,28 @@ impl Payout {
     pub(super) fn accept(&mut self, height: u64, first: Option<u64>, parts: u64) {
         let part = |withdrawal| Part::new(withdrawal, PayoutState::Accepted, None);
         self.parts = first.into_iter().flat_map(|it| it..it + parts).map(part).collect();
-        self.state = if first.is_some() { PayoutState::Accepted } else { PayoutState::Paid };
+        let is_open = first.is_some() || self.order.lock.is_some();
+        self.state = if is_open { PayoutState::Accepted } else { PayoutState::Paid };
         (self.height, self.reason) = (Some(height), None);
+    }
+
+    /// Takes in the row of its lock, as proven at a `height` of Quay.
+    pub(super) fn see_lock(&mut self, row: Option<&Lock>, height: u64) {
+        if self.state != PayoutState::Accepted {
+            return;
+        }
+        match row.map(|row| row.state) {
+            Some(LockState::Unlocked { secret, .. }) => {
+                (self.state, self.secret) = (PayoutState::Paid, Some(secret));
+            }
+            Some(LockState::Returned { .. }) => self.state = PayoutState::Returned,
+            None if self.height.is_some_and(|made| made <= height) => {
+                self.state = PayoutState::Unknown;
+                self.reason =
+                    Some("its lock ended long ago; if it returned, the feed has that".into());
+            }
+            _ => {}
+        }
     }
 
     /// Takes in the proven row of one of its withdrawals.

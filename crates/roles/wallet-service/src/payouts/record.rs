@@ -76,6 +76,7 @@ impl Record {
             parts: Vec::new(),
             overdue: false,
             reclaims: false,
+            secret: None,
         };
         Self { payout, origin, nonce, attempt: None, is_given_up: false, is_taken: false }
     }
@@ -102,6 +103,7 @@ impl Record {
     pub fn is_repeated_by(&self, order: &Order, origin: Origin) -> bool {
         let own = &self.payout.order;
         (&own.to, own.amount, &own.memo) == (&order.to, order.amount, &order.memo)
+            && (own.lock, &own.shares) == (order.lock, &order.shares)
             && (origin == Origin::File
                 || (&own.reference, own.no_deadline) == (&order.reference, order.no_deadline))
             && ([origin, self.origin].contains(&Origin::File) || own.fee_max == order.fee_max)

@@ -9,7 +9,7 @@ use quay_client::Error;
 use quay_state::{
     AccountKey, Action, Fate, Rejection, Request, USUAL_LIFETIME,
     bridge::{ReclaimForm, WithdrawalId},
-    key_fee, transfer_fee,
+    key_fee,
 };
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
@@ -241,11 +241,10 @@ impl Sender {
     fn sign(&self, record: &Record, attempt: Attempt) -> anyhow::Result<Request> {
         let (network, order) = (self.bridge.quay.network(), &record.payout.order);
         let key = on_quay(self.key.id(), &record.payout.key);
-        let (action, memo) = match attempt.closes {
-            true => (Action::CloseKey { key }, None),
-            false => (order.action(network, attempt.fee_max)?.under(key), order.memo.as_deref()),
+        let (action, fee) = match attempt.closes {
+            true => (Action::CloseKey { key }, network.fee + key_fee(network.fee)),
+            false => (order.action(network, attempt.fee_max)?.under(key), order.quay_fee(network)?),
         };
-        let fee = transfer_fee(network.fee, memo.unwrap_or_default()) + key_fee(network.fee);
         Ok(self.key.sign_until(network.id, (record.nonce, attempt.expiry_s), fee, action))
     }
 

@@ -1,4 +1,4 @@
-//! Following withdrawals from their acceptance on Quay until they are paid or returned.
+//! Following withdrawals and locks from their acceptance on Quay until they are paid or returned.
 
 use std::collections::HashMap;
 
@@ -8,7 +8,7 @@ use params::Params;
 use quay_state::{
     Amount, Outcome, RequestId,
     bridge::{Settings, Withdrawal, WithdrawalId, WithdrawalStatus},
-    codec,
+    codec, keys,
 };
 use wallet::{Bridge, WithdrawalProgress};
 
@@ -18,7 +18,7 @@ use super::{
     record::News,
     sender::Sender,
 };
-use crate::history::History;
+use crate::history::{History, ROWS_A_READ};
 
 const PAYOUTS_A_PAGE: u32 = 1_000;
 
@@ -52,6 +52,7 @@ pub(crate) async fn track(
             journal.in_state(PayoutState::Accepted, after.as_deref(), PAYOUTS_A_PAGE).await?;
         let Some(last) = page.last() else { return watched };
         after = Some(last.key.clone());
+        track_locks(journal, history, &page).await?;
         let parts = page.iter().flat_map(|payout| &payout.parts);
         let open = parts.filter(|part| part.state == PayoutState::Accepted);
         let ids = Vec::from_iter(open.map(|part| WithdrawalId(part.withdrawal)));
@@ -70,6 +71,28 @@ pub(crate) async fn track(
             watched = watch(journal, (bridge, sender), &page, &open).await;
         }
     }
+}
+
+/// Ends those of `payouts` whose locks have ended.
+async fn track_locks(
+    journal: &Journal,
+    history: &History,
+    payouts: &[Payout],
+) -> anyhow::Result<()> {
+    let locks = payouts.iter().filter(|payout| payout.order.lock.is_some());
+    for locks in Vec::from_iter(locks.cloned()).chunks(ROWS_A_READ) {
+        let ids = Vec::from_iter(locks.iter().filter_map(|payout| payout.request));
+        let read = history.quay.read_many(&Vec::from_iter(ids.iter().map(keys::locks))).await?;
+        let height = read.evidence.head.header.height.0;
+        let rows: HashMap<_, _> = ids.into_iter().zip(read.value).collect();
+        edit(journal, locks, move |payout| {
+            if let Some(row) = payout.request.and_then(|id| rows.get(&id)) {
+                payout.see_lock(row.as_ref(), height);
+            }
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 /// Applies `change` to those of `payouts` that it changes, as they are on disk.
