@@ -6,10 +6,7 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    AccountId, Action, Event, Expiry, Nonce, PaymentKey, Request, RequestId, Signature, State,
-    payment_counts::Counted,
-};
+use crate::{AccountId, Action, Expiry, Nonce, PaymentKey, Request, RequestId, Signature};
 
 /// One payment of a `pay_many`, or a lock's coins going in or coming out.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,14 +87,5 @@ impl Leg {
     /// The name of its outcome.
     pub fn id(&self) -> RequestId {
         self.as_request().id()
-    }
-}
-
-impl State {
-    /// Gives a leg's receiver the coins that its sender has been debited.
-    pub(crate) fn deliver(&mut self, leg: Leg, events: &mut Vec<Event>) {
-        self.credit_as(Counted::Transfers(1), leg.to, leg.amount);
-        self.tally_receipt(leg.to, leg.amount);
-        events.push(Event::Leg(leg));
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SequencerIndex, Slot, State};
+use crate::{SequencerIndex, Slot};
 
 /// The whole beats from a lock's timeout until it returns. With turns of 30 s they take 10 minutes.
 pub const GRACE_BEATS: u64 = 5;
@@ -26,31 +26,20 @@ pub struct LockClock {
     proposers: Vec<SequencerIndex>,
 }
 
-impl State {
-    /// The current beat.
-    pub(crate) fn beat(&self) -> u64 {
-        self.lock_clock.get(&()).map_or(0, |clock| clock.beat)
+impl LockClock {
+    /// The clock as `beat` begins, with the block in `slot`.
+    pub(crate) fn beginning(beat: u64, slot: Slot) -> Self {
+        Self { beat, began_ms: slot.time_ms, proposers: Vec::new() }
     }
 
-    /// Counts a block, and starts the clock if it isn't running.
-    pub(crate) fn run_lock_clock(&mut self, slot: Slot) {
-        let from = |beat| LockClock { beat, began_ms: slot.time_ms, proposers: Vec::new() };
-        let Some(old) = self.lock_clock.get(&()) else {
-            self.lock_clock.insert((), from(0));
-            return;
-        };
-        let (mut clock, cheats_max) = (old.clone(), self.cheats_max());
-        if clock.proposers.len() <= cheats_max && !clock.proposers.contains(&slot.proposer) {
-            clock.proposers.push(slot.proposer);
+    /// The clock after the block in `slot`.
+    pub(crate) fn after(mut self, slot: Slot, cheats_max: usize, turn_ms: u64) -> Self {
+        if self.proposers.len() <= cheats_max && !self.proposers.contains(&slot.proposer) {
+            self.proposers.push(slot.proposer);
         }
-        let beat_ms = self.rules().turn_ms.saturating_mul(BEAT_TURNS).max(BEAT_MS_MIN);
-        if clock.proposers.len() > cheats_max
-            && slot.time_ms.saturating_sub(clock.began_ms) >= beat_ms
-        {
-            clock = from(clock.beat + 1);
-        }
-        if clock != *old {
-            self.lock_clock.insert((), clock);
-        }
+        let beat_ms = turn_ms.saturating_mul(BEAT_TURNS).max(BEAT_MS_MIN);
+        let has_ended = self.proposers.len() > cheats_max
+            && slot.time_ms.saturating_sub(self.began_ms) >= beat_ms;
+        if has_ended { Self::beginning(self.beat + 1, slot) } else { self }
     }
 }

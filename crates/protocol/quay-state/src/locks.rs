@@ -8,7 +8,7 @@ use params::KeelHeight;
 
 use crate::{
     AccountId, Action, Day, Event, Expiry, GRACE_BEATS, INHERITED_GRACE_BEATS, Invoice, Leg,
-    LegRole, Lock, LockDue, LockId, LockRefusal, LockState, LockTerms, MAX_LOCK_BLOCKS,
+    LegRole, Lock, LockClock, LockDue, LockId, LockRefusal, LockState, LockTerms, MAX_LOCK_BLOCKS,
     MAX_LOCK_LIFETIME, Refusal, Request, RequestId, Secret, Slot, State, Timeout,
     payment_counts::Counted,
 };
@@ -214,6 +214,23 @@ impl State {
             if lock.terms.amount > Amount::ZERO {
                 self.put_lock(*id, lock);
             }
+        }
+    }
+
+    /// The current beat.
+    fn beat(&self) -> u64 {
+        self.lock_clock.get(&()).map_or(0, |clock| clock.beat)
+    }
+
+    /// Counts a block, and starts the clock if it isn't running.
+    fn run_lock_clock(&mut self, slot: Slot) {
+        let old = self.lock_clock.get(&());
+        let clock = match old {
+            Some(old) => old.clone().after(slot, self.cheats_max(), self.rules().turn_ms),
+            None => LockClock::beginning(0, slot),
+        };
+        if old != Some(&clock) {
+            self.lock_clock.insert((), clock);
         }
     }
 }

@@ -8,6 +8,13 @@ use crate::{
 };
 
 impl State {
+    /// Gives a leg's receiver the coins that its sender has been debited.
+    pub(crate) fn deliver(&mut self, leg: Leg, events: &mut Vec<Event>) {
+        self.credit_as(Counted::Transfers(1), leg.to, leg.amount);
+        self.tally_receipt(leg.to, leg.amount);
+        events.push(Event::Leg(leg));
+    }
+
     /// The invoices that `payments` would pay, each after its payment's place, or why they may not.
     pub(crate) fn invoices_among(
         &self,

@@ -1,13 +1,11 @@
 //! Locks. Each ends once: at its payee if the secret is shown in time, and otherwise at its payer.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use bitcoin::hashes::{Hash, sha256};
-use quay_state::{
-    AccountId, Invoice, Lock, LockId, LockState, LockTerms, QuayHeight, Secret, SequencerIndex,
-    Timeout,
-};
+use quay_state::{AccountId, Invoice, LockId, LockTerms, Secret, SequencerIndex, Timeout};
 
+use super::held_locks::{Beat, Held, place_of};
 use super::{Books, Verdict};
 use crate::findings::{Promise, Violations};
 use crate::units::signed;
@@ -18,70 +16,6 @@ const YEAR_BLOCKS: u32 = 365 * 144;
 const GRACE_BEATS: u64 = 6;
 const FOUND_OVERDUE_MAX: usize = 2_048;
 const RETURNED_MAX: usize = 256;
-
-struct Held {
-    payer: AccountId,
-    terms: LockTerms,
-    made_at: QuayHeight,
-    /// When it ended, and whether its payee got it.
-    end: Option<(QuayHeight, bool)>,
-}
-
-/// The beat of Quay's clock that is under way.
-struct Beat {
-    began_ms: u64,
-    proposers: BTreeSet<SequencerIndex>,
-}
-
-#[derive(Default)]
-pub struct Locks {
-    all: HashMap<LockId, Held>,
-    /// Those that wait for a time, and then those that wait for a height.
-    open: [BTreeSet<(u32, LockId)>; 2],
-    /// By the beat with which each returns.
-    overdue: BTreeSet<(u64, LockId)>,
-    beats: u64,
-    beat: Option<Beat>,
-}
-
-impl Locks {
-    /// Checks a lock's certified row after block `at`.
-    pub fn check(
-        &self,
-        id: &LockId,
-        row: Option<&Lock>,
-        at: QuayHeight,
-    ) -> Result<(), &'static str> {
-        let Some(held) = self.all.get(id).filter(|held| held.made_at <= at) else {
-            return row.map_or(Ok(()), |_| Err("was never made"));
-        };
-        let is_paid = held.end.filter(|(ended, _)| *ended <= at).map(|(_, is_paid)| is_paid);
-        let Some(row) = row else { return is_paid.map(drop).ok_or("is gone with its coins") };
-        if (row.payer, &row.terms) != (held.payer, &held.terms) {
-            return Err("is not what its payer asked for");
-        }
-        match (row.state, is_paid) {
-            (LockState::Open | LockState::Overdue { .. }, None)
-            | (LockState::Unlocked { .. }, Some(true))
-            | (LockState::Returned { .. }, Some(false)) => Ok(()),
-            (LockState::Returned { .. }, Some(true)) => Err("was unlocked, and has returned too"),
-            (_, Some(_)) => Err("doesn't show how it ended"),
-            (_, None) => Err("has ended before its time"),
-        }
-    }
-
-    fn live(&self, id: &LockId) -> Option<&Held> {
-        self.all.get(id).filter(|held| held.end.is_none())
-    }
-}
-
-/// Which of [`Locks::open`] it waits in, and for what.
-fn place_of(timeout: Timeout) -> (usize, u32) {
-    match timeout {
-        Timeout::TimeS(time_s) => (0, time_s.0),
-        Timeout::KeelchainHeight(height) => (1, height.0),
-    }
-}
 
 impl Books<'_> {
     pub(super) fn may_lock(&self, terms: &LockTerms) -> bool {

@@ -7,6 +7,7 @@ mod accounts;
 mod advances;
 mod committee;
 mod facts;
+mod held_locks;
 mod invoices;
 mod lag;
 mod locks;
@@ -31,7 +32,7 @@ use rayon::prelude::*;
 pub use rows::{Advance, Landed, Part, Seat, Verdict, Withdrawals};
 use tx_graph::OperatorId;
 
-use self::{committee::Committee, lag::Lag, locks::Locks, policies::Policies, tariff::Tariff};
+use self::{committee::Committee, held_locks::Locks, lag::Lag, policies::Policies, tariff::Tariff};
 use crate::chain::{BlockIndex, Chain, Kind, TransactionIndex};
 use crate::findings::{Promise, Violations};
 use crate::record::{self, Entry};

@@ -8,11 +8,8 @@ use std::time::Duration;
 use bitcoin::{Amount, TxOut};
 use harness::{bridge::SEQUENCER, cluster::Disk};
 use keel_client::Reorg;
-use pair::{CLAIMER, FUNDER, Market};
-use wallet::swaps::{CLAIM_BLOCKS, FUNDING_BLOCKS, Stage, UNLOCK_BLOCKS};
-
-/// From a swap's start until its refund.
-const REFUND_BLOCKS: u32 = FUNDING_BLOCKS + 4 + CLAIM_BLOCKS;
+use pair::{CLAIMER, FUNDER, Market, REFUND_BLOCKS};
+use wallet::swaps::{CLAIM_BLOCKS, Stage, UNLOCK_BLOCKS};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn either_side_may_be_killed_after_any_step_and_come_back_with_its_disk_or_only_its_words() {

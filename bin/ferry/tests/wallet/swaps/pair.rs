@@ -9,11 +9,13 @@ use keel_client::Located;
 use quay_state::{LockId, Payment, PaymentKey};
 use tempfile::TempDir;
 use tx_graph::{Coin, Draft};
-use wallet::swaps::{Deal, Stage, Swapper, UNLOCK_BLOCKS};
+use wallet::swaps::{CLAIM_BLOCKS, Deal, FUNDING_BLOCKS, Stage, Swapper, UNLOCK_BLOCKS};
 use wallet::{Bridge, Keys, Public};
 
 use crate::wallet::user::{PATIENCE, Town};
 
+/// From a swap's start until its refund.
+pub const REFUND_BLOCKS: u32 = FUNDING_BLOCKS + 4 + CLAIM_BLOCKS;
 pub const CLAIMER: usize = 0;
 pub const FUNDER: usize = 1;
 /// The claimer starts with this on Quay, and the funder on Keelchain.
@@ -253,10 +255,7 @@ impl Market {
     /// Mines past every lock's timeout, and takes rounds until each has ended.
     pub async fn settle(&mut self) {
         let tip = self.town.bridge.keelchain.tip().await.unwrap().height;
-        self.mine(
-            (self.began_at + super::REFUND_BLOCKS + UNLOCK_BLOCKS).saturating_sub(tip).max(1),
-        )
-        .await;
+        self.mine((self.began_at + REFUND_BLOCKS + UNLOCK_BLOCKS).saturating_sub(tip).max(1)).await;
         let (bridge, locks) =
             (self.pairs[0].bridge.clone(), Vec::from_iter(self.pairs.iter().map(|pair| pair.lock)));
         let wait = async {

@@ -11,7 +11,7 @@ use quay_state::{
     Rejection, Secret, Timeout,
 };
 
-use super::{amounts::parse_coins, payments::memo_for};
+use super::{amounts::parse_coins, memos::memo_for};
 use crate::QuayPayee;
 
 /// What can be done with a lock. LOCK is its id.

@@ -18,6 +18,7 @@ mod known_invoices;
 mod lock_arguments;
 mod locking;
 mod memory;
+mod memos;
 mod named;
 mod needs;
 mod old_requests;

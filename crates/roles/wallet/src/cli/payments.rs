@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::{
     Report, Session, Size, coins,
+    memos::memo_for,
     named::Named,
     record::{Made, Payment, Record},
     running::Running,
@@ -58,13 +59,6 @@ const LEADING_ZEROS_MAX: usize = 200;
 
 pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64)
-}
-
-/// The memo of a transfer to `payee`, for which the user has `given` one, or an empty one.
-pub(super) fn memo_for(payee: QuayPayee, given: String) -> anyhow::Result<String> {
-    let Some(fixed) = payee.memo() else { return Ok(given) };
-    ensure!(given.is_empty(), "that payee takes no --memo, since its address has one in it");
-    Ok(fixed)
 }
 
 impl Session {

@@ -31,7 +31,7 @@ impl Session {
         let action = match command {
             Command::Invoice(super::InvoiceCommand::Close { invoice }) => invoice.closing(),
             Command::Send { amount, to, memo } => {
-                let (to, memo) = (to.account(), super::payments::memo_for(to, memo)?);
+                let (to, memo) = (to.account(), super::memos::memo_for(to, memo)?);
                 ensure!(
                     memo.len() <= quay_state::MAX_MEMO_BYTES,
                     quay_state::Rejection::MemoTooLong

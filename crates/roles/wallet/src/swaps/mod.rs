@@ -20,7 +20,8 @@ mod terms;
 pub use beginning::Deal;
 pub use deciding::Stage;
 pub use maker::{Maker, Prices};
-pub use quotes::{Direction, MakerClient, Quote};
+pub use quotes::{MakerClient, Quote};
+pub use swap::Direction;
 pub use swapper::{Progress, Swapper};
 pub use terms::{CLAIM_BLOCKS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN, UNLOCK_BLOCKS};
 

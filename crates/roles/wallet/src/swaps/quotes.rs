@@ -8,18 +8,10 @@ use bitcoin::{Amount, OutPoint, XOnlyPublicKey};
 use quay_state::{AccountId, LockId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::swap::Direction;
+
 const PATIENCE: Duration = Duration::from_secs(60);
 const ANSWER_BYTES_MAX: usize = 4_096;
-
-/// Which way one side's coins go.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Direction {
-    /// It pays on Keelchain, and is paid on Quay.
-    In,
-    /// It pays on Quay, and is paid on Keelchain.
-    Out,
-}
 
 /// The body of `POST /v1/quotes`: what the taker would pay.
 #[derive(Serialize, Deserialize)]

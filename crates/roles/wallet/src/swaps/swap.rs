@@ -7,6 +7,16 @@ use tx_graph::output::SwapOutput;
 
 use super::terms::Terms;
 
+/// Which way one side's coins go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// It pays on Keelchain, and is paid on Quay.
+    In,
+    /// It pays on Quay, and is paid on Keelchain.
+    Out,
+}
+
 /// The fields that [`Terms`] has too are as there.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Swap {
