@@ -58,10 +58,19 @@ A timeout is a time, or a Keelchain height. With times alone, a slow Keelchain w
 
 ## What a payee costs
 
-COSTS
+`cargo run --release -p replica --example request_cost`, in one run on a shared machine under heavy load. The figures are microseconds of CPU.
+
+| kind | applying | ending the block | whole, with signatures and hashing |
+| --- | --- | --- | --- |
+| A transfer | 3.8 | 1.1 | 31.4 |
+| A payee, one of 1,000 | 1.7 | 0.9 | 6.5 |
+| A lock | 6.1 | 2.0 | 36.1 |
+
+The target was under a fifth of a transfer. A payee took 0.21 of one, so it is **missed**, by less than such a run's noise. On the executing thread alone it took about half. Most of what is left is its row and its outcome, which give it a proof of its own.
 
 ## What is left
 
 - An unlock's secret is in Quay's state for 30 days, and afterwards only on an indexer's word. Its hash checks it.
 - No count covers the locks that are open for an account, so listing them needs one honest indexer.
 - A lock has one hash and one payee. An escrow with an arbiter gives the arbiter the secret.
+- The wallet service keeps no secret that it has yet to show, so its caller repeats an unlock. It can't decline, since a hot key may not.

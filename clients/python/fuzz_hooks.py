@@ -30,6 +30,8 @@ def without_points(value):
     """To a schema 5.0 is an integer. The API refuses it, since it most likely means 5 coins."""
     if isinstance(value, dict):
         return {name: without_points(field) for name, field in value.items()}
+    if isinstance(value, list):
+        return [without_points(item) for item in value]
     return int(value) if isinstance(value, float) and value.is_integer() else value
 
 
