@@ -9,7 +9,7 @@ pub(crate) fn tightened(document: &OpenApi) -> Value {
     let mut document = json!(document);
     bound_integers(&mut document);
     add_examples(&mut document);
-    for name in ["Action", "BridgeAction", "KeyedPayment", "Payee"] {
+    for name in ["Action", "BridgeAction", "KeyedPayment", "LockTimeout", "Payee"] {
         let variants = document["components"]["schemas"][name]["oneOf"].as_array_mut();
         // An enum's value is an object with exactly one field, which is named for the variant.
         variants.into_iter().flatten().for_each(|it| it["additionalProperties"] = false.into());
