@@ -891,8 +891,8 @@ The copies of outside scripts whose set-up had to change were reviewed too. All 
 
 | test | change | review |
 | --- | --- | --- |
-| `scenarios/rolling.toml` | Its drain may take 30 blocks, not 9. A claim takes 13, so its first whole run failed on 7 lots that were claimed and not yet taken. It had never reached its audit before. The load, the faults and the limits are the same. | Not yet checked |
-| `a_stalling_leader_holds_a_long_turn_for_under_three_seconds`, three of `simulated::last_block::`, and `blocks_gained` in `quay::slow_to_read::` and `quay::questions::` | They count empty blocks with the traffic paused, so they now keep Quay awake for that part. Their limits are the same. `simulated::resting::` has a leader that vanishes, and one that cheats, in a rest. | Not yet checked |
+| `scenarios/rolling.toml` | Its drain may take 30 blocks, not 9. A claim takes 13, so its first whole run failed on 7 lots that were claimed and not yet taken. It had never reached its audit before. The load, the faults and the limits are the same. | Looser, though the failure was false |
+| `a_stalling_leader_holds_a_long_turn_for_under_three_seconds`, three of `simulated::last_block::`, and `blocks_gained` in `quay::slow_to_read::` and `quay::questions::` | They count empty blocks with the traffic paused, so they now keep Quay awake for that part. Their limits are the same. `simulated::resting::` has a leader that vanishes, and one that cheats, in a rest. | As strict |
 | `while_quay_is_slow_to_show_offers_few_operators_make_one` | It gains an assertion that a rest is not taken for slowness. | Stricter |
 
 ## Changes that had no row

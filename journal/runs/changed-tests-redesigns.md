@@ -3,7 +3,7 @@
 An independent review, which ran nothing, read the changes to existing tests, scenarios, checks and planted bugs from `f7564643` to `7acbf161`.
 Most replacements are judged by their names alone. It didn't read `pins.txt`, the wallet's vectors, or the changes to `business::feed`, `business::firm` and the Python tests of the service.
 
-No scenario's seed, timing or faults changed, and no limit was raised.
+In that range no scenario's seed, timing or faults changed, and no limit was raised.
 
 ## Looser
 
@@ -61,3 +61,27 @@ The tests in `signers::` and `stalls::` are as strict as before, because their y
 | The wallets' tests of change and outside signers | They expect the exact fresh address. | As strict |
 | The tests that name a roster | Its number is one higher. | As strict |
 | The other eight planted bugs | Moved with their code | The same bugs |
+
+## From `7acbf161` to `b6b252ca`
+
+The same review read these too, and ran nothing.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `scenarios/rolling.toml` | Its drain went from 9 blocks to 30, after it had failed. | **Looser.** Nine was under a claim's 13, so the failure was false. Nothing shows that it needs 30. |
+| `no_challenge_is_buried_under_a_storm_of_claims` | Its lots, batches and deposits are capped lower, so that its 120 lots aren't gathered. | **A changed workload.** The lots to claim are the same. Each is now half of the largest, and the default limits are not played. |
+| The crew | Operators report their coins in only two files. | **Looser than the product.** The other tests never meet a refusal for want of coins. |
+| The audit's `no room` | It is also excused if no sound operator has reported enough for all that is unsettled. | Looser with the rule, and further: coins that several hold between them don't count. |
+| The second checker's `no room` | It is also excused if the poorest operator has reported too little. | **Looser.** One poor or lying operator excuses every refusal. The audit's bound would restore it. |
+| The audit's balances | An operator's may be higher by what Quay says it repaid for stakes. | Looser with the rule. Only snapshots hold Quay to that sum. |
+| `nor_do_lots_that_nobody_gathers_…` | It no longer asserts that none of its lots is due to be gathered. | Looser with the rule |
+| `no_report_widens_the_lanes_…` | A report may now shrink the room. A new test bounds what a liar takes away. | Looser with the rule |
+| The forecasts of the API and the wallet | Some are a block later, and one has no deadline. They are still exact. | As strict |
+| The simulation's bound on a bid | It is a rung higher while an outgrown Payout is a rival. | Looser with the rule |
+| The audit's tariff, and `traffic::` | They follow the new fee. The test that used `trickle` for it now has growing batches. | As strict |
+| `a_short_batch_is_paid_in_time_…`, and the tests of K15, K29 and N2600 | They are no longer expected to fail. N841 keeps a busy case that is. K29's asserts that the credit is gone. | Stricter |
+| `restocks_after_a_burst_with` | It counts the burst's own lots, and not the vault's. | As strict |
+| `backlog::`, `migrations::`, `migrated::`, `large_vaults::`, `floats::` | They close batches, or have larger or more lots, to keep their cases. | As strict |
+| The tests that keep Quay awake | They count the same blocks, but no longer on a Quay that is left alone. `resting::` has that. | As strict |
+| The harness's endowment | Quay is founded with a resting stock of stake outputs, not an ample one. | Stricter |
+| `evict-a-chain-of-payouts`, `keep-nothing-back` | Only their context moved. | The same bugs |
