@@ -85,7 +85,10 @@ An operator counts for its float, and for the Takes that can fund a Payout withi
 So are its offers for batches with no deadline. Those count against their own offerer alone, or a cheat's empty offers could use up the honest operators' room.
 
 **The wrong guess: that what waits can be taken from the wallets like water.** The first rule did that, and then asked whether a wallet had enough left. In memory, with four operators of 1,100 coins and sizes from 1 to 250, a withdrawal that it had admitted waited 36 blocks.
-Quay doesn't choose who pays what, and a small Payout can leave every wallet just short of a large part. So the rule now takes the worst case: a withdrawal is admitted only if no way of spending what is owed leaves too few wallets that can afford its parts. The longest wait in that test is then within 12.
+Quay doesn't choose who pays what, and a small Payout can leave every wallet just short of a large part. So the rule now takes the worst case: a withdrawal is admitted only if no way of spending what is owed leaves too few wallets that can afford its parts.
+
+**That guarded a withdrawal only against older ones.** The test passed, and failed again once batches could grow: 250 coins waited 54 blocks. Small withdrawals that were admitted after them were paid first, and left each wallet just short.
+So a smaller one must now also leave a wallet that can afford the largest that waits. The runs below are from before that.
 
 **Lies.** An operator that reports nothing takes away only its own share, and if nobody who is present has reported there is no limit. One that reports too much brings back the limits by pace, which stay for that reason.
 If every operator reports nothing, users get no deadline, and [the other request](partial-payouts.md#a-request-with-no-deadline) still leads to the timeout path.

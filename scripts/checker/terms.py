@@ -6,7 +6,7 @@ from functools import lru_cache
 from itertools import accumulate
 
 from .promises import OUTAGES, PAYOUT_BLOCKS, WAIT_MS_MAX, accounted, has_quorum_for
-from .record import ANCHOR, ENDINGS, is_commitment, swap, tables, variant
+from .record import ANCHOR, ENDINGS, Run, is_commitment, swap, tables, variant
 
 NO_ROOM = {"Rejected": {"would_be_refused": {"bridge": "no_room"}}}
 NO_ROOM_IN_BLOCK = {"refused": {"bridge": "no_room"}}
@@ -78,14 +78,22 @@ def was_blind(run, sent):
     return False
 
 
+def sound_accounts(run: Run, until_ms: int) -> set[str]:
+    """The accounts of the operators that keep their seats, and that no fault has touched by then."""
+    victims = {victim for it in run.lines["fault"] for victim in it["victims"]
+               if it["role"] == "operator" and it["from_ms"] <= until_ms}
+    return {row["account"] for key, row in run.closing["operator"].items()
+            if key not in victims and row["left_at"] is None and not row["ejected"]}
+
+
 def had_no_room(run):
     """A Quay that refused everything would never be late, so a refusal needs a queue behind it.
 
     The least limit is a round and a half. One round of that may be empty batches, which no client
     sees. A batch closes when it is full of withdrawals or half full of coins, or with a block.
     Or Quay had stayed far behind Keelchain, as of one of its last blocks. Or Keelchain had
-    been out of everyone's reach for as long as that takes, and was hardly back. Or some operator had
-    just reported fewer coins than were waited for, since Quay may have counted on no other.
+    been out of everyone's reach for as long as that takes, and was hardly back. Or operators had just
+    reported their coins, and none that kept its seat and met no fault had enough for all that waited.
     """
     times, lagging = [it["header"]["time_ms"] for it in run.quay], list(lags(run))
 
@@ -105,16 +113,15 @@ def had_no_room(run):
         unpaid = [it for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS]
         return batches(len(unpaid), sum(it[1] for it in unpaid)) + len({it[0] for it in unpaid})
 
-    poorest, floats = [], {}
-    for block in run.quay:
-        floats.update(block.get("floats", ()))
-        poorest.append(min(floats.values(), default=float("inf")))
+    floats = list(accumulate((dict(it.get("floats", ())) for it in run.quay), lambda old, new: {**old, **new}))
 
-    def lacked_coins(sent, amount):
+    def lacked_coins(sent: dict, amount: int) -> bool:
         first, last = run.tip(sent["due_ms"]), run.tip(sent["ended_ms"])
-        owed = sum(it[1] for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS)
+        needed = amount + sum(it[1] for it in spans if it[0] <= last and it[2] > first - LAG_BLOCKS)
+        sound = sound_accounts(run, sent["ended_ms"])
         since = max(0, bisect.bisect_left(times, sent["due_ms"]) - SHEDDING_BLOCKS)
-        return any(it < owed + amount for it in poorest[since:bisect.bisect_right(times, sent["ended_ms"])])
+        return any(reports and all(units < needed for account, units in reports.items() if account in sound)
+                   for reports in floats[since:bisect.bisect_right(times, sent["ended_ms"])])
 
     for entry in told_of_no_room(run):
         sent = entry["sent"]

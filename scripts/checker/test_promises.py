@@ -131,6 +131,23 @@ class Excuses(unittest.TestCase):
             terms.had_no_room(run)
             self.assertEqual(bool(run.broken), is_broken)
 
+    def test_reports_excuse_no_room_only_if_no_sound_operator_has_enough(self) -> None:
+        for richest, victim, left_at, is_broken in [(5, 0, None, True), (4, 0, None, False),
+                                                    (5, 1, None, False), (5, 0, 3, False)]:
+            run = blank()
+            run.founding, run.params = {"lanes": 32}, {"lot_max": 1_000}
+            run.quay = [{"header": {"time_ms": 10_000}, "tip": 10, "reached": None, "is_partial": False,
+                         "floats": [["poor", 0], ["rich", richest]]}]
+            run.closing["operator"] = {0: {"account": "poor", "left_at": None, "ejected": False},
+                                       1: {"account": "rich", "left_at": left_at, "ejected": False}}
+            run.lines["fault"] = [{"role": "operator", "victims": [victim], "kind": "Pause",
+                                   "from_ms": 0, "until_ms": None}]
+            request = {"action": {"bridge": {"withdraw": {"amount": 5}}}}
+            sent = {"due_ms": 15_000, "ended_ms": 15_001, "answer": terms.NO_ROOM, "request": request}
+            run.lines["submission"] = [{"id": 0, "sent": sent}]
+            terms.had_no_room(run)
+            self.assertEqual(bool(run.broken), is_broken, (richest, victim, left_at))
+
     def test_a_sweep_has_no_empty_output_but_its_commitment(self):
         commitment, anchor = ({"script_pubkey": it, "value": 0} for it in ("6a20" + "00" * 32, "51024e73"))
         for empty, is_broken in [([commitment], False), ([], True), ([anchor], True), ([anchor, commitment], True)]:

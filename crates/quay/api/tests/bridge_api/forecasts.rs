@@ -115,6 +115,16 @@ async fn the_room_is_what_the_coins_can_pay_and_a_liar_takes_away_only_its_own()
 }
 
 #[tokio::test]
+async fn small_withdrawals_may_not_take_the_coins_that_a_large_one_waits_for() {
+    let mut served = bridge();
+    report(&mut served, 0..1, &float(300));
+    report(&mut served, 1..4, &float(100));
+    served.world.withdraw(coins(250));
+    served.world.mine(1);
+    assert_eq!(served.get("limits").await["withdrawal_room"], coins(50).to_sat());
+}
+
+#[tokio::test]
 async fn no_report_widens_the_lanes_or_closes_the_timeout_path() {
     let takes = [KeelHeight(0), KeelHeight(u32::MAX)].map(|height| (height, Amount::MAX)).into();
     let (as_of, repayment_blocks) = (KeelHeight(u32::MAX), u16::MAX);

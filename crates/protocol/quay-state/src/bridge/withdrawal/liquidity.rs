@@ -19,6 +19,8 @@ pub struct Liquidity {
     pub(super) wallets: Arc<[Amount]>,
     /// What the withdrawals that can still be paid in time add up to, until they are mined.
     pub(super) owed: Amount,
+    /// The largest of them since the last Keelchain block.
+    pub(super) largest: Amount,
 }
 
 impl Liquidity {
@@ -29,10 +31,22 @@ impl Liquidity {
 
     /// The same for `parts` payments of one size, each of which needs one operator that can afford it.
     ///
-    /// Quay can't choose whose coins pay what is owed, so it takes the worst case. A wallet can
-    /// afford one part fewer once it has spent its odd coins, and then one fewer for each part's worth.
+    /// Small payments get ahead of a large one that waits for a Take. So they must also leave a
+    /// wallet that can afford the largest, if there is one now.
     pub(super) fn covers_parts(&self, amount: Amount, parts: u64) -> bool {
         let each = Amount::from_sat(amount.to_sat().div_ceil(parts.max(1)).max(1));
+        let could_displace =
+            each < self.largest && self.wallets.iter().any(|coins| *coins >= self.largest);
+        let beside_largest = sum([self.owed, amount]).checked_sub(self.largest).unwrap_or_default();
+        self.afford(parts, each, self.owed)
+            && (!could_displace || self.afford(1, self.largest, beside_largest))
+    }
+
+    /// Whether the wallets can afford `parts` payments of `each`, after they have paid `others`.
+    ///
+    /// Quay can't choose whose coins pay those, so it takes the worst case. A wallet can afford one
+    /// part fewer once it has spent its odd coins, and then one fewer for each part's worth.
+    fn afford(&self, parts: u64, each: Amount, others: Amount) -> bool {
         let able = || self.wallets.iter().filter(|coins| **coins >= each);
         let affordable = able().map(|it| it.to_sat() / each.to_sat()).fold(0, u64::saturating_add);
         let Some(spare_parts) = affordable.checked_sub(parts) else {
@@ -43,10 +57,10 @@ impl Liquidity {
         let too_many = spare_parts.saturating_add(1);
         odd_coins.truncate(too_many.try_into().unwrap_or(usize::MAX));
         let whole = each.checked_mul(too_many - odd_coins.len() as u64).unwrap_or(Amount::MAX);
-        self.owed <= sum(odd_coins.into_iter().chain([whole]))
+        others <= sum(odd_coins.into_iter().chain([whole]))
     }
 
-    /// The most that one request could withdraw in time, as could any smaller one.
+    /// The most that one request could withdraw in time, in one part or in full ones.
     pub fn withdrawal_room(&self, settings: &Settings) -> Amount {
         let in_full_parts = |units: u64| match settings.batch_max.to_sat() {
             full if units > full => Amount::from_sat(units - units % full),

@@ -17,7 +17,20 @@ impl State {
     }
 
     pub(super) fn add_to_owed(&mut self, amount: Amount) {
-        self.liquidity.upsert((), |liquidity| liquidity.owed += amount);
+        let part = amount / self.settings().part_count(amount).max(1);
+        self.liquidity.upsert((), |liquidity| {
+            (liquidity.owed, liquidity.largest) =
+                (liquidity.owed + amount, liquidity.largest.max(part));
+        });
+    }
+
+    /// Finds the largest withdrawal that is owed. That reads them all, so only a Keelchain block does.
+    pub(crate) fn find_largest_owed(&mut self) {
+        let in_time = self.unpaid_batches().filter(|batch| self.has_a_deadline_to_meet(batch));
+        let batched = in_time.flat_map(|batch| batch.withdrawals.iter());
+        let owed = batched.chain(self.queued.iter().map(|(id, _)| id));
+        let largest = owed.filter_map(|id| self.withdrawals.get(id)).map(|row| row.amount).max();
+        self.set_liquidity(Liquidity { largest: largest.unwrap_or_default(), ..self.liquid() });
     }
 
     /// Recomputes what is owed, given the amount that is `queued`.
