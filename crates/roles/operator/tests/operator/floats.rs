@@ -15,11 +15,14 @@ fn run_reporting(crew: &mut Crew, blocks: u32) -> usize {
 }
 
 fn crew() -> Crew {
+    crew_with(coins(1_100))
+}
+
+fn crew_with(each: Amount) -> Crew {
     let size = testkit::world::Size { lots: vec![coins(500); 48], lanes: 64, stake_outputs: 96 };
     let cast = testkit::Cast::new(4, 4, 0).unwrap();
     let mut world = testkit::world::World::sized(cast, |_| {}, &size);
-    let wallet =
-        |id| world.cast.context.wallet(tx_graph::OperatorId(id)).unwrap().holding(coins(1_100));
+    let wallet = |id| world.cast.context.wallet(tx_graph::OperatorId(id)).unwrap().holding(each);
     world.keelchain.faucet(&Vec::from_iter((0..4).map(wallet))).unwrap();
     world.mine(1);
     let mut crew = Crew::in_world(world);
@@ -95,10 +98,14 @@ fn quotes_from_a_thousandth_of_a_coin_to_twenty_thousand_come_true() {
     }
 }
 
-/// Users ask for 2,000 coins a block, which is about seven times what operators can pay.
+/// Users ask for 2,000 coins a block, which is several times what operators can pay.
 #[test]
 fn every_deadline_is_kept_in_a_long_overload_and_the_coins_stay_busy() {
-    let mut crew = crew();
+    [1_100, 650, 800, 950, 1_250].map(coins).into_iter().for_each(overload);
+}
+
+fn overload(wallet: Amount) {
+    let mut crew = crew_with(wallet);
     let mut accepted = Vec::new();
     for _ in 0..60 {
         for amount in [250, 250, 250, 250, 250, 250, 250, 160, 60, 25, 4, 1].map(coins) {
@@ -113,8 +120,8 @@ fn every_deadline_is_kept_in_a_long_overload_and_the_coins_stay_busy() {
     }
     crew.run(18);
     let waits = Vec::from_iter(accepted.iter().map(|id| crew.wait_blocks(*id)));
-    assert!(waits.iter().all(|blocks| *blocks <= 12), "{waits:?}");
-    assert!(crew.paid() > coins(3 * 4_400), "{} were paid", crew.paid());
+    assert!(waits.iter().all(|blocks| *blocks <= 12), "{wallet}: {waits:?}");
+    assert!(crew.paid() > wallet * 4 * 3, "{} were paid", crew.paid());
 }
 
 #[test]
