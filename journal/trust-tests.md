@@ -46,6 +46,7 @@ scripts/test -E 'test(/^trust::/) | binary(cluster) & test(/^trust::/)'
 | Nor does one that started with an empty disk, unless an attested block leads to its state | operator: `attested::an_empty_disk_`; `quarantine::one_that_starts_`, `quarantine::an_empty_disks_` |
 | Nor by forging an attestation, or by using an old one | operator: `attested::` |
 | Nor through light operators, by forging their rows and attestations. One with an empty wallet still vetoes every Escape | `bin/ferry/tests`: `forged_entries::` |
+| Nor by moving a block's false facts below an attested block | replica: `light::` |
 | A light operator alone still pays in time and is repaid, with the others dead, lying or withholding | `bin/ferry/tests`: `light::` |
 | A restart clears no alarm, and skips no fact | `bin/ferry/tests`: `snapshots::a_restart_`; `going_on::` |
 | One that was only cut off takes lots again once another [attests](trust-in-quay.md) | `quarantine::` |

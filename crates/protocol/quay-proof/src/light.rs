@@ -49,6 +49,12 @@ impl AnyRun for LightRun {
     }
 
     fn verify_entries(&self, previous: Digest) -> Result<Digest, ProofError> {
+        // The hash fixes the entries' order, but not which block each comes with.
+        for LightBlock { header, entry, .. } in &self.blocks {
+            if entry.as_ref().is_some_and(|entry| !entry.is_of(header.height)) {
+                return Err(ProofError::WrongEntries(header.height));
+            }
+        }
         let entries = self.blocks.iter().filter_map(|block| block.entry.as_ref());
         let hash = entries.fold(previous, |hash, entry| entry.fold_into(hash));
         self.blocks.last().ok_or(ProofError::Empty)?.verify_bridge_log(hash)?;

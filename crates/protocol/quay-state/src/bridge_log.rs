@@ -31,6 +31,11 @@ impl BridgeEntry {
         Digest::of("quay/bridge-log", &(previous, Digest::of_encoded("quay/bridge-entry", &self.0)))
     }
 
+    /// Whether it says that the block at `height` made it.
+    pub fn is_of(&self, height: QuayHeight) -> bool {
+        codec::decode_prefix::<QuayHeight>(&self.0).is_ok_and(|(own, _)| own == height)
+    }
+
     /// The block's [`crate::Body::facts`], and those of its events that change an operator's credit or
     /// take its bond.
     pub fn facts_and_events(&self) -> Result<(Option<Blob>, Vec<Event>), EntryError> {

@@ -8,6 +8,7 @@ mod checkpoints;
 mod crashes;
 mod damage;
 mod folders;
+mod light;
 mod proofs;
 mod pruning;
 mod rules;
