@@ -10,6 +10,10 @@ use super::{
     terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
 };
 
+/// Quay keeps a lock's row for 30 days after it has ended, so it has it until this long after the refund's
+/// height, even if Keelchain runs at half its pace.
+const ROW_KEPT_BLOCKS: u32 = 14 * 144;
+
 /// How far a swap has got, for either side. The last five are endings.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,7 +52,7 @@ pub(super) enum LockSight {
     Live,
     Unlocked,
     Returned,
-    /// It ended over 30 days ago, one way or the other.
+    /// It has no row: it ended over 30 days ago, or the node's state is from before it was made.
     Forgotten,
 }
 
@@ -139,7 +143,12 @@ impl Swap {
         }
     }
 
-    pub fn decide(&self, sight: Sight, burial_blocks: u32) -> Decision {
+    pub fn decide(&self, mut sight: Sight, burial_blocks: u32) -> Decision {
+        if sight.lock == LockSight::Forgotten
+            && sight.tip < self.refund_height.saturating_add(ROW_KEPT_BLOCKS)
+        {
+            sight.lock = LockSight::Unknown;
+        }
         let burial_blocks = burial_blocks.max(self.confirmations);
         match self.side {
             Side::Claimer { has_shown, .. } => self.as_claimer(sight, has_shown, burial_blocks),
@@ -245,5 +254,47 @@ impl Swap {
             Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
             Funding::Made { .. } => Decision::wait(Stage::Unwinding),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, OutPoint, TapNodeHash, hashes::Hash};
+    use quay_state::RequestId;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_too_far_behind_to_have_the_lock_ends_no_swap() {
+        let key = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
+        let swap = |side| Swap {
+            lock: RequestId([1; 32]),
+            amount: Amount::ONE_BTC,
+            refund_height: 1_000,
+            confirmations: 4,
+            coin: OutPoint::null(),
+            claim: TapNodeHash::all_zeros(),
+            refund_key: key.parse().unwrap(),
+            side,
+        };
+        let secret = Some(Secret([2; 32]));
+        let output = Coin { outpoint: OutPoint::null(), value: Amount::ONE_BTC };
+        let deep = Seen { txid: Txid::all_zeros(), depth: 6 };
+        let sight = |tip, spend| Sight {
+            tip,
+            lock: LockSight::of(None),
+            funding: Funding::Made { by: deep, output, spend },
+        };
+        let funder = swap(Side::Funder { has_agreed: true, secret });
+        let claimer = swap(Side::Claimer { salt: 0, has_shown: true });
+        // The second is in a halt that has outlasted both timeouts.
+        for tip in [950, 1_000 + 2 * UNLOCK_BLOCKS] {
+            let claimed = funder.decide(sight(tip, Some((deep, secret))), 6);
+            assert_eq!(claimed, Decision { unlocks: true, ..Decision::wait(Stage::Claiming) });
+            let dropped = claimer.decide(sight(tip, None), 6);
+            assert_eq!(dropped, Decision::send(Stage::Claiming, Send::Claim(output)));
+        }
+        let month_later = sight(950 + 30 * 144, Some((deep, secret)));
+        assert_eq!(funder.decide(month_later, 6), Decision::end(Stage::Swapped));
     }
 }
