@@ -18,7 +18,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 79
+[Wallet](#wallet) | 0 | 80
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -771,6 +771,7 @@ component | open | in all
 - [GC3](GC3-a-damaged-network-file-changes-the-prefix.md): A damaged network file silently gives a devnet's account a real network's prefix
 - [H9](H9-false-announcements.md): Burning 10 coins on false announcements ends deposits for wallets behind a relay
 - [JL1](JL1-an-old-state-ends-a-swap.md): A node that shows a past with no lock can make a swap's side give up
+- [JL3](JL3-a-failed-look-at-the-mempool-hides-a-funding.md): A failed look at the mempool hides a restored funder's swap
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones

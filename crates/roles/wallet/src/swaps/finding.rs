@@ -3,6 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Context;
+use bitcoin::{OutPoint, XOnlyPublicKey};
+use keel_client::Client;
 use quay_state::{KeyUse, LockId};
 use tokio::time::timeout;
 
@@ -75,13 +77,8 @@ impl Swapper {
     /// Those of which Keelchain has a funding, in a block or the mempool.
     async fn find_fundings(&mut self) -> anyhow::Result<()> {
         let (keelchain, key) = (self.bridge.keelchain.clone(), self.key());
-        let scripts = [marker_script(key)];
-        // The mempool is read first, so that one which is mined meanwhile is not missed by both.
-        let waiting = keelchain.activity(&[], &scripts, true).await.unwrap_or_default();
-        let mined = keelchain.scan(&scripts).await?.unspents;
-        let markers =
-            waiting.iter().map(|it| it.outpoint).chain(mined.iter().map(|it| it.outpoint));
-        for marker in BTreeSet::from_iter(markers.filter(|marker| marker.vout == MARKER_VOUT)) {
+        let (markers, mempool_look) = markers(&keelchain, key).await?;
+        for marker in markers {
             let funding = keelchain.transaction(marker.txid).await?;
             let Some(swap) = funding.and_then(|found| Swap::of_funding(&found.transaction, key))
             else {
@@ -95,7 +92,7 @@ impl Swapper {
             let is_own = spent.is_some_and(|spent| self.keys.keychain().has(&spent.script_pubkey));
             self.take_up(is_own.then_some(swap));
         }
-        Ok(())
+        Ok(mempool_look?)
     }
 
     /// The live locks that name an unspent coin of this wallet's. A funding of one may have been signed
@@ -120,6 +117,61 @@ impl Swapper {
     fn take_up(&mut self, swap: Option<Swap>) {
         if let Some(swap) = swap {
             self.swaps.entry(swap.id()).or_insert(swap);
+        }
+    }
+}
+
+/// The outputs that may be `key`'s markers, and how the look at the mempool went. Anyone can make that
+/// fail, by a flood, so the mined ones don't wait for it.
+async fn markers(
+    keelchain: &Client,
+    key: XOnlyPublicKey,
+) -> anyhow::Result<(BTreeSet<OutPoint>, Result<(), keel_client::Error>)> {
+    let scripts = [marker_script(key)];
+    // The mempool is read first, so that one which is mined meanwhile is not missed by both.
+    let waiting = keelchain.activity(&[], &scripts, true).await;
+    let mined = keelchain.scan(&scripts).await?.unspents;
+    let found = waiting.iter().flatten().map(|it| it.outpoint);
+    let found = found.chain(mined.iter().map(|it| it.outpoint));
+    Ok((found.filter(|marker| marker.vout == MARKER_VOUT).collect(), waiting.map(drop)))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing::post};
+    use bitcoin::{Amount, TxOut};
+    use keel_client::Controls;
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::Keys;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_failed_look_at_the_mempool_is_reported_and_hides_no_mined_marker() {
+        let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+        let key = Keys::from_mnemonic(&Keys::new_mnemonic()).descriptor.key();
+        let output = TxOut { value: Amount::ONE_BTC, script_pubkey: marker_script(key) };
+        let controls = Controls::new(node.control_url());
+        let paid = controls.fund(&vec![output; 2]).await.unwrap();
+        controls.mine(1).await.unwrap();
+        let marker = *paid.iter().find(|outpoint| outpoint.vout == MARKER_VOUT).unwrap();
+
+        let url = node.rpc_url().to_string();
+        let relay = async move |Json(call): Json<Value>| {
+            if call["method"] == "getdescriptoractivity" {
+                let error = json!({ "code": -1, "message": "too much" });
+                return Json(json!({ "jsonrpc": "2.0", "id": call["id"], "error": error }));
+            }
+            let answer = tls::client().build().unwrap().post(&url).json(&call).send().await;
+            Json(answer.unwrap().json::<Value>().await.unwrap())
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let flooded = Client::new(format!("http://{}", listener.local_addr().unwrap()));
+        tasks::spawn(axum::serve(listener, Router::new().route("/", post(relay))).into_future());
+
+        for (keelchain, is_whole) in [(Client::new(node.rpc_url()), true), (flooded, false)] {
+            let (found, mempool_look) = markers(&keelchain, key).await.unwrap();
+            assert_eq!((found, mempool_look.is_ok()), ([marker].into(), is_whole));
         }
     }
 }
