@@ -18,7 +18,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 80
+[Wallet](#wallet) | 3 | 83
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -764,6 +764,12 @@ component | open | in all
 - [WW4](WW4-a-dropped-payment-shows-as-sent.md): A dropped payment shows as sent
 
 ## Wallet
+
+**Open**
+
+- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
+- [JL4](JL4-a-maker-can-pass-off-an-old-swap.md): A maker can pass off an earlier swap as a new one
+- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 
 **Fixed**
 
