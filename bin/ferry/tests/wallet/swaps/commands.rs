@@ -1,9 +1,14 @@
 //! `ferry wallet swap`, between a taker's process and a maker's.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use axum::{Json, Router, http::Uri};
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
 use harness::playground;
+use serde_json::Value;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Child,
@@ -31,7 +36,7 @@ async fn trader(town: &Town, name: &str) -> (User, OutPoint) {
 async fn make(maker: &User, options: &str) -> (Child, String) {
     let mut process = maker.start(format!("swap make --listen 127.0.0.1:0 {options}").trim());
     let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await;
-    let about: serde_json::Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+    let about: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
     (process, about["url"].as_str().unwrap_or_else(|| panic!("{about}")).into())
 }
 
@@ -154,4 +159,38 @@ async fn a_maker_funds_one_lock_of_a_coin_and_none_that_underpays_and_locks_only
     assert!(refusal_of(Deal { coin: OutPoint::null(), ..deal }).await.contains("coin is spent"));
     client.lock(&deal).await.unwrap();
     assert!(refusal_of(deal).await.contains("too many of its locks"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_maker_cannot_pass_off_an_earlier_swap_as_a_new_one() {
+    let town = Town::with_no_blocks().await;
+    let ((alice, coin), (maker, _)) = (trader(&town, "alice").await, trader(&town, "maker").await);
+    let (_making, url) = make(&maker, "--confirmations 1").await;
+    let first_lock = Arc::new(OnceLock::new());
+    let repeat = async move |uri: Uri, Json(body): Json<Value>| {
+        if let Some(lock) = first_lock.get().filter(|_| uri == "/v1/locks") {
+            return Json(Value::clone(lock));
+        }
+        let url = format!("{}{uri}", url.trim_end_matches('/'));
+        let answer = tls::client().build().unwrap().post(url).json(&body).send().await.unwrap();
+        let answer: Value = answer.json().await.unwrap();
+        if uri == "/v1/locks" {
+            first_lock.set(answer.clone()).unwrap();
+        }
+        Json(answer)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let cheat = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(repeat)).into_future());
+
+    let [first, second] = ["0.05", "0.06"].map(|size| format!("swap in {size} --maker {cheat}"));
+    let (done, ()) = tokio::join!(alice.run(&first), async {
+        until_spent(&town, coin).await;
+        town.bridge.controls.mine(1).await.unwrap();
+    });
+    assert_eq!(done["state"], "swapped");
+    // The second run finds the first's note of the order.
+    for _ in 0..2 {
+        assert!(alice.fail(&second).await.contains("an earlier swap"));
+    }
 }

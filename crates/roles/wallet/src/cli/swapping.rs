@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
 use quay_state::{Digest, LockId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,8 +31,8 @@ const FEE_ALLOWANCE: Amount = Amount::from_sat(10_000);
 enum Begun {
     /// It may have made a lock in this slot.
     Slot(u64),
-    /// It may have agreed to fund this lock.
-    Lock(LockId),
+    /// It may have agreed to fund this lock, with this coin.
+    Lock(LockId, OutPoint),
 }
 
 /// What a command needs once it has let go of the wallet's file, which others may use for the hours
@@ -184,11 +184,11 @@ impl Run {
     }
 
     async fn begin_in(&mut self, order: &str, taking: &Taking) -> anyhow::Result<LockId> {
-        if let Some(Begun::Lock(lock)) = self.notes.read(order)? {
-            if !self.swapper.has(lock) {
+        if let Some(Begun::Lock(lock, coin)) = self.notes.read(order)? {
+            if !self.swapper.has_with(lock, coin) {
                 self.search().await;
             }
-            if self.swapper.has(lock) {
+            if self.swapper.has_with(lock, coin) {
                 return Ok(resumed(lock));
             }
         }
@@ -208,7 +208,7 @@ impl Run {
         let lock = maker
             .lock(&Deal { quay_amount, keelchain_amount, confirmations, account, refund_key, coin })
             .await?;
-        self.notes.save(order, &Begun::Lock(lock))?;
+        self.notes.save(order, &Begun::Lock(lock, coin))?;
         let check = |made: &Deal| {
             let is_as_agreed =
                 (made.quay_amount, made.keelchain_amount, made.confirmations, made.coin)
@@ -217,6 +217,11 @@ impl Run {
             Ok(())
         };
         self.swapper.accept(lock, &check).await.context("nothing was sent")?;
+        // The coin was free, so no earlier swap has it.
+        ensure!(
+            self.swapper.has_with(lock, coin),
+            "nothing was sent: the maker named an earlier swap"
+        );
         Ok(lock)
     }
 

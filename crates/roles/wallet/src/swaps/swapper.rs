@@ -87,6 +87,11 @@ impl Swapper {
         self.swaps.keys().any(|(own, _)| *own == lock)
     }
 
+    /// Whether it has a swap with this lock, whose funding spends this coin.
+    pub fn has_with(&self, lock: LockId, coin: OutPoint) -> bool {
+        self.swaps.contains_key(&(lock, coin))
+    }
+
     /// Notes a swap, before anything is signed for it.
     pub(super) fn keep(&mut self, swap: Swap) -> anyhow::Result<()> {
         self.notes.save(&note_name(swap.id()), &swap)?;
