@@ -183,5 +183,6 @@ Nobody but their author has checked these yet.
 - **`restocks_after_a_burst_with`** signs migrations, and counts the burst's own lots, since a cut changes the others.
 - **Lots of 100 coins are now small**, so `many_small_lots_are_gathered_`, `is_paid_after_a_late_migration` and `idle_operators_visit_no_more_rows_` have lots of 250. The last also gives both vaults as many trees.
 - **`nor_do_lots_that_nobody_gathers_use_up_quays_seeds`** had lots that were too large to gather. It now leaves gathering out of its two counts.
-- **`no_challenge_is_buried_under_a_storm_of_claims`** had its 120 lots of one coin gathered, which left 398 Challenges of 900. Its largest lot is now 2 coins, and its deposits still make three lots at most. With deposits of hundreds of such lots one was not swept, which we didn't trace.
+- **`no_challenge_is_buried_under_a_storm_of_claims`** had its 120 lots of one coin gathered, which left 398 Challenges of 900. Its largest lot is now 2 coins, and its deposits shrink in proportion, so each makes as many lots as its seed drew.
+  Unshrunk, one made 360 lots and was never swept. An independent trace found that it had its stake outputs after 9 blocks, but its Sweep of 15 kvB fitted no simulated block of 5 kvB. It failed with 1,000 spare stake outputs too. Real blocks hold 1,000 kvB, and a Sweep's lots 44 at most.
 - **The simulation's `is_wasted`** accepts a payment to Quay's stake script only at a price that names its operator.

@@ -65,14 +65,26 @@ fn no_challenge_is_buried_under_a_storm_of_claims() {
     let storm = |seed| {
         let mut scenario = staged(seed, all_operators_but_one(), Cheat::ClaimStorm);
         // Lots of under half the largest would be gathered, and leave few to claim.
-        scenario.settings.params.lot_max = Amount::ONE_BTC * 2;
-        scenario.settings.batch_max = Amount::ONE_BTC;
-        scenario.deposits.iter_mut().for_each(|it| it.value = it.value.min(Amount::ONE_BTC * 6));
+        let (drawn, lot_max) = (scenario.settings.params.lot_max, Amount::ONE_BTC * 2);
+        (scenario.settings.params.lot_max, scenario.settings.batch_max) = (lot_max, lot_max / 2);
+        // Each deposit makes as many lots as were drawn. A Sweep of over 110 fits no simulated block.
+        let shrink = drawn.to_sat() / lot_max.to_sat();
+        scenario.deposits.iter_mut().for_each(|it| it.value /= shrink);
         Scenario { lots: vec![Amount::ONE_BTC; 120], ..scenario }
     };
     for coverage in run_forging((0..2).map(storm)) {
         assert!(coverage.times("buried: Challenge") >= 900, "{coverage}");
     }
+}
+
+/// The founders buy 48, so operators must front the rest before it can be planned.
+#[test]
+fn a_deposit_of_more_lots_than_quay_stocks_is_swept() {
+    let mut scenario = staged(7, std::iter::empty(), Cheat::ClaimStorm);
+    assert_eq!(scenario.settings.params.lot_max, Amount::from_int_btc(500));
+    (scenario.spare_stake_outputs, scenario.settings.stake_stock_min) = (48, 48);
+    scenario.deposits[0].value = Amount::from_int_btc(35_000);
+    run_all([scenario].into_iter());
 }
 
 #[test]
