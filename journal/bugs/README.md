@@ -6,12 +6,12 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 component | open | in all
 --- | ---: | ---:
 [API and Rust client](#api-and-rust-client) | 0 | 32
-[Founding and recovery](#founding-and-recovery) | 3 | 40
+[Founding and recovery](#founding-and-recovery) | 4 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 23 | 151
+[Operator](#operator) | 24 | 152
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 7 | 67
 [Signing](#signing) | 3 | 13
@@ -67,6 +67,7 @@ component | open | in all
 
 **Open**
 
+- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 - [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
 - [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
@@ -256,6 +257,7 @@ component | open | in all
 **Open**
 
 - [H2](H2-challenged-claim.md): With the veto on, a bribe to miners can still close a lot to an honest operator for good
+- [JY1](JY1-a-root-that-quay-ignores.md): Operators wait for a stake tree that Quay will ignore
 - [K11](K11-void-outbid.md): Above about 45 times normal fees, a reclaim waited until fees fell
 - [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
 - [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
