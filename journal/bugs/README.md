@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 24 | 152
+[Operator](#operator) | 23 | 152
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 7 | 67
 [Signing](#signing) | 3 | 13
@@ -257,7 +257,6 @@ component | open | in all
 **Open**
 
 - [H2](H2-challenged-claim.md): With the veto on, a bribe to miners can still close a lot to an honest operator for good
-- [JY1](JY1-a-root-that-quay-ignores.md): Operators wait for a stake tree that Quay will ignore
 - [K11](K11-void-outbid.md): Above about 45 times normal fees, a reclaim waited until fees fell
 - [K16](K16-cycling-a-payout.md): Twelve or more cheating operators that know when blocks come can take turns to keep a Payout out
 - [K17](K17-no-block-survives.md): Reorgs that leave no block standing between them break the 2 hours
@@ -314,6 +313,7 @@ component | open | in all
 - [HP1](HP1-coin-set-aside-and-locked.md): A reorg can leave an operator's coin both set aside and locked, and so unusable for six blocks
 - [HT1](HT1-false-tip-hides-rogue-seals.md): Nine sequencers can hide a fork from operators, by naming a false tip or by going on from an old state
 - [JO1](JO1-entries-moved-below-an-attested-block.md): Nine sequencers can hide false facts from a light operator, by moving their entry below an attested block
+- [JY1](JY1-a-root-that-quay-ignores.md): Operators wait for a stake tree that Quay will ignore
 - [K10](K10-voids-in-turn.md): A lane's unmined batches were voided one after another, so a later one's reclaim took over 18 blocks
 - [K15](K15-admission-by-past-pace.md): Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late
 - [K21](K21-stake-lost-with-its-release.md): An honest stake is lost if its Claim is mined alone and its Release is kept out of blocks

@@ -97,7 +97,9 @@ fn unburied_stake_outputs(turn: &DecisionTurn) -> u64 {
     let (state, view) = (turn.observation.state, turn.observation.view);
     let Some(key) = state.stake_donation_key() else { return 0 };
     let unburied = state.keelchain().buried.height.0 + 1..=turn.observation.tip().0;
-    let paid = unburied.flat_map(|height| view.payments(KeelHeight(height), key));
+    let list = std::cell::LazyCell::new(|| state.donated_trees());
+    let is_listed = |price| list.iter().any(|(_, listed)| *listed == price);
+    let paid = unburied.flat_map(|height| view.possible_roots(KeelHeight(height), key, is_listed));
     paid.filter_map(|coin| state.stake_donation_at(coin)).map(|tree| u64::from(tree.count)).sum()
 }
 

@@ -1,6 +1,9 @@
 //! Holding the stake outputs that Quay asks for, and keeping back the coins to do so.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::key::{Keypair, Secp256k1};
+use bitcoin::taproot::{LeafVersion, TaprootBuilder};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{absolute::LockTime, opcodes::all::OP_PUSHNUM_1, transaction::Version};
 use crew::Crew;
 use keelchain::Reorg;
 use quay_state::bridge::BridgeAction;
@@ -160,4 +163,39 @@ fn all_that_operators_front_for_a_burst_falls_due() {
     let stake = crew.world.state.params().quay_stake_size();
     assert!(due > stake * 44, "only {due} is due");
     assert!(not_yet_due < stake * 25, "{not_yet_due} is not due");
+}
+
+/// Quay takes such a payment for a Branch's output, and makes no tree of it.
+#[test]
+fn a_stranger_that_pays_a_trees_price_by_a_script_path_keeps_no_deposit_waiting() {
+    let mut crew = Crew::new(4, 0, vec![coins(500); 2], coins(1_000));
+    crew.keep_only(|id| id == 0);
+    crew.world.open().unwrap();
+    let (secp, leaf) = (Secp256k1::new(), ScriptBuf::from(vec![OP_PUSHNUM_1.to_u8()]));
+    let key = Keypair::from_seckey_slice(&secp, &[7; 32]).unwrap().x_only_public_key().0;
+    let tree =
+        TaprootBuilder::new().add_leaf(0, leaf.clone()).unwrap().finalize(&secp, key).unwrap();
+    let control = tree.control_block(&(leaf.clone(), LeafVersion::TapScript)).unwrap();
+    let value = crew.world.state.fronting_price(OperatorId(1), 200).unwrap();
+    let script = crew.world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
+    let output = vec![TxOut { value, script_pubkey: script }];
+    let feign = |crew: &mut Crew| {
+        let source = ScriptBuf::new_p2tr_tweaked(tree.output_key());
+        let previous_output = crew.world.fund(source, value + Amount::from_sat(20_000)).outpoint;
+        let witness = Witness::from_slice(&[leaf.to_bytes(), control.serialize()]);
+        let input = vec![TxIn { previous_output, witness, ..TxIn::default() }];
+        let (version, lock_time, output) = (Version::TWO, LockTime::ZERO, output.clone());
+        crew.world.send(&Transaction { version, lock_time, input, output });
+        crew.world.mine(1);
+    };
+    feign(&mut crew);
+    let wanted = crew.world.state.stake_outputs_left(Claimant::Quay) + 20;
+    let [deposit] = crew.world.deposit([coins(500 * wanted)]);
+    for _ in 0..8 {
+        if crew.world.row(deposit).plans.is_empty() {
+            feign(&mut crew);
+            crew.run(2);
+        }
+    }
+    assert!(!crew.world.row(deposit).plans.is_empty(), "the deposit waits for stake outputs");
 }

@@ -279,14 +279,10 @@ impl Survey<'_> {
             (Vec::new(), std::cell::LazyCell::new(|| self.state.listed_donations(roster)));
         for size in self.state.donation_sizes() {
             let Some(key) = self.state.donation_key_for(roster, size) else { continue };
-            let blocks = newly_buried.clone().filter_map(|it| self.view.block(KeelHeight(it)));
-            for block in blocks {
-                // A Branch pays the same script, by a script path, and never a listed price.
-                let may_be_a_root = |output: &&Output| {
-                    !block.is_by_script(output) || list.iter().any(|it| it.1 == output.value)
-                };
-                let paid = paying(&block.outputs, key).filter(may_be_a_root);
-                roots.extend(paid.map(|it| block.coin(it)).filter(|coin| {
+            for height in newly_buried.clone().map(KeelHeight) {
+                let is_listed = |price| list.iter().any(|it| it.1 == price);
+                let paid = self.view.possible_roots(height, key, is_listed);
+                roots.extend(paid.into_iter().filter(|coin| {
                     let donation = self.state.donation_among(roster, &list, *coin);
                     donation.is_some_and(|(tree, _)| tree.stake_size == size)
                 }));

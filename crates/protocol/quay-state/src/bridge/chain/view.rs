@@ -109,6 +109,19 @@ impl View {
         self.block(height).into_iter().flat_map(move |block| block.coins_of(key))
     }
 
+    /// Those payments that may be roots of stake trees. A Branch pays the same key, by a script path,
+    /// and never a listed price.
+    pub fn possible_roots(
+        &self,
+        height: KeelHeight,
+        key: OutputKey,
+        is_listed: impl Fn(Amount) -> bool,
+    ) -> Vec<Coin> {
+        let Some(block) = self.block(height) else { return Vec::new() };
+        let may_be_one = |output: &&Output| !block.is_by_script(output) || is_listed(output.value);
+        paying(&block.outputs, key).filter(may_be_one).map(|output| block.coin(output)).collect()
+    }
+
     /// The transactions that say they are Claims, oldest first.
     pub fn claims(&self) -> impl Iterator<Item = (ClaimTag, Mined)> {
         self.claims_from(self.first)
@@ -243,7 +256,7 @@ impl Summary {
     }
 
     /// Whether the transaction that makes `output` takes a script path.
-    pub(super) fn is_by_script(&self, output: &Output) -> bool {
+    fn is_by_script(&self, output: &Output) -> bool {
         self.by_script[output.transaction as usize]
     }
 
