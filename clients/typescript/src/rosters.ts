@@ -82,7 +82,7 @@ export class Rosters {
     );
     const names = new Set(buried.map((it) => nameOf(it.announcement)));
     for (let roster = newest; roster >= 0; roster--) {
-      const announcement = this.#canStandIn(roster, newest) && this.#announcement(roster);
+      const announcement = this.canStandIn(roster, newest) && this.#announcement(roster);
       if (announcement && (roster === 0 || names.has(nameOf(announcement))))
         return { roster, announcement };
     }
@@ -95,7 +95,7 @@ export class Rosters {
    * An older roster must hold every operator that sits now, since any might be the one honest one.
    * With the veto on it must hold no others, or its addresses might not be swept.
    */
-  #canStandIn(id: number, newest: number): boolean {
+  canStandIn(id: number, newest = this.#rosterChain.rosters.length - 1): boolean {
     const operatorsOf = (id: number) => Object.keys(this.#rosterChain.rosters[id]!.operators);
     const [then, now] = [operatorsOf(id), operatorsOf(newest)];
     const vetoIsOn = this.published.settings.params.veto_operators > 0;

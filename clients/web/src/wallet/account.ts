@@ -243,7 +243,7 @@ export class AddressKeeper {
       throw error;
     });
     if (this.#opened?.roster !== roster) {
-      this.#opened = undefined;
+      if (this.#opened && !rosters.canStandIn(this.#opened.roster)) this.#opened = undefined;
       this.#opened = { roster, address: await this.wallet.depositAddress(this.choices) };
     } else if (!(await this.wallet.isOpen(roster, this.choices))) {
       this.#opened = { roster, address: await this.wallet.depositAddress(this.choices) };

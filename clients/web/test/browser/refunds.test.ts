@@ -69,7 +69,8 @@ async function announcementIsMined(devnet: Devnet): Promise<void> {
     JSON.parse(readFileSync(devnet.networkFile, "utf8")),
   );
   const deadline = Date.now() + PATIENCE_MS;
-  while ((await announcementReader.read()).length === 0) {
+  // A devnet begins with one, of the roster that has its deposit keys.
+  while ((await announcementReader.read()).length < 2) {
     assert(Date.now() < deadline, "no operator posted the new roster");
     await setTimeout(BLOCK_MS);
   }
