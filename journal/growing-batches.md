@@ -81,16 +81,29 @@ The second row is the third with `least_batch` always a sixth of a block, and an
 
 The target of 195 is missed by this change alone. Of the 164,000 vbytes, 43,000 are Payouts, 53,000 deposits and Sweeps, 20,000 Quay's commitments, 30,000 claims with their stake branches, and 19,000 the rest.
 
-`bank-run` and `bank-run-one-honest` passed on seed 6302, each alone on a quiet machine. We spoilt four other runs by starting them together on 32 cores: the peak collapsed both before and after (372 and 380 vbytes a crossing), `bribed-miners` had a wait of 14 blocks, and `thin-capital` ran out of time.
+These passed unchanged on seed 6302, one run each, alone on 32 cores. The bank runs were at d28d9c9c with this change, and the others at 04db97c6.
+
+| scenario | vbytes a crossing | longest wait, blocks |
+| --- | ---: | ---: |
+| `bank-run` | 50.7 | 3 |
+| `bank-run-one-honest` | 51.4 | 4 |
+| `thin-capital` | 104.4 | 3 |
+| `bribed-miners` | 225.1 | 2 |
+
+We first started four clusters together on that machine, which overloaded it. The peak collapsed both before and after (372 and 380 vbytes a crossing), `bribed-miners` failed with a wait of 14 blocks, and `thin-capital` ran out of time.
+So the peak has no valid comparison.
 
 ### Checks
 
 In the simulation, a cheat that holds a sealed Payout now also grows its batch, so that what it holds is short. In the search, half of the games from 4,000 on have withdrawals that come one after another, and the adversary keeps every size of Payout.
 
-| planted bug | aimed at |
-| --- | --- |
-| `pay-an-outgrown-payout-again`: what follows a short Payout pays the whole batch | the simulation, and the search |
-| `overlook-an-outgrown-rival`: the bid climbs no sooner | a test of the price of lateness |
+At 04db97c6, the simulation's seeds 6,300,000 to 6,309,999 were clean. A batch grew in 1,121 of them, an outgrown Payout was mined in 536, and an operator closed a batch in only 2.
+
+| planted bug | found by | how |
+| --- | --- | --- |
+| `pay-an-outgrown-payout-again-in-the-simulation` | the simulation, in at least 4 of 12 seeds | A withdrawal of 0.645 coin got 1.29 |
+| `pay-an-outgrown-payout-again` | the search, in game 4,000 | An operator fronted 153 coins, and earned 122 |
+| `overlook-an-outgrown-rival` | a test of the price of lateness | It fell to 0.49 coin, from over 0.8 |
 
 ### What it leaves open
 
