@@ -42,4 +42,3 @@ Each entry uses the words and figures of its own time. [The manual](../docs/READ
 | **Classes of bugs** | [A "no" is about one branch](answers-and-branches.md) · [An operator that has the coins pays](coins-for-a-deadline.md) · [The price of a connection](connection-prices.md) · [Exact books](exact-books.md) |
 | **Businesses** | [The wallet service](wallet-service.md) · [Accounts with a policy](policies.md) · [Watch-only addresses](watch-only.md) · [Cancelling a withdrawal](cancelling.md) · [Large wallets](wallet-timings.md) · [Customers on Quay](customers-on-quay.md) · [Counting each account's payments](payment-counts.md) · [Invoices](invoices.md) · [Getting paid](getting-paid.md) · [Locks, and paying many](conditional-payments.md) · [Swaps](swaps.md) · [The feed's numbers](feed-numbers.md) · [Fresh addresses](fresh-addresses.md) |
 | **Testing** | [Quay as real processes](testing-quay.md) · [Playing scenarios](load-and-faults.md) · [The audit](audit.md) · [The simulation](simulation.md) · [At production's timing](production-timing.md) · [Members' own nodes in the simulation](simulated-nodes.md) · [Books in the simulation](books-in-the-simulation.md) · [What new seeds found](new-seeds.md) · [Invariants](invariants.md) · [Searching the order of blocks](search.md) · [One set of cheats, one world](test-lab.md) · [Were the changed tests as strict?](changed-tests.md) · [The test loop](test-loop.md) · [The rig: shipped settings, slow syncs and pauses](test-rig.md) · [The tests of each trust row](trust-tests.md) |
-| **Designed, and not built** |

@@ -917,3 +917,5 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | As strict |
 | The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | As strict |
 | The API's fuzzer, in `fuzz_hooks.py` | It writes 5.0 as 5 within lists too, since `pay_many` has amounts in one. | As strict, but that the one named exception now covers lists: no fuzzed call sends 5.0 there. A schema takes both for the same number, so no invalid case becomes valid. The checks, seed and count are unchanged. Read, not run |
+| `a_call_that_is_not_allowed_or_not_sound_pays_nothing` | It counts the three paths of locks. | Not yet |
+| The browser's refund with Quay down | It waits for two announcements, since a devnet now begins with one. | Not yet |

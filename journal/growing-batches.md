@@ -1,6 +1,6 @@
 # A quiet bridge: one Payout a block, few lots, and few blocks
 
-**Status: growing batches are built. Few lots and few blocks are designed, and not built.** The problem's figures are an independent test's, of 2212981f.
+[Few lots](stakes-from-fees.md) and [few blocks](resting.md) were built from the sketches below, and have their own entries. The problem's figures are an independent test's, of 2212981f.
 
 ## The problem
 
