@@ -919,3 +919,4 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | The API's fuzzer, in `fuzz_hooks.py` | It writes 5.0 as 5 within lists too, since `pay_many` has amounts in one. | As strict, but that the one named exception now covers lists: no fuzzed call sends 5.0 there. A schema takes both for the same number, so no invalid case becomes valid. The checks, seed and count are unchanged. Read, not run |
 | `a_call_that_is_not_allowed_or_not_sound_pays_nothing` | It counts the three paths of locks. | Not yet |
 | The browser's refund with Quay down | It waits for two announcements, since a devnet now begins with one. | Not yet |
+| `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | The kept side's withdrawals ask for no deadline. Its operator has stopped and reports no coins, so Quay rightly refuses one. The assertions are the same. | Not yet |

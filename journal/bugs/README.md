@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 23 | 152
+[Operator](#operator) | 23 | 153
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 7 | 67
 [Signing](#signing) | 3 | 13
@@ -313,6 +313,7 @@ component | open | in all
 - [HP1](HP1-coin-set-aside-and-locked.md): A reorg can leave an operator's coin both set aside and locked, and so unusable for six blocks
 - [HT1](HT1-false-tip-hides-rogue-seals.md): Nine sequencers can hide a fork from operators, by naming a false tip or by going on from an old state
 - [JO1](JO1-entries-moved-below-an-attested-block.md): Nine sequencers can hide false facts from a light operator, by moving their entry below an attested block
+- [JP1](JP1-a-clean-stop-looks-like-a-crash.md): An operator that is told to stop can exit with "the vetoer crashed"
 - [JY1](JY1-a-root-that-quay-ignores.md): Operators wait for a stake tree that Quay will ignore
 - [K10](K10-voids-in-turn.md): A lane's unmined batches were voided one after another, so a later one's reclaim took over 18 blocks
 - [K15](K15-admission-by-past-pace.md): Admission goes by the past pace of payouts, so withdrawals can be accepted and then be late

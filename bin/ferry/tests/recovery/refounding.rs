@@ -322,7 +322,8 @@ async fn after_a_fork_by_six_what_the_other_side_paid_is_charged_back() {
     users.send(0, 1, twice_spent).await;
     join_all((2..COUNT).map(async |rank| {
         users.send(rank, rank - 1, Amount::ONE_BTC / 4).await;
-        users.withdraw(rank, Amount::ONE_BTC / 2).await;
+        // The operator has seen the other side's seal and stopped, so Quay gives no deadline.
+        users.withdraw_without_deadline(rank, Amount::ONE_BTC / 2).await;
     }))
     .await;
     users.mine(7).await;

@@ -134,6 +134,12 @@ impl Users {
         WithdrawalId(self.client.carry_out(request).await.unwrap().unwrap())
     }
 
+    pub async fn withdraw_without_deadline(&self, rank: usize, amount: Amount) {
+        let (signer, script) = (&self.signers[rank], script(rank));
+        let request = self.client.withdrawal_without_deadline(signer, script, amount, FEES_MAX);
+        self.client.carry_out(request).await.unwrap();
+    }
+
     /// Everyone at once pays the next user a sum of its own, and asks to withdraw half a coin.
     pub async fn trade(&self) -> Vec<WithdrawalId> {
         join_all((0..COUNT).map(async |rank| {

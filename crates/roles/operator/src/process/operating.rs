@@ -46,7 +46,11 @@ impl Node {
             biased;
             () = self.shutdown.cancelled() => Ok(()),
             () = drive => unreachable!("it waits for ever"),
-            _ = findings.wait_for(|_| false) => anyhow::bail!("the vetoer crashed"),
+            _ = findings.wait_for(|_| false) => {
+                // Another thread may have stopped the node, and so the vetoer, since the first branch.
+                anyhow::ensure!(self.shutdown.is_cancelled(), "the vetoer crashed");
+                Ok(())
+            }
             stopped = self.read_shares() => stopped,
         }
     }

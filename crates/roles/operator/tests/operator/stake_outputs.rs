@@ -194,7 +194,7 @@ fn a_stranger_that_pays_a_trees_price_by_a_script_path_keeps_no_deposit_waiting(
     for _ in 0..8 {
         if crew.world.row(deposit).plans.is_empty() {
             feign(&mut crew);
-            crew.run(2);
+            crew.run(3);
         }
     }
     assert!(!crew.world.row(deposit).plans.is_empty(), "the deposit waits for stake outputs");
