@@ -5,6 +5,7 @@ Status: open
 Tests: none for what is left, which takes 12 cores. `proposer::tests` has the rule for a block's size, but no test in CI plays the stall.
 
 The longest stalls are cured. It stays open because shorter ones and refusals remain: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
+[With request streams](../runs/several-machines.md#with-request-streams), two runs stalled for 3.5 and 3.1 s, and refused 18,392 and 6,346, after [RS1](RS1-honest-leaders-lose-turns.md).
 
 ## How it showed
 

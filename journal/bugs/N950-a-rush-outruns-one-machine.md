@@ -18,4 +18,4 @@ A cheaper seal may not be enough. Quay's blocks take up to a second or two each 
 
 ## Where it stands
 
-What was tried was not enough, and what is left to try was not reached.
+The above is from before [pair keys](../pair-keys.md), with which an absent operator no longer forces the FROST seal. At `6fc251fd` the scenario [passed its one run](../runs/redesigns.md#a-rush-of-deposits), with waits of 7 and 2 blocks. It stays open until two more seeds pass.

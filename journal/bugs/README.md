@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
 [Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 7 | 67
+[Sequencer and consensus](#sequencer-and-consensus) | 8 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
@@ -523,6 +523,7 @@ component | open | in all
 
 **Open**
 
+- [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
 - [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
 - [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys

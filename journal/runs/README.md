@@ -6,6 +6,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | --- | --- |
 | [Speed and scale](performance.md) | The benchmarks, and overload. The data are in [scaling.csv](scaling.csv), [overload.csv](overload.csv) and [overload-first.csv](overload-first.csv). |
 | [Speed in January 2027](speed-2027-01.md) | The peak against the release `bb0feab3`, and the targets for Quay, withdrawals and deposits |
+| [Before and after the redesigns](redesigns.md) | The peak and Quay alone at 2212981f and 6fc251fd, three times each, and one rush of deposits |
 | [What the fixes cost](cost-of-fixes.md) | The peak at b1c5baa3 and under rules 4, three times each |
 | [Tests that changed with rules 5](changed-tests-rules-5.md) | Each changed fault test and checker, and an independent reading of them |
 | [Tests that changed with the redesigns](changed-tests-redesigns.md) | An independent reading of each, and the few that are looser |

@@ -1,0 +1,23 @@
+# JM1: Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
+
+Component: sequencer and consensus
+Status: open
+Tests: none, since it takes a whole machine of 32 cores; the peak cut to 30 blocks shows it
+
+## How it shows
+
+In [the quiet pair of runs](../runs/redesigns.md#the-peak-cut-to-30-blocks), sequencers took 297 s against 183, and operators 245 against 397. A crossing cost 0.93 of 0.3.0's CPU, and the aim was 0.45.
+In `quay-alone`, sequencers took 11% more CPU and 17% more memory, and the four operators 101 s against 57.
+
+## Cause
+
+Part is the benchmark's. Its drain lasts 50 blocks in place of 18, and that CPU counts. By the code, it waits for Take connectors that prompt Takes leave unspent. That adds [about 1.5 ms a crossing](../light-operators.md#measurements) over all nodes (derived).
+Sequencers alone rose by 2.5 ms. They now sign Sweeps with pair keys, and run request streams and pipelined views, but the rise was not traced. Nor was the operators' in `quay-alone`.
+
+## What to try
+
+Report the CPU of the load apart from the drain's. Then profile a sequencer at the peak, and an operator in `quay-alone`, in both builds.
+
+## Where it stands
+
+Neither was reached.
