@@ -254,7 +254,8 @@ impl Crew {
                 shares.iter().for_each(|(key, shares)| vetoer.hear_shares(*key, shares));
             }
             let mirror = |lot| self.mirror.get(&lot).cloned();
-            let vetoes = vetoer.review(view, &operator.briefing(&observation), mirror, self.now_ms);
+            let briefing = operator.briefing(observation.checked.clone().into(), view);
+            let vetoes = vetoer.review(view, &briefing, mirror, self.now_ms);
             self.decided.extend((!vetoes.is_empty()).then_some((*id, Duty::Send(vetoes))));
             operator.hear_vetoer(vetoer.findings());
             let duties = if self.is_answering {

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
 use crew::probe;
-use operator::{
-    Briefing, Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer,
-};
+use operator::{Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer};
 use params::KeelHeight;
 use quay_state::{
     State,
@@ -228,8 +226,7 @@ impl OperatorRole {
                 state.graphs.get(&id)?.clone(),
             ))
         };
-        let checked = self.trust.vetoers_state().clone();
-        let briefing = Briefing { checked, ..self.operator.briefing(&observation) };
+        let briefing = self.operator.briefing(self.trust.vetoers_state(), observation.view);
         let vetoes = self.vetoer.review(observation.view, &briefing, mirror, observation.now_ms);
         self.operator.hear_vetoer(self.vetoer.findings());
         let questions =

@@ -15,7 +15,7 @@ use tx_graph::{ClaimTag, Claimant, OperatorId};
 pub struct Briefing {
     /// The newest Quay state whose facts have all been checked against Keelchain. Only an approval
     /// in this state spares a claim from a Veto.
-    pub checked: State,
+    pub checked: Arc<State>,
     /// The approvals that an earlier run checked, while `checked` is only the state that this run
     /// found. Any other approval then spares a claim for just a few blocks.
     pub borne_out: Option<Approvals>,
@@ -30,8 +30,12 @@ pub struct Briefing {
 impl Briefing {
     /// The approvals of `checked`, and nothing else.
     pub fn of(checked: &State) -> Self {
+        Self::sharing(Arc::new(checked.clone()))
+    }
+
+    pub(super) fn sharing(checked: Arc<State>) -> Self {
         let (borne_out, is_last, older, spared) = Default::default();
-        Self { checked: checked.clone(), borne_out, is_last, older, spared }
+        Self { checked, borne_out, is_last, older, spared }
     }
 }
 
@@ -62,6 +66,13 @@ pub struct Findings {
     pub(super) vetoes: Arc<[Veto]>,
     /// The first mined Release that the vetoer found Quay never to have approved.
     pub(super) rogue_release: Option<Txid>,
+}
+
+impl Findings {
+    /// Whether it has found a Release that Quay never approved.
+    pub(crate) fn has_rogue_release(&self) -> bool {
+        self.rogue_release.is_some()
+    }
 }
 
 /// A Veto with all its signatures.

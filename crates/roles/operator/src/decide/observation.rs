@@ -132,7 +132,7 @@ pub(super) const REPEAT_MS: u64 = 2_000;
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Done {
     tips: Option<(Option<KeelBlockId>, KeelBlockId)>,
-    at_ms: u64,
+    pub(super) at_ms: u64,
 }
 
 impl Done {

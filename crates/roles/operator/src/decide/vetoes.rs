@@ -227,7 +227,7 @@ impl Vetoer {
                 } else if verdict.is_condemned
                     || (verdict.rogue.is_some() && self.findings.rogue_release.is_none())
                 {
-                    let ledgers = (view, &briefing.checked);
+                    let ledgers = (view, &*briefing.checked);
                     self.examine(ledgers, mirrored.as_ref(), (tag, claim), &mut verdict);
                 }
                 self.findings.rogue_release = self.findings.rogue_release.or(verdict.rogue);
@@ -238,6 +238,11 @@ impl Vetoer {
         let vetoes = objections.into_iter().filter_map(Objection::veto);
         self.findings.vetoes = vetoes.take(OBJECTIONS_MAX).collect();
         self.findings.vetoes.iter().map(|veto| veto.transaction.clone()).collect()
+    }
+
+    /// When it will next judge the claims, if neither ledger moves and it hears no share.
+    pub fn next_review_ms(&self) -> u64 {
+        self.reviewed.at_ms + REPEAT_MS
     }
 
     /// The lots of the claims that it has just condemned, to be looked up before it is heeded. A view

@@ -29,9 +29,9 @@ impl Node {
             false => Briefing::of(&self.founders.state),
         };
         let (borne_out, spared) = (self.standing.approvals(), conduct.spared());
-        let (briefings, briefed) = watch::channel(Briefing { borne_out, spared, ..first });
-        let mut findings = vetoer::start(self, briefed).context("can't start the vetoer")?;
-        let vetoer = (briefings, findings.clone());
+        let first = Briefing { borne_out, spared, ..first };
+        let vetoer = vetoer::start(self, first).context("can't start the vetoer")?;
+        let mut findings = vetoer.findings.clone();
         let drive = async {
             let driving = async {
                 driver::Driver::new(self, conduct, open_claims, vetoer)?.run().await;
@@ -57,6 +57,9 @@ impl Node {
 
     /// Reads the other operators' shares of Vetoes, at the addresses that they last gave.
     async fn read_shares(&self) -> anyhow::Result<()> {
+        if self.founders.settings.params.veto_operators <= 1 {
+            return std::future::pending().await;
+        }
         let (mut known, mut _readers) = (BTreeMap::new(), None);
         loop {
             let head = self.replica.head();
@@ -66,7 +69,7 @@ impl Node {
                 let url = operator.url.clone().filter(|url| shares::address(url).is_ok());
                 peers.extend(url.map(|url| (*id, url)));
             }
-            peers.retain(|id, _| *id != self.keys.id && head.state().params().veto_operators > 1);
+            peers.remove(&self.keys.id);
             let holder = |id| Expected::Holder(head.state().key_of(Member::Operator(id)));
             let peers = peers.into_iter().map(|(id, url)| (id, (url, holder(id)))).collect();
             drop(head);

@@ -1,10 +1,12 @@
 //! An operator's part in guarding the vault: it briefs its vetoer, and stops at a rogue seal.
 
+use std::sync::Arc;
+
 use bitcoin::{OutPoint, Txid};
 use params::KeelHeight;
 use quay_state::{
     State,
-    bridge::{Alarm, Mined, StuckLots},
+    bridge::{Alarm, Mined, StuckLots, View},
 };
 use tx_graph::{ClaimTag, Claimant};
 
@@ -46,13 +48,11 @@ impl Operator {
             .collect();
     }
 
-    /// What its [`Vetoer`](crate::Vetoer) needs to know now.
-    pub fn briefing(&self, observation: &Observation) -> Briefing {
+    /// What its [`Vetoer`](crate::Vetoer) needs to know now, to go by the state `checked`.
+    pub fn briefing(&self, checked: Arc<State>, view: &View) -> Briefing {
         let mut older = self.older_claims.clone();
-        older.retain(|(_, claim)| {
-            observation.view.spender(&ClaimTag::take_connector_of(claim.txid)).is_none()
-        });
-        Briefing { older, ..Briefing::of(observation.checked) }
+        older.retain(|(_, claim)| view.spender(&ClaimTag::take_connector_of(claim.txid)).is_none());
+        Briefing { older, ..Briefing::sharing(checked) }
     }
 
     /// Takes what its vetoer last found.

@@ -56,7 +56,7 @@ pub struct TrustRecord {
 pub struct Trust {
     keys: Keys,
     /// The bridge's settings and founders, from the operator's own genesis file.
-    founding: State,
+    founding: Arc<State>,
     /// Attesters' keys come from here, since a captured Quay can write any roster into its rows.
     rosters: RosterChain,
     facts: FactChecker,
@@ -101,7 +101,7 @@ impl Trust {
             examined: None,
             rota: Rota::default(),
             attester: Attester::default(),
-            founding,
+            founding: Arc::new(founding),
         }
     }
 
@@ -298,10 +298,10 @@ impl Trust {
 
     /// The state that its vetoer goes by. With the veto on, the vetoer needs the approvals even of a
     /// first state that is yet to be checked: see [`Briefing::borne_out`](super::Briefing::borne_out).
-    pub fn vetoers_state(&self) -> &State {
+    pub fn vetoers_state(&self) -> Arc<State> {
         match self.is_veto_on() {
-            true => self.facts.checked(),
-            false => self.trusted.as_deref().unwrap_or(&self.founding),
+            true => self.facts.share_checked(),
+            false => self.trusted.as_ref().unwrap_or(&self.founding).clone(),
         }
     }
 
