@@ -12,6 +12,7 @@ use serde_json::Value;
 use super::crowd::Hearing;
 use super::faults::Restarts;
 use super::meter::{HARNESS, ROLES, Reading};
+use super::progress::Drain;
 use crate::bridge::{Blueprint, KEELCHAIN, LENDER, OPERATOR, SEQUENCER, WATCHER};
 use crate::quay::RELAY;
 use crate::scenario::{Effect, Fault, Scenario};
@@ -44,7 +45,7 @@ pub(super) struct Measured {
     /// The syncs that were held up, then those of them that stalled.
     pub slowed_syncs: (usize, usize),
     pub unfunded: u64,
-    pub drained_blocks: u32,
+    pub drain: Drain,
     /// A node that ended by itself.
     pub crash: Option<anyhow::Error>,
 }
@@ -186,7 +187,8 @@ fn own_numbers(
         ("disk_bytes_per_crossing", per_crossing(reading.disk_bytes as f64)),
         ("block_ms_actual", measured.pace.as_secs_f64() * 1e3),
         ("requests_unfunded", measured.unfunded as f64),
-        ("drain_blocks_used", measured.drained_blocks.into()),
+        ("drain_blocks_used", measured.drain.blocks.into()),
+        ("drain_blocks_hurried", measured.drain.hurried_blocks.into()),
         ("load", scenario.load),
         ("link_packets", reading.packets.offered as f64),
         ("link_packets_lost", reading.packets.lost as f64),

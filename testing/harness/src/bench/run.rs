@@ -172,7 +172,7 @@ impl Run {
         let errand =
             errand(stage.bridge.clone()).inspect(|_| has_errand.store(false, Ordering::Relaxed));
         let progress = Progress { stage: &stage, users: &users, faults: &faults, has_errand };
-        let (drained_blocks, ()) = tokio::try_join!(progress.see_out(self.may_give_up), errand)?;
+        let (drain, ()) = tokio::try_join!(progress.see_out(self.may_give_up), errand)?;
 
         stage.recorder.write(&Entry::End { at_ms: now_ms() });
         let reading = meter.read(&stage.bridge.cluster);
@@ -182,7 +182,7 @@ impl Run {
         let measured = Measured {
             reading,
             hearing: crowd.disperse(users.take_payments()).await?,
-            drained_blocks,
+            drain,
             ..wind_up(&stage, ledger_recorder, statements, &users, &faults).await?
         };
         let report = Report::make(&stage.scenario, &stage.bridge.blueprint, measured, folder)?;

@@ -1,7 +1,7 @@
 //! What the users remember between one step and the next.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -17,7 +17,7 @@ use quay_state::{
 };
 use rand::RngExt;
 use tokio::sync::watch;
-use tx_graph::{Coin, RosterId};
+use tx_graph::{ClaimTag, Coin, RosterId};
 use wallet::DepositAddress;
 
 use super::arrivals::Random;
@@ -68,6 +68,8 @@ impl Book {
 
 pub(super) struct UserView {
     pub view: View,
+    /// The claims that a mined prompt Take says it settles, even if a reorg has taken it since.
+    pub prompt_takes: HashSet<ClaimTag>,
     pub fee_rate: FeeRate,
     /// The rate that Quay quotes withdrawals by.
     pub quoted_rate: FeeRate,
@@ -87,6 +89,7 @@ impl UserView {
         let founders = RosterVersion::new(bridge.public.roster.clone(), params.clone());
         Self {
             view: View::starting_at(bridge.founded_on.height + 1u32),
+            prompt_takes: HashSet::new(),
             fee_rate: params.normal_fee_rate,
             quoted_rate: params.normal_fee_rate,
             roster: bridge.first_roster(),

@@ -7,18 +7,20 @@ use keel_client::{Connected, Event, Follower, Mode};
 use params::KeelHeight;
 use quay_state::bridge::{KeelBlockId, LotId, LotStatus, Mined};
 use quay_state::keys;
-use tx_graph::{Claimant, OperatorId};
+use tx_graph::{Claimant, OperatorId, PromptTake};
 
 use super::Users;
 
 /// The going rate moves between blocks too.
 const FEE_CHECKS_A_BLOCK: u32 = 10;
 
-/// A mined Claim whose Take connector is unspent: it has been neither taken nor killed.
+/// A mined Claim whose Take connector is unspent.
 #[derive(Debug, Clone, Copy)]
 pub(in crate::bench) struct OpenClaim {
     pub claimant: Claimant,
     pub depth: u32,
+    /// Whether a prompt Take has repaid it, so that only its stake has yet to come back.
+    pub is_repaid: bool,
 }
 
 impl Users {
@@ -33,8 +35,18 @@ impl Users {
         let is_open =
             |claim: &Mined| user_view.view.spender(&OutPoint::new(claim.txid, 0)).is_none();
         let open = user_view.view.claims().filter(|(_, claim)| is_open(claim));
-        let depth = |claim: Mined| claim.height.depth_at(user_view.tip());
-        open.map(|(tag, claim)| OpenClaim { claimant: tag.claimant, depth: depth(claim) }).collect()
+        open.map(|(tag, claim)| OpenClaim {
+            claimant: tag.claimant,
+            depth: claim.height.depth_at(user_view.tip()),
+            is_repaid: user_view.prompt_takes.contains(&tag),
+        })
+        .collect()
+    }
+
+    /// Whether Quay and the users have both seen Keelchain's block at `height`.
+    pub async fn have_seen(&self, height: KeelHeight) -> bool {
+        self.tip() >= height
+            && self.client.seen_by_quay().await.is_ok_and(|seen| seen.tip.height >= height)
     }
 
     /// Each reserved lot's operator, and the Take connector that its Claim will make.
@@ -57,6 +69,8 @@ impl Users {
             let mut user_view = self.user_view.write();
             match event {
                 Event::Connected(Connected { header, transactions, is_tip, .. }) => {
+                    let tags = transactions.iter().filter_map(PromptTake::tag_of);
+                    user_view.prompt_takes.extend(tags);
                     user_view.view.connect(&Block { header, txdata: transactions });
                     user_view.changes.send_if_modified(|()| is_tip);
                 }
