@@ -25,6 +25,7 @@ use tx_graph::{ClaimTag, Claimant, OperatorId, Sweep};
 use super::{
     Foothold,
     answers::Answers,
+    spent_lots::SpentLots,
     vetoes::{claim_ids, derive},
 };
 
@@ -105,6 +106,8 @@ pub struct FactChecker {
     unvetoable: HashSet<Txid>,
     /// The Sweeps that would fund those claims' lots. Quay's taking one as buried is a breach.
     unguarded: HashSet<Txid>,
+    /// Those of the checked state, as of the last search for a [hidden spend](Self::hidden_spend).
+    spent_lots: SpentLots,
     breach: Option<Breach>,
     /// Whether Quay has buried a spend that the view doesn't show. That is no breach until the view
     /// is deep enough to be sure.
@@ -128,6 +131,7 @@ impl FactChecker {
             leeways: Answers::default(),
             unvetoable,
             unguarded,
+            spent_lots: SpentLots::default(),
             breach: None,
             is_unsupported: false,
             settled: 0,
@@ -405,10 +409,12 @@ impl FactChecker {
     /// vault by rescue, while the operators on the other guard lots that are gone.
     ///
     /// A block's facts may come in parts, but Quay buries no later block until it has had them all.
-    fn hidden_spend(&self, view: &View, state: &State) -> Option<Breach> {
+    fn hidden_spend(&mut self, view: &View, state: &State) -> Option<Breach> {
         let settled = self.checked.keelchain().buried.height;
         (state.keelchain().buried.height > settled).then_some(())?;
-        self.checked.lots.iter().filter(|(_, lot)| lot.plan().is_none()).find_map(|(id, lot)| {
+        self.spent_lots.follow(&self.checked, view);
+        self.spent_lots.ids().find_map(|id| {
+            let lot = self.checked.lots.get(id).filter(|lot| lot.plan().is_none())?;
             let by = view.spender(&lot.output.outpoint)?;
             let is_hidden = by.height <= settled
                 && state.lots.contains(id)
