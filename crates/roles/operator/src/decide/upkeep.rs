@@ -71,19 +71,39 @@ pub(super) fn due<'a>(
     migration_fees.chain(posting.into_iter().flatten()).collect()
 }
 
-/// Takes back this operator's migration fees that have timed out.
-pub(super) fn refund(turn: &mut DecisionTurn) {
-    let (Observation { state, view, .. }, tip) = (*turn.observation, turn.observation.tip());
-    let Some(me) = state.operators.get(&turn.keys.id) else { return };
-    let refund_key = turn.keys.keypair.x_only_public_key().0;
-    for (outpoint, deposit) in state.deposits.iter().filter(|(_, it)| it.account() == me.account) {
-        let depth = deposit.mined.map_or(0, |mined| mined.depth_at(tip));
-        if let Some(waited_blocks) = depth.checked_sub(state.params().refund_blocks.into())
-            && deposit.status == DepositStatus::Waiting
-            && deposit.terms.refund_key == refund_key
-            && view.spender(outpoint).is_none()
-        {
-            report("refund", send_refund(turn, (*outpoint, deposit), waited_blocks), turn);
+/// The deposits to this operator's account, which are its migration fees.
+#[derive(Debug, Default)]
+pub(super) struct OwnDeposits {
+    outpoints: Vec<OutPoint>,
+    /// Quay's Keelchain height in the state in which they were found.
+    found_at: Option<KeelHeight>,
+}
+
+impl OwnDeposits {
+    /// Takes back those that have timed out.
+    ///
+    /// Finding them takes a pass over every deposit. One that comes after a search is refundable only
+    /// `refund_blocks` later, so searches are half of that apart.
+    pub(super) fn refund(&mut self, turn: &mut DecisionTurn) {
+        let (Observation { state, view, .. }, tip) = (*turn.observation, turn.observation.tip());
+        let Some(me) = state.operators.get(&turn.keys.id) else { return };
+        let refund_blocks = state.params().refund_blocks;
+        if self.found_at.is_none_or(|at| !(at..at + refund_blocks / 2).contains(&state.tip())) {
+            let own = state.deposits.iter().filter(|(_, it)| it.account() == me.account);
+            self.outpoints = own.map(|(outpoint, _)| *outpoint).collect();
+            self.found_at = Some(state.tip());
+        }
+        let refund_key = turn.keys.keypair.x_only_public_key().0;
+        for outpoint in &self.outpoints {
+            let Some(deposit) = state.deposits.get(outpoint) else { continue };
+            let depth = deposit.mined.map_or(0, |mined| mined.depth_at(tip));
+            if let Some(waited_blocks) = depth.checked_sub(refund_blocks.into())
+                && deposit.status == DepositStatus::Waiting
+                && deposit.terms.refund_key == refund_key
+                && view.spender(outpoint).is_none()
+            {
+                report("refund", send_refund(turn, (*outpoint, deposit), waited_blocks), turn);
+            }
         }
     }
 }
