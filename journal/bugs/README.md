@@ -12,6 +12,7 @@ component | open | in all
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
+[Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 8 | 68
 [Signing](#signing) | 3 | 13
@@ -418,6 +419,12 @@ component | open | in all
 - [WX2](WX2-cashed-credit-has-no-entry.md): Cashed credit has no entry in the books
 - [WX3](WX3-lost-bond-has-no-date.md): A lost bond is left out of the last day's profit
 - [YG1](YG1-no-hurry-after-an-outage.md): After an outage, small bribes can keep overdue withdrawals unpaid for over 12 more blocks
+
+## Replica
+
+**Fixed**
+
+- [MF1](MF1-four-full-blocks-in-memory.md): A follower that was behind full blocks could grow past 256 MiB
 
 ## Rules
 

@@ -45,6 +45,13 @@ impl Applied {
         Ok(Self { events, ..Self::from_log(block, Vec::new(), Vec::new()) })
     }
 
+    /// A copy with no body and no events.
+    pub(crate) fn outcomes_only(&self) -> Self {
+        let block = Block { header: self.block.header.clone(), body: Body::default() };
+        let (outcomes, outcome_tree) = (self.outcomes.clone(), self.outcome_tree.clone());
+        Self { block, outcomes, events: Vec::new(), bridge_entry: None, outcome_tree }
+    }
+
     pub(crate) fn outcome_tree(&self) -> &Tree {
         self.outcome_tree.get_or_init(|| outcome_tree(&self.outcomes))
     }

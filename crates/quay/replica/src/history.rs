@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, VecDeque},
     hash::{BuildHasher, RandomState},
     ops::Range,
+    sync::Arc,
 };
 
 use quay_state::{Digest, QuayHeight, RequestId};
@@ -12,9 +13,9 @@ use crate::log::Record;
 
 /// Enough for the blocks that followers and waiting clients ask for: seconds' worth at the bridge's peak.
 const MAX_RECENT_BYTES: u64 = 4 << 20;
-/// So many stay however large they are. Each client that waits for a block that has gone has it decoded
-/// and its outcomes hashed again.
-const RECENT_BLOCKS_MIN: usize = 4;
+/// The outcomes of so many blocks stay however large they are. Each client that waits for one that has
+/// gone has it decoded and its outcomes hashed again.
+const RECENT_OUTCOMES_MIN: usize = 4;
 
 struct Summary {
     height: QuayHeight,
@@ -36,6 +37,8 @@ pub(crate) struct History {
     /// The newest blocks, up to the head, with their sizes.
     recent: VecDeque<(Record, u64)>,
     recent_bytes: u64,
+    /// The blocks just before those, without the requests and events that take most of a block's room.
+    outcomes_only: VecDeque<Record>,
 }
 
 impl History {
@@ -49,6 +52,7 @@ impl History {
             hasher: RandomState::new(),
             recent: VecDeque::new(),
             recent_bytes: 0,
+            outcomes_only: VecDeque::new(),
         }
     }
 
@@ -107,6 +111,11 @@ impl History {
         Some(self.recent.get(position)?.0.clone())
     }
 
+    /// A block that is no longer [recent](Self::recent), for its header, certificate and outcomes alone.
+    pub(crate) fn outcomes_only(&self, height: QuayHeight) -> Option<Record> {
+        self.outcomes_only.iter().find(|it| it.header().height == height).cloned()
+    }
+
     pub(crate) fn push(&mut self, record: Record, size_bytes: u64) {
         let height = record.header().height;
         assert_eq!(height, self.end(), "only a snapshot leaves a gap");
@@ -127,12 +136,18 @@ impl History {
     /// Lets go of whole blocks that can be read back from the log, which has all up to `logged`.
     pub(crate) fn shed(&mut self, logged: QuayHeight) {
         while self.recent_bytes > MAX_RECENT_BYTES
-            && self.recent.len() > RECENT_BLOCKS_MIN
-            && let Some((_, size_bytes)) =
+            && self.recent.len() > 1
+            && let Some((record, size_bytes)) =
                 self.recent.pop_front_if(|(record, _)| record.header().height <= logged)
         {
             self.recent_bytes -= size_bytes;
+            if self.recent.len() < RECENT_OUTCOMES_MIN {
+                let applied = Arc::new(record.applied.outcomes_only());
+                self.outcomes_only.push_back(Record { applied, light: None, ..record });
+            }
         }
+        let wanted = RECENT_OUTCOMES_MIN.saturating_sub(self.recent.len());
+        self.outcomes_only.drain(..self.outcomes_only.len().saturating_sub(wanted));
     }
 
     /// The heights of the oldest blocks, which must go for the rest to fit. None is after `checkpoint`.

@@ -6,7 +6,7 @@ use redb::backends::InMemoryBackend;
 use replica::{Options, Replica, Restore, Snapshot, SnapshotError};
 
 pub const SEQUENCER_SEEDS: [[u8; 32]; 4] = [[1; 32], [2; 32], [3; 32], [4; 32]];
-const FEE: Amount = Amount::ONE_SAT;
+pub const FEE: Amount = Amount::ONE_SAT;
 
 pub fn account(number: u64) -> AccountId {
     AccountId(Digest::of("account", &number).0)
@@ -25,7 +25,7 @@ pub fn forgetful() -> Options {
 pub struct Chain {
     pub genesis: Genesis,
     pub leader: Replica,
-    payer: Signer,
+    pub payer: Signer,
 }
 
 impl Chain {

@@ -84,3 +84,25 @@ fn an_outcome_is_proved_through_a_descendant_and_cannot_be_forged() {
         ProofError::Certificate(_)
     ));
 }
+
+/// Memory has the newest of these whole and the three before it by their outcomes. The log has the rest.
+#[test]
+fn large_blocks_are_served_and_proved_wherever_they_are_kept() {
+    let (chain, memo) = (Chain::new(1), "m".repeat(MAX_MEMO_BYTES));
+    let action = Action::Transfer { to: account(0), amount: Amount::ONE_SAT, memo: memo.clone() };
+    let pay = || chain.payer.sign(transfer_fee(FEE, &memo), action.clone());
+    let each = MAX_BODY_BYTES * 5 / 8 / pay().size_bytes();
+    let bodies = || [(); 3].map(|()| Vec::from_iter(std::iter::repeat_with(pay).take(each)));
+    let runs = [(); 2].map(|()| {
+        let run = chain.certify(chain.propose(bodies()));
+        chain.leader.confirm(vec![run.clone()]).unwrap();
+        run
+    });
+    for block in runs.iter().flat_map(|run| &run.blocks) {
+        let id = block.body.requests[each - 1].id();
+        let [proven] = chain.leader.outcomes(&[id]).unwrap().try_into().unwrap();
+        let (height, outcomes) = proven.verify(chain.network()).unwrap();
+        assert_eq!((height, outcomes[0].0), (block.header.height, id));
+    }
+    assert!(chain.leader.runs_after(QuayHeight::GENESIS, usize::MAX).unwrap() == runs);
+}
