@@ -46,8 +46,6 @@ pub struct Effects {
     pub events: Vec<Event>,
     /// Who took a seat as it ended.
     pub successor: Option<Successor>,
-    /// Whether its requests used up a budget, so that others may have had to wait.
-    pub has_spent_a_budget: bool,
 }
 
 /// A block being applied, request by request. It checks everything but signatures.
@@ -336,15 +334,8 @@ impl Execution {
         let (height, mut writes) = (self.slot.height, Writes::default());
         let bridge_entry =
             self.state.log_block(height, self.facts.as_ref(), &self.events, &mut writes);
-        let budgets = [
-            &self.duties_budget,
-            &self.users_budget,
-            &self.nonce_runs_budget,
-            &self.payments_budget,
-        ];
-        let has_spent_a_budget = budgets.into_iter().any(Budget::is_spent);
         let (Self { state, outcomes, events, .. }, successor) =
             (self, elected.map(|it| it.successor));
-        Effects { state, writes, bridge_entry, outcomes, events, successor, has_spent_a_budget }
+        Effects { state, writes, bridge_entry, outcomes, events, successor }
     }
 }

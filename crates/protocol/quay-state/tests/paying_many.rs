@@ -95,7 +95,7 @@ fn a_list_past_a_limit_is_rejected() {
     }
     let requests = Vec::from_iter((0..25).map(|_| quay.sign(&payer(), payroll(1_000))));
     assert_eq!(quay.block(0, &requests).err(), Some(InvalidBody::OverBudget));
-    assert!(quay.block(0, &requests[1..]).unwrap().has_spent_a_budget);
+    assert_eq!(quay.block(0, &requests[1..]).err(), None);
 }
 
 #[test]

@@ -78,7 +78,6 @@ pub struct Executed {
     tree: OnceLock<Tree>,
     /// Missing where the state was loaded rather than reached by executing the block.
     pub(crate) applied: Option<Arc<Applied>>,
-    has_spent_a_budget: bool,
     is_converted: bool,
     quiet_spell: QuietSpell,
 }
@@ -104,7 +103,6 @@ impl Executed {
             state: state.into(),
             tree,
             applied: None,
-            has_spent_a_budget: false,
             is_converted: false,
             quiet_spell: QuietSpell::default(),
         }
@@ -153,11 +151,6 @@ impl Executed {
     /// How many requests the block held, or none if its state was loaded.
     pub fn requests(&self) -> usize {
         self.applied.as_ref().map_or(0, |applied| applied.outcomes.len())
-    }
-
-    /// Whether the block's requests used up a budget. It is false if its state was loaded.
-    pub fn has_spent_a_budget(&self) -> bool {
-        self.has_spent_a_budget
     }
 
     pub(crate) fn tree(&self) -> &Tree {
@@ -219,15 +212,7 @@ impl Executed {
 
     /// The result of a child block. Its body is slow to hash, so a caller that has the digest gives it.
     fn child(&self, slot: Slot, body: Body, body_digest: Option<Digest>, effects: Effects) -> Self {
-        let Effects {
-            state,
-            writes,
-            outcomes,
-            events,
-            successor,
-            has_spent_a_budget,
-            bridge_entry,
-        } = effects;
+        let Effects { state, writes, outcomes, events, successor, bridge_entry } = effects;
         let rows = writes.iter().len() + outcomes.len();
         let parent_tree = self.tree();
         let state_tree = || match &Row::each(&mut Vec::from_iter(writes.iter()))[..] {
@@ -259,7 +244,6 @@ impl Executed {
             state: state.into(),
             tree: tree.into(),
             applied,
-            has_spent_a_budget,
             is_converted: false,
         }
     }
