@@ -30,7 +30,7 @@ That signer was at most `k` views behind its vote, and in the same turn. So:
 
 So the open views go from two to `2k + 2`. The vote that is open in each is a skip in a view at or below a forgotten vote to finalize. It forks nothing, by the same count. Two quorums share six signers, and three cheats and two forgetful nodes are five.
 
-A restarted node stays silent for `2k` more views. So it asks for blocks, and the leader then makes one in every slot (`rejoin/haste.rs`). An idle Quay would otherwise take a minute to pass those views. A cheat that asks can [keep blocks small](bugs/JR3-haste-under-load.md).
+A restarted node stays silent for `2k` more views. So it asks for blocks, and the leader then makes them without waiting for work (`rejoin/haste.rs`). An idle Quay would otherwise take a minute to pass those views. A busy one [still lets requests gather](bugs/JR3-haste-under-load.md).
 Handoffs between turns stay unpipelined. `k` is a constant of the links' version, since the bound needs the largest that any honest peer uses.
 
 ## How deep, and when

@@ -140,7 +140,8 @@ impl<E: Runtime> Proposer<E> {
             self.own_proposals.exclude(parent.digest(), intake.height(), &mut reach);
             let requests = intake.pool().select(parent.state(), BLOCK, &reach.scopes);
             let is_due = self.context.current() >= opening.until;
-            if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
+            let is_wanted_empty = opening.is_hasty || (is_due && opening.heartbeat);
+            if facts.is_some() || !requests.is_empty() || is_wanted_empty {
                 break (facts, requests, reach);
             }
             if is_due {

@@ -89,7 +89,7 @@ impl Application for Hoarder {
             if self.network.wires.lock().withholding.insert(CHEAT) {
                 self.give_up(stage);
             }
-            let at_once = Opening { until: std::time::UNIX_EPOCH, heartbeat: true };
+            let at_once = Opening::AT_ONCE;
             let block = self.honest.propose(stage, parent, at_once).await?;
             self.to_fill.store(left - 1, Ordering::Relaxed);
             Some(self.filled(&block))

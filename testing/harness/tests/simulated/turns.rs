@@ -1,11 +1,15 @@
 //! Who leads and for how long, when nothing fails.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use commonware_codec::Encode;
 use commonware_runtime::Clock;
+use consensus::Channel;
+use consensus::rejoin::Message;
 
-use crate::simulated::quay::{LONG_TURN_MS, SHORT_TURN_MS, simulate};
+use crate::simulated::quay::{Conduct, LONG_TURN_MS, SHORT_TURN_MS, honest, simulate};
 use crate::simulated::record::Confirmed;
 
 /// The time from each turn's first block to the next turn's.
@@ -57,6 +61,33 @@ fn busy_blocks_gather_and_yet_every_leader_keeps_its_turn() {
         assert!(turns.len() > 4 && turns.iter().all(|ms| (280..=350).contains(ms)), "{turns:?}");
         let leaders: Vec<_> = blocks.iter().map(|block| block.header.proposer).collect();
         assert!(leaders.windows(4).all(|round| BTreeSet::from_iter(round).len() == 4));
+        quay.settle(&[]).await;
+    });
+}
+
+#[test]
+fn a_cheat_that_keeps_asking_for_blocks_does_not_stop_busy_ones_from_gathering() {
+    simulate(4, LONG_TURN_MS, async |mut quay| {
+        let kept = Arc::new(OnceLock::new());
+        let stolen = kept.clone();
+        let conduct: Conduct = Arc::new(move |node, _, taps| {
+            stolen.get_or_init(|| taps.outbox(Channel::Rejoin).clone());
+            honest(node)
+        });
+        quay.conduct.insert(3, conduct);
+        quay.launch().await;
+        assert_ne!(quay.leader(), 3);
+        let asking =
+            Message { nonce: [0; 16], certificates: None, is_intact: true, wants_blocks: true };
+        quay.traffic.lock().is_busy = true;
+        quay.pass_ms(1_000).await;
+        let since = quay.now();
+        for _ in 0..15 {
+            kept.get().unwrap().broadcast(asking.encode());
+            quay.pass_ms(200).await;
+        }
+        let blocks = quay.record.blocks_since(since).len();
+        assert!((8..=11).contains(&blocks), "{blocks} blocks in 3 s");
         quay.settle(&[]).await;
     });
 }

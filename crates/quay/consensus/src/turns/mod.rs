@@ -62,6 +62,15 @@ pub struct Opening {
     pub until: SystemTime,
     /// Whether to make a block even if none comes. If not, the turn is over, or the leader rests.
     pub heartbeat: bool,
+    /// Whether a peer has asked for blocks, so that one is made without waiting for work. Any other
+    /// wait stands, or a cheat that kept asking would keep a busy Quay's blocks small.
+    pub is_hasty: bool,
+}
+
+impl Opening {
+    /// A block with no wait at all.
+    pub const AT_ONCE: Self =
+        Self { until: SystemTime::UNIX_EPOCH, heartbeat: true, is_hasty: true };
 }
 
 /// What is being ordered. The engine drops these futures when their view ends.
@@ -120,7 +129,8 @@ impl TurnClock {
             }
             _ => heartbeat,
         };
-        Some(Opening { until: now + left.min(heartbeat), heartbeat: left >= heartbeat })
+        let until = now + left.min(heartbeat);
+        Some(Opening { until, heartbeat: left >= heartbeat, is_hasty: false })
     }
 
     fn next_slot(&self, now: SystemTime) -> SystemTime {
@@ -214,8 +224,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
             self.application.linger(erase([parent], ancestry), until).await;
             return None;
         };
-        let at_once = |now| Opening { until: now, heartbeat: true };
-        let mut opening = if self.haste.covers(view) { at_once(now) } else { opening };
+        let mut opening = Opening { is_hasty: self.haste.covers(view), ..opening };
         let next_slot = self.clock.lock().next_slot(now);
         runtime.sleep_until(next_slot).await;
         let (stage, began) = (self.stage(&context, now), now);
@@ -234,7 +243,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
                 opening = self.clock.lock().opening(view, now, self.pace.stretch())?;
                 opening.until = opening.until.min(began + params::QUAY_REST_MAX);
             } else {
-                break self.application.propose(stage, chain(), at_once(now)).await?;
+                break self.application.propose(stage, chain(), Opening::AT_ONCE).await?;
             }
         };
         self.clock.lock().last_block = runtime.current();

@@ -19,8 +19,14 @@ fn clock() -> TurnClock {
 fn a_leader_beats_until_its_turn_is_up_and_then_declines() {
     let mut clock = clock();
     let mut opening = |view, ms| clock.opening(View::new(view), at(ms), 1);
-    assert_eq!(opening(1, 1_000), Some(Opening { until: at(1_600), heartbeat: true }));
-    assert_eq!(opening(50, 30_800), Some(Opening { until: at(31_000), heartbeat: false }));
+    assert_eq!(
+        opening(1, 1_000),
+        Some(Opening { until: at(1_600), heartbeat: true, is_hasty: false })
+    );
+    assert_eq!(
+        opening(50, 30_800),
+        Some(Opening { until: at(31_000), heartbeat: false, is_hasty: false })
+    );
     assert_eq!(opening(51, 31_001), None);
 }
 
