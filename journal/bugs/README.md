@@ -6,7 +6,7 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 component | open | in all
 --- | ---: | ---:
 [API and Rust client](#api-and-rust-client) | 0 | 32
-[Founding and recovery](#founding-and-recovery) | 4 | 41
+[Founding and recovery](#founding-and-recovery) | 3 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
@@ -67,7 +67,6 @@ component | open | in all
 
 **Open**
 
-- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 - [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
 - [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
@@ -78,6 +77,7 @@ component | open | in all
 
 **Fixed**
 
+- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N1700](N1700-status-shows-an-indexers-password.md): The wallet service's status showed an indexer's password
 - [N178](N178-deed-without-its-rules.md): A later release makes another genesis from the same deed
 - [N2100](N2100-an-earlier-deed-is-refused.md): The last release's deed is refused

@@ -29,7 +29,7 @@ pub(super) async fn close(
     books.crossings = [&mints.missed[..], &mints.undone].concat();
     restore_undone_takes(old, undone, &mut books, chain).await?;
     let payouts = Payouts::find(old, undone, chain).await?;
-    payouts.return_escrow(&mut books, &mut charges);
+    payouts.return_escrow(&mut books, &mut charges)?;
     let mut taken = taken_lots(old, (vault, mints), chain).await?;
     return_forfeits(old, &mut books, &mut taken)?;
     payouts.settle(&mut books, &taken);

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Context;
 use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use quay_state::bridge::{Withdrawal, WithdrawalStatus};
 use quay_state::{AccountId, State};
@@ -10,7 +11,7 @@ use tx_graph::Payout;
 
 use super::books::{Books, Column, Crossing, add, take};
 use super::chain::Chain;
-use super::old_bridge::OldBridge;
+use super::old_bridge::{OldBridge, account_of};
 
 /// The spends of batons on which Keelchain and the kept state differ.
 pub(super) struct Payouts<'a> {
@@ -84,13 +85,26 @@ impl<'a> Payouts<'a> {
         })
     }
 
-    /// Returns every open withdrawal to its account, and takes back the credit for undone Payouts.
-    pub fn return_escrow(&self, books: &mut Books, charges: &mut Vec<(AccountId, Amount)>) {
+    /// Returns every open withdrawal to its account, and takes back what undone Payouts earned: their
+    /// shares for stakes from those that were repaid, and the rest from their operators.
+    pub fn return_escrow(
+        &self,
+        books: &mut Books,
+        charges: &mut Vec<(AccountId, Amount)>,
+    ) -> anyhow::Result<()> {
         self.open().for_each(|it| add(&mut books.balances, it.account, it.amount + it.fee));
         // A depositor can dress its Refund up as a Payout, so only one that paid a withdrawal counts.
-        let known = paid_by(self.old.kept());
-        let payouts = self.undone.iter().filter(|it| known.contains_key(&it.compute_txid()));
-        charges.extend(payouts.filter_map(|it| fronted(self.old, it)));
+        let (kept, known) = (self.old.kept(), paid_by(self.old.kept()));
+        for payout in self.undone.iter().filter(|it| known.contains_key(&it.compute_txid())) {
+            let Some((payer, mut credit)) = fronted(self.old, payout) else { continue };
+            let shares = kept.stake_shares.get(&payout.compute_txid());
+            for &(repaid, share) in shares.into_iter().flatten() {
+                charges.push((account_of(kept, repaid)?, share));
+                credit = credit.checked_sub(share).context("a share exceeds its Payout")?;
+            }
+            charges.push((payer, credit));
+        }
+        Ok(())
     }
 
     /// Charges each payment to the account that asked for it, and gives its operator what that yields.

@@ -4,8 +4,8 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid};
 use keelchain::Reorg;
 use quay_state::bridge::{Approval, BridgeAction, LotId, Member, View};
 use quay_state::{Action, NetworkId, State};
-use testkit::world::{BOND, By, OPENING_BALANCE, RATE, World, coins};
-use tx_graph::{OperatorId, Redeem};
+use testkit::world::{BOND, By, OPENING_BALANCE, RATE, Size, World, coins};
+use tx_graph::{Claimant, OperatorId, Redeem};
 
 use super::chain::Chain;
 use super::moves::{Move, Signatures, complete};
@@ -175,6 +175,37 @@ async fn an_undone_payout_earns_nothing_and_a_rival_that_took_its_place_does() {
         assert_has(&settled, By::User, OPENING_BALANCE - paid);
         assert_has(&settled, By::Operator(1), BOND);
         assert_has(&settled, By::Operator(2), BOND + paid);
+    }
+}
+
+#[tokio::test]
+async fn an_undone_payouts_share_for_stakes_is_taken_back_from_the_operator_that_got_it() {
+    for has_rival in [false, true] {
+        let size = Size { lots: vec![coins(500); 4], lanes: 3, stake_outputs: 32 };
+        let cast = testkit::Cast::new(4, 4, 0).unwrap();
+        let mut world = World::sized(cast, |settings| settings.stake_stock_min = 48, &size);
+        world.must_be_solvent = false;
+        let script = world.state.donation_context().stake_script(Claimant::Quay).unwrap().into();
+        world.fund(script, world.state.fronting_price(OperatorId(0), 2).unwrap());
+        world.mine(6);
+        let id = world.withdraw(coins(250));
+        let funding = [1, 2].map(|operator| (operator, world.operator_coin(operator)));
+        let [first, rival] =
+            funding.map(|(by, coin)| world.payout(by, world.batch_of(id), coin).unwrap());
+        let escrow = world.state.batches.get(&world.batch_of(id)).unwrap().escrow();
+        world.send(&first);
+        world.mine(6);
+        assert!(world.balance(By::Operator(0)) > Amount::ZERO, "the Payout gave no share");
+        let (drop, conflicts) =
+            (vec![first.compute_txid()], Vec::from_iter(has_rival.then_some(rival)));
+        world.reorg(Reorg { depth: 6, drop, conflicts, remine: false });
+
+        // The moves' fees fall on all bonds alike, so an operator that took no part is the measure.
+        let balances = refound(&mut world, &[], vec![first]).await.shares.opening_balances;
+        let [repaid, payer, rival, bystander] =
+            [0, 1, 2, 3].map(|id| balances[&By::Operator(id).key().id()]);
+        assert_eq!([repaid, payer], [bystander; 2]);
+        assert_eq!(rival, bystander + escrow * u64::from(has_rival));
     }
 }
 

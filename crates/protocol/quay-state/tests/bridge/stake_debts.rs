@@ -95,3 +95,16 @@ fn a_gift_or_a_payment_that_names_no_operator_is_owed_to_nobody() {
     assert_eq!(world.state.stake_outputs_left(Claimant::Quay), stock + 13);
     assert!(world.state.stake_debts.is_empty());
 }
+
+#[test]
+fn a_payouts_shares_are_kept_for_as_long_as_a_deep_reorg_could_be_told_to_have_undone_it() {
+    let mut world = short_world();
+    front(&mut world, 0, 2);
+    let payout = world.earn(1, coins(250)).outpoint.txid;
+    assert_eq!(world.state.stake_shares.len(), 1);
+    while world.state.settled.iter().any(|(_, settled)| settled.txids.contains(&payout)) {
+        assert_eq!(world.state.stake_shares.get(&payout), Some(&vec![(OperatorId(0), SHARE)]));
+        world.mine(1);
+    }
+    assert!(world.state.stake_shares.is_empty());
+}

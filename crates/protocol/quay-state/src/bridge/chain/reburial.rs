@@ -120,6 +120,9 @@ impl Step<'_> {
                 if self.dispensable.contains(&txid) {
                     self.dispensable.remove(&txid);
                 }
+                if self.stake_shares.contains(&txid) {
+                    self.stake_shares.remove(&txid);
+                }
             }
         }
         if !facts.is_partial && self.common_ancestor.contains(&()) {

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid};
 use tx_graph::{Claimant, OperatorId, StakeTree};
 
 use crate::State;
@@ -71,7 +71,12 @@ impl State {
 impl Step<'_> {
     /// Pays the oldest debts out of the fees of `payer`'s buried Payout of `batch`, and returns how much
     /// less credit that leaves it. What it would pay to its own seat is only struck off.
-    pub(crate) fn repay_stakes(&mut self, payer: OperatorId, batch: &Batch) -> Amount {
+    pub(crate) fn repay_stakes(
+        &mut self,
+        payer: OperatorId,
+        batch: &Batch,
+        payout: Txid,
+    ) -> Amount {
         let for_capital = batch.amount * self.settings().fee_millionths.into() / 1_000_000;
         let (mut share, mut charged) = (for_capital.min(batch.fees) / FEE_PER_SHARE, Amount::ZERO);
         let due = self.stake_debts.iter().filter(|(_, debt)| debt.due > Amount::ZERO);
@@ -88,27 +93,26 @@ impl Step<'_> {
             } else {
                 self.stake_debts.insert(id, StakeDebt { due: debt.due - amount, ..debt });
             }
-            charged += self.pay_for_stakes(payer, self.rotated_to(debt.operator), amount);
+            let operator = self.rotated_to(debt.operator);
+            if self.pay_for_stakes(payer, operator, amount) {
+                self.stake_shares.upsert(payout, |shares| shares.push((operator, amount)));
+                charged += amount;
+            }
         }
         charged
     }
 
-    /// Returns what has moved.
-    fn pay_for_stakes(
-        &mut self,
-        payer: OperatorId,
-        operator: OperatorId,
-        amount: Amount,
-    ) -> Amount {
+    /// Returns whether the amount has moved.
+    fn pay_for_stakes(&mut self, payer: OperatorId, operator: OperatorId, amount: Amount) -> bool {
         let accounts = self.operators.get(&payer).zip(self.operators.get(&operator));
         let accounts = accounts.map(|(from, to)| (from.account, to.account));
         let Some((from, to)) = accounts.filter(|_| self.rotated_to(payer) != operator) else {
-            return Amount::ZERO;
+            return false;
         };
         self.credit(to, amount);
         self.add_to_tally(from, Tallied::StakesCharged, amount);
         self.add_to_tally(to, Tallied::StakesRepaid, amount);
         self.emit(BridgeEvent::StakesRepaid { payer, operator, amount });
-        amount
+        true
     }
 }

@@ -278,7 +278,7 @@ impl Step<'_> {
                 let outpoint = OutPoint::new(by.txid, Payout::RECEIPT_VOUT);
                 let receipt = Coin { outpoint, value: offer.receipt_value };
                 self.note_paid_traffic();
-                let credit = batch.escrow() - self.repay_stakes(operator, &batch);
+                let credit = batch.escrow() - self.repay_stakes(operator, &batch, by.txid);
                 self.credit_payout(operator, receipt, credit, by.height);
                 self.tally_payout(operator, &batch, (by.txid, by.height));
             }
