@@ -93,9 +93,30 @@ pub enum Kind {
     Other,
 }
 
+/// What a transaction's block space is spent on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A depositor's own payment, or its Refund.
+    Deposits,
+    Sweeps,
+    Payouts,
+    Commitments,
+    /// A Claim, a Take, or any spend of a receipt: a Release, a Redeem, a Merge or a Cash.
+    Claims,
+    /// A Branch of a stake tree.
+    Stakes,
+    /// A Sweep that spends coins of the vault, as when it gathers small lots.
+    Migrations,
+    /// What else operators' wallets pay for: their reserves, stake trees, migration fees and bumps.
+    Upkeep,
+    /// Such as Voids, Challenges and Escapes.
+    Other,
+}
+
 pub struct Transaction {
     pub txid: Txid,
     pub kind: Kind,
+    pub purpose: Purpose,
     pub outputs: Box<[Output]>,
     /// The credit that it states, if it is a Payout.
     pub stated_credit: Option<Amount>,

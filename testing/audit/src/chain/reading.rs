@@ -10,7 +10,8 @@ use quay_state::AccountId;
 use tx_graph::{ClaimTag, Claimant, Payout, PromptTake, QuayCommitment, output::DepositOutput};
 
 use super::{
-    Block, BlockIndex, Chain, Kind, Output, Role, ScriptIndex, Swept, Transaction, TransactionIndex,
+    Block, BlockIndex, Chain, Kind, Output, Purpose, Role, ScriptIndex, Swept, Transaction,
+    TransactionIndex,
 };
 use crate::record::{self, Entry, KeelchainBlock};
 use crate::{founding::Founding, notes::Notes, units::signed};
@@ -34,6 +35,27 @@ type Spent<'a> = (&'a TxIn, Output);
 fn redeem((input, output): &Spent, lot: &Output) -> Option<Kind> {
     let Role::Receipt(operator) = output.role else { return None };
     Some(Kind::Redeem { operator, receipt: input.previous_output, value: lot.value })
+}
+
+fn purpose_of(kind: &Kind, spent: &[Spent], outputs: &[Output]) -> Purpose {
+    let spends = |is_it: fn(Role) -> bool| spent.iter().any(|(_, output)| is_it(output.role));
+    let is_branch = matches!(spent, [(_, node)] if node.role == Role::Fitting
+        && outputs.first().is_some_and(|child| child.script == node.script));
+    match kind {
+        Kind::Sweep { .. } if spends(|role| matches!(role, Role::Lot | Role::EscapeOutput)) => {
+            Purpose::Migrations
+        }
+        Kind::Sweep { .. } | Kind::OverdueSweep(_) => Purpose::Sweeps,
+        Kind::Refund => Purpose::Deposits,
+        Kind::Payout(_) | Kind::EscapePayout => Purpose::Payouts,
+        Kind::QuayCommitment(_) => Purpose::Commitments,
+        Kind::Claim(_) | Kind::Take { .. } | Kind::Redeem { .. } => Purpose::Claims,
+        Kind::Other if spent.is_empty() => Purpose::Deposits,
+        Kind::Other if spends(|role| matches!(role, Role::Receipt(_))) => Purpose::Claims,
+        Kind::Other if spends(|role| matches!(role, Role::Wallet(_))) => Purpose::Upkeep,
+        Kind::Other if is_branch => Purpose::Stakes,
+        Kind::Other => Purpose::Other,
+    }
 }
 
 impl Chain {
@@ -159,6 +181,7 @@ impl<'a> Reader<'a> {
         if let Kind::Sweep { deposits, lost, .. } = &mut kind {
             *lost = signed(deposits.iter().map(|swept| swept.value).sum()) - vault_change;
         }
+        let purpose = purpose_of(&kind, &spent, &outputs);
         let vbytes = if is_ours { transaction.vsize() as u64 } else { 0 };
         let (index, outputs, blocks) =
             (TransactionIndex(self.chain.transactions.len() as u32), outputs.into(), Vec::new());
@@ -166,6 +189,7 @@ impl<'a> Reader<'a> {
         let kept = Transaction {
             txid,
             kind,
+            purpose,
             outputs,
             stated_credit,
             vbytes,

@@ -2,8 +2,21 @@
 
 use super::{Numbers, second_half};
 use crate::books::Books;
-use crate::chain::{Kind, Role};
+use crate::chain::{Kind, Purpose, Role};
 use crate::checks::Answers;
+
+/// These add up to all the block space that `vbytes_per_crossing` counts.
+const VBYTES: [(&str, Purpose); 9] = [
+    ("vbytes_deposits", Purpose::Deposits),
+    ("vbytes_sweeps", Purpose::Sweeps),
+    ("vbytes_payouts", Purpose::Payouts),
+    ("vbytes_commitments", Purpose::Commitments),
+    ("vbytes_claims", Purpose::Claims),
+    ("vbytes_stakes", Purpose::Stakes),
+    ("vbytes_migrations", Purpose::Migrations),
+    ("vbytes_upkeep", Purpose::Upkeep),
+    ("vbytes_other", Purpose::Other),
+];
 
 impl Numbers {
     pub(super) fn add_crossings(&mut self, books: &Books, answers: &Answers) {
@@ -21,6 +34,10 @@ impl Numbers {
         self.set_count("lots_made", lots.count());
         let vbytes: u64 = mined().map(|it| it.vbytes).sum();
         self.set("vbytes_per_crossing", vbytes as f64 / crossed.len().max(1) as f64);
+        for (name, purpose) in VBYTES {
+            let vbytes: u64 = mined().filter(|it| it.purpose == purpose).map(|it| it.vbytes).sum();
+            self.set(name, vbytes as f64);
+        }
 
         let (half, last) = second_half(books);
         let [deposits, withdrawals] =

@@ -38,6 +38,11 @@ fn a_crossing_each_way_gives_every_number_of_the_report() {
     // The fee, less a Payout of 374 vbytes (4 sequencers seal it) and a receipt of 20,000 units.
     assert!((0.002_050..0.002_051).contains(&findings.numbers["payout_income_coins"]));
     assert!(findings.numbers["vbytes_per_crossing"] > 300.0);
+    let parts = findings.numbers.iter().filter(|(name, _)| name.starts_with("vbytes_"));
+    let parts = parts.filter(|(name, _)| *name != "vbytes_per_crossing");
+    let total: f64 = parts.map(|(_, vbytes)| vbytes).sum();
+    assert_eq!(total, findings.numbers["vbytes_per_crossing"] * 2.0);
+    assert_eq!(findings.numbers["vbytes_payouts"], 374.0);
 }
 
 #[test]
