@@ -6,12 +6,13 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 component | open | in all
 --- | ---: | ---:
 [API and Rust client](#api-and-rust-client) | 0 | 32
-[Founding and recovery](#founding-and-recovery) | 4 | 41
+[Founding and recovery](#founding-and-recovery) | 3 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
+[Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 86
 [Sequencer and consensus](#sequencer-and-consensus) | 8 | 68
 [Signing](#signing) | 3 | 13
@@ -67,7 +68,6 @@ component | open | in all
 
 **Open**
 
-- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 - [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
 - [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
@@ -78,6 +78,7 @@ component | open | in all
 
 **Fixed**
 
+- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N1700](N1700-status-shows-an-indexers-password.md): The wallet service's status showed an indexer's password
 - [N178](N178-deed-without-its-rules.md): A later release makes another genesis from the same deed
 - [N2100](N2100-an-earlier-deed-is-refused.md): The last release's deed is refused
@@ -418,6 +419,12 @@ component | open | in all
 - [WX2](WX2-cashed-credit-has-no-entry.md): Cashed credit has no entry in the books
 - [WX3](WX3-lost-bond-has-no-date.md): A lost bond is left out of the last day's profit
 - [YG1](YG1-no-hurry-after-an-outage.md): After an outage, small bribes can keep overdue withdrawals unpaid for over 12 more blocks
+
+## Replica
+
+**Fixed**
+
+- [MF1](MF1-four-full-blocks-in-memory.md): A follower that was behind full blocks could grow past 256 MiB
 
 ## Rules
 
