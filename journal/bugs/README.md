@@ -14,7 +14,7 @@ component | open | in all
 [Operator](#operator) | 23 | 153
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 8 | 68
+[Sequencer and consensus](#sequencer-and-consensus) | 7 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
@@ -532,7 +532,6 @@ component | open | in all
 
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
 - [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
-- [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
@@ -547,6 +546,7 @@ component | open | in all
 **Fixed**
 
 - [JR1](JR1-two-answers.md): Three cheats that take their streams back can keep an honest leader's block from a voter
+- [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [K34](K34-forged-requests-use-the-trickle.md): In an overload, forged requests use up the few places that are left
 - [K38](K38-free-duties.md): Cheating members that still serve can fill most of Quay's blocks with free duties
