@@ -52,6 +52,22 @@ fn it_waits_six_blocks_for_a_lot_to_claim_unless_it_needs_the_coins() {
 }
 
 #[test]
+fn what_is_left_after_a_full_lot_waits_for_the_next_turns_credit() {
+    for earns_more in [true, false] {
+        let lots = [300, 500, 500, 500, 500, 500].map(coins);
+        let mut crew = alone(lots.into(), coins(25_000));
+        [250, 250, 250, 52].into_iter().for_each(|it| _ = crew.world.earn(HONEST, coins(it)));
+        crew.run(60);
+        assert_eq!(asked(&crew), [1, 0]);
+        if earns_more {
+            crew.world.earn(HONEST, coins(200));
+        }
+        crew.run(40);
+        assert_eq!(asked(&crew), if earns_more { [2, 0] } else { [1, 1] });
+    }
+}
+
+#[test]
 fn it_claims_a_smaller_lot_before_it_redeems_a_larger() {
     let mut crew = alone(vec![coins(400), coins(500), coins(260)], coins(25_000));
     crew.world.earn(HONEST, coins(250));
