@@ -80,8 +80,8 @@ impl State {
         let operators = self.sitting_operators().collect();
         let signers = Signers { roster, operators, substitutes: Vec::new() };
         for coin in founding.lots {
-            let stake_outputs =
-                self.assign_stakes((self.next_numbers().lots, coin.value), Default::default());
+            let lot = (self.next_numbers().lots, self.is_large_lot(coin.value));
+            let stake_outputs = self.assign_stakes(lot, Default::default());
             let free = (LotStatus::Free, self.keelchain().tip.hash);
             let lot = self.make_lot((coin, stake_outputs), &signers, free);
             self.admit_lot(lot);

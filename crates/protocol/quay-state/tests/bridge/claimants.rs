@@ -44,6 +44,23 @@ fn a_lot_that_is_an_eighth_full_has_eight_and_a_smaller_one_has_all() {
 }
 
 #[test]
+fn a_small_lot_has_eight_only_after_a_large_one_of_the_same_block() {
+    let size = Size { lots: vec![FULL], lanes: 3, stake_outputs: 32 };
+    let cast = Cast::new(OPERATORS, 4, 0).unwrap();
+    let mut world = World::sized(cast, |settings| settings.deposits_per_sweep = 1, &size);
+    world.open().unwrap();
+    world.deposit([coins(300), coins(10), coins(300), coins(10)]);
+    let values = Vec::from_iter(world.state.lots.iter().map(|(_, lot)| lot.output.value));
+    let first_large = values[1..].iter().position(|value| *value > coins(10)).unwrap();
+    let expected = Vec::from_iter((0..4).map(|nth| if nth < first_large { 20 } else { 8 }));
+    assert!(values[1 + first_large..].iter().any(|value| *value < coins(10)), "{values:?}");
+    assert_eq!(counts(&world)[1..], expected);
+
+    let (_, id) = planned(&mut world, coins(10));
+    assert_eq!(claimants(world.state.lots.get(&id).unwrap()).len(), 20, "in the next block");
+}
+
+#[test]
 fn every_operator_has_its_turn_and_can_be_repaid_from_every_lot() {
     let world = world(OPERATORS, 0, vec![FULL; 3]);
     let lots = || world.state.lots.iter().map(|(_, lot)| lot);

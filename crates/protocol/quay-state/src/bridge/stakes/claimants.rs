@@ -1,15 +1,15 @@
 //! Which operators get a Claim on a new lot. See `journal/few-claimants.md`.
 //!
 //! Each claimant adds three signatures to a lot's graph, and every operator makes every signature.
-//! So a large lot has only a few claimants, and the other operators can redeem it.
+//! So most lots have only a few claimants, and the other operators can redeem it.
 
 use bitcoin::Amount;
-use tx_graph::Claimant;
+use tx_graph::{Claimant, Sweep};
 
 use crate::State;
 use crate::bridge::{LOT_PER_LARGE, StakeAssignment};
 
-/// How many operators have a Claim on a large lot: see [`LOT_PER_LARGE`].
+/// How many operators have a Claim on a large lot, or on any that follows one in a Keelchain block.
 pub const LOT_CLAIMANTS: usize = 8;
 
 impl State {
@@ -19,20 +19,36 @@ impl State {
         !self.params().veto_is_on() && self.sitting_operators().nth(LOT_CLAIMANTS).is_some()
     }
 
-    /// Assigns stake outputs to the lot with this number and value. It keeps the claimants of a
-    /// `rival` lot, whose stake outputs it shares.
+    /// Whether a lot of this value is large: see [`LOT_PER_LARGE`].
+    pub(crate) fn is_large_lot(&self, value: Amount) -> bool {
+        value >= self.params().lot_max / LOT_PER_LARGE
+    }
+
+    /// Whether `sweep` takes the rest of a Keelchain block's deposits, after others have made a large
+    /// lot. A busy bridge has such a Sweep in every other block, and operators there have large lots to
+    /// claim.
+    pub(crate) fn follows_a_large_lot(&self, sweep: &Sweep) -> bool {
+        let mut plans = self.plans.iter().rev().take_while(|(_, plan)| plan.ordered >= self.tip());
+        sweep.migrated.is_none()
+            && plans.any(|(_, plan)| {
+                plan.migration.is_none() && plan.sweep.lots.iter().any(|it| self.is_large_lot(*it))
+            })
+    }
+
+    /// Assigns stake outputs to the lot with this number. It keeps the claimants of a `rival` lot, whose
+    /// stake outputs it shares.
     ///
-    /// Large lots go to groups of operators in turn. An absent operator keeps its turn, so that
-    /// nobody can take it away by an accusation. Small lots go to every operator: a busy bridge
-    /// makes few, and on a quiet one they are all that an operator's credit can buy.
+    /// Lots that `need_few` go to groups of operators in turn. An absent operator keeps its turn, so
+    /// that nobody can take it away by an accusation. The others go to every operator: on a quiet bridge
+    /// small lots are all that an operator's credit can buy.
     pub(crate) fn assign_stakes(
         &mut self,
-        (number, value): (u64, Amount),
+        (number, need_few): (u64, bool),
         rival: StakeAssignment,
     ) -> StakeAssignment {
         let mut operators = Vec::from_iter(self.sitting_operators().map(Claimant::Operator));
         let mut wanted = operators.len();
-        if self.has_few_claimants() && value >= self.params().lot_max / LOT_PER_LARGE {
+        if self.has_few_claimants() && need_few {
             let group = number % operators.len().div_ceil(LOT_CLAIMANTS) as u64;
             operators.rotate_left(group as usize * LOT_CLAIMANTS);
             wanted = LOT_CLAIMANTS;
