@@ -56,8 +56,8 @@ fn a_small_lot_has_eight_only_after_a_large_one_of_the_same_block() {
     assert!(values[1 + first_large..].iter().any(|value| *value < coins(10)), "{values:?}");
     assert_eq!(counts(&world)[1..], expected);
 
-    let (_, id) = planned(&mut world, coins(10));
-    assert_eq!(claimants(world.state.lots.get(&id).unwrap()).len(), 20, "in the next block");
+    world.deposit([coins(10)]);
+    assert_eq!(counts(&world)[5..], [20], "in the next block");
 }
 
 #[test]

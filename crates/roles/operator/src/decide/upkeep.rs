@@ -87,11 +87,11 @@ impl OwnDeposits {
     pub(super) fn refund(&mut self, turn: &mut DecisionTurn) {
         let (Observation { state, view, .. }, tip) = (*turn.observation, turn.observation.tip());
         let Some(me) = state.operators.get(&turn.keys.id) else { return };
-        let refund_blocks = state.params().refund_blocks;
-        if self.found_at.is_none_or(|at| !(at..at + refund_blocks / 2).contains(&state.tip())) {
+        let (refund_blocks, now) = (state.params().refund_blocks, state.tip());
+        if self.found_at.is_none_or(|at| !(at..at + refund_blocks / 2).contains(&now)) {
             let own = state.deposits.iter().filter(|(_, it)| it.account() == me.account);
             self.outpoints = own.map(|(outpoint, _)| *outpoint).collect();
-            self.found_at = Some(state.tip());
+            self.found_at = Some(now);
         }
         let refund_key = turn.keys.keypair.x_only_public_key().0;
         for outpoint in &self.outpoints {

@@ -37,8 +37,9 @@ pub(super) async fn run(
     let (mut buried, mut looked) = (Buried::default(), None);
     while !unposted.is_closed() {
         tokio::time::sleep(PAUSE).await;
-        let state = replica.head().state().clone();
-        buried.follow(&state);
+        let head = replica.head();
+        let state = head.state();
+        buried.follow(state);
         let later = state
             .rosters
             .iter()
