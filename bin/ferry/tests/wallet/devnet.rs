@@ -8,8 +8,12 @@ use tokio::{
 use crate::wallet::user::{FERRY, PATIENCE};
 
 fn devnet(folder: &Path) -> Command {
+    devnet_at("500", folder)
+}
+
+fn devnet_at(block_ms: &str, folder: &Path) -> Command {
     let mut command = Command::new(FERRY);
-    command.args(["devnet", "--block-ms", "500", "--dir"]).arg(folder).kill_on_drop(true);
+    command.args(["devnet", "--block-ms", block_ms, "--dir"]).arg(folder).kill_on_drop(true);
     command
 }
 
@@ -58,7 +62,8 @@ async fn the_guide_to_locks_and_swaps_can_be_followed() {
     let (folder, root) =
         (tempfile::tempdir().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     let script = format!("{root}/scripts/follow-guide docs/guides/locks-and-swaps.md");
-    let status = devnet(folder.path()).args(["--exec", &script]).status();
+    // A funder has 24 blocks to agree to a lock, which must be ample time on one busy core.
+    let status = devnet_at("2000", folder.path()).args(["--exec", &script]).status();
     assert!(tokio::time::timeout(PATIENCE, status).await.unwrap().unwrap().success());
 }
 

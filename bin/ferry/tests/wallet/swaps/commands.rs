@@ -83,7 +83,13 @@ async fn both_directions_end_once_though_each_process_is_killed_and_each_disk_is
         mine(4).await;
     });
     assert_eq!(done["state"], "swapped");
-    assert_eq!(held(&maker).await[0], FUNDS.to_sat() + 5_000_000);
+    // The maker is dead, so the taker unlocks for it. A round that Quay keeps waiting leaves that to the next.
+    let unlocked = async {
+        while held(&maker).await[0] != FUNDS.to_sat() + 5_000_000 {
+            alice.run("swap finish").await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, unlocked).await.unwrap();
 
     let maker = town.restore("maker again", &maker).await;
     let (_making, url) = make(&maker, "--confirmations 1").await;

@@ -2,8 +2,7 @@
 
 mod commands;
 mod pair;
-
-use std::time::Duration;
+mod restoring;
 
 use bitcoin::{Amount, TxOut};
 use harness::{bridge::SEQUENCER, cluster::Disk};
@@ -159,7 +158,6 @@ async fn a_halt_of_quay_that_outlasts_both_timeouts_costs_neither_side_its_coins
     );
 
     market.town.bridge.cluster.start(&sequencers, Disk::Kept).unwrap();
-    market.town.bridge.cluster.wait_ready(&sequencers, Duration::from_secs(120)).await.unwrap();
     market.settle().await;
     for (nth, pair) in market.pairs.iter().enumerate() {
         assert_eq!(pair.check_whole().await, nth != abandoned, "{nth}");

@@ -1,21 +1,23 @@
 //! Pairs of wallets that swap a step at a time, on a bridge whose blocks the test mines.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, secp256k1::rand::random};
 use futures::future::join_all;
 use harness::{bridge::Wallets, playground};
 use keel_client::Located;
-use quay_state::{LockId, Payment, PaymentKey};
+use quay_state::{AccountId, Lock, LockId, LockTerms, Payment, PaymentKey, Secret};
 use tempfile::TempDir;
-use tx_graph::{Coin, Draft};
-use wallet::swaps::{CLAIM_BLOCKS, Deal, FUNDING_BLOCKS, Stage, Swapper, UNLOCK_BLOCKS};
+use tx_graph::{Coin, Draft, output::SwapOutput};
+use wallet::swaps::{
+    CLAIM_BLOCKS, COMEBACK_BLOCKS, Deal, FUNDING_BLOCKS, Stage, Swapper, UNLOCK_BLOCKS,
+};
 use wallet::{Bridge, Keys, Public};
 
 use crate::wallet::user::{PATIENCE, Town};
 
 /// From a swap's start until its refund.
-pub const REFUND_BLOCKS: u32 = FUNDING_BLOCKS + 4 + CLAIM_BLOCKS;
+pub const REFUND_BLOCKS: u32 = FUNDING_BLOCKS + 4 + COMEBACK_BLOCKS + CLAIM_BLOCKS;
 pub const CLAIMER: usize = 0;
 pub const FUNDER: usize = 1;
 /// The claimer starts with this on Quay, and the funder on Keelchain.
@@ -48,11 +50,22 @@ pub struct Market {
 }
 
 /// Gives each account `amount` on Quay.
-pub async fn fund_on_quay(town: &Town, accounts: &[quay_state::AccountId], amount: Amount) {
+pub async fn fund_on_quay(town: &Town, accounts: &[AccountId], amount: Amount) {
     let quay = Bridge::new(town.bridge.public.clone()).unwrap().quay;
     let payments = accounts.iter().map(|to| Payment { to: *to, amount, memo: String::new() });
     let (rich, key) = (quay.signer(Wallets::key(0)), PaymentKey(accounts[0].0));
     assert!(quay.pay_many(&rich, key, payments.collect()).await.unwrap().value.is_accepted());
+}
+
+/// Waits until the indexer lists `lock` as `payee`'s newest.
+async fn until_listed(bridge: &Bridge, payee: AccountId, lock: LockId) {
+    let is_listed = |newest: Vec<(LockId, Lock)>| newest.iter().any(|(id, _)| *id == lock);
+    let indexed = async {
+        while !bridge.locks_of(payee, 1).await.is_ok_and(is_listed) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, indexed).await.unwrap();
 }
 
 impl Side {
@@ -83,12 +96,41 @@ impl Side {
         }
     }
 
+    /// With a new disk, it searches until it has searched everywhere, as a maker does.
     pub async fn revive(&mut self) {
-        let must_search = self.has_lost_its_disk;
+        let (must_search, deadline) = (self.has_lost_its_disk, Instant::now() + PATIENCE);
         let swapper = self.start();
-        if must_search {
-            swapper.recover().await.iter().for_each(|failure| eprintln!("{failure:#}"));
+        while must_search && let [failure, ..] = &swapper.recover().await[..] {
+            assert!(Instant::now() < deadline, "{failure:#}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
+    }
+
+    /// With a new disk, while no node of Quay's is up.
+    pub async fn revive_in_a_halt(&mut self) {
+        let failures = self.start().recover().await;
+        assert!(
+            matches!(&failures[..], [only] if only.to_string().contains("Quay")),
+            "{failures:?}"
+        );
+    }
+
+    pub fn take_swapper(&mut self) -> Swapper {
+        self.swapper.take().unwrap()
+    }
+
+    /// A copy of its disk.
+    pub fn back_up(&self) -> TempDir {
+        let copy = tempfile::tempdir().unwrap();
+        for file in std::fs::read_dir(self.disk.path()).unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+        }
+        copy
+    }
+
+    pub fn kill_and_restore(&mut self, backup: TempDir) {
+        self.kill(true);
+        self.disk = backup;
     }
 
     /// Has a dead claimer send one claim, as if its secret were out already.
@@ -104,6 +146,7 @@ impl Side {
     async fn round(&mut self) {
         let Some(swapper) = &mut self.swapper else { return };
         for progress in swapper.round().await {
+            assert_ne!(progress.state, Some(Stage::Lost));
             self.stage = progress.state;
             progress.trouble.inspect(|trouble| eprintln!("{:?}: {trouble}", progress.state));
         }
@@ -121,12 +164,27 @@ impl Pair {
         keelchain.transaction(by.txid).await.unwrap()
     }
 
+    pub async fn row(&self) -> Lock {
+        self.bridge.quay.read_lock(self.lock).await.unwrap().value.unwrap()
+    }
+
     pub async fn funding(&self) -> Option<Located> {
         self.spender(self.coin).await
     }
 
     pub async fn claim(&self) -> Option<Located> {
         self.spender(OutPoint::new(self.funding().await?.transaction.compute_txid(), 0)).await
+    }
+
+    /// Unlocks, as a funder that has seen `claim` can whatever has become of that.
+    pub async fn unlock_by(&self, claim: &Transaction) {
+        let secret = Secret(SwapOutput::secret_in(&claim.input[0].witness).unwrap());
+        let unlocked = async {
+            while self.bridge.quay.unlock(self.lock, secret).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, unlocked).await.unwrap();
     }
 
     /// A rival of the funding.
@@ -192,15 +250,24 @@ impl Market {
             let (lock, bridge) = (claimer.lock(deal).await.unwrap(), claimer.bridge().clone());
             pairs.push(Pair { sides, bridge, lock, coin });
         }
-        let Pair { bridge, sides, .. } = pairs.last().unwrap();
-        let indexed = async {
-            let payee = sides[FUNDER].keys.account.id();
-            while !bridge.locks_of(payee, 1).await.is_ok_and(|listed| !listed.is_empty()) {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        };
-        tokio::time::timeout(PATIENCE, indexed).await.unwrap();
+        let Pair { bridge, sides, lock, .. } = pairs.last().unwrap();
+        until_listed(bridge, sides[FUNDER].keys.account.id(), *lock).await;
         Self { town, pairs, began_at }
+    }
+
+    /// Returns once the indexer lists them all.
+    pub async fn lock_as_a_stranger(&self, mut locks: Vec<LockTerms>) {
+        let bridge = &self.pairs[0].bridge;
+        let (rich, last) = (bridge.quay.signer(Wallets::key(0)), locks.pop().unwrap());
+        let lock = async |terms| {
+            let (id, answer) = bridge.quay.lock(&rich, PaymentKey(random()), terms).await;
+            assert!(answer.unwrap().value.is_accepted());
+            id
+        };
+        for locks in locks.chunks(200) {
+            join_all(locks.iter().cloned().map(lock)).await;
+        }
+        until_listed(bridge, last.to, lock(last).await).await;
     }
 
     /// Each funder that is alive agrees.
@@ -252,32 +319,48 @@ impl Market {
         panic!("it never came");
     }
 
-    /// Mines past every lock's timeout, and takes rounds until each has ended.
-    pub async fn settle(&mut self) {
+    /// Takes rounds, and mines nothing, until `is_done` holds for every side that is alive and has a swap.
+    /// No number of rounds would do, since a side may read from a node that lags, or give up on a slow one.
+    async fn rounds_until(&mut self, is_done: impl Fn(usize, Stage) -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.round().await;
+            let sides = self.pairs.iter().flat_map(|pair| pair.sides.iter().enumerate());
+            let mut alive = sides.filter(|(_, side)| side.swapper.is_some());
+            if alive.all(|(nth, side)| side.stage.is_none_or(|stage| is_done(nth, stage))) {
+                return;
+            }
+            let stages = Vec::from_iter(self.pairs.iter().map(Pair::stages));
+            assert!(Instant::now() < deadline, "{stages:?}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Mines until Keelchain is `blocks` past the swaps' start, if it isn't yet.
+    pub async fn mine_to(&self, blocks: u32) {
         let tip = self.town.bridge.keelchain.tip().await.unwrap().height;
-        self.mine((self.began_at + REFUND_BLOCKS + UNLOCK_BLOCKS).saturating_sub(tip).max(1)).await;
+        if let Some(left @ 1..) = (self.began_at + blocks).checked_sub(tip) {
+            self.mine(left).await;
+        }
+    }
+
+    /// Lets each funder that has the secret unlock, mines past every lock's timeout, and takes rounds
+    /// until each lock and each side's swap has ended.
+    pub async fn settle(&mut self) {
+        self.rounds_until(|side, stage| (side, stage) != (FUNDER, Stage::Claiming)).await;
+        self.mine(1).await;
+        self.mine_to(REFUND_BLOCKS + UNLOCK_BLOCKS).await;
         let (bridge, locks) =
             (self.pairs[0].bridge.clone(), Vec::from_iter(self.pairs.iter().map(|pair| pair.lock)));
         let wait = async {
-            while !bridge
-                .read_locks(&locks)
-                .await
-                .is_ok_and(|rows| rows.iter().flatten().all(|row| !row.holds_coins()))
-            {
+            while !bridge.read_locks(&locks).await.is_ok_and(|rows| {
+                rows.iter().all(|row| row.as_ref().is_some_and(|it| !it.holds_coins()))
+            }) {
                 self.round().await;
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
         };
         tokio::time::timeout(PATIENCE, wait).await.unwrap();
-        self.round().await;
-        for side in
-            self.pairs.iter().flat_map(|pair| &pair.sides).filter(|side| side.swapper.is_some())
-        {
-            assert!(
-                side.stage.is_none_or(|stage| stage.has_ended() && stage != Stage::Lost),
-                "{:?}",
-                side.stage
-            );
-        }
+        self.rounds_until(|_, stage| stage.has_ended()).await;
     }
 }

@@ -61,7 +61,7 @@ pub struct Making {
     /// How deep a taker's payment on Keelchain must be. A deeper reorg can cost the maker that swap.
     #[arg(long, default_value_t = CONFIRMATIONS, value_parser = value_parser!(u32).range(1..=CONFIRMATIONS_MAX.into()))]
     pub confirmations: u32,
-    /// How many of its locks may wait for takers to pay. A taker who never does ties one up for 220 blocks.
+    /// How many of its locks may wait for takers to pay. A taker who never does ties one up for 290 blocks.
     #[arg(long, default_value_t = 8)]
     pub max_unfunded: usize,
 }

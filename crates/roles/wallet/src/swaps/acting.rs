@@ -12,7 +12,7 @@ use super::{
     Swapper,
     deciding::{Funding, Send, Sight},
     looking::spender,
-    swap::{Side, Swap, secret_of},
+    swap::{Side, Swap},
     terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
 };
 use crate::{
@@ -117,8 +117,8 @@ impl Swapper {
     ) -> anyhow::Result<Transaction> {
         let (keypair, to) = (self.keys.keypair()?, self.keys.script());
         let draft_at = |fee_rate| match swap.side {
-            Side::Claimer { salt, .. } => {
-                let claimer = (keypair.x_only_public_key().0, secret_of(keypair, salt).0);
+            Side::Claimer { .. } => {
+                let claimer = (keypair.x_only_public_key().0, swap.secret(keypair).0);
                 swap.output().claim(output, claimer, &to, fee_rate)
             }
             Side::Funder { .. } => swap.output().refund(output, &to, fee_rate),

@@ -81,7 +81,7 @@ impl Swapper {
             coin,
             salt,
         };
-        let hash = secret_of(self.keys.keypair()?, salt).hash();
+        let hash = secret_of(self.keys.keypair()?, terms.binding()).hash();
         let timeout = Timeout::KeelchainHeight(KeelHeight(refund_height + UNLOCK_BLOCKS));
         let lock = LockTerms {
             to: deal.account,
@@ -96,7 +96,7 @@ impl Swapper {
             bail!("the lock {why}");
         }
         self.next_slot += 1;
-        self.keep(Swap::new(id, hash, &terms, Side::Claimer { salt, has_shown: false }))?;
+        self.keep(Swap::new(id, hash, &terms, Side::Claimer { has_shown: false }))?;
         Ok(id)
     }
 

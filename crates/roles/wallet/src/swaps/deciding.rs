@@ -7,7 +7,7 @@ use tx_graph::Coin;
 
 use super::{
     swap::{Side, Swap},
-    terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
+    terms::{CLAIM_BLOCKS, COMEBACK_BLOCKS, UNLOCK_BLOCKS},
 };
 
 /// Quay keeps a lock's row for 30 days after it has ended, so it has it until this long after the refund's
@@ -161,9 +161,12 @@ impl Swap {
         }
     }
 
-    /// Whether a claim could be first sent `blocks` after `tip`.
-    fn has_time(&self, tip: u32, blocks: u32) -> bool {
-        tip.saturating_add(blocks).saturating_add(CLAIM_BLOCKS) <= self.refund_height
+    /// Whether a funding that has this depth at `tip` may be claimed once it is deep enough. Only
+    /// Keelchain decides that, so a claimer needs no memory of whether it has shown its secret.
+    fn has_time(&self, tip: u32, depth: u32) -> bool {
+        let deep_at = tip.saturating_sub(depth).saturating_add(self.confirmations);
+        tip.max(deep_at.saturating_add(COMEBACK_BLOCKS)).saturating_add(CLAIM_BLOCKS)
+            <= self.refund_height
     }
 
     fn as_claimer(&self, sight: Sight, has_shown: bool, burial_blocks: u32) -> Decision {
@@ -184,7 +187,7 @@ impl Swap {
             }
             _ if lock.is_gone() => Decision::end(Stage::Returned),
             Funding::Made { by, output, spend: None | Some((Seen { depth: 0, .. }, _)) }
-                if is_out || by.depth >= self.confirmations && self.has_time(tip, 0) =>
+                if is_out || by.depth >= self.confirmations && self.has_time(tip, by.depth) =>
             {
                 Decision::send(Stage::Claiming, Send::Claim(output))
             }
@@ -198,7 +201,9 @@ impl Swap {
             {
                 Decision::wait(Stage::Locked)
             }
-            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            Funding::Made { by, .. } if self.has_time(tip, by.depth) => {
+                Decision::wait(Stage::Funded)
+            }
             _ => Decision::wait(Stage::Unwinding),
         }
     }
@@ -215,7 +220,7 @@ impl Swap {
             // A funding that was mined after the lock had returned would be a gift, so one that is
             // late must never be mined.
             Funding::None | Funding::Made { by: Seen { depth: 0, .. }, .. } => {
-                let is_on = !lock.is_gone() && self.has_time(tip, self.confirmations);
+                let is_on = !lock.is_gone() && self.has_time(tip, 0);
                 match has_agreed && (is_paid || is_on) {
                     true => Decision::send(Stage::Locked, Send::Funding),
                     false => Decision::send(Stage::Unwinding, Send::Cancellation),
@@ -251,7 +256,9 @@ impl Swap {
             {
                 Decision::send(Stage::Unwinding, Send::Refund(output))
             }
-            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            Funding::Made { by, .. } if self.has_time(tip, by.depth) => {
+                Decision::wait(Stage::Funded)
+            }
             Funding::Made { .. } => Decision::wait(Stage::Unwinding),
         }
     }
@@ -273,7 +280,9 @@ mod tests {
             refund_height: 1_000,
             confirmations: 4,
             coin: OutPoint::null(),
+            salt: 0,
             claim: TapNodeHash::all_zeros(),
+            claimers_marker: Default::default(),
             refund_key: key.parse().unwrap(),
             side,
         };
@@ -286,7 +295,7 @@ mod tests {
             funding: Funding::Made { by: deep, output, spend },
         };
         let funder = swap(Side::Funder { has_agreed: true, secret });
-        let claimer = swap(Side::Claimer { salt: 0, has_shown: true });
+        let claimer = swap(Side::Claimer { has_shown: true });
         // The second is in a halt that has outlasted both timeouts.
         for tip in [950, 1_000 + 2 * UNLOCK_BLOCKS] {
             let claimed = funder.decide(sight(tip, Some((deep, secret))), 6);

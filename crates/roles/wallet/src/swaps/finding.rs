@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::Context;
-use bitcoin::{OutPoint, XOnlyPublicKey};
+use anyhow::{Context, ensure};
+use bitcoin::{Amount, OutPoint, Transaction, XOnlyPublicKey};
 use keel_client::Client;
 use quay_state::{KeyUse, LockId};
 use tokio::time::timeout;
@@ -11,16 +11,16 @@ use tokio::time::timeout;
 use super::{
     Swapper,
     beginning::slot_key,
-    deciding::LockSight,
-    marker::{MARKER_VOUT, marker_script},
-    swap::{Side, Swap},
-    terms::Terms,
+    deciding::{Funding, LockSight, Seen},
+    looking,
+    marker::{CLAIMERS_VOUT, FUNDERS_VOUT},
+    swap::{Side, Swap, marker_script},
+    terms::{SWAP_MIN, Terms},
 };
+use crate::paying;
 
 const SLOTS_A_READ: u64 = 256;
-/// How many of an account's newest locks are searched for a funding that was dropped.
-const LISTED_MAX: usize = 2_000;
-const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Swapper {
     /// Takes up every swap that either ledger shows, and returns why it couldn't search any place.
@@ -79,37 +79,56 @@ impl Swapper {
         let (keelchain, key) = (self.bridge.keelchain.clone(), self.key());
         let (markers, mempool_look) = markers(&keelchain, key).await?;
         for marker in markers {
-            let funding = keelchain.transaction(marker.txid).await?;
-            let Some(swap) = funding.and_then(|found| Swap::of_funding(&found.transaction, key))
-            else {
-                continue;
+            let Some(funding) = keelchain.transaction(marker.txid).await? else { continue };
+            let swap = match marker.vout {
+                FUNDERS_VOUT => self.funded_in(&funding.transaction).await?,
+                _ => self.claimable_in(&funding.transaction).await?,
             };
-            // Anyone can pay a marker, so only a spend of the wallet's own coin counts.
-            let parent =
-                keelchain.transaction(swap.coin.txid).await?.map(|found| found.transaction);
-            let spent =
-                parent.as_ref().and_then(|parent| parent.output.get(swap.coin.vout as usize));
-            let is_own = spent.is_some_and(|spent| self.keys.keychain().has(&spent.script_pubkey));
-            self.take_up(is_own.then_some(swap));
+            self.take_up(swap);
         }
         Ok(mempool_look?)
+    }
+
+    /// Anyone can pay a marker, so only a spend of the wallet's own coin counts.
+    async fn funded_in(&self, funding: &Transaction) -> anyhow::Result<Option<Swap>> {
+        let Some(swap) = Swap::to_refund_from(funding, self.key()) else { return Ok(None) };
+        let parent = self.bridge.keelchain.transaction(swap.coin.txid).await?;
+        let spent =
+            parent.as_ref().and_then(|it| it.transaction.output.get(swap.coin.vout as usize));
+        Ok(spent
+            .is_some_and(|spent| self.keys.keychain().has(&spent.script_pubkey))
+            .then_some(swap))
+    }
+
+    /// One that its funder has taken back leaves the claimer nothing to do.
+    async fn claimable_in(&self, funding: &Transaction) -> anyhow::Result<Option<Swap>> {
+        let Some(swap) = Swap::to_claim_from(funding, self.keys.keypair()?) else {
+            return Ok(None);
+        };
+        Ok(match looking::funding(&self.bridge.keelchain, &swap).await? {
+            Funding::Made { spend: Some((Seen { depth: 1.., .. }, None)), .. } => None,
+            _ => Some(swap),
+        })
     }
 
     /// The live locks that name an unspent coin of this wallet's. A funding of one may have been signed
     /// and dropped, and its claimer could have that mined once the lock has returned.
     async fn find_dropped(&mut self) -> anyhow::Result<()> {
         let (account, key) = (self.signer.id(), self.key());
-        let free = self.free_coins().await?;
-        for (id, lock) in self.bridge.locks_of(account, LISTED_MAX).await? {
-            let terms = Terms::of(&lock).filter(|terms| {
-                lock.terms.to == account
-                    && lock.holds_coins()
-                    && terms.refund_key == key
-                    && free.iter().any(|coin| coin.outpoint == terms.coin)
-            });
+        let holdings = paying::holdings(&self.bridge.keelchain, &self.keys).await?;
+        let held: Amount = holdings.outputs.iter().map(|(_, output)| output.value).sum();
+        let free = holdings.free.iter().map(|own| own.coin.outpoint);
+        let free = BTreeSet::from_iter(free.filter(|coin| self.is_free(*coin)));
+        let (locks, is_whole) = self.bridge.locks_held_for(account, SWAP_MIN).await?;
+        for (id, lock) in locks {
+            // Anyone can make such a lock, so only one that this wallet could have funded counts.
+            let terms = Terms::ever_fundable(&lock, key)
+                .ok()
+                .filter(|terms| free.contains(&terms.coin) && terms.amount < held);
             let side = Side::Funder { has_agreed: false, secret: None };
             self.take_up(terms.map(|terms| Swap::new(id, lock.terms.hash, &terms, side)));
         }
+        ensure!(is_whole, "no indexer has listed all of the account's locks");
         Ok(())
     }
 
@@ -133,13 +152,14 @@ async fn markers(
     let mined = keelchain.scan(&scripts).await?.unspents;
     let found = waiting.iter().flatten().map(|it| it.outpoint);
     let found = found.chain(mined.iter().map(|it| it.outpoint));
-    Ok((found.filter(|marker| marker.vout == MARKER_VOUT).collect(), waiting.map(drop)))
+    let found = found.filter(|marker| [FUNDERS_VOUT, CLAIMERS_VOUT].contains(&marker.vout));
+    Ok((found.collect(), waiting.map(drop)))
 }
 
 #[cfg(test)]
 mod tests {
     use axum::{Json, Router, routing::post};
-    use bitcoin::{Amount, TxOut};
+    use bitcoin::TxOut;
     use keel_client::Controls;
     use serde_json::{Value, json};
 
@@ -154,7 +174,7 @@ mod tests {
         let controls = Controls::new(node.control_url());
         let paid = controls.fund(&vec![output; 2]).await.unwrap();
         controls.mine(1).await.unwrap();
-        let marker = *paid.iter().find(|outpoint| outpoint.vout == MARKER_VOUT).unwrap();
+        let marker = *paid.iter().find(|outpoint| outpoint.vout == FUNDERS_VOUT).unwrap();
 
         let url = node.rpc_url().to_string();
         let relay = async move |Json(call): Json<Value>| {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
 use keel_client::Client;
-use quay_state::{LockId, Secret};
+use quay_state::{Lock, LockId, Secret};
 use tokio::time::timeout;
 use tx_graph::{Coin, output::SwapOutput};
 
 use super::{
-    deciding::{Funding, LockSight, Seen},
+    deciding::{Funding, Seen},
     swap::Swap,
 };
 use crate::{Bridge, Error};
@@ -17,11 +17,9 @@ use crate::{Bridge, Error};
 /// A halt of Quay must not hold up what is due on Keelchain.
 pub(super) const QUAY_PATIENCE: Duration = Duration::from_secs(3);
 
-pub(super) async fn locks(bridge: &Bridge, ids: &[LockId]) -> Vec<LockSight> {
-    match timeout(QUAY_PATIENCE * (1 + ids.len() as u32 / 100), bridge.read_locks(ids)).await {
-        Ok(Ok(rows)) => rows.iter().map(|row| LockSight::of(row.as_ref())).collect(),
-        _ => vec![LockSight::Unknown; ids.len()],
-    }
+/// Their rows, or none if Quay doesn't answer.
+pub(super) async fn locks(bridge: &Bridge, ids: &[LockId]) -> Option<Vec<Option<Lock>>> {
+    timeout(QUAY_PATIENCE * (1 + ids.len() as u32 / 100), bridge.read_locks(ids)).await.ok()?.ok()
 }
 
 /// The transaction that spends `outpoint`, in a block or the mempool.
@@ -38,12 +36,10 @@ pub(super) async fn funding(keelchain: &Client, swap: &Swap) -> Result<Funding, 
     let Some((by, transaction)) = spender(keelchain, swap.coin).await? else {
         return Ok(Funding::None);
     };
-    let expected = swap.output();
-    let paid = (0..).zip(&transaction.output).find(|(_, output)| {
-        *output.script_pubkey == *expected.script_pubkey() && output.value >= swap.amount
-    });
-    let Some((vout, paid)) = paid else { return Ok(Funding::Displaced(by)) };
-    let output = Coin { outpoint: OutPoint::new(by.txid, vout), value: paid.value };
+    if !swap.is_funded_by(&transaction) {
+        return Ok(Funding::Displaced(by));
+    }
+    let output = Coin { outpoint: OutPoint::new(by.txid, 0), value: swap.amount };
     let spend = spender(keelchain, output.outpoint).await?.map(|(seen, spend)| {
         let input = spend.input.iter().find(|input| input.previous_output == output.outpoint);
         (seen, input.and_then(|input| SwapOutput::secret_in(&input.witness)).map(Secret))

@@ -19,12 +19,12 @@ use super::{
 };
 use crate::{coins, paying};
 
-/// A funding with one input, its marker and its change.
-const FUNDING_VBYTES: u64 = 280;
+/// A funding with one input, its markers and its change.
+const FUNDING_VBYTES: u64 = 332;
 const CLAIM_VBYTES: u64 = 140;
 /// A keyed lock with a swap's memo, in least fees.
 const LOCK_FEES: u64 = 6;
-const MARKER: Amount = Amount::from_sat(330);
+const MARKERS: Amount = Amount::from_sat(2 * 330);
 /// For this long a quote holds, whatever Keelchain's fees do.
 const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
 const QUOTES_MAX: usize = 10_000;
@@ -129,10 +129,11 @@ impl Desk {
         let (Prices { fee_millionths, amount_max, .. }, bridge) =
             (self.prices, &self.swapper.bridge);
         ensure!(amount <= amount_max, "the most that it swaps is {}", coins(amount_max));
-        ensure!(self.swapper.swaps.len() < SWAPS_MAX, "it has too many swaps under way");
+        let agreed = self.swapper.swaps.values().filter(|swap| swap.is_agreed());
+        ensure!(agreed.count() < SWAPS_MAX, "it has too many swaps under way");
         let rate = paying::fee_rate(&bridge.keelchain).await.context("it can't reach Keelchain")?;
         let costs = match direction {
-            Direction::Out => fee_at(rate, FUNDING_VBYTES) + MARKER,
+            Direction::Out => fee_at(rate, FUNDING_VBYTES) + MARKERS,
             Direction::In => fee_at(rate, CLAIM_VBYTES) + bridge.quay.network().fee * LOCK_FEES,
         };
         let share = u128::from(amount.to_sat()) * u128::from(fee_millionths) / 1_000_000;

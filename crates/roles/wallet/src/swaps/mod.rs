@@ -23,6 +23,8 @@ pub use maker::{Maker, Prices};
 pub use quotes::{MakerClient, Quote};
 pub use swap::Direction;
 pub use swapper::{Progress, Swapper};
-pub use terms::{CLAIM_BLOCKS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN, UNLOCK_BLOCKS};
+pub use terms::{
+    CLAIM_BLOCKS, COMEBACK_BLOCKS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN, UNLOCK_BLOCKS,
+};
 
 pub(crate) use notes::Notes;

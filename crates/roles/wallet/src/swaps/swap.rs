@@ -1,11 +1,11 @@
 //! One side's view of one swap. No I/O.
 
-use bitcoin::{Amount, OutPoint, TapNodeHash, XOnlyPublicKey, key::Keypair};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TapNodeHash, XOnlyPublicKey, key::Keypair};
 use quay_state::{Digest, Lock, LockId, Secret};
 use serde::{Deserialize, Serialize};
-use tx_graph::output::SwapOutput;
+use tx_graph::output::{KeyOutput, SwapOutput};
 
-use super::terms::Terms;
+use super::terms::{Binding, Terms};
 
 /// Which way one side's coins go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,10 @@ pub(super) struct Swap {
     pub refund_height: u32,
     pub confirmations: u32,
     pub coin: OutPoint,
+    pub salt: u64,
     pub claim: TapNodeHash,
+    /// The [`marker_script`] of the claimer's key.
+    pub claimers_marker: ScriptBuf,
     pub refund_key: XOnlyPublicKey,
     pub side: Side,
 }
@@ -34,8 +37,8 @@ pub(super) struct Swap {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Side {
     Claimer {
-        salt: u64,
         /// Whether the funder may know the secret. From then on only the claim keeps this side whole.
+        /// False proves nothing, since a disk can be lost or old.
         has_shown: bool,
     },
     Funder {
@@ -49,25 +52,60 @@ pub(super) enum Side {
 /// A swap's name. Anyone can post a marker that names a lock, so the lock alone won't do.
 pub(super) type SwapId = (LockId, OutPoint);
 
-/// The secret of the swap that `keypair`'s wallet made with this salt.
-pub(super) fn secret_of(keypair: &Keypair, salt: u64) -> Secret {
-    Secret(Digest::of("wallet/swap-secret", &(Digest(keypair.secret_bytes()), salt)).0)
+/// The secret of the swap that `keypair`'s wallet made with these terms.
+pub(super) fn secret_of(keypair: &Keypair, binding: Binding) -> Secret {
+    Secret(Digest::of("wallet/swap-secret", &(Digest(keypair.secret_bytes()), binding)).0)
+}
+
+/// Where a funding leaves dust for `key`'s wallet to find it by.
+pub(super) fn marker_script(key: XOnlyPublicKey) -> ScriptBuf {
+    KeyOutput::swap_marker(key).script_pubkey().into()
 }
 
 impl Swap {
     pub fn new(lock: LockId, hash: Digest, terms: &Terms, side: Side) -> Self {
-        let Terms { amount, refund_height, confirmations, refund_key, coin, .. } = *terms;
-        let claim = SwapOutput::claim_node(terms.claim_key, hash.0);
-        Self { lock, amount, refund_height, confirmations, coin, claim, refund_key, side }
+        let Terms { amount, refund_height, confirmations, refund_key, coin, salt, claim_key } =
+            *terms;
+        let (claim, claimers_marker) =
+            (SwapOutput::claim_node(claim_key, hash.0), marker_script(claim_key));
+        Self {
+            lock,
+            amount,
+            refund_height,
+            confirmations,
+            coin,
+            salt,
+            claim,
+            claimers_marker,
+            refund_key,
+            side,
+        }
+    }
+
+    /// The claimer's swap with these terms, whose `claim_key` is `keypair`'s.
+    pub fn of_claimer(lock: LockId, terms: &Terms, keypair: &Keypair) -> Self {
+        let hash = secret_of(keypair, terms.binding()).hash();
+        Self::new(lock, hash, terms, Side::Claimer { has_shown: false })
+    }
+
+    /// Its secret, if `keypair` is the claimer's.
+    pub fn secret(&self, keypair: &Keypair) -> Secret {
+        secret_of(
+            keypair,
+            (self.salt, self.amount, self.refund_height, self.confirmations, self.coin),
+        )
     }
 
     /// The swap of a lock that `keypair`'s wallet made.
     pub fn to_claim(id: LockId, lock: &Lock, keypair: &Keypair) -> Option<Self> {
-        let terms = Terms::of(lock)?;
-        let is_own = terms.claim_key == keypair.x_only_public_key().0
-            && secret_of(keypair, terms.salt).hash() == lock.terms.hash;
-        let side = Side::Claimer { salt: terms.salt, has_shown: false };
-        is_own.then(|| Self::new(id, lock.terms.hash, &terms, side))
+        let terms = Terms::of(lock).filter(|it| it.claim_key == keypair.x_only_public_key().0)?;
+        let swap = Self::of_claimer(id, &terms, keypair);
+        (swap.secret(keypair).hash() == lock.terms.hash).then_some(swap)
+    }
+
+    /// False for one that a stranger may have made up.
+    pub fn is_agreed(&self) -> bool {
+        !matches!(self.side, Side::Funder { has_agreed: false, .. })
     }
 
     pub fn id(&self) -> SwapId {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bitcoin::{Amount, OutPoint};
-use quay_state::{LockId, Signer};
+use quay_state::{Lock, LockId, Signer};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -15,7 +15,7 @@ use super::{
     Direction, Notes, Stage,
     deciding::{Decision, LockSight, Send, Sight},
     looking::{self, QUAY_PATIENCE},
-    swap::{Side, Swap, SwapId, secret_of},
+    swap::{Side, Swap, SwapId},
 };
 use crate::{Bridge, Keys};
 
@@ -105,6 +105,13 @@ impl Swapper {
         !self.reserved.contains(&coin) && !self.swaps.values().any(is_own)
     }
 
+    /// A claimer that found its swap on Keelchain has the lock's id on the funder's word.
+    fn is_lock_of(&self, swap: &Swap, lock: &Lock) -> bool {
+        let is_own = |keypair| swap.secret(keypair).hash() == lock.terms.hash;
+        matches!(swap.side, Side::Funder { .. })
+            || lock.payer == self.signer.id() && self.keys.keypair().is_ok_and(is_own)
+    }
+
     /// Takes each swap a step further, and forgets those whose endings are buried.
     #[tasks::boxed]
     pub async fn round(&mut self) -> Vec<Progress> {
@@ -118,12 +125,15 @@ impl Swapper {
             let refreshed = timeout(REFRESH_PATIENCE, self.bridge.quay.refresh_if_up()).await;
             self.has_floor = matches!(refreshed, Ok(Ok(_)));
         }
-        let locks = match self.has_floor {
+        let rows = match self.has_floor {
             true => looking::locks(&self.bridge, &ids).await,
-            false => vec![LockSight::Unknown; ids.len()],
+            false => None,
         };
         let (mut all, mut is_quay_up) = (Vec::new(), true);
-        for (swap, lock) in swaps.into_iter().zip(locks) {
+        for (nth, swap) in swaps.into_iter().enumerate() {
+            let lock = rows.as_ref().map_or(LockSight::Unknown, |rows| {
+                LockSight::of(rows[nth].as_ref().filter(|row| self.is_lock_of(&swap, row)))
+            });
             let direction = match swap.side {
                 Side::Claimer { .. } => Direction::Out,
                 Side::Funder { .. } => Direction::In,
@@ -171,7 +181,7 @@ impl Swapper {
             None => Ok(()),
         };
         let secret = match swap.side {
-            Side::Claimer { salt, .. } => Some(secret_of(self.keys.keypair()?, salt)),
+            Side::Claimer { .. } => Some(swap.secret(self.keys.keypair()?)),
             Side::Funder { secret, .. } => secret,
         };
         if let Some(secret) = secret.filter(|_| unlocks && *is_quay_up) {

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 /// The funder has this long to get its funding mined.
 pub const FUNDING_BLOCKS: u32 = 36;
+/// From the last block in which the funding may become deep enough, any copy of the claimer's wallet
+/// claims for this long, whatever it remembers. So a claimer can come back from five hours away, show
+/// its secret, and lose both its claim and its disk in the [`CLAIM_BLOCKS`] that follow.
+pub const COMEBACK_BLOCKS: u32 = 72;
 /// The claimer first shows its secret only while this many blocks are left before the refund, so that
 /// its claim is mined first, through a reorg and a rise in fees.
 pub const CLAIM_BLOCKS: u32 = 36;
@@ -35,9 +39,13 @@ pub(super) struct Terms {
     /// A coin of the funder's that the funding must spend. So no lock is funded twice, the claimer finds
     /// the funding by it, and spending it elsewhere cancels every version that was ever signed.
     pub coin: OutPoint,
-    /// With the claimer's key, it gives the secret.
+    /// With the claimer's key and the other terms, it gives the secret.
     pub salt: u64,
 }
+
+/// What the secret is derived from: the salt, the amount, the refund's height, the confirmations and the
+/// coin. So a wallet that has only its words takes no funding with its hash and other terms for its own.
+pub(super) type Binding = (u64, Amount, u32, u32, OutPoint);
 
 /// Hexadecimal keys would leave no room, so the memo has the terms' bytes in base64.
 const PREFIX: &str = "swap1:";
@@ -57,29 +65,43 @@ impl Terms {
         quay_state::codec::decode(&bytes).ok()
     }
 
+    pub fn binding(&self) -> Binding {
+        (self.salt, self.amount, self.refund_height, self.confirmations, self.coin)
+    }
+
     /// The refund's height for a swap that begins at `tip`.
     pub fn refund_height_from(tip: u32, confirmations: u32) -> u32 {
-        tip + FUNDING_BLOCKS + confirmations + CLAIM_BLOCKS
+        tip + FUNDING_BLOCKS + confirmations + COMEBACK_BLOCKS + CLAIM_BLOCKS
     }
 
     /// The terms of a lock that is safe to fund at `tip`, with `refund_key`. Its amounts are the caller's to check.
     pub fn to_fund(lock: &Lock, refund_key: XOnlyPublicKey, tip: u32) -> anyhow::Result<Self> {
-        let terms = Self::of(lock).context("the lock is no swap's")?;
+        let terms = Self::ever_fundable(lock, refund_key)?;
         ensure!(lock.state == LockState::Open, "the lock is not open");
-        ensure!(terms.refund_key == refund_key, "the swap would be refunded to another key");
-        ensure!(terms.amount >= SWAP_MIN, "a swap must be of {} or more", crate::coins(SWAP_MIN));
-        ensure!(
-            (1..=CONFIRMATIONS_MAX).contains(&terms.confirmations),
-            "a swap waits for 1 to {CONFIRMATIONS_MAX} confirmations"
-        );
         let usual = Self::refund_height_from(tip, terms.confirmations);
         let heights = usual - (FUNDING_BLOCKS - FUNDING_BLOCKS_MIN)..=usual + FUNDING_BLOCKS_MIN;
         ensure!(
             heights.contains(&terms.refund_height),
             "the swap's refund is too soon or too late"
         );
+        Ok(terms)
+    }
+
+    /// The terms of a lock that [`Terms::to_fund`] may have passed at some time.
+    pub fn ever_fundable(lock: &Lock, refund_key: XOnlyPublicKey) -> anyhow::Result<Self> {
+        let terms = Self::of(lock).context("the lock is no swap's")?;
+        ensure!(terms.refund_key == refund_key, "the swap would be refunded to another key");
+        ensure!(
+            terms.amount.min(lock.terms.amount) >= SWAP_MIN,
+            "a swap must be of {} or more",
+            crate::coins(SWAP_MIN)
+        );
+        ensure!(
+            (1..=CONFIRMATIONS_MAX).contains(&terms.confirmations),
+            "a swap waits for 1 to {CONFIRMATIONS_MAX} confirmations"
+        );
         let is_late_enough = matches!(lock.terms.timeout,
-            Timeout::KeelchainHeight(height) if height.0 >= terms.refund_height + UNLOCK_BLOCKS);
+            Timeout::KeelchainHeight(height) if height.0.saturating_sub(terms.refund_height) >= UNLOCK_BLOCKS);
         ensure!(is_late_enough, "the lock must last {UNLOCK_BLOCKS} blocks past the swap's refund");
         Ok(terms)
     }
