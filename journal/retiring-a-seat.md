@@ -28,6 +28,8 @@ The row also lapses if the asker loses its own seat, since the roster chain coul
 Only an admission that is short of two thirds of all seats uses those rows. It is a `Change::AdmittedWithout`, which carries them, so a wallet checks a seated operator's signature for each seat that isn't counted.
 Nobody can check the silence itself. So that change leaves an empty seat for good, as an ejection does: later lots have substitutes and the stricter recovery leaf.
 
+A dealing of the operators' key doesn't wait for retired seats either. It did at first, so the admission that a retirement allowed ended the key path for good ([MX1](bugs/MX1-retired-seats-block-the-deposit-keys.md)).
+
 ## What cheats gain
 
 | cheats | can | can't |

@@ -67,6 +67,24 @@ fn the_keys_are_adopted_once_every_pair_agrees_and_over_two_thirds_hold_the_deal
 }
 
 #[test]
+fn retired_seats_neither_hold_up_a_dealing_nor_undo_it_by_coming_back() {
+    let mut world = World::with_frost(4);
+    let silent = [2, 3].map(|id| Member::Operator(OperatorId(id)));
+    world.make_unavailable(&silent);
+    world.mine(2 * world.state.params().escape_blocks + 1);
+    (2..4).for_each(|gone| _ = world.retire(0, gone).unwrap());
+    world.deal().unwrap();
+    (0..2).for_each(|operator| world.acknowledge_dealings(operator));
+    (2..4).for_each(|back| {
+        _ = world.ask(By::Operator(back), BridgeAction::ReportPresence).unwrap();
+    });
+    world.mine(12);
+    assert_eq!(world.state.dealer(), None, "an accepted dealing is never replaced");
+    (0..4).for_each(|seat| world.post_pair_keys(seat));
+    assert!(keys(&world).is_some());
+}
+
+#[test]
 fn keys_that_are_made_ahead_of_a_genesis_are_those_that_the_founders_would_make() {
     let mut world = World::with_frost(12);
     let ahead = FoundersKeys::make(world.state.latest_roster_version(), &world.cast.signers());

@@ -45,11 +45,14 @@ pub struct DealtKey {
     pub dealt: KeelHeight,
     /// The operators that have acknowledged it. No other is asked to sign with it.
     pub holders: BTreeSet<OperatorId>,
+    /// Over two thirds of the operators that were not retired when it was dealt. It is fixed then,
+    /// so that a retired seat's return can't undo a key that addresses have.
+    pub holders_needed: usize,
 }
 
 impl DealtKey {
-    /// Whether over two thirds of its operators hold it. It is then never replaced.
+    /// Whether enough operators hold it. It is then never replaced.
     pub fn is_accepted(&self) -> bool {
-        self.holders.len() >= params::quorum(self.dealing.copies.len())
+        self.holders.len() >= self.holders_needed
     }
 }

@@ -121,8 +121,15 @@ impl Step<'_> {
         if !dealing.copies.keys().eq(latest.roster().operators.keys()) {
             return Err(BridgeRefusal::Unbuildable);
         }
-        let (dealing, dealt) = (dealing.clone(), self.tip());
-        self.dealt_keys.insert(operators, DealtKey { dealer, dealing, dealt, holders: [].into() });
+        let unretired = dealing.copies.keys().filter(|id| !self.is_retired(**id)).count();
+        let dealt = DealtKey {
+            dealer,
+            dealing: dealing.clone(),
+            dealt: self.tip(),
+            holders: [].into(),
+            holders_needed: params::quorum(unretired),
+        };
+        self.dealt_keys.insert(operators, dealt);
         Ok(())
     }
 

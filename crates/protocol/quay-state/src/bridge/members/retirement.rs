@@ -1,7 +1,7 @@
 //! Retiring a seat that has been silent for weeks, so that the rest can still admit newcomers.
 //!
-//! Silence can't be proved, so a retirement takes nothing but the seat's say in admissions. Its key
-//! stays in every later address and lot. See `journal/retiring-a-seat.md`.
+//! Silence can't be proved, so a retirement takes nothing but the seat's say in admissions and
+//! dealings. Its key stays in every later address and lot. See `journal/retiring-a-seat.md`.
 
 use std::collections::BTreeMap;
 

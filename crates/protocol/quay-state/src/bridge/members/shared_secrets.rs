@@ -134,7 +134,9 @@ impl FoundersKeys {
         let keys = DepositKeys { pairs, operators: dealing.key };
         let change = Change::DepositKeys { keys, dealer, signature: dealing.signature };
         let holders = dealing.copies.keys().copied().collect();
-        let dealt = DealtKey { dealer, dealing, dealt: Default::default(), holders };
+        let holders_needed = params::quorum(dealing.copies.len());
+        let dealt =
+            DealtKey { dealer, dealing, dealt: Default::default(), holders, holders_needed };
         Some(Self { roster: Arc::new(founders.amend(change).ok()?), dealt })
     }
 }
