@@ -920,3 +920,6 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `a_call_that_is_not_allowed_or_not_sound_pays_nothing` | It counts the three paths of locks. | Not yet |
 | The browser's refund with Quay down | It waits for two announcements, since a devnet now begins with one. | Not yet |
 | `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | The kept side's withdrawals ask for no deadline. Its operator has stopped and reports no coins, so Quay rightly refuses one. The assertions are the same. | Not yet |
+| `turn_watch_tests` | The requests that a leader keeps waiting are in the voter's own stream, since it now complains only of that. A new test has a peer's, and allows half a second more for its copy. | Not yet |
+| `nor_do_three_that_share_out_the_leaders`, `a_cheat_that_hides_requests_from_leaders_shortens_few_turns_…` | One test replaces both. No turn at all may be cut short, and its leaders take what the voter streams. | Not yet |
+| `on_starved_machines_a_leader_whose_blocks_take_a_second_…` | `simulated::starved` replaces it, with twelve sequencers and blocks of up to 1.5 s. | Not yet |

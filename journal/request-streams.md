@@ -58,15 +58,7 @@ A sequencer that is given a request which a quorum already holds in another stre
 
 ### Censors
 
-Within a turn, no queue's wait may grow by more than a second and a round trip. A leader that moves the queue's front by 128 KiB in that time may let it grow three times as much, since a burst can be more than any leader takes.
-The rule looks at what a leader leaves out and never at what a block holds, so padding excuses nothing, and a backlog that a leader inherits isn't held against it. A turn's first view is left to the timeouts, so complaints can't halt Quay.
-
-A voter doesn't refuse the block. It complains in its report, joins any four complaints, and gives the turn up at seven, as in Bracha's broadcast. So none gives up alone, and a censor that sits on its blocks gains nothing by it.
-
-The second is lengthened by twice the slowest execution of a block in that turn, by the voter's own clock. We first left that out. [On real machines](runs/several-machines.md#with-request-streams) short of CPU, a block then took a second to execute, and five honest leaders in a row lost their turns. It is [only a part of the cure](bugs/RS1-honest-leaders-lose-turns.md).
-A cheat gains by it only what one heavy block costs, since the times are not added up.
-
-A cheat can stream a request to the voters and hide it from the leader. So once a stream has been late under more than three leaders in a round, each further leader gets another second for it.
+A sequencer complains in its report of a leader that keeps its stream waiting, and seven complaints end the turn. [Ending a censor's turn](censors.md) has the rule, and the one that it replaced.
 
 ### Facts
 
@@ -120,6 +112,5 @@ An independent review found no fork, but refuted the first draft's rules for cen
 
 ## What is left
 
-- A leader that takes about 900 of a stream's requests a second, while more come, can add 3 s to their wait.
 - In an overload, three cheats' streams take a quarter of the room.
-- An honest leader can lose its turn as an overload begins, or while its link to a peer is down. On a bare quorum, one voter's pause of a second is enough, and the blocks in the pipeline are then lost too.
+- [The rule against censors](censors.md#what-is-left) has a list of its own.

@@ -14,7 +14,7 @@ component | open | in all
 [Operator](#operator) | 23 | 153
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 87
-[Sequencer and consensus](#sequencer-and-consensus) | 7 | 68
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
@@ -532,10 +532,8 @@ component | open | in all
 **Open**
 
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
-- [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
-- [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
 
@@ -547,6 +545,7 @@ component | open | in all
 **Fixed**
 
 - [JR1](JR1-two-answers.md): Three cheats that take their streams back can keep an honest leader's block from a voter
+- [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
 - [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [K34](K34-forged-requests-use-the-trickle.md): In an overload, forged requests use up the few places that are left
@@ -594,6 +593,7 @@ component | open | in all
 - [QC5](QC5-slow-clock-and-no-alarm.md): A clock that is 4 s slow raises no alarm, and stalls Quay
 - [QC6](QC6-damage-with-the-wrong-advice.md): Damage ends every start, with the wrong advice
 - [R8](R8-mark-that-cannot-be-removed.md): A folder that lost votes can keep its mark
+- [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
 - [TD3](TD3-empty-operators-pass-for-witnesses.md): Operators that hold no block pass for witnesses
 - [TD8](TD8-early-holder-raises-no-alarm.md): A holder of dropped blocks that returns early can stall Quay with no `quay_forked`
 - [TY4](TY4-known-terms-under-a-new-roster.md): A comeback ignores the Sweep of a returning depositor's next address

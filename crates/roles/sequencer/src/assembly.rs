@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use commonware_runtime::{Clock, Spawner};
 use consensus::rejoin::Memory;
 use consensus::{Application, Chain, Committee, Epochs, Member, Runtime, Started, Timing};
 use futures::FutureExt;
@@ -15,6 +16,7 @@ use replica::Replica;
 use crate::block_time::BlockTime;
 use crate::catch_up::{self, CatchUp};
 use crate::confirming::Confirming;
+use crate::executions::Executions;
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::pool::Pool;
 use crate::proposer::Proposer;
@@ -22,8 +24,7 @@ use crate::relaying::{OwnProposals, Relaying};
 use crate::reporting::{self, EvidenceFile};
 use crate::streaming::Streaming;
 use crate::streams::{StreamId, Streams};
-use crate::tending::{self, LastVoted};
-use crate::{FactSource, Intake, KEY_PURPOSE, Tuning, blocks};
+use crate::{FactSource, Intake, KEY_PURPOSE, Tuning, blocks, tending};
 
 /// What a sequencer has before it connects to its peers.
 #[derive(Clone)]
@@ -90,7 +91,7 @@ pub struct Sequencer<E> {
     replica: Replica,
     streaming: Streaming,
     own_proposals: OwnProposals,
-    last_voted: LastVoted,
+    executions: Executions,
     duties: Vec<Duty>,
     vote: consensus::Run,
 }
@@ -114,7 +115,7 @@ impl<E: Runtime> Sequencer<E> {
         let stream = StreamId(context.next_u32());
         let streams = Streams::new(member.seat, (sequencers, quorum), stream);
         let streaming = Streaming::new(intake.clone(), chain.clone(), streams);
-        let (own_proposals, last_voted) = (OwnProposals::default(), LastVoted::default());
+        let (own_proposals, executions) = (OwnProposals::default(), Executions::default());
         let mut duties = Duties { context: &context, running: Vec::new() };
 
         let [sending, receiving, checking, sweeping, watching] =
@@ -123,7 +124,7 @@ impl<E: Runtime> Sequencer<E> {
         duties.spawn("receiving", |context| receiving.receive(context, requests.1));
         duties.spawn("checking", |context| checking.check(context));
         duties.spawn("sweeping", |context| tending::sweep(context, sweeping));
-        let blocks = (replica.clone(), last_voted.clone());
+        let blocks = (replica.clone(), executions.clone());
         duties.spawn("watching", move |context| {
             tending::watch_leaders(context, watching, blocks, cheats)
         });
@@ -206,7 +207,7 @@ impl<E: Runtime> Sequencer<E> {
             replica,
             streaming,
             own_proposals,
-            last_voted,
+            executions,
             duties,
             vote: run,
         })
@@ -214,13 +215,22 @@ impl<E: Runtime> Sequencer<E> {
 
     /// The honest way to make blocks and judge them, with `fact_source` for what Keelchain holds.
     pub fn proposer(&self, fact_source: Arc<dyn FactSource>) -> Arc<dyn Application> {
+        self.proposer_on(self.context.child("proposer"), fact_source)
+    }
+
+    /// The same, with its work done on `context`.
+    pub fn proposer_on(
+        &self,
+        context: impl Clock + Spawner,
+        fact_source: Arc<dyn FactSource>,
+    ) -> Arc<dyn Application> {
         Arc::new(Proposer {
-            context: self.context.child("proposer"),
+            context,
             replica: self.replica.clone(),
             chain: self.chain.clone(),
             streaming: self.streaming.clone(),
             own_proposals: self.own_proposals.clone(),
-            last_voted: self.last_voted.clone(),
+            executions: self.executions.clone(),
             block_time: self.block_time.clone(),
             fact_source: self.streaming.shared_facts(self.context.child("facts"), fact_source),
             last_facts: Default::default(),

@@ -6,19 +6,20 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Ancestry, Application, Chain, Opening, Runtime, ViewStage};
+use commonware_runtime::{Clock, Spawner};
+use consensus::{Ancestry, Application, Chain, Opening, ViewStage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
 use replica::{Executed, Replica};
 
+use crate::executions::Executions;
 use crate::fact_source::TriedFacts;
 use crate::pool::Budget;
 use crate::proposals::BLOCK_REQUESTS_MAX;
 use crate::relaying::OwnProposals;
 use crate::streaming::Streaming;
-use crate::tending::LastVoted;
 use crate::{FactSource, LastFacts, blocks, offload};
 use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
 
@@ -55,7 +56,7 @@ pub(crate) struct Proposer<E> {
     pub chain: Chain,
     pub streaming: Streaming,
     pub own_proposals: OwnProposals,
-    pub last_voted: LastVoted,
+    pub executions: Executions,
     pub block_time: BlockTime,
     pub fact_source: Arc<dyn FactSource>,
     pub last_facts: LastFacts,
@@ -65,7 +66,7 @@ pub(crate) struct Proposer<E> {
     pub unsent: Arc<Mutex<Option<consensus::Block>>>,
 }
 
-impl<E: Runtime> Application for Proposer<E> {
+impl<E: Clock + Spawner> Application for Proposer<E> {
     fn propose(
         &self,
         stage: ViewStage,
@@ -109,7 +110,7 @@ impl<E: Runtime> Application for Proposer<E> {
     }
 }
 
-impl<E: Runtime> Proposer<E> {
+impl<E: Clock + Spawner> Proposer<E> {
     async fn build(
         &self,
         stage: ViewStage,
@@ -163,11 +164,10 @@ impl<E: Runtime> Proposer<E> {
         let (clock, quay_height) = (self.context.child("filling"), parent.height().0 + 1);
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(intake.seat()));
-        let (own_proposals, last_voted) = (self.own_proposals.clone(), self.last_voted.clone());
+        let (own_proposals, executions) = (self.own_proposals.clone(), self.executions.clone());
         let age = Duration::from_millis(time_ms.saturating_sub(parent.header().time_ms));
         let filling_time = filling_time(age, self.chain.status().borrow().backoff);
         let build = move || {
-            let began = clock.current();
             let timely = || timely(&requests, filling_time, || clock.current());
             let candidates = || timely().map(|selected| (*selected.request).clone());
             let with = |facts| replica.build(&parent, time_ms, me, facts, candidates());
@@ -178,15 +178,14 @@ impl<E: Runtime> Proposer<E> {
             });
             if let Ok(built) = &built {
                 own_proposals.prepare(&built.block, requests, reach);
-                let took = clock.current().duration_since(began).unwrap_or_default();
-                last_voted.lock().note(built.executed.digest(), took);
+                executions.note(built.executed.digest());
             }
             let block = built.ok().map(|built| blocks::encode(&built.block));
             unsent.lock().clone_from(&block);
             block
         };
         tracing::debug!(target: "views", quay_height, "began a block");
-        let block = offload(&self.context, build).await;
+        let block = self.executions.run(&self.context, build).await;
         self.unsent.lock().take();
         let size_bytes = block.as_ref().map(|block| block.bytes.len());
         tracing::debug!(target: "views", quay_height, size_bytes, "made a block");
@@ -276,11 +275,10 @@ impl<E: Runtime> Proposer<E> {
         let is_checked = self.streaming.intake().is_checked_in(block.digest());
         let quay_height = block.header.height.0;
         let execute = move || replica.execute(&parent, block, is_checked);
-        let began = self.context.current();
-        let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
-        let took = self.context.current().duration_since(began).unwrap_or_default();
+        let executed = self.executions.run(&self.context, execute).await;
+        let executed = executed.map_err(|error| error.to_string());
         tracing::debug!(target: "views", quay_height, "judged a block");
-        Some(executed.map(|executed| self.last_voted.lock().note(executed.digest(), took)))
+        Some(executed.map(|executed| self.executions.note(executed.digest())))
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {
@@ -341,7 +339,7 @@ impl<E: Runtime> Proposer<E> {
             let is_converted = executed.is_converted();
             let execute =
                 move || replica.execute(&executed, blocks::try_decode(&block).ok()?, |_| true).ok();
-            let child = offload(&self.context, execute).await;
+            let child = self.executions.run(&self.context, execute).await;
             if child.is_none() && is_converted {
                 tracing::warn!("{}", blocks::EarlierBlock(height));
             }

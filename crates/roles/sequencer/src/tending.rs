@@ -1,16 +1,15 @@
 //! Looks over the pool from time to time: for requests that can't land, and for a leader that keeps
 //! requests waiting.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use consensus::{Runtime, Status, Turn};
-use parking_lot::Mutex;
-use quay_state::Digest;
 use replica::Replica;
 
-use crate::pool::{Look, TurnWatch};
+use crate::executions::Executions;
+use crate::pool::{Lateness, Look, TurnWatch};
 use crate::streaming::Streaming;
+use crate::streams::WAITING_GAP;
 
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 const SWEPT_A_QUEUE: usize = 2_048;
@@ -22,29 +21,12 @@ const RESTING_LOOK_GAP: Duration = Duration::from_millis(250);
 /// How much a leader may let a queue's wait grow, on top of a round trip to a quorum. Three censors in
 /// a row cost about three times this.
 const PATIENCE: Duration = Duration::from_secs(1);
-
-/// What this node knows of the blocks that it made or voted for. Clones share it.
-pub(crate) type LastVoted = Arc<Mutex<Voted>>;
-
-#[derive(Default)]
-pub(crate) struct Voted {
-    newest: Option<Digest>,
-    /// The longest that one took to execute here, since the watch last saw a turn begin.
-    slowest: Duration,
-}
-
-impl Voted {
-    pub fn note(&mut self, block: Digest, took: Duration) {
-        (self.newest, self.slowest) = (Some(block), self.slowest.max(took));
-    }
-
-    /// How much a leader may let a wait grow. Its block is executed by it and then by each voter, and on
-    /// starved machines that alone takes over [`PATIENCE`]. A next leader would be no quicker.
-    pub fn patience(&self, round_trip: Duration, backoff: u32) -> Duration {
-        // It grows faster than the timeouts do, so that it soon stays out of their way.
-        (PATIENCE + round_trip) * 4_u32.pow(backoff) + 2 * self.slowest
-    }
-}
+/// It also gets this many times what a block takes the quorum to execute, since a next leader would be no
+/// quicker. A request that just misses a block waits for that one's votes, for the next to be made, and
+/// for that to be executed here.
+const EXECUTIONS: u32 = 3;
+/// A slower block than this misses its view, and the timeouts grow.
+const EXECUTION_MAX: Duration = Duration::from_millis(2_400);
 
 /// Drops requests that can no longer land.
 pub(crate) async fn sweep(context: impl Runtime, streaming: Streaming) {
@@ -64,7 +46,7 @@ pub(crate) async fn sweep(context: impl Runtime, streaming: Streaming) {
 pub(crate) async fn watch_leaders(
     context: impl Runtime,
     streaming: Streaming,
-    (replica, last_voted): (Replica, LastVoted),
+    (replica, executions): (Replica, Executions),
     cheats: usize,
 ) {
     let network = replica.network();
@@ -79,22 +61,39 @@ pub(crate) async fn watch_leaders(
         context.sleep(if is_idle { RESTING_LOOK_GAP } else { LOOK_GAP }).await;
         let Status { turn, view, leader, backoff, round_trip, tip_height, .. } = streaming.status();
         if std::mem::replace(&mut watched, turn) != turn {
-            last_voted.lock().slowest = Duration::ZERO;
+            executions.begin_turn();
         }
-        let voted = last_voted.lock().newest.and_then(|digest| replica.executed(&digest));
+        let (now, mut streams) = (context.current(), streaming.streams());
+        streams.set_execution(executions.slowest(now));
+        // With no quorum there are no blocks, whoever leads.
+        let execution = streams.quorums_execution(now).unwrap_or(EXECUTION_MAX).min(EXECUTION_MAX);
+        let (spread, plaintiffs) = (streams.spreads(), streams.plaintiffs(turn).collect());
+        drop(streams);
+        let voted = executions.newest().and_then(|digest| replica.executed(&digest));
         let newest = voted.unwrap_or_else(|| replica.head().executed);
         let Some(leader) = leader.filter(|_| newest.height().0 >= tip_height) else { continue };
-        if streaming.streams().has_complained(turn) {
-            continue;
-        }
-        let patience = last_voted.lock().patience(round_trip, backoff);
-        let (now, is_first_view) = (context.current(), view == turn.first_view);
-        let look = Look { now, turn, leader, is_first_view, patience };
-        let is_late = watch.is_late(&streaming.intake().pool(), newest.state(), look);
-        if is_late {
-            tracing::warn!(%leader, view, "the leader keeps requests waiting: asking to end its turn");
+        // It grows faster than the timeouts do, so that it soon stays out of their way.
+        let patience = (PATIENCE + round_trip) * 4_u32.pow(backoff) + EXECUTIONS * execution;
+        let (height, is_first_view) = (newest.height(), view == turn.first_view);
+        let look = Look {
+            now,
+            turn,
+            leader,
+            height,
+            is_first_view,
+            patience,
+            spread,
+            report_gap: WAITING_GAP,
+            plaintiffs,
+        };
+        let lateness = watch.look(&mut streaming.intake().pool(), newest.state(), &look);
+        if let Some(Lateness { queue, wait }) = lateness
+            && !streaming.streams().has_complained(turn)
+        {
+            let message = "the leader keeps requests waiting: asking to end its turn";
+            tracing::warn!(%leader, view, queue, ?wait, ?patience, "{message}");
             streaming.streams().complain(turn);
-            streaming.heed_complaints();
         }
+        streaming.heed_complaints();
     }
 }

@@ -19,6 +19,7 @@ mod pace;
 mod quay;
 mod record;
 mod resting;
+mod starved;
 mod storm;
 mod traffic;
 mod turns;

@@ -38,6 +38,8 @@ pub struct Traffic {
     pub is_paused: bool,
     pub is_busy: bool,
     pub never_resends: bool,
+    /// The one sequencer that is sent everything. Otherwise each batch goes to any.
+    pub only_door: Option<Machine>,
 }
 
 /// Requests must land however long the faults last. The simulated clock starts at zero.
@@ -55,8 +57,11 @@ pub async fn run(
     loop {
         context.sleep(GAP).await;
         let now = context.current();
-        let Traffic { doors, waiting, is_paused, is_busy, never_resends } = &mut *shared.lock();
-        let Some(door) = doors.values().choose(&mut context) else { continue };
+        let Traffic { doors, waiting, is_paused, is_busy, never_resends, only_door } =
+            &mut *shared.lock();
+        let door =
+            only_door.map_or_else(|| doors.values().choose(&mut context), |it| doors.get(&it));
+        let Some(door) = door else { continue };
         waiting.retain(|(request, _)| !record.facts().landed.contains_key(&request.id()));
         let overdue =
             waiting.iter_mut().filter(|(_, sent)| !*never_resends && *sent + RESEND_AFTER < now);

@@ -99,7 +99,7 @@ impl Pool {
         if is_deferred {
             self.deferred.push_back((self.blocks + DEFERRED_BLOCKS, (source, arrival)));
         } else if let Some(queue) = self.queues.get_mut(&source)
-            && queue.by_arrival.get(arrival).is_some()
+            && queue.by_arrival.get(arrival).is_some_and(|waiting| waiting.offset.is_none())
         {
             queue.unsent.insert(arrival);
         }

@@ -1,107 +1,104 @@
 //! Decides when to complain of a leader that censors or trickles. No I/O.
 //!
-//! Within a turn, no queue's wait may grow by more than the patience, unless the queue's front is moving
-//! at a good pace. The rule looks at what a leader leaves out and never at what a block holds, so padding
-//! excuses nothing. A backlog that a leader inherits is not held against it. `journal/request-streams.md`
-//! has the rules that this replaced.
+//! Within a turn, no wait in this sequencer's own stream may grow by more than the patience, unless its
+//! queue is moving at a good pace. Only of that stream does it know that the leader was sent it, so it
+//! [copies](super::copying) there what waits in the others. The rule looks at what a leader leaves out and
+//! never at what a block holds, so padding excuses nothing. A backlog that a leader inherits is not held
+//! against it. `journal/censors.md` has the rules that this replaced.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use consensus::{Seat, Turn};
 use quay_state::State;
 
-use super::{Pool, Queue, Source, Waiting};
+use super::copying::Copying;
+use super::waits::{Progress, Waits};
+use super::{Look, Pool, Source, Waiting};
 
 /// A burst of paying requests can be more than any leader takes within the patience. One that keeps up
 /// the queue's [pace](Source::pace_bytes) may let the wait grow by this many times the patience.
 const BURST_LENIENCY: u32 = 3;
-
-/// The moment at which a [`TurnWatch`] looks at the pool.
-#[derive(Clone, Copy)]
-pub(crate) struct Look {
-    pub now: SystemTime,
-    pub turn: Turn,
-    pub leader: Seat,
-    /// A turn's first view is left to the engine's timeouts, so complaints can't halt Quay.
-    pub is_first_view: bool,
-    /// How much a wait may grow.
-    pub patience: Duration,
-}
-
-/// What is known of one queue in the current turn.
-struct Progress {
-    /// Its wait when it was first seen.
-    first_wait: Duration,
-    /// Where its front has been, from about one patience ago.
-    fronts: VecDeque<(SystemTime, u64)>,
-}
-
-/// A stream, and whether its free requests or its paying ones are meant.
-type Plaintiff = (Seat, bool);
 
 pub(crate) struct TurnWatch {
     cheats: usize,
     /// How long a complaint is remembered: one round of turns.
     round: Duration,
     turn: Turn,
-    queues: BTreeMap<Source, Progress>,
-    /// The leaders that each stream's requests have been late under, and when.
-    accused: BTreeMap<Plaintiff, BTreeMap<Seat, SystemTime>>,
+    waits: Waits,
+    copying: Copying,
+    /// For each queue that has had a request of this stream in the turn: the wait when first seen.
+    queues: BTreeMap<Source, (Duration, Progress)>,
+    /// For paying requests and for free ones: the leaders that those have been late under, and when.
+    accused: [BTreeMap<Seat, SystemTime>; 2],
+}
+
+/// Why a sequencer complains.
+#[derive(Debug)]
+pub(crate) struct Lateness {
+    /// The queue's name.
+    pub queue: String,
+    pub wait: Duration,
 }
 
 impl TurnWatch {
     /// For a committee in which `cheats` may cheat, and all lead once in a `round`.
     pub fn new(cheats: usize, round: Duration) -> Self {
-        let (turn, queues, accused) = Default::default();
-        Self { cheats, round, turn, queues, accused }
+        let (turn, waits, copying, queues, accused) = Default::default();
+        Self { cheats, round, turn, waits, copying, queues, accused }
     }
 
-    /// Whether to complain of the leader. `newest` is the state after its newest block.
-    pub fn is_late(&mut self, pool: &Pool, newest: &State, look: Look) -> bool {
+    /// Copies what the leader leaves waiting, and says why to complain of it, if this sequencer should.
+    /// `newest` is the state after the leader's newest block.
+    pub fn look(&mut self, pool: &mut Pool, newest: &State, look: &Look) -> Option<Lateness> {
         if std::mem::replace(&mut self.turn, look.turn) != look.turn {
             self.queues.clear();
-            for leaders in self.accused.values_mut() {
+            for leaders in &mut self.accused {
                 leaders.retain(|_, at| look.now < *at + self.round);
             }
         }
-        let wait = |waiting: &Waiting| look.now.duration_since(waiting.since).unwrap_or_default();
-        let mut plaintiffs = Vec::new();
-        for (source, queue) in &pool.queues {
-            let Some(front) = queue.streamed().next() else { continue };
-            let new = || Progress { first_wait: wait(front), fronts: VecDeque::new() };
-            let Progress { first_wait, fronts } = self.queues.entry(*source).or_insert_with(new);
-            fronts.push_back((look.now, front.queued_bytes));
-            while fronts.get(1).is_some_and(|(at, _)| *at + look.patience <= look.now) {
-                fronts.pop_front();
-            }
-            let (first_wait, earlier_front) = (*first_wait, fronts[0].1);
-            let has_grown = |waiting: &Waiting, times: u32| {
-                // A cheat's copy of a request must not make this node more patient with it.
-                let copies = pool.rivals(&waiting.request);
-                let leniency = copies.map(|it| self.leniency((it.origin, source.is_free()))).min();
-                wait(waiting) > first_wait + look.patience * leniency.unwrap_or(1).max(times)
-            };
-            let mut overdue =
-                queue.streamed().take_while(|it| !look.is_first_view && has_grown(it, 1));
-            let oldest = overdue.find(|waiting| newest.admit_to_pool(&waiting.request).is_ok());
-            let late = oldest.filter(|oldest| {
-                oldest.queued_bytes < earlier_front + source.pace_bytes()
-                    || (!source.is_free() && has_grown(oldest, BURST_LENIENCY))
-            });
-            plaintiffs.extend(late.map(|waiting| (waiting.origin, source.is_free())));
+        self.waits.note(pool, &look.spread, look.now - look.report_gap);
+        self.copying.copy(pool, &self.waits, newest, look);
+        let own = pool.queues.keys().filter(|source| source.takes_from(pool.seat));
+        own.filter_map(|source| self.lateness(pool, *source, newest, look)).last()
+    }
+
+    fn lateness(
+        &mut self,
+        pool: &Pool,
+        source: Source,
+        newest: &State,
+        look: &Look,
+    ) -> Option<Lateness> {
+        let (queue, leniency) = (&pool.queues[&source], self.leniency(source));
+        let is_own = |waiting: &&Waiting| waiting.origin == pool.seat;
+        let wait = |waiting: &Waiting| self.waits.of(waiting, look.now);
+        let mut own = queue.by_arrival.values().filter(is_own).filter(|it| wait(it).is_some());
+        let front = own.next()?;
+        let (first_wait, progress) = self.queues.entry(source).or_insert_with(|| {
+            (own.chain([front]).filter_map(wait).max().unwrap_or_default(), Progress::default())
+        });
+        let earlier_bytes = progress.note((source, queue), front, (look.now, look.patience));
+        if look.is_first_view {
+            return None;
         }
-        for plaintiff in &plaintiffs {
-            self.accused.entry(*plaintiff).or_default().insert(look.leader, look.now);
-        }
-        !plaintiffs.is_empty()
+        let allowed = |times: u32| *first_wait + look.patience * times.max(leniency);
+        let mut overdue = self.waits.over(queue, allowed(1), look.now).filter(is_own);
+        let oldest = overdue.find(|waiting| newest.admit_to_pool(&waiting.request).is_ok())?;
+        let wait = wait(oldest)?;
+        let is_late = queue.served_bytes(source, oldest) < earlier_bytes + source.pace_bytes()
+            || (!source.is_free() && wait > allowed(BURST_LENIENCY));
+        is_late.then(|| {
+            self.accused[usize::from(source.is_free())].insert(look.leader, look.now);
+            Lateness { queue: format!("{source:?}"), wait }
+        })
     }
 
     /// What the patience is multiplied by. A stream that has been late under more leaders than can cheat
-    /// has been late under an honest one: it is flooded, or its owner hides requests from leaders. Each
-    /// further leader then gets longer, so no one stream can keep honest turns short.
-    fn leniency(&self, plaintiff: Plaintiff) -> u32 {
-        let leaders = self.accused.get(&plaintiff).map_or(0, BTreeMap::len);
+    /// has been late under an honest one, so it is flooded or its links are slow. Each further leader then
+    /// gets longer.
+    fn leniency(&self, source: Source) -> u32 {
+        let leaders = self.accused[usize::from(source.is_free())].len();
         1 + leaders.saturating_sub(self.cheats) as u32
     }
 }
@@ -110,24 +107,5 @@ impl Source {
     /// Free requests are rationed, so an honest leader may let their wait grow without end.
     fn is_free(self) -> bool {
         !matches!(self, Self::Paying(_) | Self::Keys(_))
-    }
-
-    /// How far an honest leader moves the front of this queue within the patience, however many others wait.
-    fn pace_bytes(self) -> u64 {
-        match self {
-            // A sixteenth of a full block.
-            Self::Paying(_) | Self::Keys(_) => 128 << 10,
-            Self::Free(_) | Self::Reclaiming(_) => 8 << 10,
-            // About eight small ones.
-            Self::Member(_) | Self::Reporting(_) => 1 << 10,
-            Self::Former(_) => 1,
-        }
-    }
-}
-
-impl Queue {
-    /// Its requests that a leader can have been sent, oldest first.
-    fn streamed(&self) -> impl Iterator<Item = &Waiting> {
-        self.by_arrival.values().filter(|waiting| waiting.offset.is_some())
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! So every connection carries a part of the load all the time, and a [proposal](crate::proposals) only
 //! has to name its requests. Every message also carries the sender's report: how much it holds of each
-//! stream, its Keelchain tip, and any complaint of the leader. A message may be lost, and the receiver
-//! then has the sender go back. `journal/request-streams.md` has the design.
+//! stream, its Keelchain tip, its pace, and any complaint of the leader. A message may be lost, and the
+//! receiver then has the sender go back. `journal/request-streams.md` has the design.
 
 mod inflow;
 mod outflow;
@@ -13,6 +13,7 @@ mod reach;
 pub(crate) mod tests;
 mod wire;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
@@ -31,12 +32,17 @@ use crate::pool::Pool;
 
 /// The least time between two rounds of messages.
 const URGENT_GAP: Duration = Duration::from_millis(10);
-/// The most while this sequencer's requests wait. A peer notices a lost batch by the next message.
-const WAITING_GAP: Duration = Duration::from_millis(250);
+/// The most while this sequencer's requests wait, or unreported ones may. A peer notices a lost batch by the
+/// next message.
+pub(crate) const WAITING_GAP: Duration = Duration::from_millis(250);
 const IDLE_GAP: Duration = Duration::from_secs(1);
+/// A peer that has sent nothing for this long is down, paused or cut off.
+const ABSENT_AFTER: Duration = Duration::from_millis(1_250);
 /// Once this much of a stream is unreported, a report is worth a round of messages.
 const REPORTED_BYTES: u64 = 8 << 10;
-/// Once this much is, its sender may be waiting for the report.
+/// So it is once a block has taken this much longer to execute than was reported.
+const REPORTED_EXECUTION_MS: u16 = 100;
+/// Once this much of a stream is unreported, its sender may be waiting for the report.
 const PRESSING_BYTES: u64 = WINDOW_BYTES_MIN / 2;
 /// How long a peer that streamed a bad signature is ignored. No honest sequencer does that, and each
 /// bad one slows a whole batch of checks.
@@ -50,6 +56,7 @@ pub(crate) struct Streams {
     peers: BTreeMap<Seat, Peer>,
     tip: Option<KeelHeight>,
     complaint: Option<Turn>,
+    execution_ms: u16,
     /// The last round of messages: when it was, and what it reported.
     last_round: (SystemTime, Report),
     /// Whether that round left requests unsent for want of room.
@@ -69,6 +76,7 @@ impl Streams {
             peers: others.map(|other| (other, Peer::default())).collect(),
             tip: None,
             complaint: None,
+            execution_ms: 0,
             last_round: (SystemTime::UNIX_EPOCH, Report::default()),
             is_backlogged: false,
             has_found_a_loss: false,
@@ -95,10 +103,11 @@ impl Streams {
         } else if room_bytes > 0
             || self.has_found_a_loss
             || unreported_bytes >= REPORTED_BYTES
+            || self.execution_ms.saturating_sub(told.execution_ms) >= REPORTED_EXECUTION_MS
             || self.peers.values().any(is_owed)
         {
             gathering.max(URGENT_GAP)
-        } else if pool.floor(self.seat).is_some() {
+        } else if pool.floor(self.seat).is_some() || (unreported_bytes > 0 && pool.len() > 0) {
             WAITING_GAP
         } else {
             IDLE_GAP
@@ -109,8 +118,9 @@ impl Streams {
     /// Extends this sequencer's stream as far as there is room, and returns a message for each peer.
     pub fn round(&mut self, pool: &mut Pool, now: SystemTime) -> Vec<(Seat, Bytes)> {
         pool.extend_stream(self.room_bytes(pool, now));
-        pool.note_spread(self.seats().map(|origin| self.spread(origin)).collect());
-        let report = Report { held: self.held(pool), tip: self.tip, complaint: self.complaint };
+        pool.note_spread(self.spreads());
+        let Self { tip, complaint, execution_ms, .. } = *self;
+        let report = Report { held: self.held(pool), tip, complaint, execution_ms };
         // Peers that keep up are all due the same batch, which is encoded once.
         let mut whole_batches = BTreeMap::<u64, Bytes>::new();
         let mut messages = Vec::new();
@@ -225,6 +235,32 @@ impl Streams {
         self.reached_by_quorum(self.tip.unwrap_or(any), self.peers.values().map(tip))
     }
 
+    /// Notes the longest that a block has taken to execute here in this turn.
+    pub fn set_execution(&mut self, took: Duration) {
+        self.execution_ms = took.as_millis().try_into().unwrap_or(u16::MAX);
+    }
+
+    /// The same at the slowest of the quickest quorum, or `None` if no quorum is heard from. While a quorum
+    /// is honest and up, cheats can't raise it above an honest sequencer's.
+    pub fn quorums_execution(&self, now: SystemTime) -> Option<Duration> {
+        let is_present = |peer: &Peer| peer.heard.is_some_and(|at| now < at + ABSENT_AFTER);
+        let told = |peer: &Peer| is_present(peer).then_some(Reverse(peer.report.execution_ms));
+        let own = Some(Reverse(self.execution_ms));
+        let Reverse(took_ms) = self.reached_by_quorum(own, self.peers.values().map(told))?;
+        Some(Duration::from_millis(took_ms.into()))
+    }
+
+    /// By seat: how much of each stream a quorum has reported.
+    pub fn spreads(&self) -> Vec<u64> {
+        self.seats().map(|origin| self.spread(origin)).collect()
+    }
+
+    /// The peers that have complained of `turn`.
+    pub fn plaintiffs(&self, turn: Turn) -> impl Iterator<Item = Seat> {
+        let peers = self.peers.iter().filter(move |(_, it)| it.report.complaint == Some(turn));
+        peers.map(|(seat, _)| *seat)
+    }
+
     pub fn complain(&mut self, turn: Turn) {
         self.complaint = Some(turn);
     }
@@ -238,7 +274,7 @@ impl Streams {
     /// would cost a bare quorum a timeout.
     pub fn is_ousted(&mut self, turn: Turn) -> bool {
         let cheats = self.peers.len() + 1 - self.quorum;
-        let others = self.peers.values().filter(|it| it.report.complaint == Some(turn)).count();
+        let others = self.plaintiffs(turn).count();
         if others > cheats {
             self.complain(turn);
         }

@@ -287,6 +287,21 @@ fn cheats_cant_end_a_turn_alone_nor_have_one_honest_voter_give_it_up_alone() {
 }
 
 #[test]
+fn a_quorums_execution_is_its_slowest_members_and_three_cheats_cant_raise_it() {
+    let mut network = Network::new(12, 0);
+    let after = |network: &mut Network, slow: std::ops::Range<usize>| {
+        slow.for_each(|seat| network.nodes[seat].streams.set_execution(Duration::from_secs(2)));
+        network.pass(STEP * 200);
+        network.nodes[11].streams.quorums_execution(network.now)
+    };
+    assert_eq!(after(&mut network, 0..3), Some(Duration::ZERO));
+    network.cut = (3..6).map(|dead| (dead, 11)).collect();
+    assert_eq!(after(&mut network, 0..0), Some(Duration::from_secs(2)));
+    network.cut.push((6, 11));
+    assert_eq!(after(&mut network, 0..0), None);
+}
+
+#[test]
 fn no_message_makes_a_node_panic() {
     let mut network = Network::new(4, 7);
     network.offer(0, 3);

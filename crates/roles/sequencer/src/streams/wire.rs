@@ -53,6 +53,8 @@ pub(super) struct Report {
     pub tip: Option<KeelHeight>,
     /// The last turn that it wanted ended.
     pub complaint: Option<Turn>,
+    /// The longest that it has taken to execute a block in this turn.
+    pub execution_ms: u16,
 }
 
 /// The stretch of the sender's stream that a message carries. Requests in it that no longer wait are
