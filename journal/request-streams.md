@@ -58,7 +58,7 @@ A sequencer that is given a request which a quorum already holds in another stre
 
 ### Censors
 
-A sequencer complains in its report of a leader that keeps its stream waiting, and seven complaints end the turn. [Ending a censor's turn](censors.md) has the rule, and the one that it replaced.
+A sequencer complains in its report of a leader that keeps its stream waiting, and seven complaints end the turn. [The turn watch](turn-watch.md) has the rule, and the one that it replaced.
 
 ### Facts
 
@@ -113,4 +113,4 @@ An independent review found no fork, but refuted the first draft's rules for cen
 ## What is left
 
 - In an overload, three cheats' streams take a quarter of the room.
-- [The rule against censors](censors.md#what-is-left) has a list of its own.
+- [The rule against censors](turn-watch.md#what-is-left) has a list of its own.

@@ -18,4 +18,4 @@ Counting turns in place of leaders would let three censors buy patience against 
 
 ## Fix
 
-A sequencer [complains only of its own stream](../censors.md#the-rule), and copies to it what waits in the others. So a hidden request reaches the leader before anyone complains of it.
+A sequencer [complains only of its own stream](../turn-watch.md#the-rule), and copies to it what waits in the others. So a hidden request reaches the leader before anyone complains of it.

@@ -15,7 +15,7 @@ A turn ended early only if the oldest request of a queue was passed over.
 
 ## Fix
 
-Voters [end a turn in which a queue's wait has grown](../request-streams.md#censors) by a second and a round trip, whatever its blocks hold. In the simulator, three such leaders in a row delay a transfer by under 5 s.
+Voters [end a turn in which a queue's wait has grown](../turn-watch.md) by a second and a round trip, whatever its blocks hold. In the simulator, three such leaders in a row delay a transfer by under 5 s.
 The rest of this file is about the rule that this replaced.
 
 ## The first fix

@@ -21,4 +21,4 @@ A voter allowed twice its own slowest execution. That was not enough: in the sec
 
 ## Fix
 
-A wait [counts only once a quorum holds the request](../censors.md#the-rule), and the patience follows the slowest voter that a quorum needs. Cheats can move neither.
+A wait [counts only once a quorum holds the request](../turn-watch.md#the-rule), and the patience follows the slowest voter that a quorum needs. Cheats can move neither.

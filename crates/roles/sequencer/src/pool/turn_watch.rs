@@ -4,7 +4,7 @@
 //! queue is moving at a good pace. Only of that stream does it know that the leader was sent it, so it
 //! [copies](super::copying) there what waits in the others. The rule looks at what a leader leaves out and
 //! never at what a block holds, so padding excuses nothing. A backlog that a leader inherits is not held
-//! against it. `journal/censors.md` has the rules that this replaced.
+//! against it. `journal/turn-watch.md` has the rules that this replaced.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
