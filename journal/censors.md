@@ -1,6 +1,6 @@
 # Ending a censor's turn
 
-This rule has been replaced by [one on how much a wait may grow](request-streams.md#censors).
+This rule has been replaced by [one on how much a wait may grow](turn-watch.md).
 
 ## The problem
 
