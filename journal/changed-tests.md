@@ -923,3 +923,5 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `turn_watch_tests` | The requests that a leader keeps waiting are in the voter's own stream, since it now complains only of that. A new test has a peer's, and allows half a second more for its copy. | Not yet |
 | `nor_do_three_that_share_out_the_leaders`, `a_cheat_that_hides_requests_from_leaders_shortens_few_turns_…` | One test replaces both. No turn at all may be cut short, and its leaders take what the voter streams. | Not yet |
 | `on_starved_machines_a_leader_whose_blocks_take_a_second_…` | `simulated::starved` replaces it, with twelve sequencers and blocks of up to 1.5 s. | Not yet |
+| The four tests of swaps in `wallet/swaps/mod.rs` | `settle` took one round after one node showed the locks ended, and asserted that every side had ended. It now takes rounds until they have, and no round may say `lost`. It lets funders unlock before it mines past the timeout, and a side with a new disk searches until the search is whole. The halt's test takes rounds as soon as Quay restarts. The refund is 72 blocks later, as in the product. | Not yet |
+| `both_directions_end_once_though_each_process_is_killed_and_each_disk_is_lost`, and the guide to locks and swaps | The first repeats `swap finish` until the dead maker is paid, where one unlock had 3 s. The guide's blocks take 2 s, not 0.5 s, since a funder has 24 blocks to agree. | Not yet |

@@ -19,7 +19,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 2 | 83
+[Wallet](#wallet) | 0 | 83
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -777,19 +777,16 @@ component | open | in all
 
 ## Wallet
 
-**Open**
-
-- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
-- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
-
 **Fixed**
 
 - [GB2](GB2-old-id-without-its-zeros.md): An id that b1c5baa3 paid as `007` is paid again as `7`
 - [GC3](GC3-a-damaged-network-file-changes-the-prefix.md): A damaged network file silently gives a devnet's account a real network's prefix
 - [H9](H9-false-announcements.md): Burning 10 coins on false announcements ends deposits for wallets behind a relay
 - [JL1](JL1-an-old-state-ends-a-swap.md): A node that shows a past with no lock can make a swap's side give up
+- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
 - [JL3](JL3-a-failed-look-at-the-mempool-hides-a-funding.md): A failed look at the mempool hides a restored funder's swap
 - [JL4](JL4-a-maker-can-pass-off-an-old-swap.md): A maker can pass off an earlier swap as a new one
+- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
