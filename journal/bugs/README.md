@@ -13,13 +13,13 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 7 | 68
+[Rules](#rules) | 9 | 87
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 2 | 83
+[Wallet](#wallet) | 0 | 83
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -469,6 +469,7 @@ component | open | in all
 - [K76](K76-search-excuses-stranded-stakes.md): The search excused a stranded stake after any restart
 - [LD1](LD1-advanced-and-minted-again.md): Advanced and minted again
 - [LD5](LD5-one-large-withdrawal-shuts-out-the-rest.md): One withdrawal that no operator can afford has Quay refuse all others
+- [MX1](MX1-retired-seats-block-the-deposit-keys.md): After an admission that needed retirements, the deposit keys are never made again
 - [N102](N102-fast-clock-puts-off-timeouts.md): Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
 - [N1100](N1100-coinbase-deposit-is-never-seen.md): A deposit that a coinbase pays is never seen
 - [N1200](N1200-a-reclaim-during-a-deep-reorg.md): A reclaim during a deep reorg can return a withdrawal that is then paid
@@ -531,10 +532,8 @@ component | open | in all
 **Open**
 
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
-- [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
-- [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
 
@@ -546,6 +545,7 @@ component | open | in all
 **Fixed**
 
 - [JR1](JR1-two-answers.md): Three cheats that take their streams back can keep an honest leader's block from a voter
+- [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
 - [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [K34](K34-forged-requests-use-the-trickle.md): In an overload, forged requests use up the few places that are left
@@ -593,6 +593,7 @@ component | open | in all
 - [QC5](QC5-slow-clock-and-no-alarm.md): A clock that is 4 s slow raises no alarm, and stalls Quay
 - [QC6](QC6-damage-with-the-wrong-advice.md): Damage ends every start, with the wrong advice
 - [R8](R8-mark-that-cannot-be-removed.md): A folder that lost votes can keep its mark
+- [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
 - [TD3](TD3-empty-operators-pass-for-witnesses.md): Operators that hold no block pass for witnesses
 - [TD8](TD8-early-holder-raises-no-alarm.md): A holder of dropped blocks that returns early can stall Quay with no `quay_forked`
 - [TY4](TY4-known-terms-under-a-new-roster.md): A comeback ignores the Sweep of a returning depositor's next address
@@ -776,19 +777,16 @@ component | open | in all
 
 ## Wallet
 
-**Open**
-
-- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
-- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
-
 **Fixed**
 
 - [GB2](GB2-old-id-without-its-zeros.md): An id that b1c5baa3 paid as `007` is paid again as `7`
 - [GC3](GC3-a-damaged-network-file-changes-the-prefix.md): A damaged network file silently gives a devnet's account a real network's prefix
 - [H9](H9-false-announcements.md): Burning 10 coins on false announcements ends deposits for wallets behind a relay
 - [JL1](JL1-an-old-state-ends-a-swap.md): A node that shows a past with no lock can make a swap's side give up
+- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
 - [JL3](JL3-a-failed-look-at-the-mempool-hides-a-funding.md): A failed look at the mempool hides a restored funder's swap
 - [JL4](JL4-a-maker-can-pass-off-an-old-swap.md): A maker can pass off an earlier swap as a new one
+- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
