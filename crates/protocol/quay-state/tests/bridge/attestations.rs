@@ -2,7 +2,7 @@
 
 use quay_state::{
     Action, Body, Digest, Forge,
-    bridge::{BridgeAction, BridgeRefusal, LotId},
+    bridge::{BridgeAction, BridgeRefusal, LotId, Restart},
 };
 use testkit::world::{By, World, coins};
 use tx_graph::OperatorId;
@@ -61,6 +61,18 @@ fn activity_is_attested_at_the_next_keelchain_block_and_transfers_seldom_write_t
     assert_eq!((world.state.attesting.get(&()), world.state.target_height()), (row.as_ref(), None));
     world.mine(1);
     assert_eq!(world.state.target_height(), Some(world.height()));
+}
+
+/// A sequencer that lost its disk can offer no checkpoint until a later block is attested.
+#[test]
+fn a_block_that_reports_a_restart_is_the_target_though_quay_is_idle() {
+    let mut world = attested_world();
+    let restart = Restart { height: world.height(), time_ms: world.time_ms };
+    world.ask(By::Sequencer(0), BridgeAction::ReportRestart(restart)).unwrap();
+    assert_eq!(world.state.target_height(), Some(world.height()));
+    settle(&mut world);
+    world.mine(1);
+    assert_eq!(world.state.target_height(), None);
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //!
 //! | from | when | to |
 //! | --- | --- | --- |
-//! | no target | a block approves a draw on the vault, an operator asks, or 64 MiB of blocks have passed | that block is the target |
+//! | no target | a block approves a draw on the vault, an operator asks, a sequencer reports a restart, or 64 MiB of blocks have passed | that block is the target |
 //! | no target | a block brings a Keelchain block, after some activity | that block is the target |
 //! | a target | a sitting operator signs it | attested, in place of the last attestation |
 //! | a target | the roster changes | that block is the target |

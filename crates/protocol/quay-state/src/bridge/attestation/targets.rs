@@ -102,9 +102,12 @@ impl Step<'_> {
         let mut row = Attesting { strides: self.count_strides(body_bytes), ..before.clone() };
         let is_first = row.pending.is_none() && !self.attestation.contains(&());
         let is_active = has_users_request || !self.events.is_empty() || self.attempts.has_writes();
+        // A sequencer that has lost its disk offers no checkpoint until a later block is attested.
+        let needs_checkpoint = self.restarts.has_writes() && self.attestation.contains(&());
         if row.pending.take_if(|target| target.roster != self.roster_id()).is_some()
             || row.strides > before.strides
             || self.approves_a_draw()
+            || needs_checkpoint
         {
             row.urgency = Urgency::Now;
         } else if is_active || (is_first && new_tip) {
