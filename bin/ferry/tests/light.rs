@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, ScriptBuf, WPubkeyHash, hashes::Hash};
+use futures::future::join_all;
 use harness::bridge::{SEQUENCER, Wallets};
 use harness::cluster::{CONFIG_FILE, DATA_FOLDER, Disk, NodeId};
 use operator::{Conduct, Duty, Observation, Operator};
@@ -12,7 +13,7 @@ use params::Params;
 use quay_state::bridge::{BridgeAction, Settings, WithdrawalId, WithdrawalStatus};
 use quay_state::{Outcome, keys};
 
-use crate::quay::old_disks::{ASKS_FOR_CONSENT, LACKS_A_BLOCK, consent, hold_back};
+use crate::quay::old_disks::{ASKS_FOR_CONSENT, LACKS_A_BLOCK, consent, height, hold_back};
 use crate::signers::yard::{PATIENCE, Yard, operator, until};
 
 /// Three are on duty, three are the first to step in, and two are the last.
@@ -184,7 +185,7 @@ async fn and_one_among_operators_that_stay_up_but_withhold_or_falsify_their_atte
         let _stops = stop.clone().drop_guard();
         assert_alone_suffices(&yard).await;
     };
-    tokio::join!(futures::future::join_all(others().into_iter().map(shirk)), honest);
+    tokio::join!(join_all(others().into_iter().map(shirk)), honest);
 }
 
 /// A light operator proves a block that it can't supply. The runbook has the way past that.
@@ -194,9 +195,13 @@ async fn sequencers_on_backups_wait_for_a_block_that_only_a_light_operator_has_u
     let yard = mostly_light().await;
     let (cluster, sequencers) = (&yard.bridge.cluster, yard.bridge.cluster.nodes_of(SEQUENCER));
     sequencers.iter().for_each(|&id| cluster.copy_disk(id).unwrap());
+    let backed_up = join_all(sequencers.iter().map(|&id| height(cluster, id))).await;
     for _ in 0..3 {
         play_a_block(&yard).await;
     }
+    // An engine may have saved a block that its replica has yet to execute.
+    let goal = backed_up.into_iter().max().unwrap() + 2;
+    until("a later block", async || (height(cluster, LAST).await >= goal).then_some(())).await;
     cluster.kill(&[&sequencers[..], &others(), &[LAST]].concat());
     yard.bridge.controls.clear_mempool().await.unwrap();
     cluster.start(&[LAST], Disk::Kept).unwrap();

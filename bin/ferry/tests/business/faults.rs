@@ -177,9 +177,10 @@ impl<'a> Payer<'a> {
             }
             let key = step.checked_sub(steps).unwrap_or_else(|| self.dice.random_range(0..=step));
             let payee = self.payee(key);
-            // Just after a halt, Quay rightly turns away a withdrawal that has a deadline.
-            let verb =
-                if payee.starts_with("bcrt") { "withdraw --no-wait --no-deadline" } else { "send" };
+            // Just after a halt, Quay rightly turns away a withdrawal that has a deadline. And once no
+            // Payout has been buried for 12 blocks, it charges seven times what was quoted a block before.
+            let withdraw = "withdraw --no-wait --no-deadline --max-fee 0.005";
+            let verb = if payee.starts_with("bcrt") { withdraw } else { "send" };
             let command = format!("{verb} {COINS} {payee} --id k{key}");
             if self.may_kill(&command, step < steps).await {
                 self.hear(key, true);

@@ -52,8 +52,10 @@ pub fn key_of(user: &User) -> AccountAddress {
     AccountAddress::new(user.key().public_key(), true)
 }
 
-pub async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
-    let poll = async {
+#[track_caller]
+pub fn until<T>(look: impl AsyncFn() -> Option<T>) -> impl Future<Output = T> {
+    let caller = std::panic::Location::caller();
+    let poll = async move {
         loop {
             match look().await {
                 Some(found) => return found,
@@ -61,7 +63,10 @@ pub async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
             }
         }
     };
-    tokio::time::timeout(PATIENCE, poll).await.unwrap()
+    async move {
+        let found = tokio::time::timeout(PATIENCE, poll).await;
+        found.unwrap_or_else(|_| panic!("the wait at {caller} never ended"))
+    }
 }
 
 fn output_to(address: &Value, units: u64) -> TxOut {

@@ -6,6 +6,21 @@ use serde_json::{Value, json};
 use super::firm::{ADDRESS, Firm, Server, key_of, until};
 use crate::wallet::user::Town;
 
+/// Stops at the block that pays [`ADDRESS`]. New operators first spend a few on splitting their coins.
+async fn mine_until_paid(firm: &Firm) {
+    let payee = ADDRESS.parse::<bitcoin::Address<_>>().unwrap().assume_checked().script_pubkey();
+    let (bridge, scripts) = (&firm.town.bridge, [payee]);
+    until(async || {
+        if bridge.keelchain.scan(&scripts).await.unwrap().unspents.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            bridge.controls.mine(1).await.unwrap();
+            return None;
+        }
+        Some(())
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposit_and_a_payout_show_from_the_mempool_on_and_the_feed_has_only_what_is_final() {
     let firm = Firm::within(Town::with_lenders(1).await).await;
@@ -28,9 +43,13 @@ async fn a_deposit_and_a_payout_show_from_the_mempool_on_and_the_feed_has_only_w
     firm.pay_in_mempool(&ann, 2_000_000).await;
     let is_seen = |deposit: &Value| deposit["state"] == "seen";
     let expected = [api.deposit_when("ann", is_seen).await, api.deposit_when("ben", is_seen).await];
-    firm.town.bridge.start_mining().await.unwrap();
+    // Nothing is buried until the advance and the Payout have shown, so neither can be missed.
+    controls.mine(1).await.unwrap();
+    api.deposit_when("ben", |deposit| deposit["state"] == "credited").await;
+    mine_until_paid(&firm).await;
     let mined = api.payout_when("a", |payout| payout["parts"][0]["stage"] == "mined").await;
     assert_eq!((&mined["state"], &mined["overdue"]), (&json!("accepted"), &json!(false)));
+    firm.town.bridge.start_mining().await.unwrap();
     let paid = api.payout_when("a", |payout| payout["state"] == "paid").await;
     assert_eq!(paid["parts"][0]["txid"], mined["parts"][0]["txid"]);
 

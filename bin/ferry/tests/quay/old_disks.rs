@@ -43,7 +43,7 @@ pub fn consent(cluster: &Cluster, sequencers: &[NodeId]) {
     }
 }
 
-async fn height(cluster: &Cluster, id: NodeId) -> u64 {
+pub async fn height(cluster: &Cluster, id: NodeId) -> u64 {
     cluster.health(id).await.unwrap().details["height"].as_u64().unwrap()
 }
 

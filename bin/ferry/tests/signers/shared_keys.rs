@@ -5,7 +5,7 @@ use quay_state::bridge::SweepPlan;
 use tx_graph::OperatorId;
 
 use super::spoiler::{self, Spoil};
-use super::yard::{PATIENCE, Yard, operator, sequencer};
+use super::yard::{Yard, operator, sequencer};
 
 /// Takes a deposit all the way, and checks that its Sweep on Keelchain has one signature.
 async fn cross_by_key_path(yard: &Yard) -> std::sync::Arc<SweepPlan> {
@@ -34,9 +34,8 @@ async fn one_operator_is_enough_even_with_an_empty_disk_and_a_sequencer_dead() {
 /// The first plan names the first operator.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_sweeps_operator_is_replaced_within_the_plan_if_it_fails_after_the_graph() {
-    let yard = Yard::with_deposit_keys(|_| {}).await;
-    let _spoiler = spoiler::replace(&yard.bridge.cluster, operator(0), Spoil::WithheldSweepShare);
-    yard.bridge.cluster.wait_ready(&[operator(0)], PATIENCE).await.unwrap();
+    let spoil = |cluster: &_| spoiler::replace(cluster, operator(0), Spoil::WithheldSweepShare);
+    let (yard, _spoiler) = Yard::with_stand_in(operator(0), spoil).await;
     let plan = cross_by_key_path(&yard).await;
     assert_eq!((plan.sweep.plan, plan.revision, plan.signers.operators.len()), (0, 1, 4));
     assert_ne!(plan.key_signings[0].operator, OperatorId(0));

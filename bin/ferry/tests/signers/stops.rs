@@ -23,6 +23,7 @@ async fn a_rolling_restart_costs_no_plan_and_leaves_nobody_out() {
         yard.swept(deposit).await;
         crossings += 1;
         until("its exit", async || (!cluster.is_running(node)).then_some(())).await;
+        yard.quay.refresh().await.unwrap();
         assert!(yard.listers_of(node).await > 1, "{node} left before it was listed");
         cluster.start(&[node], Disk::Kept).unwrap();
         cluster.wait_ready(&[node], PATIENCE).await.unwrap();

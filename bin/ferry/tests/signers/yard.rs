@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bitcoin::{Amount, OutPoint, TxOut};
 use harness::{
     bridge::{Blueprint, Bridge, OPERATOR, SEQUENCER, Wallets},
-    cluster::{Cluster, NodeId},
+    cluster::{Cluster, Disk, NodeId},
 };
 use quay_state::{
     Key, SequencerIndex,
@@ -69,14 +69,36 @@ impl Yard {
         Self::paying(RosterId(1), adjust).await
     }
 
+    /// As [`Yard::with_deposit_keys`], with `begin` run in place of one member. A member that was replaced
+    /// later could be listed for the moment that it was away.
+    pub async fn with_stand_in<T>(node: NodeId, begin: impl FnOnce(&Cluster) -> T) -> (Self, T) {
+        let (bridge, folder) = Self::found(|_| {}).await;
+        let (cluster, stand_in) = (&bridge.cluster, begin(&bridge.cluster));
+        let mut members = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role)).concat();
+        members.retain(|member| *member != node);
+        cluster.start(&members, Disk::Kept).unwrap();
+        cluster.wait_ready(&[&members[..], &[node]].concat(), PATIENCE).await.unwrap();
+        (Self::open(RosterId(1), bridge, folder).await, stand_in)
+    }
+
     async fn paying(roster: RosterId, adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        let (bridge, folder) = Self::found(adjust).await;
+        bridge.start_nodes().await.unwrap();
+        Self::open(roster, bridge, folder).await
+    }
+
+    async fn found(adjust: impl FnOnce(&mut Blueprint)) -> (Bridge, TempDir) {
         let (folder, mut blueprint) =
             (tempfile::tempdir().unwrap(), Blueprint::new(4, 4, 0, 2_000));
         adjust(&mut blueprint);
         let cluster = Cluster::new(env!("CARGO_BIN_EXE_ferry"), folder.path()).unwrap();
         let (bridge, _) =
             Bridge::found(cluster.with_links().unwrap(), blueprint, &[]).await.unwrap();
-        bridge.start_nodes().await.unwrap();
+        (bridge, folder)
+    }
+
+    /// Opens a deposit address of `roster`.
+    async fn open(roster: RosterId, bridge: Bridge, folder: TempDir) -> Self {
         let public = bridge.public.clone();
         let quay = quay_client::Client::new(public.network.clone(), &public.quay_urls).unwrap();
         let (signer, refund_key) = (quay.signer(Wallets::key(0)), Wallets::refund_key(0));

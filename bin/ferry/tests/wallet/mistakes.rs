@@ -170,7 +170,8 @@ async fn a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_le
     alice.run("deposit 2").await;
     assert!(alice.fail(&format!("send 0 {}", alice.account())).await.contains("more than nothing"));
     for _ in 0..21 {
-        alice.run("withdraw 0.01 --no-wait").await;
+        // The fee leaps if no Payout is buried for 12 blocks, which here are 6 seconds.
+        alice.run("withdraw 0.01 --no-wait --max-fee 0.005").await;
     }
     for (command, count, has_more) in [("status", 20, true), ("status --all", 21, false)] {
         let status = alice.run(command).await;
