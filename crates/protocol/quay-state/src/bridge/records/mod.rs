@@ -16,11 +16,13 @@
 mod archive;
 mod delays;
 mod history;
+mod operator_index;
 mod rows;
 mod tallies;
 
 pub use archive::{Archive, ArchiveNode, Archived, Stretch};
 pub use history::{Cursor, Finished};
+pub(crate) use operator_index::OperatorIndex;
 pub use rows::{
     CrossingId, Delays, FinishedCounts, FinishedPage, LastMined, Record, Tallied, Tally,
 };

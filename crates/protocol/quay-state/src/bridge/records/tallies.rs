@@ -37,8 +37,8 @@ impl State {
     }
 
     /// Whether an account is an operator's, or has advanced a deposit.
-    fn keeps_books(&self, account: AccountId) -> bool {
-        self.tallies.contains(&(account, Tallied::Advanced)) || self.operator_of(account).is_ok()
+    fn keeps_books(&mut self, account: AccountId) -> bool {
+        self.tallies.contains(&(account, Tallied::Advanced)) || self.is_operators(account)
     }
 
     pub(crate) fn add_to_tally(&mut self, account: AccountId, what: Tallied, more: Amount) {
@@ -113,8 +113,10 @@ impl State {
     /// Tallies the withdrawals of a batch whose payout is buried.
     pub(crate) fn tally_withdrawals(&mut self, batch: &Batch) {
         for id in batch.withdrawals.iter() {
-            let row = self.withdrawals.get(id).filter(|it| self.keeps_books(it.account));
-            if let Some((account, amount, fee)) = row.map(|it| (it.account, it.amount, it.fee)) {
+            let row = self.withdrawals.get(id).map(|it| (it.account, it.amount, it.fee));
+            if let Some((account, amount, fee)) = row
+                && self.keeps_books(account)
+            {
                 self.add_to_tally(account, Tallied::Sent, amount);
                 self.add_to_tally(account, Tallied::RequestFees, fee);
             }
