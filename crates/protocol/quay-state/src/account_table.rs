@@ -8,7 +8,7 @@ mod layer;
 mod shard;
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{HashMap, hash_map},
     sync::{Arc, Weak},
 };
 
@@ -29,9 +29,9 @@ use shard::Shard;
 /// are in the order of their paths in the Merkle trie, which depend on the table's `PREFIX`.
 #[derive(Clone)]
 pub struct AccountTable<V, const PREFIX: u8> {
-    /// The rows that were written, with `None` for a removal. Each block ends by emptying it, so a
-    /// clone has nothing to copy.
-    written: BTreeMap<AccountId, Option<V>>,
+    /// The rows that were written, each after its [`Place::start`], and with `None` for a removal. Each
+    /// block ends by emptying it, so a clone has nothing to copy.
+    written: HashMap<AccountId, (u64, Option<V>)>,
     shards: Arc<Shards<V, PREFIX>>,
     len: usize,
     /// Whether this is a light state's, which holds no account table.
@@ -45,7 +45,7 @@ struct Shards<V, const PREFIX: u8>([Shard<V, PREFIX>; SHARDS], Weak<Layer<V>>);
 impl<V, const PREFIX: u8> Default for AccountTable<V, PREFIX> {
     fn default() -> Self {
         let shards = Arc::new(Shards(std::array::from_fn(|_| Shard(Vec::new())), Weak::new()));
-        Self { written: BTreeMap::new(), shards, len: 0, is_absent: false }
+        Self { written: HashMap::new(), shards, len: 0, is_absent: false }
     }
 }
 
@@ -57,7 +57,18 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
         if self.is_empty() {
             return None;
         }
-        self.written.get(id).map_or_else(|| self.shards.get(id), Option::as_ref)
+        self.written.get(id).map_or_else(|| self.shards.get(id), |(_, row)| row.as_ref())
+    }
+
+    /// Reads the memory that holds these rows, so that their cache misses overlap. Lookups that are
+    /// made one by one wait for each in turn.
+    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let starts = Vec::from_iter(ids.map(|id| Place::of(PREFIX, id).start));
+        let nearby = Vec::from_iter(starts.iter().flat_map(|&start| {
+            let layers = self.shards.0[shard_of(start)].0.iter();
+            layers.map(move |layer| layer.around(&(start..=start)))
+        }));
+        touch(nearby.into_iter());
     }
 
     /// Whether `id` has a value.
@@ -80,8 +91,8 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
     pub fn iter(&self) -> impl Iterator<Item = (&AccountId, &V)> {
         check_held::<V>(self.is_absent);
         let settled = self.shards.0.iter().flat_map(|shard| shard::newest_rows(&shard.0));
-        let written = self.written.iter().map(|row| (Place::of(PREFIX, *row.0).start, row));
-        let written = written.sorted_by_key(|(start, _)| *start);
+        let written = self.written.iter().map(|(id, (start, row))| (*start, (id, row)));
+        let written = written.sorted_by_key(|(start, (id, _))| (*start, **id));
         (settled.map(|(place, value)| (place.start, (&place.id, value))))
             .merge_join_by(written, |old, new| (old.0, old.1.0).cmp(&(new.0, new.1.0)))
             .map(|rows| rows.reduce(|_, new| new))
@@ -151,18 +162,32 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
             result
         };
         match self.written.entry(id) {
-            btree_map::Entry::Occupied(row) => counted(row.into_mut()),
-            btree_map::Entry::Vacant(place) => {
-                let old = self.shards.get(&id);
+            hash_map::Entry::Occupied(row) => counted(&mut row.into_mut().1),
+            hash_map::Entry::Vacant(vacant) => {
+                let place = Place::of(PREFIX, id);
+                let old = self.shards.at(&place);
                 let mut row = old.cloned();
                 let result = counted(&mut row);
                 if old.is_some() || row.is_some() {
-                    place.insert(row);
+                    vacant.insert((place.start, row));
                 }
                 result
             }
         }
     }
+
+    /// Takes the rows that were written, in order.
+    fn take_written(&mut self) -> Vec<Row<V>> {
+        let written = std::mem::take(&mut self.written).into_iter();
+        let mut rows = Vec::from_iter(written.map(|(id, (start, row))| (Place { start, id }, row)));
+        rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        rows
+    }
+}
+
+/// Reads every row before any is tested, which lets their cache misses overlap.
+fn touch<'a, V: 'a>(runs: impl Iterator<Item = &'a [Row<V>]>) {
+    std::hint::black_box(runs.flatten().fold(0, |all, row| all ^ row.0.start));
 }
 
 impl<const PREFIX: u8> AccountTable<Account, PREFIX> {
@@ -176,15 +201,18 @@ impl<const PREFIX: u8> AccountTable<Account, PREFIX> {
         });
         let of = |account: Option<&Account>| i128::from(account.map_or(0, units));
         let written =
-            self.written.iter().map(|(id, new)| of(new.as_ref()) - of(self.shards.get(id)));
+            self.written.iter().map(|(id, (_, new))| of(new.as_ref()) - of(self.shards.get(id)));
         settled.chain(written).sum::<i128>().unsigned_abs()
     }
 }
 
 impl<V: Clone, const PREFIX: u8> Shards<V, PREFIX> {
     fn get(&self, id: &AccountId) -> Option<&V> {
-        let place = Place::of(PREFIX, *id);
-        self.0[shard_of(place.start)].get(&place)
+        self.at(&Place::of(PREFIX, *id))
+    }
+
+    fn at(&self, place: &Place) -> Option<&V> {
+        self.0[shard_of(place.start)].get(place)
     }
 
     /// Adds sorted rows as the newest.
@@ -208,10 +236,7 @@ impl<V: Clone, const PREFIX: u8> Shards<V, PREFIX> {
                 nearby.extend(layers.iter().rev().map(|layer| (subtrie, layer.around(&starts))));
             }
         }
-        // Touching every row before any is tested lets their cache misses overlap.
-        let touched =
-            nearby.iter().flat_map(|(_, rows)| *rows).fold(0, |all, row| all ^ row.0.start);
-        std::hint::black_box(touched);
+        touch(nearby.iter().map(|(_, rows)| *rows));
         let mut found = Vec::new();
         for layers in nearby.chunk_by(|one, next| std::ptr::eq(one.0, next.0)) {
             let (subtrie, first) = (layers[0].0, found.len());
@@ -354,14 +379,14 @@ impl<V: Value, const PREFIX: u8> Stored for AccountTable<V, PREFIX> {
     }
 
     fn take_writes(&mut self, prefix: u8, writes: &mut Writes) {
-        self.written.iter().for_each(|(id, value)| writes.push(&(prefix, id), value.as_ref()));
-        self.forget_writes();
+        let rows = self.take_written();
+        rows.iter().for_each(|(place, value)| writes.push(&(prefix, place.id), value.as_ref()));
+        self.shards.push(rows);
     }
 
     fn forget_writes(&mut self) {
-        let written = std::mem::take(&mut self.written).into_iter();
-        let rows = written.map(|(id, value)| (Place::of(PREFIX, id), value));
-        self.shards.push(rows.sorted_unstable_by(|one, other| one.0.cmp(&other.0)));
+        let rows = self.take_written();
+        self.shards.push(rows);
     }
 }
 

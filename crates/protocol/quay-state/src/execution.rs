@@ -213,6 +213,7 @@ impl Execution {
             Action::PayMany { payments } => (None, &payments[..]),
             action => (self.state.paid_by_lock(action), &[][..]),
         };
+        self.state.accounts.prefetch(payments.iter().map(|payment| payment.to));
         let receivers = receiver.into_iter().chain(payments.iter().map(|payment| payment.to));
         let payer = (request.fee > Amount::ZERO).then_some(request.account);
         let runs = |id| Some((id, self.state.accounts.get(&id)?.nonces.run_count()));

@@ -79,7 +79,8 @@ fn every_version_stays_equal_to_a_plain_map_whatever_its_forks_do() {
             check(&table, &model, parent, &ids);
             let (mut writes, mut expected) = (Writes::default(), Writes::default());
             table.take_writes(1, &mut writes);
-            written.iter().for_each(|id| expected.push(&(1_u8, id), model.get(id)));
+            let written = written.iter().sorted_by_key(|id| Place::of(1, **id));
+            written.for_each(|id| expected.push(&(1_u8, id), model.get(id)));
             assert!(writes.iter().eq(expected.iter()));
             versions.push((table, model));
         }
