@@ -4,7 +4,7 @@
 //! leaf by its path to a peak. So a crossing of any age is proven under the newest header.
 
 use ckb_merkle_mountain_range::{
-    self as mmr, MMR, MMRStoreReadOps, Merge, MerkleProof, helper::get_peaks, leaf_index_to_pos,
+    self as mmr, Merge, MerkleProof, helper::get_peaks, leaf_index_to_pos,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +65,14 @@ impl Archive {
     /// Quay's snapshot could hold, takes none.
     pub fn push(&mut self, entry: &Entry) -> Option<Vec<ArchiveNode>> {
         self.is_well_formed().then_some(())?;
-        let mut range = MMR::<_, Hasher, _>::new(node_count(self.leaves), &*self);
-        let first = range.push(leaf_hash(entry)).ok()?;
-        let node = |position| Some((position, range.batch().get_elem(position).ok()??));
-        let made: Vec<_> = (first..range.mmr_size()).map(node).collect::<Option<_>>()?;
-        self.peaks.truncate(self.peaks.len() + 1 - made.len());
-        self.peaks.extend(made.last().map(|(_, peak)| *peak));
+        let mut top = (node_count(self.leaves), leaf_hash(entry));
+        let mut made = vec![top];
+        // As in adding one to a binary number, each carry joins two mountains of one height.
+        for _ in 0..self.leaves.trailing_ones() {
+            top = (top.0 + 1, node_hash(&self.peaks.pop()?, &top.1));
+            made.push(top);
+        }
+        self.peaks.push(top.1);
         self.leaves += 1;
         Some(made)
     }
@@ -125,22 +127,18 @@ impl Archive {
     }
 }
 
-/// Appending reads no node but the peaks.
-impl MMRStoreReadOps<Digest> for &Archive {
-    fn get_elem(&self, position: u64) -> mmr::Result<Option<Digest>> {
-        let nth = Archive::peak_positions(self.leaves).iter().position(|it| *it == position);
-        Ok(nth.and_then(|nth| self.peaks.get(nth).copied()))
-    }
-}
-
 struct Hasher;
 
 impl Merge for Hasher {
     type Item = Digest;
 
     fn merge(left: &Digest, right: &Digest) -> mmr::Result<Digest> {
-        Ok(Digest::of("archive/node", &(left, right)))
+        Ok(node_hash(left, right))
     }
+}
+
+fn node_hash(left: &Digest, right: &Digest) -> Digest {
+    Digest::of("archive/node", &(left, right))
 }
 
 fn leaf_hash(entry: &Entry) -> Digest {
