@@ -37,7 +37,7 @@ mod leaf;
 mod lot;
 mod lot_graph;
 pub mod output;
-mod parsed_keys;
+pub mod parsed_keys;
 mod roster;
 mod roster_announcement;
 mod seal;

@@ -8,7 +8,7 @@ use bitcoin::OutPoint;
 use tx_graph::{DepositTerms, RosterId, output::DepositOutput};
 
 use crate::bridge::{Address, AddressId, BridgeRefusal, DepositStatus, Settings, Step};
-use crate::{Action, OutputKey, Request, State};
+use crate::{OutputKey, State};
 
 /// How many of its deposits an address lists.
 pub const DEPOSITS_LISTED: usize = 16;
@@ -30,17 +30,6 @@ impl State {
     /// The addresses whose earlier payments the next facts find.
     pub(crate) fn keys_to_scan(&self) -> Vec<OutputKey> {
         self.unscanned.iter().map(|(key, _)| *key).take(SCANNED_MAX).collect()
-    }
-
-    /// Derives the address that `request` opens, if it opens one, so that executing the request finds
-    /// the address's key in a cache. The derivation is most of an opening's cost, and any thread can do it.
-    pub fn derive_ahead(&self, request: &Request) {
-        if let Action::Bridge(action) = &request.action
-            && let Some((roster, terms)) = action.opening(request.account)
-            && let Ok(context) = self.context(roster)
-        {
-            DepositOutput::new(context, &terms);
-        }
     }
 
     /// Checks that opening an address would have an effect. Anyone can replay a free request, and a

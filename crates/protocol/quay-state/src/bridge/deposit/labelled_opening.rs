@@ -15,6 +15,7 @@ pub struct LabelledOpening {
     /// The operators that can sweep it.
     pub roster: RosterId,
     /// The key that refunds it.
+    #[serde(deserialize_with = "tx_graph::parsed_keys::deserialize")]
     pub refund_key: XOnlyPublicKey,
     /// It is kept unless the address has a label already.
     pub label: Blob,
