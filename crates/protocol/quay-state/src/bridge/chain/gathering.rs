@@ -8,7 +8,7 @@ use params::KeelHeight;
 use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 
 use super::facts::{ARRIVALS_MAX, STAKE_DONATIONS_MAX};
-use super::view::{Output, Place, Summary, paying};
+use super::view::{Output, Place, Summary, paying_any};
 use crate::bridge::{
     Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, MinedCommitment, SCANNED_MAX,
     Spend, Subject, View,
@@ -220,7 +220,7 @@ impl Survey<'_> {
                 found
                     .extend(deposits.map(placed).map(arrival).filter(|it| !has_ended_before(it.0)));
             } else if height < self.state.first_unread() {
-                let deposits = keys.iter().flat_map(|key| paying(outputs, *key));
+                let deposits = paying_any(outputs, &keys);
                 earlier.extend(deposits.map(placed).filter(may_be_news));
             } else if height < unread {
                 let deposits = outputs.iter().filter(|it| self.is_wanted(it.key, true));

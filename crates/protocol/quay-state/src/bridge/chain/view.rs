@@ -267,7 +267,46 @@ impl Summary {
 }
 
 /// Those that pay `key`, among `outputs` that are sorted by key.
-pub(super) fn paying(outputs: &[Output], key: OutputKey) -> impl Iterator<Item = &Output> {
+fn paying(outputs: &[Output], key: OutputKey) -> impl Iterator<Item = &Output> {
     let start = outputs.partition_point(|output| output.key < key);
     outputs[start..].iter().take_while(move |output| output.key == key)
+}
+
+/// Those that pay any of the sorted `keys`. Each search gallops on from the last, so a thousand keys
+/// read `outputs` once, in order.
+pub(super) fn paying_any<'a>(
+    mut outputs: &'a [Output],
+    keys: &'a [OutputKey],
+) -> impl Iterator<Item = &'a Output> {
+    keys.iter().flat_map(move |key| {
+        let mut step = 8;
+        while outputs.get(step).is_some_and(|output| output.key < *key) {
+            (outputs, step) = (&outputs[step..], 2 * step);
+        }
+        let near = &outputs[..step.min(outputs.len())];
+        outputs = &outputs[near.partition_point(|output| output.key < *key)..];
+        outputs.iter().take_while(move |output| output.key == *key)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_for_many_keys_finds_what_one_for_each_does() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (outputs, keys) in [(0, 3), (5, 0), (9, 200), (300, 2), (300, 40), (3_000, 200)] {
+            let mut sorted_keys = |count| {
+                let mut keys = Vec::from_iter((0..count).map(|_| OutputKey([random.u8(..); 32])));
+                keys.sort();
+                keys
+            };
+            let output = |(vout, key)| Output { key, transaction: 0, vout, value: Amount::ZERO };
+            let outputs = Vec::from_iter((0..).zip(sorted_keys(outputs)).map(output));
+            let keys = sorted_keys(keys);
+            let expected = keys.iter().flat_map(|key| paying(&outputs, *key));
+            assert!(paying_any(&outputs, &keys).map(|it| it.vout).eq(expected.map(|it| it.vout)));
+        }
+    }
 }
