@@ -6,14 +6,15 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 component | open | in all
 --- | ---: | ---:
 [API and Rust client](#api-and-rust-client) | 0 | 32
-[Founding and recovery](#founding-and-recovery) | 4 | 41
+[Founding and recovery](#founding-and-recovery) | 3 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
+[Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 86
-[Sequencer and consensus](#sequencer-and-consensus) | 8 | 68
+[Sequencer and consensus](#sequencer-and-consensus) | 7 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
@@ -67,7 +68,6 @@ component | open | in all
 
 **Open**
 
-- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 - [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
 - [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
@@ -78,6 +78,7 @@ component | open | in all
 
 **Fixed**
 
+- [JY2](JY2-an-undone-payout-keeps-its-share.md): A refounding doesn't return an undone Payout's share for stakes
 - [N1700](N1700-status-shows-an-indexers-password.md): The wallet service's status showed an indexer's password
 - [N178](N178-deed-without-its-rules.md): A later release makes another genesis from the same deed
 - [N2100](N2100-an-earlier-deed-is-refused.md): The last release's deed is refused
@@ -419,6 +420,12 @@ component | open | in all
 - [WX3](WX3-lost-bond-has-no-date.md): A lost bond is left out of the last day's profit
 - [YG1](YG1-no-hurry-after-an-outage.md): After an outage, small bribes can keep overdue withdrawals unpaid for over 12 more blocks
 
+## Replica
+
+**Fixed**
+
+- [MF1](MF1-four-full-blocks-in-memory.md): A follower that was behind full blocks could grow past 256 MiB
+
 ## Rules
 
 **Open**
@@ -525,7 +532,6 @@ component | open | in all
 
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
 - [JR2](JR2-short-honest-turns.md): Three cheats can cut every honest turn to about a second
-- [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [RS1](RS1-honest-leaders-lose-turns.md): On a bare quorum that is short of CPU, several honest leaders in a row lose their turns
@@ -540,6 +546,7 @@ component | open | in all
 **Fixed**
 
 - [JR1](JR1-two-answers.md): Three cheats that take their streams back can keep an honest leader's block from a voter
+- [JR3](JR3-haste-under-load.md): One cheat can have every leader make a block in each slot, even under load
 - [K19](K19-trickling-leader.md): A leader that takes only a trickle of requests keeps its whole turn
 - [K34](K34-forged-requests-use-the-trickle.md): In an overload, forged requests use up the few places that are left
 - [K38](K38-free-duties.md): Cheating members that still serve can fill most of Quay's blocks with free duties
