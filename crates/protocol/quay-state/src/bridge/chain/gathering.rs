@@ -8,7 +8,8 @@ use params::KeelHeight;
 use tx_graph::{Claimant, Coin, OperatorId, RosterId};
 
 use super::facts::{ARRIVALS_MAX, STAKE_DONATIONS_MAX};
-use super::view::{Output, Place, Summary, paying_any};
+use super::outputs::{Output, Outputs};
+use super::view::{Place, Summary};
 use crate::bridge::{
     Arrival, Facts, FalseClaim, KeelBlockId, Lot, LotId, Mined, MinedCommitment, SCANNED_MAX,
     Spend, Subject, View,
@@ -169,9 +170,9 @@ impl Survey<'_> {
     /// only once they are mature, or they would keep their whole Sweep from being mined.
     fn spendable_outputs(
         &self,
-    ) -> impl Iterator<Item = (KeelHeight, (KeelHeight, &Summary), &[Output])> {
+    ) -> impl Iterator<Item = (KeelHeight, (KeelHeight, &Summary), &Outputs)> {
         let all = self.blocks(self.state.first_needed_block()).flat_map(|at @ (mined, block)| {
-            [(mined, at, &block.outputs[..]), (mined + COINBASE_MATURITY, at, &block.coinbase[..])]
+            [(mined, at, &block.outputs), (mined + COINBASE_MATURITY, at, &block.coinbase)]
         });
         all.filter(|(height, _, outputs)| *height <= self.tip && !outputs.is_empty())
     }
@@ -220,7 +221,7 @@ impl Survey<'_> {
                 found
                     .extend(deposits.map(placed).map(arrival).filter(|it| !has_ended_before(it.0)));
             } else if height < self.state.first_unread() {
-                let deposits = paying_any(outputs, &keys);
+                let deposits = keys.iter().flat_map(|key| outputs.paying(*key));
                 earlier.extend(deposits.map(placed).filter(may_be_news));
             } else if height < unread {
                 let deposits = outputs.iter().filter(|it| self.is_wanted(it.key, true));

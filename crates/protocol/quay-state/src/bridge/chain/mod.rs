@@ -26,6 +26,7 @@ mod facts;
 mod gathering;
 mod giving_up;
 mod invariants;
+mod outputs;
 mod reburial;
 mod recalling;
 mod rows;

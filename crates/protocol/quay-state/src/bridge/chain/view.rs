@@ -6,6 +6,7 @@ use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
 use params::KeelHeight;
 use tx_graph::{ClaimTag, Coin, QuayCommitment, Refund};
 
+use super::outputs::{Output, Outputs};
 use crate::OutputKey;
 use crate::bridge::{KeelBlockId, Mined, MinedCommitment};
 
@@ -15,15 +16,6 @@ pub(crate) struct Place {
     pub(super) height: KeelHeight,
     pub(super) transaction: u32,
     pub(super) input: u32,
-}
-
-/// A taproot output.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Output {
-    pub(super) key: OutputKey,
-    pub(super) transaction: u32,
-    pub(super) vout: u32,
-    pub(super) value: Amount,
 }
 
 #[derive(Debug, Clone)]
@@ -36,10 +28,9 @@ pub(super) struct Summary {
     /// The inputs that [take a Refund's path](Refund::is_path_of) if they spend deposits, in order.
     timelocked: Vec<Place>,
     spent: Vec<OutPoint>,
-    /// All but the coinbase's, sorted by key.
-    pub(super) outputs: Vec<Output>,
-    /// The coinbase's, sorted by key.
-    pub(super) coinbase: Vec<Output>,
+    /// All but the coinbase's.
+    pub(super) outputs: Outputs,
+    pub(super) coinbase: Outputs,
     /// Transactions that say they are Claims.
     pub(super) claims: Vec<(ClaimTag, Txid)>,
     /// Transactions that have the form of a Quay commitment.
@@ -99,7 +90,7 @@ impl View {
     /// Whether these blocks pay `coin` to `key`.
     pub fn pays(&self, key: OutputKey, coin: Coin) -> bool {
         self.blocks.iter().rev().any(|block| {
-            let mut paid = paying(&block.outputs, key).chain(paying(&block.coinbase, key));
+            let mut paid = block.outputs.paying(key).chain(block.coinbase.paying(key));
             paid.any(|output| block.coin(output) == coin)
         })
     }
@@ -119,7 +110,7 @@ impl View {
     ) -> Vec<Coin> {
         let Some(block) = self.block(height) else { return Vec::new() };
         let may_be_one = |output: &&Output| !block.is_by_script(output) || is_listed(output.value);
-        paying(&block.outputs, key).filter(may_be_one).map(|output| block.coin(output)).collect()
+        block.outputs.paying(key).filter(may_be_one).map(|output| block.coin(output)).collect()
     }
 
     /// The transactions that say they are Claims, oldest first.
@@ -162,18 +153,19 @@ impl View {
             by_script: block.txdata.iter().map(takes_a_script_path).collect(),
             timelocked: Vec::new(),
             spent: Vec::new(),
-            outputs: Vec::new(),
-            coinbase: Vec::new(),
+            outputs: Outputs::default(),
+            coinbase: Outputs::default(),
             claims: Vec::new(),
             commitments: HashMap::new(),
         };
+        let (mut coinbase, mut others) = (Vec::new(), Vec::new());
         for (transaction, body) in (0..).zip(&block.txdata) {
             let outputs = (0..).zip(&body.output).filter_map(|(vout, output)| {
                 let key = OutputKey::of(&output.script_pubkey)?;
                 Some(Output { key, transaction, vout, value: output.value })
             });
             if body.is_coinbase() {
-                summary.coinbase.extend(outputs);
+                coinbase.extend(outputs);
                 continue;
             }
             for (input, spend) in (0..).zip(&body.input) {
@@ -182,7 +174,7 @@ impl View {
                 summary.timelocked.extend(Refund::is_path_of(spend).then_some(place));
                 summary.spent.push(spend.previous_output);
             }
-            summary.outputs.extend(outputs);
+            others.extend(outputs);
             summary.claims.extend(ClaimTag::read(body).map(|tag| (tag, summary.txid(transaction))));
             if let Some(says) = QuayCommitment::read(body)
                 && let Some(key) = OutputKey::of(&body.output[0].script_pubkey)
@@ -191,8 +183,7 @@ impl View {
                 summary.commitments.insert(txid, MinedCommitment { txid, says, key });
             }
         }
-        summary.outputs.sort_by_key(|output| output.key);
-        summary.coinbase.sort_by_key(|output| output.key);
+        (summary.outputs, summary.coinbase) = (others.into(), coinbase.into());
         self.blocks.push_back(summary);
     }
 
@@ -252,7 +243,7 @@ impl Summary {
     }
 
     fn coins_of(&self, key: OutputKey) -> impl Iterator<Item = Coin> {
-        paying(&self.outputs, key).map(|output| self.coin(output))
+        self.outputs.paying(key).map(|output| self.coin(output))
     }
 
     /// Whether the transaction that makes `output` takes a script path.
@@ -263,50 +254,5 @@ impl Summary {
     pub(super) fn coin(&self, output: &Output) -> Coin {
         let outpoint = OutPoint::new(self.txid(output.transaction), output.vout);
         Coin { outpoint, value: output.value }
-    }
-}
-
-/// Those that pay `key`, among `outputs` that are sorted by key.
-fn paying(outputs: &[Output], key: OutputKey) -> impl Iterator<Item = &Output> {
-    let start = outputs.partition_point(|output| output.key < key);
-    outputs[start..].iter().take_while(move |output| output.key == key)
-}
-
-/// Those that pay any of the sorted `keys`. Each search gallops on from the last, so a thousand keys
-/// read `outputs` once, in order.
-pub(super) fn paying_any<'a>(
-    mut outputs: &'a [Output],
-    keys: &'a [OutputKey],
-) -> impl Iterator<Item = &'a Output> {
-    keys.iter().flat_map(move |key| {
-        let mut step = 8;
-        while outputs.get(step).is_some_and(|output| output.key < *key) {
-            (outputs, step) = (&outputs[step..], 2 * step);
-        }
-        let near = &outputs[..step.min(outputs.len())];
-        outputs = &outputs[near.partition_point(|output| output.key < *key)..];
-        outputs.iter().take_while(move |output| output.key == *key)
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_search_for_many_keys_finds_what_one_for_each_does() {
-        let mut random = fastrand::Rng::with_seed(1);
-        for (outputs, keys) in [(0, 3), (5, 0), (9, 200), (300, 2), (300, 40), (3_000, 200)] {
-            let mut sorted_keys = |count| {
-                let mut keys = Vec::from_iter((0..count).map(|_| OutputKey([random.u8(..); 32])));
-                keys.sort();
-                keys
-            };
-            let output = |(vout, key)| Output { key, transaction: 0, vout, value: Amount::ZERO };
-            let outputs = Vec::from_iter((0..).zip(sorted_keys(outputs)).map(output));
-            let keys = sorted_keys(keys);
-            let expected = keys.iter().flat_map(|key| paying(&outputs, *key));
-            assert!(paying_any(&outputs, &keys).map(|it| it.vout).eq(expected.map(|it| it.vout)));
-        }
     }
 }
