@@ -38,7 +38,8 @@ impl Funding {
 
     fn entry(&self, state: &State, approval: Approval) -> Arc<OnceCell<()>> {
         let mut seen = self.0.lock();
-        if !seen.contains_key(&approval) {
+        // A late batch has an offer from every operator, so a pass for each new one would be quadratic.
+        if !seen.contains_key(&approval) && seen.len() >= 2 * state.attempts.len() {
             seen.retain(|earlier, _| !checks::funding(state, *earlier).is_empty());
         }
         seen.entry(approval).or_default().clone()
