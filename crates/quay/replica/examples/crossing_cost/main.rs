@@ -3,7 +3,7 @@
 //!     cargo run --release -p replica --example crossing_cost -- [WALLETS]
 //!
 //! Deposits and withdrawals go through their whole lives, until their rows leave the state. No
-//! signature is made or checked. The traffic is seeded, so a change that leaves the rules alone
+//! request is signed. The traffic is seeded, so a change that leaves the rules alone
 //! leaves the root that this prints.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark may stop at the first surprise")]
@@ -13,8 +13,9 @@ mod traffic;
 use std::{collections::BTreeMap, time::Duration};
 
 use cpu_time::ProcessTime;
+use quay_proof::{Certificate, Run};
 use quay_state::{Body, Execution, Genesis, SequencerIndex, codec};
-use replica::{Options, Replica};
+use replica::{Built, Flush, Options, Replica};
 use traffic::{QUAY_BLOCKS, Traffic};
 
 #[global_allocator]
@@ -42,7 +43,9 @@ fn main() {
     let (mut traffic, state) = Traffic::start(wallets);
     let folder = tempfile::tempdir().unwrap();
     let genesis = Genesis::new(state.rules().clone(), &state);
-    let replica = Replica::open(folder.path(), genesis, Options::default()).unwrap();
+    let options = Options { flush: Flush::Lazily, checkpoint_bytes: 1 << 40, ..Options::default() };
+    let replica = Replica::open(folder.path(), genesis, options).unwrap();
+    let voters = [0, 1, 2].map(|seat| [seat; 32]);
     let (mut parent, mut light) = (replica.head().executed, state.to_light());
     let (mut state, mut timed, mut rows) = (state, Vec::new(), 0);
     for keelchain_block in 0..WARM_UP_BLOCKS + TIMED_BLOCKS {
@@ -62,10 +65,11 @@ fn main() {
 
             let (time_ms, me) = (traffic.time_ms, SequencerIndex(0));
             let (facts_copy, requests_copy) = (facts.clone(), requests.clone());
-            stages.time("8 all of 4 to 7, and hashing", || {
-                let built = replica.build(&parent, time_ms, me, facts_copy, requests_copy).unwrap();
-                parent = built.executed;
-            });
+            let build = || replica.build(&parent, time_ms, me, facts_copy, requests_copy).unwrap();
+            let Built { block, executed, .. } = stages.time("8 all of 4 to 6, and hashing", build);
+            parent = executed;
+            let certificate = Certificate::sign(replica.network(), &block.digest(), 1, &voters);
+            replica.confirm(vec![Run { blocks: vec![block], certificate }]).unwrap();
 
             let begin = || Execution::begin(&state, parent.header().slot(), facts.as_ref());
             let mut execution = stages.time("4 applying facts", begin).unwrap();

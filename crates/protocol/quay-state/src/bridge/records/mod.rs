@@ -22,7 +22,7 @@ mod tallies;
 
 pub use archive::{Archive, ArchiveNode, Archived, Stretch};
 pub use history::{Cursor, Finished};
-pub(crate) use operator_index::OperatorIndex;
+pub use operator_index::OperatorIndex;
 pub use rows::{
     CrossingId, Delays, FinishedCounts, FinishedPage, LastMined, Record, Tallied, Tally,
 };

@@ -8,7 +8,7 @@ use crate::{AccountId, State, Table, bridge::Operator};
 
 /// The accounts in one version of the `operators` table. It is derived from that table, and is no row.
 #[derive(Default)]
-pub(crate) struct OperatorIndex {
+pub struct OperatorIndex {
     indexed: Table<OperatorId, Operator>,
     accounts: BTreeSet<AccountId>,
 }
