@@ -43,15 +43,6 @@ fn transfer(world: &mut World) {
 }
 
 #[test]
-fn operators_may_be_light_before_keelchain_has_made_a_block() {
-    let mut world = World::new();
-    world.execute(Body::default());
-    assert!(world.state.needs_every_operator_full());
-    settle(&mut world);
-    assert!(!world.state.needs_every_operator_full());
-}
-
-#[test]
 fn an_attestation_is_no_activity_so_an_idle_quay_stays_idle() {
     let mut world = attested_world();
     for _ in 0..10 {

@@ -100,16 +100,14 @@ impl Step<'_> {
         }
         let before = self.attesting.get(&()).cloned().unwrap_or_default();
         let mut row = Attesting { strides: self.count_strides(body_bytes), ..before.clone() };
-        // Until the first attestation, every operator must execute every block.
         let is_first = row.pending.is_none() && !self.attestation.contains(&());
         let is_active = has_users_request || !self.events.is_empty() || self.attempts.has_writes();
         if row.pending.take_if(|target| target.roster != self.roster_id()).is_some()
-            || is_first
             || row.strides > before.strides
             || self.approves_a_draw()
         {
             row.urgency = Urgency::Now;
-        } else if is_active {
+        } else if is_active || (is_first && new_tip) {
             row.urgency = row.urgency.max(Urgency::AtNextKeelchainBlock);
         }
         if new_tip && row.urgency == Urgency::AtNextKeelchainBlock {

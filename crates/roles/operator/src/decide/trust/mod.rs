@@ -164,7 +164,11 @@ impl Trust {
         }
         if state.target_height().is_none() {
             let lacks_state = !self.is_linked || (state.is_light() && self.trusted.is_none());
-            let is_needed = lacks_state || self.rota.waited_blocks() >= ASK_AFTER_BLOCKS;
+            // Until the first attestation, every operator must execute every block.
+            let is_first =
+                !state.attestation.contains(&()) && state.is_on_attestation_duty(self.keys.id);
+            let is_needed =
+                lacks_state || is_first || self.rota.waited_blocks() >= ASK_AFTER_BLOCKS;
             return is_needed.then(|| self.attester.ask(&self.keys, observation))?;
         }
         // One owner's mistake must not end the others' quarantine.

@@ -37,6 +37,19 @@ fn every_operator_is_full_until_the_first_attestation_and_then_three() {
 }
 
 #[test]
+fn those_on_duty_ask_for_the_first_attestation_before_keelchain_has_made_a_block() {
+    let mut world = world(0);
+    let asks = |world: &World| {
+        [2, 3].map(|id| {
+            Node::new(world, id).request(world, 0) == Some(BridgeAction::AskForAttestation)
+        })
+    };
+    assert_eq!(asks(&world), [true, false]);
+    attest_afresh(&mut world, 0);
+    assert_eq!(asks(&world), [false; 2]);
+}
+
+#[test]
 fn those_on_duty_attest_at_once_and_the_rest_a_second_later() {
     let mut world = world(0);
     let [mut on_duty, mut off_duty] = [2, 3].map(|id| Node::new(&world, id));
