@@ -19,6 +19,7 @@ use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
 use crate::pace::{EnginePace, Pacer, Rest, Sounding, Word};
 use crate::rejoin::{Guard, RejoinStanding};
+use crate::scheme::LastSkip;
 use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status, Turn};
 
 /// The most pieces of evidence that are kept against one sequencer. One is enough to convict, and a
@@ -41,6 +42,7 @@ pub(crate) struct Observer<R> {
     fetch_pace: EnginePace,
     rest: Rest,
     guard: Guard,
+    last_skip: LastSkip,
     standing: Arc<Mutex<RejoinStanding>>,
     status: watch::Sender<Status>,
 }
@@ -54,7 +56,8 @@ impl<R: Runtime> Observer<R> {
         mut peers: impl LimitedSender<PublicKey = PublicKey>,
         status: watch::Sender<Status>,
     ) -> Self {
-        let EpochContext { member, timing, guard, pace, fetch_pace, rest, .. } = epoch_context;
+        let EpochContext { member, timing, guard, last_skip, pace, fetch_pace, rest, .. } =
+            epoch_context;
         let committee = member.committee;
         let rotation = Config::<Scheme>::build(timing.rotation(), committee.participants());
         let cross_check = CrossCheck::default();
@@ -75,6 +78,7 @@ impl<R: Runtime> Observer<R> {
             fetch_pace,
             rest,
             guard,
+            last_skip,
             standing,
             status,
         }
@@ -178,7 +182,11 @@ impl<R: Runtime> Observer<R> {
             // Its signature may be unchecked, but it came over the voter's own link.
             Activity::Nullify(vote) => {
                 let voter = self.committee.seat_of(vote.signer());
-                if voter.is_some_and(|voter| self.pacer.skipped(voter, vote.view())) {
+                // The engine follows a leader's vote to skip by itself. Its timer would then only repeat
+                // that vote, with a certificate, to every peer.
+                if voter.is_some_and(|voter| self.pacer.skipped(voter, vote.view()))
+                    && self.last_skip.view() != vote.view().get()
+                {
                     self.pace.set_hurried(true);
                 }
                 self.check_split();

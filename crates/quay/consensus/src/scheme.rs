@@ -1,7 +1,7 @@
 //! commonware's ed25519 votes, with the rejoin rule in front of the key.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use commonware_consensus::simplex::scheme::Namespace;
 use commonware_consensus::simplex::types::Subject;
@@ -36,30 +36,43 @@ impl UnsavedVote {
     }
 }
 
+/// The last view that the key has voted to skip. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LastSkip(Arc<AtomicU64>);
+
+impl LastSkip {
+    pub fn view(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+}
+
 /// How votes are signed and checked. Every vote of a sequencer is signed here and nowhere else.
 #[derive(Clone, Debug)]
 pub struct Scheme {
     ed25519: Ed25519,
     guard: Guard,
     unsaved_vote: UnsavedVote,
+    last_skip: LastSkip,
 }
 
 impl Scheme {
     /// A scheme that checks votes and signs none.
     pub fn verifier(committee: &Committee) -> Self {
         let ed25519 = Ed25519::verifier(committee.namespace(), committee.participants().clone());
-        Self { ed25519, guard: Guard::default(), unsaved_vote: UnsavedVote::default() }
+        let (guard, unsaved_vote, last_skip) = Default::default();
+        Self { ed25519, guard, unsaved_vote, last_skip }
     }
 
     pub(crate) fn signer(
         Member { committee, key, .. }: &Member,
         guard: Guard,
         unsaved_vote: UnsavedVote,
+        last_skip: LastSkip,
     ) -> Self {
         let participants = committee.participants().clone();
         let ed25519 = Ed25519::signer(committee.namespace(), participants, key.clone())
             .expect("a member's key is in its committee");
-        Self { ed25519, guard, unsaved_vote }
+        Self { ed25519, guard, unsaved_vote, last_skip }
     }
 }
 
@@ -114,6 +127,9 @@ impl certificate::Scheme for Scheme {
                 self.guard.may_endorse(proposal.round.view())
             }
         };
+        if allowed && let Subject::Nullify { round } = subject {
+            self.last_skip.0.store(round.view().get(), SeqCst);
+        }
         allowed.then(|| self.ed25519.sign(subject)).flatten().inspect(|_| self.unsaved_vote.note())
     }
 

@@ -28,7 +28,7 @@ use crate::pace::{EnginePace, Paced, Rest, measure_round_trips};
 use crate::rejoin::{
     Answers, Doubt, Exchange, Guard, Haste, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
 };
-use crate::scheme::UnsavedVote;
+use crate::scheme::{LastSkip, UnsavedVote};
 use crate::stores::{BUFFER_BYTES, MAILBOX_MESSAGES, Marshal, Stores, VIEWS_KEPT};
 use crate::timing::{FETCH_RETRY, FETCH_TIMEOUT};
 use crate::turns::Turns;
@@ -116,9 +116,19 @@ impl Voter {
         };
         self.loosen(guard.clone(), &context, logged, proven.clone(), inquiry);
         let Self { member, timing, closing, pace, fetch_pace, rest, .. } = self;
-        let epoch_context =
-            EpochContext { member, timing, closing, guard, haste, pace, fetch_pace, rest };
-        let EpochContext { member, closing, guard, rest, .. } = epoch_context.clone();
+        let last_skip = LastSkip::default();
+        let epoch_context = EpochContext {
+            member,
+            timing,
+            closing,
+            guard,
+            haste,
+            last_skip,
+            pace,
+            fetch_pace,
+            rest,
+        };
+        let EpochContext { member, closing, guard, last_skip, rest, .. } = epoch_context.clone();
         let (committee, stores) = (&member.committee, self.stores);
         let turns = Turns::new(self.application, epoch_context.clone(), self.status.subscribe());
         let inline =
@@ -148,7 +158,7 @@ impl Voter {
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);
         let voting = simplex::Config {
-            scheme: Scheme::signer(&member, guard, unsaved_vote),
+            scheme: Scheme::signer(&member, guard, unsaved_vote, last_skip),
             elector: timing.rotation(),
             blocker,
             automaton,

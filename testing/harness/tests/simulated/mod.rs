@@ -13,6 +13,7 @@ mod frontier;
 mod handovers;
 mod last_block;
 mod long_runs;
+mod messages;
 mod network;
 mod overload;
 mod pace;

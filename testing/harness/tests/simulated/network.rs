@@ -48,6 +48,8 @@ pub struct Wires {
     pub leaks_finalize_votes: bool,
     /// Cheats that keep their own votes to finalize, and the certificates that those complete.
     pub withholding: BTreeSet<Machine>,
+    /// By channel: the messages that have been sent, counted once for each recipient.
+    pub sent: BTreeMap<u8, usize>,
     /// Whom each machine links to. A message passes only if both ends admit the other.
     admitted: BTreeMap<Machine, Vec<PublicKey>>,
 }
@@ -72,6 +74,7 @@ impl Network {
             drops_finalize_votes: false,
             leaks_finalize_votes: false,
             withholding: BTreeSet::new(),
+            sent: BTreeMap::new(),
             admitted,
         };
         Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), record }
@@ -146,6 +149,7 @@ impl CheckedSender for Addressed<'_> {
         let Self(Sender { network, machine, seat, key: from, channel }, recipients) = self;
         let mut message = Bytes::from(message.into().coalesce());
         let wires = &mut *network.wires.lock();
+        *wires.sent.entry(*channel as u8).or_default() += recipients.len();
         let mut leaks = false;
         if Channel::BY_EPOCH.contains(channel) {
             let (epoch, inner) = mux::parse(message.clone().into()).unwrap();
