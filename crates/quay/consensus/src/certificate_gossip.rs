@@ -3,7 +3,7 @@
 //! The engine sends every certificate to every peer, which is half of all its messages. But if all
 //! sequencers voted alike, the honest ones alone are a quorum, and each peer assembles the certificate
 //! from their votes. A peer that missed those votes is missing from the next ballot, whose certificate
-//! is then sent. The engine allows for lost messages, so a mistake here can only cost time.
+//! is then sent. Nor does anyone lack a notarization once all have voted to finalize its block. The engine allows for lost messages, so a mistake here can only cost time.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
@@ -81,9 +81,16 @@ impl Turnout {
     /// They count once, so a certificate that the engine repeats is always sent.
     fn count_oldest(&mut self) -> Option<Bytes> {
         let (_, subject, held) = self.waiting.pop_front()?;
-        let voters = self.voters.remove(&subject).unwrap_or_default();
+        let mut voters = self.voters.remove(&subject).unwrap_or_default().len();
+        // The slowest to execute a block find it notarized without them, and vote only to finalize it.
+        if let Subject::Notarize(proposal) = &subject
+            && voters > 0
+        {
+            let holders = self.voters.get(&Subject::Finalize(proposal.clone()));
+            voters = voters.max(holders.map_or(0, BTreeSet::len));
+        }
         self.voters.retain(|other, _| other.view() >= subject.view().saturating_sub(VIEWS_KEPT));
-        if voters.len() < self.sequencers {
+        if voters < self.sequencers {
             self.holds_left = 0;
             return held;
         }
@@ -211,6 +218,17 @@ mod tests {
             [false, true],
             "the engine repeats one when it is stuck"
         );
+    }
+
+    #[test]
+    fn a_notarization_that_some_did_not_vote_for_is_sent_unless_all_have_shown_that_they_hold_it() {
+        for (holders, is_sent) in [(12, false), (11, true)] {
+            let turnout = &mut Turnout { sequencers: 12, ..Turnout::default() };
+            sent(turnout, confirm(1), 12);
+            turnout.voters.insert(confirm(2), (0..holders).map(Participant::new).collect());
+            let Subject::Finalize(proposal) = confirm(2) else { unreachable!() };
+            assert_eq!(sent(turnout, Subject::Notarize(proposal), 9), [false, is_sent]);
+        }
     }
 
     #[test]
