@@ -115,11 +115,14 @@ impl<E: Runtime> Sequencer<E> {
         let streams = Streams::new(member.seat, (sequencers, quorum), stream);
         let streaming = Streaming::new(intake.clone(), chain.clone(), streams);
         let (own_proposals, last_voted) = (OwnProposals::default(), LastVoted::default());
+        let clock = context.child("block_time");
+        let block_time = BlockTime::new(cheats, move || clock.current());
         let mut duties = Duties { context: &context, running: Vec::new() };
 
         let [sending, receiving, checking, sweeping, watching] =
             [(); 5].map(|()| streaming.clone());
-        duties.spawn("sending", |context| sending.send(context, requests.0));
+        let time = block_time.clone();
+        duties.spawn("sending", |context| sending.send(context, requests.0, time));
         duties.spawn("receiving", |context| receiving.receive(context, requests.1));
         duties.spawn("checking", |context| checking.check(context));
         duties.spawn("sweeping", |context| tending::sweep(context, sweeping));
@@ -195,8 +198,6 @@ impl<E: Runtime> Sequencer<E> {
         });
 
         let duties = duties.running;
-        let clock = context.child("block_time");
-        let block_time = BlockTime::new(cheats, move || clock.current());
         Ok(Self {
             intake,
             chain,

@@ -16,6 +16,7 @@ use quay_state::{Digest, QuayHeight, Rejection, Request, Share, State};
 use replica::Replica;
 use tokio::sync::{Notify, watch};
 
+use crate::gathering::BUSY_REQUESTS;
 use crate::pool::{Pool, Unpooled};
 use crate::streams::Delivery;
 
@@ -236,6 +237,12 @@ impl Intake {
         self.0.replica.head().executed.requests() >= BUSY_REQUESTS
     }
 
+    /// The date of the newest confirmed block, and how many requests it had.
+    pub(crate) fn last_block(&self) -> (u64, usize) {
+        let head = self.0.replica.head();
+        (head.header().time_ms, head.executed.requests())
+    }
+
     pub(crate) fn seat(&self) -> Seat {
         self.0.seat
     }
@@ -370,10 +377,6 @@ fn busy(reason: Unpooled) -> TurnedAway {
         }
     }
 }
-
-/// A block with this many requests shows that Quay is busy, and the next one gathers for longer:
-/// every node pays for a block's votes, flushes and copying however little it holds.
-pub(crate) const BUSY_REQUESTS: usize = 64;
 
 #[cfg(test)]
 mod tests {

@@ -20,7 +20,10 @@ use crate::relaying::OwnProposals;
 use crate::streaming::Streaming;
 use crate::tending::LastVoted;
 use crate::{FactSource, LastFacts, blocks, offload};
-use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
+use crate::{
+    block_time::BlockTime,
+    gathering::{self, BUSY_REQUESTS, CROWDED_REQUESTS},
+};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
 const BLOCK: Budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: MAX_BODY_BYTES / 2 };
@@ -31,13 +34,6 @@ const FILLING_TIME: Duration = Duration::from_millis(100);
 /// A block may take this many requests even after [`FILLING_TIME`], however slow the machine.
 const REQUESTS_MIN: usize = 256;
 const _: () = assert!(quay_state::MAX_REQUEST_BYTES <= BLOCK.bytes / 4);
-const BUSY_GAP: Duration = Duration::from_millis(300);
-/// After a block with this many requests, the gap is shorter. A block's fixed costs are then small
-/// beside them, and a longer gap would only lower the capacity.
-const CROWDED_REQUESTS: usize = 1024;
-const CROWDED_GAP: Duration = Duration::from_millis(200);
-/// After one with this many there is no gap, which would hold Quay to five full blocks a second.
-const FULL_REQUESTS: usize = 12_288;
 /// A leader with nothing to take looks again this often, since voters' reports let it take more.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Once blocks with no certificate hold more bytes than this, only an empty block on top of them
@@ -129,6 +125,9 @@ impl<E: Runtime> Proposer<E> {
             return Some(block);
         }
         self.gather(&parent, opening.until).await;
+        if (BUSY_REQUESTS..CROWDED_REQUESTS).contains(&parent.requests()) {
+            self.streaming.check_received(&self.context).await;
+        }
         let intake = self.streaming.intake();
         let (mut arrivals, mut sightings) = (intake.arrivals(), self.fact_source.changes());
         let (facts, requests, reach) = loop {
@@ -216,12 +215,7 @@ impl<E: Runtime> Proposer<E> {
     /// Waits after a busy block so that requests can gather. It stops at `latest`, or at new facts
     /// from Keelchain, since a Sweep plan's time to be signed begins with those.
     async fn gather(&self, parent: &Executed, latest: SystemTime) {
-        let gap = match parent.requests() {
-            ..BUSY_REQUESTS => return,
-            BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
-            CROWDED_REQUESTS..FULL_REQUESTS => CROWDED_GAP,
-            FULL_REQUESTS.. => return,
-        };
+        let Some(gap) = gathering::block_gap(parent.requests()) else { return };
         let gap = self.chain.status().borrow().gathering(gap);
         let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
         let left = gap.saturating_sub(Duration::from_millis(age_ms));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use commonware_runtime::Clock;
 use consensus::{Chain, Inbox, Outbox, Runtime, Status};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -11,11 +12,12 @@ use parking_lot::{Mutex, MutexGuard};
 use quay_state::{Blob, State};
 use tokio::sync::{Notify, watch};
 
+use crate::block_time::BlockTime;
+use crate::gathering::{self, ROUND_GAP};
 use crate::streams::{Delivery, Streams};
 use crate::{FactSource, Intake, offload};
 
-/// Requests wait at most this long to share a round of messages, and peers' batches to share their
-/// signature checks.
+/// Peers' batches wait at most this long to share their signature checks.
 const GATHERING: Duration = Duration::from_millis(50);
 /// While Quay is busy and its sequencers are close together, blocks gather for longer, and the CPU that
 /// small checks take matters more. A voter then checks about once for each block.
@@ -73,6 +75,24 @@ impl Streaming {
         self.0.pressed.notify_one();
     }
 
+    /// Waits a little for the batches that have come to be pooled. A busy Quay's last round comes just
+    /// before its block, or with the Keelchain tip that calls for one.
+    pub async fn check_received(&self, clock: &impl Clock) {
+        let (until, mut arrivals) = (clock.current() + LEADER_CHECK_GAP, self.intake().arrivals());
+        let is_unchecked = || {
+            let (streams, pool) = (self.streams(), self.intake().pool());
+            streams.held(&pool) != streams.received(&pool)
+        };
+        while clock.current() < until && is_unchecked() {
+            self.press();
+            tokio::select! {
+                biased;
+                () = clock.sleep_until(until) => {}
+                Ok(()) = arrivals.changed() => {}
+            }
+        }
+    }
+
     /// Waits for more of a peer's stream to be pooled since the last wait. Only one task may wait.
     pub async fn pooled(&self) {
         self.0.pooled.notified().await;
@@ -106,10 +126,16 @@ impl Streaming {
     }
 
     /// Sends this sequencer's stream and its reports.
-    pub async fn send(self, context: impl Runtime, outbox: Outbox) {
+    pub async fn send(self, context: impl Runtime, outbox: Outbox, block_time: BlockTime) {
+        let mut sent_ms = 0;
         loop {
-            let now = context.current();
-            let due = self.streams().next_round(&self.intake().pool(), GATHERING, now);
+            let (now, is_far) = (context.current(), self.0.chain.status().borrow().is_far);
+            let gap = if is_far {
+                ROUND_GAP
+            } else {
+                gathering::round_gap(sent_ms, self.intake().last_block())
+            };
+            let due = self.streams().next_round(&self.intake().pool(), gap, now);
             if now < due {
                 tokio::select! {
                     biased;
@@ -118,6 +144,7 @@ impl Streaming {
                 }
                 continue;
             }
+            sent_ms = block_time.now_ms();
             let (messages, has_grown) = {
                 let (mut streams, mut pool) = (self.streams(), self.intake().pool());
                 let end = pool.own_end();
