@@ -155,6 +155,11 @@ impl Executed {
         &self.state
     }
 
+    /// The block and what it did, unless its state was loaded.
+    pub fn applied(&self) -> Option<&Arc<Applied>> {
+        self.applied.as_ref()
+    }
+
     /// How many requests the block held, or none if its state was loaded.
     pub fn requests(&self) -> usize {
         self.applied.as_ref().map_or(0, |applied| applied.outcomes.len())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use consensus::{Block, Chain, Runtime};
 use quay_proof::{Certificate, Run};
-use quay_state::codec::DecodeError;
+use quay_state::{Digest, codec::DecodeError};
 use replica::{ConfirmError, Executed, Replica};
 
 use crate::blocks::EarlierBlock;
@@ -51,6 +51,14 @@ impl Confirming {
             };
             let (replica, intake) = (self.replica.clone(), self.intake.clone());
             let confirm = move || {
+                if let [only] = &encoded[..]
+                    && let Some(executed) = replica.executed(&Digest(only.id.digest))
+                    && let Some(applied) = executed.applied().cloned()
+                {
+                    replica.confirm_executed(&applied, certificate)?;
+                    intake.retire(applied.block.body.requests.iter());
+                    return Ok(());
+                }
                 let is_converted = replica.head().executed.is_converted();
                 let blocks = encoded.iter().map(blocks::try_decode).collect::<Result<_, _>>();
                 let run = blocks.map(|blocks| Run { blocks, certificate });
