@@ -21,6 +21,8 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 const MAX_SLOW_JOBS: usize = 4;
 /// A read of more keys than this runs on a blocking thread.
 const MAX_QUICK_KEYS: usize = 16;
+/// The same for outcomes, whose small trie is at hand.
+const MAX_QUICK_OUTCOMES: usize = 128;
 /// Blocks are read and sent in portions of about this size.
 const PORTION_BYTES: usize = 256 << 10;
 /// The memory that each byte of blocks takes while it is read: the disk's page, the row, and the
@@ -125,7 +127,8 @@ impl Service {
         }
         // The newest block is in memory, with its outcomes hashed.
         let newest = Some(self.replica.head().height());
-        if ids.len() <= MAX_QUICK_KEYS && ids.iter().all(|id| self.replica.height_of(id) == newest)
+        if ids.len() <= MAX_QUICK_OUTCOMES
+            && ids.iter().all(|id| self.replica.height_of(id) == newest)
         {
             return Ok(self.replica.outcomes(&ids)?);
         }
@@ -159,7 +162,13 @@ impl Service {
             let portion = replica.encoded_runs_after(after, PORTION_BYTES, form);
             (portion.map(|(runs, reached)| (shape(runs), reached)), share)
         };
-        let portion = self.in_turn(&self.block_jobs, place, read).await?.0;
+        // The newest block is in memory, and a small one is encoded sooner than another thread wakes.
+        let is_quick = size_bytes < PORTION_BYTES
+            && after.0.saturating_add(1) >= self.replica.head().height().0;
+        let portion = match is_quick {
+            true => read(&self.replica).0,
+            false => self.in_turn(&self.block_jobs, place, read).await?.0,
+        };
         // Most operators are light, and their word that blocks are gone would send a relay to a snapshot.
         let is_light = form == Form::Whole && self.replica.is_light();
         match portion {
