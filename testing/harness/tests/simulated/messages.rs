@@ -27,9 +27,8 @@ fn messages_a_block(turn_ms: u64) -> [f64; 3] {
 fn a_busy_block_takes_one_vote_of_each_kind_few_certificates_and_two_rounds_of_requests() {
     for (turn_ms, ballots) in [(LONG_TURN_MS, 2.0), (SHORT_TURN_MS, 3.0)] {
         let sent @ [votes, certificates, rounds] = messages_a_block(turn_ms);
-        println!("{sent:?} with {turn_ms}");
         assert!(
-            votes < ballots + 0.2 && certificates < 0.5 && rounds < 2.3,
+            votes < ballots + 0.2 && certificates < 0.5 && rounds < 2.05,
             "{sent:?} with turns of {turn_ms} ms"
         );
     }
