@@ -241,11 +241,14 @@ fn wipe_a_leader_mid_view(hides_history: bool) -> (Vec<Machine>, Machine) {
         // close the view, and whether the leader got there first would be luck.
         let others: Vec<_> = quay.running.keys().copied().collect();
         quay.cut(&[down[0].0], &others);
+        let dead = Vec::from_iter(down[1..].iter().map(|(machine, _)| *machine));
         quay.restart(down.into_iter().take(1)).await;
         quay.network.wires.lock().hides_history = hides_history;
-        // It may ask several dead peers for its blocks, and must not give up the view meanwhile.
+        // It must not give up the view while it fetches its blocks.
         quay.tuning.leader_timeout_ms = 6000.try_into().ok();
         quay.start(leader, None).await;
+        // It would take so many silent links for a full link of its own, and wait minutes for a dead peer.
+        quay.network.unlink(leader, &dead);
         quay.pass_ms(5000).await;
         quay.heal();
         quay.progress(10).await;

@@ -80,6 +80,13 @@ impl Network {
         Self { wires: Arc::new(Mutex::new(wires)), clock: Arc::new(clock), record }
     }
 
+    /// Takes away the links from `machine` to `dead` ones. Real links close by themselves, and these don't.
+    pub fn unlink(&self, machine: Machine, dead: &[Machine]) {
+        let Wires { inboxes, admitted, .. } = &mut *self.wires.lock();
+        let is_dead = |key: &_| dead.iter().any(|it| inboxes[&(*it, 0)].0 == *key);
+        admitted.get_mut(&machine).unwrap().retain(|key| !is_dead(key));
+    }
+
     /// Plugs in `machine` with the identity of `member`, in place of its earlier run.
     pub async fn join(
         &self,
