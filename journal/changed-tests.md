@@ -925,3 +925,4 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `on_starved_machines_a_leader_whose_blocks_take_a_second_…` | `simulated::starved` replaces it, with twelve sequencers and blocks of up to 1.5 s. | Not yet |
 | The four tests of swaps in `wallet/swaps/mod.rs` | `settle` took one round after one node showed the locks ended, and asserted that every side had ended. It now takes rounds until they have, and no round may say `lost`. It lets funders unlock before it mines past the timeout, and a side with a new disk searches until the search is whole. The halt's test takes rounds as soon as Quay restarts. The refund is 72 blocks later, as in the product. | Not yet |
 | `both_directions_end_once_though_each_process_is_killed_and_each_disk_is_lost`, and the guide to locks and swaps | The first repeats `swap finish` until the dead maker is paid, where one unlock had 3 s. The guide's blocks take 2 s, not 0.5 s, since a funder has 24 blocks to agree. | Not yet |
+| `a_wiped_leader_does_not_contradict_its_own_proposal`, and its control with the rejoin rule blinded | The wiped leader has no links to the three dead machines, as on real links. With them it waited minutes for a block on about one seed in twelve, and then proposed nothing in either twin. The assertions and times are the same. | Not yet |
