@@ -40,6 +40,9 @@ struct Arguments {
     /// Adds three attesters, who may cheat, so that the other operators are light.
     #[arg(long)]
     light: bool,
+    /// Has operators report their coins, and cheats false ones, so that those limit deadlines.
+    #[arg(long)]
+    reporting: bool,
     /// Adds a Sweep of one large deposit and many small ones, which a lasting jump in fees outbids.
     #[arg(long)]
     stuck_pool: bool,
@@ -61,6 +64,7 @@ fn main() -> anyhow::Result<ExitCode> {
         lending,
         faulty_nodes,
         light,
+        reporting,
         stuck_pool,
         fingerprints,
     } = Arguments::parse();
@@ -81,6 +85,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let scenario = if faulty_nodes { scenario.with_faulty_nodes() } else { scenario };
         let scenario = if stuck_pool { scenario.with_a_stuck_pool() } else { scenario };
         let scenario = if light { scenario.with_light_operators() } else { scenario };
+        let scenario = if reporting { scenario.with_float_reports() } else { scenario };
         tracing::info!("{scenario:#?}");
         let verdict = scenario.run().inspect_err(|violation| println!("seed {seed}: {violation}"));
         let report = verdict.ok()?;

@@ -34,6 +34,8 @@ pub(crate) struct SimulationStage {
     pub(crate) forges_take_seals: bool,
     /// Likewise.
     pub(crate) has_light_operators: bool,
+    /// Likewise.
+    pub(crate) reports_floats: bool,
     pub(crate) dice: Rng,
     lag_percent: u8,
     pub(crate) payout_fee_max: Amount,
@@ -62,6 +64,7 @@ impl SimulationStage {
             is_stormy: true,
             forges_take_seals: scenario.forges_take_seals,
             has_light_operators: scenario.has_light_operators,
+            reports_floats: scenario.reports_floats,
             lag_percent: scenario.lag_percent,
             payout_fee_max: scenario.payout_fee_max,
             dice: Rng::with_seed(!scenario.seed),

@@ -54,6 +54,7 @@ pub(super) struct Deadlines {
     /// Only a squeeze keeps a deposit waiting for so long.
     is_squeezed: bool,
     is_liquid: bool,
+    has_true_deadlines: bool,
     uncounted_coin_max: Amount,
     /// Only these are sure to sit, and to be named in every lot's vetoes.
     stayers: BTreeSet<OperatorId>,
@@ -73,6 +74,7 @@ impl Deadlines {
             outlived_keys,
             is_squeezed: scenario.is_squeezed(),
             is_liquid: scenario.is_liquid(),
+            has_true_deadlines: scenario.has_true_deadlines(),
             uncounted_coin_max: scenario.uncounted_coin_max,
             stayers: scenario.stayers(),
             seated: BTreeMap::new(),
@@ -102,7 +104,9 @@ impl Deadlines {
         for id in stage.quay.state().sitting_operators().filter(|id| !self.stayers.contains(id)) {
             self.seated.entry(id).or_insert(tip);
         }
-        if !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id)) {
+        if !self.has_true_deadlines
+            && !stage.quay.state().sitting_operators().any(|id| self.can_pay(stage, id))
+        {
             self.unserved = tip;
         }
         self.check_payouts(stage, books, self.unserved.max(quay))

@@ -133,9 +133,12 @@ fn unspent_credit(stage: &SimulationStage) -> Option<String> {
     let state = stage.quay.state();
     state.sitting_operators().filter(|id| stage.is_honest(*id)).find_map(|id| {
         let credit: Amount = state.receipts_of(id).map(|(_, it)| it.credit).sum();
+        let largest = state.lots.iter().map(|(_, lot)| lot.output.value).max()?;
+        // Gathering makes lots that are larger than any that a seed draws, and worth saving up for.
+        let is_saving = largest > credit.max(state.settings().batch_max / 10);
+        let least = if is_saving { WORTH_ITS_FEES.max(credit / 8) } else { WORTH_ITS_FEES };
         let (lot, _) = state.lots.iter().find(|(_, lot)| {
-            lot.is_free_for(Claimant::Operator(id))
-                && (WORTH_ITS_FEES..=credit).contains(&lot.output.value)
+            lot.is_free_for(Claimant::Operator(id)) && (least..=credit).contains(&lot.output.value)
         })?;
         Some(format!("operator {id} has a credit of {credit}, and has not claimed lot {lot}"))
     })

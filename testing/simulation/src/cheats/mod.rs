@@ -5,6 +5,7 @@ mod challenges;
 mod claims;
 mod coins;
 mod deposit_keys;
+mod floats;
 mod floor;
 mod parking;
 mod payouts;
@@ -31,12 +32,14 @@ pub(crate) struct Schemer {
     parking: parking::Parking,
     challenges: challenges::Challenges,
     sweeps: sweeps::PinnedSweeps,
+    floats: floats::FalseFloats,
 }
 
 impl Schemer {
     pub(crate) fn new(id: OperatorId) -> Self {
         let (payouts, claims, receipts, voids, parking, challenges, sweeps) = Default::default();
-        Self { id, payouts, claims, receipts, voids, parking, challenges, sweeps }
+        let floats = floats::FalseFloats::default();
+        Self { id, payouts, claims, receipts, voids, parking, challenges, sweeps, floats }
     }
 
     pub(crate) fn step(
@@ -67,6 +70,7 @@ impl Schemer {
                 self.payouts.prepare(stage, (self.id, cheat), requests);
             }
         }
+        self.floats.falsify(stage, duties);
         if stage.node(Member::Operator(self.id)).does(Cheat::ParkRelease) {
             self.parking.intercept(stage, self.id, duties);
         }

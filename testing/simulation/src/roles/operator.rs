@@ -237,6 +237,9 @@ impl OperatorRole {
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
         let mempool = questions.map(|it| stage.mempool_of(self.operator.keys().id, &it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
+        if stage.reports_floats {
+            duties.extend(self.operator.report_float(&observation));
+        }
         // Cheats withhold their attestations.
         let request = self.trust.request(&self.operator, &observation);
         if let Some(request) = request.filter(|_| self.schemer.is_none()) {

@@ -66,7 +66,11 @@ impl Users {
             let (script, amount, fee_max) = (payee(nth), plan.amount, Amount::ONE_BTC);
             let backlog = state.waiting();
             let has_room = backlog.check_room(state.settings(), &script, amount).is_ok();
-            let action = match has_room || backlog.are_operators_paying() {
+            let has_coins = state.liquid().covers(state.settings(), amount);
+            if !has_coins {
+                stage.coverage.reach("user: finds operators short of coins");
+            }
+            let action = match has_coins && (has_room || backlog.are_operators_paying()) {
                 true => BridgeAction::Withdraw { script, amount, fee_max },
                 false => BridgeAction::WithdrawWithoutDeadline { script, amount, fee_max },
             };

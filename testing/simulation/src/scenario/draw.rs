@@ -108,6 +108,7 @@ impl Scenario {
             sequencers: pick(dice, &[4, 4, 4, 4, 4, 4, 5, 7]),
             adds_lanes: false,
             has_light_operators: false,
+            reports_floats: false,
             lanes: dice.usize(2..=5),
             lots: (0..dice.usize(4..=7)).map(|_| between(dice, lot_max / 5, lot_max)).collect(),
             spare_stake_outputs: pick(dice, &[3, 40, 40]),

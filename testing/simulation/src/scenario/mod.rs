@@ -10,6 +10,7 @@ mod faulty_nodes;
 mod hard_times;
 mod light;
 mod production;
+mod reporting;
 mod seat;
 mod storm;
 
@@ -76,6 +77,8 @@ pub struct Scenario {
     pub has_own_nodes: bool,
     /// Whether operators hold only the bridge's tables while the rota doesn't call on them.
     pub has_light_operators: bool,
+    /// Whether operators tell Quay what they can front. If none does, coins set no limit on deadlines.
+    pub reports_floats: bool,
     /// How far apart Keelchain's blocks are.
     pub ticks_per_block: u32,
     /// How long one sequencer leads.

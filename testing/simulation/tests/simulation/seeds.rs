@@ -100,6 +100,15 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_are_light() {
     );
 }
 
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_operators_report_their_coins() {
+    let scenarios = (0..60).map(Scenario::draw).chain((0..60).map(Scenario::draw_hard_times));
+    assert_reached(
+        &[run_all(scenarios.map(Scenario::with_float_reports))],
+        &["user: finds operators short of coins", "cheat: reports a false float"],
+    );
+}
+
 /// Each hash map is keyed afresh, so its order differs between the two runs.
 #[test]
 fn a_seed_replays_exactly() {
