@@ -17,6 +17,8 @@ const CLAIM_VBYTES: u64 = 1_500;
 /// A claim ties up all of its receipts until it is buried, so its lot should be worth at least the
 /// credit divided by this.
 const CREDIT_PER_LOT_MAX: u64 = 8;
+/// While it saves up, it passes over lots of under the vault's mean lot divided by this.
+const MEAN_PER_LOT_MAX: u64 = 8;
 /// An operator needs repaying once its wallet is under this many times its credit.
 const WALLET_PER_CREDIT_MIN: u64 = 8;
 /// No merit then puts a lot before one that is over this many times as large.
@@ -82,6 +84,7 @@ impl Bars {
         let (state, is_short) = (turn.observation.state, turn.is_short_of_coins());
         let (fees, lot_max) = (fee_at(fee_rate, CLAIM_VBYTES), state.params().lot_max);
         let worth_fees = fees.checked_mul(turn.policy.lot_per_fee)?.min(lot_max / 2);
+        let worth_fees = worth_fees.max(least_while_saving(turn).unwrap_or_default());
         let in_need = least_in_need(fee_rate);
         let share = reach.min(lot_max) / CREDIT_PER_LOT_MAX;
         // Claims come one after another, so very small lots are worth one only while there are
@@ -117,6 +120,17 @@ impl Bars {
             (tidies_up || is_needed).then_some(Merit::SmallCoin)
         }
     }
+}
+
+/// The smallest lot to claim, if the operator can afford to save up for a larger one.
+///
+/// On a quiet bridge each block brings a little credit and one small lot. Claims of those would take
+/// as much block space as the Payouts do, and gathering them takes a twentieth of that. Credit that
+/// fits no lot for a day is cashed or has one cut, as always. See `journal/saving-up.md`.
+fn least_while_saving(turn: &DecisionTurn) -> Option<Amount> {
+    let state = turn.observation.state;
+    (state.traffic().is_trickle() && !needs_repaying(turn)).then_some(())?;
+    state.vault().value().checked_div(state.lots.len() as u64 * MEAN_PER_LOT_MAX)
 }
 
 /// The smallest lot that is worth a claim to an operator with nothing better.

@@ -25,6 +25,7 @@ mod pieces;
 mod redeems;
 mod rescued_lots;
 mod rotations;
+mod saving_up;
 mod second_graphs;
 mod snapshots;
 mod splits;

@@ -40,7 +40,7 @@ fn small_lots_are_claimed_once_the_trickle_ends() {
     let mut crew = alone_with(coins(2_000));
     trickle(&mut crew, 12, coins(1) / 4);
     assert_eq!(claims(&crew), 0);
-    crew.run(12);
+    crew.run(20);
     assert!(claims(&crew) > 0);
 }
 
