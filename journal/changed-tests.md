@@ -925,3 +925,4 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `on_starved_machines_a_leader_whose_blocks_take_a_second_…` | `simulated::starved` replaces it, with twelve sequencers and blocks of up to 1.5 s. | Not yet |
 | The four tests of swaps in `wallet/swaps/mod.rs` | `settle` took one round after one node showed the locks ended, and asserted that every side had ended. It now takes rounds until they have, and no round may say `lost`. It lets funders unlock before it mines past the timeout, and a side with a new disk searches until the search is whole. The halt's test takes rounds as soon as Quay restarts. The refund is 72 blocks later, as in the product. | Not yet |
 | `both_directions_end_once_though_each_process_is_killed_and_each_disk_is_lost`, and the guide to locks and swaps | The first repeats `swap finish` until the dead maker is paid, where one unlock had 3 s. The guide's blocks take 2 s, not 0.5 s, since a funder has 24 blocks to agree. | Not yet |
+| The simulation's `unspent_credit`, in `--hard-times` | It demanded a claim of any lot of 2 coins that the credit covered, which holds only of a vault with no large lots. Gathering now makes such lots, and seeds 41 and 161 failed though their operators did as documented. Once the vault has a lot that is larger than the credit and than any that a seed draws, lots of under an eighth of the credit are excused. **Looser** in that case alone. | Not yet |
