@@ -6,21 +6,25 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use consensus::{Ancestry, Application, Chain, Opening, Runtime, ViewStage};
+use commonware_runtime::{Clock, Spawner};
+use consensus::{Ancestry, Application, Chain, Opening, ViewStage};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use quay_state::{Blob, Body, Digest, MAX_BLOCK_BYTES, MAX_BODY_BYTES, State};
 use replica::{Executed, Replica};
 
+use crate::executions::Executions;
 use crate::fact_source::TriedFacts;
 use crate::pool::Budget;
 use crate::proposals::BLOCK_REQUESTS_MAX;
 use crate::relaying::OwnProposals;
 use crate::streaming::Streaming;
-use crate::tending::LastVoted;
 use crate::{FactSource, LastFacts, blocks, offload};
-use crate::{block_time::BlockTime, intake::BUSY_REQUESTS};
+use crate::{
+    block_time::BlockTime,
+    gathering::{self, BUSY_REQUESTS, CROWDED_REQUESTS},
+};
 
 /// The most requests and bytes in one block. Half of the body is left for facts.
 const BLOCK: Budget = Budget { requests: BLOCK_REQUESTS_MAX, bytes: MAX_BODY_BYTES / 2 };
@@ -31,13 +35,6 @@ const FILLING_TIME: Duration = Duration::from_millis(100);
 /// A block may take this many requests even after [`FILLING_TIME`], however slow the machine.
 const REQUESTS_MIN: usize = 256;
 const _: () = assert!(quay_state::MAX_REQUEST_BYTES <= BLOCK.bytes / 4);
-const BUSY_GAP: Duration = Duration::from_millis(300);
-/// After a block with this many requests, the gap is shorter. A block's fixed costs are then small
-/// beside them, and a longer gap would only lower the capacity.
-const CROWDED_REQUESTS: usize = 1024;
-const CROWDED_GAP: Duration = Duration::from_millis(200);
-/// After one with this many there is no gap, which would hold Quay to five full blocks a second.
-const FULL_REQUESTS: usize = 12_288;
 /// A leader with nothing to take looks again this often, since voters' reports let it take more.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Once blocks with no certificate hold more bytes than this, only an empty block on top of them
@@ -55,7 +52,7 @@ pub(crate) struct Proposer<E> {
     pub chain: Chain,
     pub streaming: Streaming,
     pub own_proposals: OwnProposals,
-    pub last_voted: LastVoted,
+    pub executions: Executions,
     pub block_time: BlockTime,
     pub fact_source: Arc<dyn FactSource>,
     pub last_facts: LastFacts,
@@ -65,7 +62,7 @@ pub(crate) struct Proposer<E> {
     pub unsent: Arc<Mutex<Option<consensus::Block>>>,
 }
 
-impl<E: Runtime> Application for Proposer<E> {
+impl<E: Clock + Spawner> Application for Proposer<E> {
     fn propose(
         &self,
         stage: ViewStage,
@@ -109,7 +106,7 @@ impl<E: Runtime> Application for Proposer<E> {
     }
 }
 
-impl<E: Runtime> Proposer<E> {
+impl<E: Clock + Spawner> Proposer<E> {
     async fn build(
         &self,
         stage: ViewStage,
@@ -129,6 +126,9 @@ impl<E: Runtime> Proposer<E> {
             return Some(block);
         }
         self.gather(&parent, opening.until).await;
+        if (BUSY_REQUESTS..CROWDED_REQUESTS).contains(&parent.requests()) {
+            self.streaming.check_received(&self.context).await;
+        }
         let intake = self.streaming.intake();
         let (mut arrivals, mut sightings) = (intake.arrivals(), self.fact_source.changes());
         let (facts, requests, reach) = loop {
@@ -140,7 +140,8 @@ impl<E: Runtime> Proposer<E> {
             self.own_proposals.exclude(parent.digest(), intake.height(), &mut reach);
             let requests = intake.pool().select(parent.state(), BLOCK, &reach.scopes);
             let is_due = self.context.current() >= opening.until;
-            if facts.is_some() || !requests.is_empty() || (is_due && opening.heartbeat) {
+            let is_wanted_empty = opening.is_hasty || (is_due && opening.heartbeat);
+            if facts.is_some() || !requests.is_empty() || is_wanted_empty {
                 break (facts, requests, reach);
             }
             if is_due {
@@ -162,11 +163,10 @@ impl<E: Runtime> Proposer<E> {
         let (clock, quay_height) = (self.context.child("filling"), parent.height().0 + 1);
         let (time_ms, unsent) = (self.block_time.now_ms(), self.unsent.clone());
         let (replica, me) = (self.replica.clone(), blocks::index(intake.seat()));
-        let (own_proposals, last_voted) = (self.own_proposals.clone(), self.last_voted.clone());
+        let (own_proposals, executions) = (self.own_proposals.clone(), self.executions.clone());
         let age = Duration::from_millis(time_ms.saturating_sub(parent.header().time_ms));
         let filling_time = filling_time(age, self.chain.status().borrow().backoff);
         let build = move || {
-            let began = clock.current();
             let timely = || timely(&requests, filling_time, || clock.current());
             let candidates = || timely().map(|selected| (*selected.request).clone());
             let with = |facts| replica.build(&parent, time_ms, me, facts, candidates());
@@ -177,15 +177,14 @@ impl<E: Runtime> Proposer<E> {
             });
             if let Ok(built) = &built {
                 own_proposals.prepare(&built.block, requests, reach);
-                let took = clock.current().duration_since(began).unwrap_or_default();
-                last_voted.lock().note(built.executed.digest(), took);
+                executions.note(built.executed.digest());
             }
             let block = built.ok().map(|built| blocks::encode(&built.block));
             unsent.lock().clone_from(&block);
             block
         };
         tracing::debug!(target: "views", quay_height, "began a block");
-        let block = offload(&self.context, build).await;
+        let block = self.executions.run(&self.context, build).await;
         self.unsent.lock().take();
         let size_bytes = block.as_ref().map(|block| block.bytes.len());
         tracing::debug!(target: "views", quay_height, size_bytes, "made a block");
@@ -215,12 +214,7 @@ impl<E: Runtime> Proposer<E> {
     /// Waits after a busy block so that requests can gather. It stops at `latest`, or at new facts
     /// from Keelchain, since a Sweep plan's time to be signed begins with those.
     async fn gather(&self, parent: &Executed, latest: SystemTime) {
-        let gap = match parent.requests() {
-            ..BUSY_REQUESTS => return,
-            BUSY_REQUESTS..CROWDED_REQUESTS => BUSY_GAP,
-            CROWDED_REQUESTS..FULL_REQUESTS => CROWDED_GAP,
-            FULL_REQUESTS.. => return,
-        };
+        let Some(gap) = gathering::block_gap(parent.requests()) else { return };
         let gap = self.chain.status().borrow().gathering(gap);
         let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
         let left = gap.saturating_sub(Duration::from_millis(age_ms));
@@ -275,11 +269,10 @@ impl<E: Runtime> Proposer<E> {
         let is_checked = self.streaming.intake().is_checked_in(block.digest());
         let quay_height = block.header.height.0;
         let execute = move || replica.execute(&parent, block, is_checked);
-        let began = self.context.current();
-        let executed = offload(&self.context, execute).await.map_err(|error| error.to_string());
-        let took = self.context.current().duration_since(began).unwrap_or_default();
+        let executed = self.executions.run(&self.context, execute).await;
+        let executed = executed.map_err(|error| error.to_string());
         tracing::debug!(target: "views", quay_height, "judged a block");
-        Some(executed.map(|executed| self.last_voted.lock().note(executed.digest(), took)))
+        Some(executed.map(|executed| self.executions.note(executed.digest())))
     }
 
     async fn agrees(&self, parent: &State, facts: &Blob) -> Option<bool> {
@@ -340,7 +333,7 @@ impl<E: Runtime> Proposer<E> {
             let is_converted = executed.is_converted();
             let execute =
                 move || replica.execute(&executed, blocks::try_decode(&block).ok()?, |_| true).ok();
-            let child = offload(&self.context, execute).await;
+            let child = self.executions.run(&self.context, execute).await;
             if child.is_none() && is_converted {
                 tracing::warn!("{}", blocks::EarlierBlock(height));
             }
