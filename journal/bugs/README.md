@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 87
+[Rules](#rules) | 9 | 88
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -470,6 +470,7 @@ component | open | in all
 - [LD1](LD1-advanced-and-minted-again.md): Advanced and minted again
 - [LD5](LD5-one-large-withdrawal-shuts-out-the-rest.md): One withdrawal that no operator can afford has Quay refuse all others
 - [MX1](MX1-retired-seats-block-the-deposit-keys.md): After an admission that needed retirements, the deposit keys are never made again
+- [MX2](MX2-no-checkpoint-on-an-idle-bridge.md): Sequencers that lose their disks in turn on an idle bridge keep no attested checkpoint, so a light operator may never be repaid
 - [N102](N102-fast-clock-puts-off-timeouts.md): Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
 - [N1100](N1100-coinbase-deposit-is-never-seen.md): A deposit that a coinbase pays is never seen
 - [N1200](N1200-a-reclaim-during-a-deep-reorg.md): A reclaim during a deep reorg can return a withdrawal that is then paid
